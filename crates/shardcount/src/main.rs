@@ -1,1 +1,24 @@
-fn main() {}
+//! The one binary: a peer, a cluster on this machine, and the clients that talk to either.
+//!
+//! Each subcommand lives in a file of its own, with its `Args` and a blocking `run`. Each builds the
+//! runtime that suits it, since a peer must share a machine with hundreds of others and a client need not.
+
+use clap::{Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Exact SQL aggregates over erasure-coded logs, computed where the fragments sit.
+#[derive(Parser)]
+#[command(version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {}
+
+fn main() -> anyhow::Result<()> {
+    match Cli::parse().command {}
+}
