@@ -1,1 +1,25 @@
+//! Compressed integer vectors that are scanned without being unpacked first, and the bitmaps that select from them.
+//!
+//! A [`Packed`] has the same bytes on disk and on the wire. Its structure is checked once, when it is taken from
+//! bytes, so that hostile input can give wrong values but never a panic. It carries no checksum: that is the job of
+//! whoever stores or sends it. This crate knows nothing of columns, parity or types.
 
+mod block;
+mod frame;
+mod packed;
+mod plane;
+mod selection;
+mod selection_codec;
+mod text;
+mod varint;
+
+pub use packed::Packed;
+pub use selection::Selection;
+
+/// The most values in a [`Packed`], and the most lines in a [`Selection`].
+pub const MAX_LEN: usize = 1 << 26;
+
+/// Bytes that no encoder of this version can have written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a packed vector or selection is malformed, or in a newer format")]
+pub struct Malformed;

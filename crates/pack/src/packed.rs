@@ -1,0 +1,298 @@
+//! An immutable compressed vector of `i64`.
+//!
+//! ```text
+//! varint(len * 4 + format), then for
+//!   format 0, zeros:   nothing
+//!   format 1, blocks:  varint(step), a u32 offset for each block but the first, the blocks
+//!   format 2, text:    LZ4 of seven bytes a value
+//! ```
+//! Format 3 is kept for a later version, and refused.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::block::{BLOCK, BLOCK_WORDS, Block};
+use crate::frame::{Frame, common_step};
+use crate::varint::{self, Cursor};
+use crate::{MAX_LEN, Malformed, Selection, text};
+
+const ZEROS: u64 = 0;
+const BLOCKS: u64 = 1;
+const TEXT: u64 = 2;
+
+/// An immutable compressed vector of `i64`, cheap to clone. Two are equal if their values are.
+#[derive(Clone, Default)]
+pub struct Packed {
+    len: usize,
+    form: Form,
+}
+
+#[derive(Clone, Default)]
+enum Form {
+    #[default]
+    Zeros,
+    Blocks(Blocks),
+    Text {
+        bytes: Bytes,
+        values: Arc<[i64]>,
+    },
+}
+
+#[derive(Clone)]
+struct Blocks {
+    bytes: Bytes,
+    step: u32,
+    /// Where the offsets start, and where the first block does.
+    table: u32,
+    first: u32,
+}
+
+impl Blocks {
+    fn read(&self, index: usize, len: usize) -> Result<Block<'_>, Malformed> {
+        let offsets = self.bytes[self.table as usize..self.first as usize].as_chunks().0;
+        let offset = index.checked_sub(1).map_or(self.first, |entry| u32::from_le_bytes(offsets[entry]));
+        let mut cursor = Cursor(self.bytes.get(offset as usize..).ok_or(Malformed)?);
+        Block::read(&mut cursor, (len - index * BLOCK).min(BLOCK), self.step)
+    }
+
+    fn block(&self, index: usize, len: usize) -> Block<'_> {
+        self.read(index, len).expect("every block was read when the vector was made")
+    }
+
+    /// The blocks that `range` touches, each with its part of the range.
+    fn over(&self, range: Range<usize>, len: usize) -> impl Iterator<Item = (Block<'_>, Range<usize>)> {
+        (range.start / BLOCK..range.end.div_ceil(BLOCK)).map(move |index| {
+            let start = index * BLOCK;
+            (self.block(index, len), range.start.saturating_sub(start)..(range.end - start).min(BLOCK))
+        })
+    }
+}
+
+fn header(len: usize, format: u64) -> Vec<u8> {
+    let mut out = Vec::with_capacity(64);
+    varint::put(&mut out, len as u64 * 4 + format);
+    out
+}
+
+impl Packed {
+    pub fn zeros(len: usize) -> Packed {
+        assert!(len <= MAX_LEN, "a vector of {len} values is too long");
+        Packed { len, form: Form::Zeros }
+    }
+
+    /// Packs quickly, for what is about to be sent or will be packed again.
+    pub fn encode(values: &[i64]) -> Packed {
+        Packed::in_frames(values, Frame::covering)
+    }
+
+    /// Packs tightly, for what is kept.
+    pub fn compress(values: &[i64]) -> Packed {
+        let framed = Packed::in_frames(values, Frame::cheapest);
+        // Text is slower to read, so it is tried only on wide values, and has to win by a margin.
+        if framed.byte_len() > values.len()
+            && values.iter().any(|value| value >> 40 > 0)
+            && let Some(deflated) = text::deflate(values)
+            && deflated.len() * 4 < framed.byte_len() * 3
+        {
+            let bytes = [header(values.len(), TEXT), deflated].concat().into();
+            return Packed { len: values.len(), form: Form::Text { bytes, values: values.into() } };
+        }
+        framed
+    }
+
+    fn in_frames(values: &[i64], choose: fn(&[i64]) -> Frame) -> Packed {
+        let zeros = Packed::zeros(values.len());
+        if values.iter().all(|&value| value == 0) {
+            return zeros;
+        }
+        let step = common_step(values);
+        let mut out = header(values.len(), BLOCKS);
+        varint::put(&mut out, step.into());
+        let table = out.len();
+        let first = table + 4 * (values.len().div_ceil(BLOCK) - 1);
+        out.resize(first, 0);
+        let mut divided = Vec::new();
+        for (index, mut block) in values.chunks(BLOCK).enumerate() {
+            if index > 0 {
+                let offset = out.len() as u32;
+                out[table + 4 * (index - 1)..][..4].copy_from_slice(&offset.to_le_bytes());
+            }
+            if step > 1 {
+                divided.clear();
+                divided.extend(block.iter().map(|value| value / i64::from(step)));
+                block = &divided;
+            }
+            Block::write(block, choose(block), &mut out);
+        }
+        let bytes = out.into_boxed_slice().into();
+        Packed {
+            form: Form::Blocks(Blocks { bytes, step, table: table as u32, first: first as u32 }),
+            ..zeros
+        }
+    }
+
+    /// Checks the structure of what [`Packed::to_bytes`] gave, without copying it.
+    pub fn from_bytes(bytes: Bytes) -> Result<Packed, Malformed> {
+        let mut cursor = Cursor(&bytes);
+        let head = cursor.at_most(MAX_LEN * 4 + 3)?;
+        let len = head / 4;
+        let form = match head as u64 % 4 {
+            ZEROS => Form::Zeros,
+            BLOCKS if len > 0 => {
+                let step = cursor.at_most(u32::MAX as usize)?.max(1) as u32;
+                let table = (bytes.len() - cursor.0.len()) as u32;
+                let first = table + cursor.take(4 * (len.div_ceil(BLOCK) - 1))?.len() as u32;
+                let blocks = Blocks { bytes, step, table, first };
+                (0..len.div_ceil(BLOCK)).try_for_each(|index| blocks.read(index, len).map(drop))?;
+                Form::Blocks(blocks)
+            }
+            TEXT => Form::Text { values: text::inflate(cursor.0, len)?, bytes },
+            _ => return Err(Malformed),
+        };
+        Ok(Packed { len, form })
+    }
+
+    pub fn to_bytes(&self) -> Bytes {
+        self.stored().cloned().unwrap_or_else(|| header(self.len, ZEROS).into())
+    }
+
+    fn stored(&self) -> Option<&Bytes> {
+        match &self.form {
+            Form::Zeros => None,
+            Form::Blocks(Blocks { bytes, .. }) | Form::Text { bytes, .. } => Some(bytes),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// The packed size. Zeros take no room.
+    pub fn byte_len(&self) -> usize {
+        self.stored().map_or(0, Bytes::len)
+    }
+
+    /// Whether every value is zero.
+    pub fn is_zero(&self) -> bool {
+        matches!(self.form, Form::Zeros)
+    }
+
+    fn check(&self, range: &Range<usize>) {
+        assert!(
+            range.start <= range.end && range.end <= self.len,
+            "{range:?} is outside {} values",
+            self.len
+        );
+    }
+
+    /// Appends the values in `range`.
+    pub fn decode(&self, range: Range<usize>, out: &mut Vec<i64>) {
+        self.check(&range);
+        out.reserve(range.len());
+        match &self.form {
+            Form::Zeros => out.resize(out.len() + range.len(), 0),
+            Form::Blocks(blocks) => {
+                blocks.over(range, self.len).for_each(|(block, part)| block.decode(part, out))
+            }
+            Form::Text { values, .. } => out.extend_from_slice(&values[range]),
+        }
+    }
+
+    pub fn to_vec(&self) -> Vec<i64> {
+        let mut values = Vec::new();
+        self.decode(0..self.len, &mut values);
+        values
+    }
+
+    /// Appends the selected values. The selection may be shorter than the vector.
+    pub fn select(&self, selection: &Selection, out: &mut Vec<i64>) {
+        self.check(&(0..selection.len()));
+        let count = selection.count();
+        out.reserve(count);
+        match &self.form {
+            Form::Zeros => out.resize(out.len() + count, 0),
+            Form::Blocks(blocks) => {
+                for (index, words) in selection.words().chunks(BLOCK_WORDS).enumerate() {
+                    if words.iter().any(|&word| word != 0) {
+                        blocks.block(index, self.len).select(words, out);
+                    }
+                }
+            }
+            Form::Text { values, .. } => out.extend(selection.ones().map(|line| values[line])),
+        }
+    }
+
+    pub fn sum(&self, range: Range<usize>) -> i128 {
+        self.check(&range);
+        match &self.form {
+            Form::Zeros => 0,
+            Form::Blocks(blocks) => {
+                blocks.over(range, self.len).fold(0, |sum, (block, part)| sum.wrapping_add(block.sum(part)))
+            }
+            Form::Text { values, .. } => values[range].iter().copied().map(i128::from).sum(),
+        }
+    }
+
+    /// Deselects the lines whose values are outside `lo..=hi`. The selection may be shorter than the vector.
+    pub fn retain_between(&self, lo: i64, hi: i64, selection: &mut Selection) {
+        self.check(&(0..selection.len()));
+        match &self.form {
+            Form::Zeros if (lo..=hi).contains(&0) => {}
+            Form::Zeros => selection.words_mut().fill(0),
+            Form::Blocks(blocks) => {
+                let step = i64::from(blocks.step);
+                let (lo, hi) =
+                    (lo.div_euclid(step) + i64::from(lo.rem_euclid(step) > 0), hi.div_euclid(step));
+                for (index, words) in selection.words_mut().chunks_mut(BLOCK_WORDS).enumerate() {
+                    if words.iter().any(|&word| word != 0) {
+                        blocks.block(index, self.len).retain_between(lo, hi, words);
+                    }
+                }
+            }
+            Form::Text { values, .. } => {
+                for (word, values) in selection.words_mut().iter_mut().zip(values.chunks(64)) {
+                    *word &=
+                        values.iter().rev().fold(0, |keep, v| keep << 1 | u64::from((lo..=hi).contains(v)));
+                }
+            }
+        }
+    }
+}
+
+impl PartialEq for Packed {
+    fn eq(&self, other: &Packed) -> bool {
+        self.len == other.len && (self.stored() == other.stored() || self.to_vec() == other.to_vec())
+    }
+}
+
+impl Eq for Packed {}
+
+/// Shows no values: they may be someone's records.
+impl fmt::Debug for Packed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Packed({} values in {} bytes)", self.len, self.byte_len())
+    }
+}
+
+impl Serialize for Packed {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.stored() {
+            Some(bytes) => serializer.serialize_bytes(bytes),
+            None => serializer.serialize_bytes(&header(self.len, ZEROS)),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Packed {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Packed, D::Error> {
+        Packed::from_bytes(Bytes::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}

@@ -1,0 +1,95 @@
+//! Up to a block of 32-bit numbers at one bit width.
+//!
+//! Whole chunks of 256 are interleaved for SIMD by the `bitpacking` crate. What is left over is packed plainly, end
+//! to end, so that a vector of seven values takes seven values' room.
+
+use std::ops::Range;
+
+use bitpacking::{BitPacker, BitPacker8x};
+
+use crate::Malformed;
+use crate::block::BLOCK;
+use crate::varint::Cursor;
+
+const CHUNK: usize = BitPacker8x::BLOCK_LEN;
+const LANES: usize = 8;
+
+#[derive(Clone, Copy, Default)]
+pub struct Plane<'a> {
+    /// Runs on to the end of the vector, so that most values can be fetched by one wide load.
+    bytes: &'a [u8],
+    len: usize,
+    width: usize,
+}
+
+impl<'a> Plane<'a> {
+    /// Appends `values`, each of which fits `width` bits.
+    pub fn write(values: &[u32], width: u8, out: &mut Vec<u8>) {
+        if width == 0 {
+            return;
+        }
+        let (chunks, tail) = values.as_chunks::<CHUNK>();
+        for chunk in chunks {
+            let at = out.len();
+            out.resize(at + CHUNK / 8 * usize::from(width), 0);
+            BitPacker8x::new().compress(chunk, &mut out[at..], width);
+        }
+        let (mut pending, mut bits) = (0u64, 0);
+        for &value in tail {
+            pending |= u64::from(value) << bits;
+            bits += usize::from(width);
+            if bits >= 32 {
+                out.extend_from_slice(&(pending as u32).to_le_bytes());
+                pending >>= 32;
+                bits -= 32;
+            }
+        }
+        out.extend_from_slice(&pending.to_le_bytes()[..bits.div_ceil(8)]);
+    }
+
+    pub fn read(cursor: &mut Cursor<'a>, len: usize, width: u8) -> Result<Self, Malformed> {
+        let plane = Plane { bytes: cursor.0, len, width: width.into() };
+        cursor.take((len * plane.width).div_ceil(8))?;
+        Ok(plane)
+    }
+
+    #[inline]
+    pub fn get(&self, index: usize) -> u32 {
+        if self.width == 0 {
+            return 0;
+        }
+        let (pair, shift) = if index < self.len / CHUNK * CHUNK {
+            let bit = index / LANES * self.width;
+            let at = (bit / 32 * LANES + index % LANES) * 4;
+            (self.load(at) & 0xffff_ffff | self.load(at + LANES * 4) << 32, bit % 32)
+        } else {
+            let bit = index * self.width;
+            (self.load(bit / 8), bit % 8)
+        };
+        (pair >> shift & ((1 << self.width) - 1)) as u32
+    }
+
+    /// Eight bytes, with zeros for those past the end.
+    #[inline]
+    fn load(&self, at: usize) -> u64 {
+        let rest = self.bytes.get(at..).unwrap_or_default();
+        match rest.first_chunk() {
+            Some(word) => u64::from_le_bytes(*word),
+            None => rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+        }
+    }
+
+    /// Puts at least the values of `range` at their own places in `out`.
+    pub fn unpack(&self, range: Range<usize>, out: &mut [u32; BLOCK]) {
+        let chunks = self.len / CHUNK;
+        let packer = BitPacker8x::new();
+        for chunk in range.start / CHUNK..range.end.div_ceil(CHUNK).min(chunks) {
+            let packed = &self.bytes[chunk * CHUNK / 8 * self.width..];
+            packer.decompress(packed, &mut out[chunk * CHUNK..][..CHUNK], self.width as u8);
+        }
+        let tail = range.start.max(chunks * CHUNK);
+        for (index, value) in out[..range.end].iter_mut().enumerate().skip(tail) {
+            *value = self.get(index);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! A bitmap over one stripe's lines. Bits past the end are always clear, so whole words can be counted.
+
+use std::ops::Range;
+
+use crate::MAX_LEN;
+
+/// Which of a stripe's lines are selected.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Selection {
+    words: Vec<u64>,
+    len: usize,
+}
+
+impl Selection {
+    pub fn none(len: usize) -> Selection {
+        Selection::from_words(Vec::new(), len)
+    }
+
+    pub fn all(len: usize) -> Selection {
+        Selection::from_words(vec![u64::MAX; len.div_ceil(64)], len)
+    }
+
+    /// Line `i` is bit `i % 64` of word `i / 64`. Missing words are clear, and bits past `len` are ignored.
+    pub fn from_words(mut words: Vec<u64>, len: usize) -> Selection {
+        assert!(len <= MAX_LEN, "a selection of {len} lines is too long");
+        words.resize(len.div_ceil(64), 0);
+        if let Some(partial) = words.get_mut(len / 64) {
+            *partial &= (1 << (len % 64)) - 1;
+        }
+        Selection { words, len }
+    }
+
+    pub fn words(&self) -> &[u64] {
+        &self.words
+    }
+
+    /// Callers only clear bits.
+    pub(crate) fn words_mut(&mut self) -> &mut [u64] {
+        &mut self.words
+    }
+
+    /// The number of lines, selected or not.
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// The number of selected lines.
+    pub fn count(&self) -> usize {
+        count_ones(&self.words)
+    }
+
+    /// Whether no line is selected.
+    pub fn is_empty(&self) -> bool {
+        self.words.iter().all(|&word| word == 0)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.count() == self.len
+    }
+
+    #[inline]
+    pub fn contains(&self, line: usize) -> bool {
+        self.words.get(line / 64).is_some_and(|word| word >> (line % 64) & 1 == 1)
+    }
+
+    #[inline]
+    pub fn set(&mut self, line: usize) {
+        assert!(line < self.len, "line {line} is outside {} lines", self.len);
+        self.words[line / 64] |= 1 << (line % 64);
+    }
+
+    #[inline]
+    pub fn set_range(&mut self, lines: Range<usize>) {
+        masks(lines, self.len).for_each(|(index, mask)| self.words[index] |= mask);
+    }
+
+    #[inline]
+    pub fn count_range(&self, lines: Range<usize>) -> usize {
+        masks(lines, self.len).map(|(index, mask)| (self.words[index] & mask).count_ones() as usize).sum()
+    }
+
+    pub fn and(&mut self, other: &Selection) {
+        self.combine(other, |mine, theirs| mine & theirs);
+    }
+
+    pub fn or(&mut self, other: &Selection) {
+        self.combine(other, |mine, theirs| mine | theirs);
+    }
+
+    pub fn and_not(&mut self, other: &Selection) {
+        self.combine(other, |mine, theirs| mine & !theirs);
+    }
+
+    fn combine(&mut self, other: &Selection, operation: impl Fn(u64, u64) -> u64) {
+        assert_eq!(self.len, other.len, "the selections are of different stripes");
+        self.words.iter_mut().zip(&other.words).for_each(|(mine, &theirs)| *mine = operation(*mine, theirs));
+    }
+
+    /// The selected lines, in order.
+    pub fn ones(&self) -> impl Iterator<Item = usize> + '_ {
+        ones(&self.words)
+    }
+
+    /// Keeps some of the selected lines. `keep` has one bit for each of them, in order.
+    pub fn narrow(&mut self, keep: &[u64]) {
+        let mut taken = 0;
+        for word in self.words.iter_mut().filter(|word| **word != 0) {
+            let next = keep.get(taken / 64 + 1).copied().unwrap_or(0);
+            let bits = ((u128::from(next) << 64 | u128::from(keep[taken / 64])) >> (taken % 64)) as u64;
+            taken += word.count_ones() as usize;
+            *word = deposit(bits, *word);
+        }
+        assert!(taken <= keep.len() * 64, "there are fewer bits than selected lines");
+    }
+}
+
+/// Spreads the low bits of `bits` over the set bits of `mask`.
+fn deposit(mut bits: u64, mut mask: u64) -> u64 {
+    if mask == u64::MAX {
+        return bits;
+    }
+    let mut spread = 0;
+    while mask != 0 {
+        spread |= mask & mask.wrapping_neg() & (bits & 1).wrapping_neg();
+        bits >>= 1;
+        mask &= mask - 1;
+    }
+    spread
+}
+
+/// The words that `lines` touches, each with the bits that it covers.
+#[inline]
+fn masks(lines: Range<usize>, len: usize) -> impl Iterator<Item = (usize, u64)> {
+    assert!(lines.end <= len, "{lines:?} is outside {len} lines");
+    let words = if lines.is_empty() { 0..0 } else { lines.start / 64..lines.end.div_ceil(64) };
+    words.map(move |index| {
+        let (below, above) =
+            (lines.start.saturating_sub(index * 64), (index * 64 + 64).saturating_sub(lines.end));
+        (index, u64::MAX << below & u64::MAX >> above)
+    })
+}
+
+pub(crate) fn count_ones(words: &[u64]) -> usize {
+    words.iter().map(|word| word.count_ones() as usize).sum()
+}
+
+pub(crate) fn ones(words: &[u64]) -> impl Iterator<Item = usize> + '_ {
+    words.iter().enumerate().flat_map(|(index, &word)| {
+        let mut rest = word;
+        (0..word.count_ones()).map(move |_| {
+            let bit = rest.trailing_zeros() as usize;
+            rest &= rest - 1;
+            index * 64 + bit
+        })
+    })
+}

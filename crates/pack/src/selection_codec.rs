@@ -1,0 +1,76 @@
+//! A selection on the wire: the gaps between its lines, the gaps between the edges of its runs, or its plain bits,
+//! whichever is likely to be shortest. An empty or a full one takes about five bytes.
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::selection::{count_ones, ones};
+use crate::varint::{self, Cursor};
+use crate::{MAX_LEN, Malformed, Selection};
+
+const BITS: u8 = 0;
+const LINES: u8 = 1;
+const EDGES: u8 = 2;
+
+fn encode(selection: &Selection) -> Vec<u8> {
+    let words = selection.words();
+    // A set bit wherever a line differs from the one before it.
+    let carries = std::iter::once(0).chain(words.iter().map(|word| word >> 63));
+    let edges: Vec<u64> = words.iter().zip(carries).map(|(word, carry)| word ^ (word << 1 | carry)).collect();
+    let (form, marks) =
+        if count_ones(&edges) < count_ones(words) { (EDGES, &edges[..]) } else { (LINES, words) };
+    let mut out = Vec::new();
+    varint::put(&mut out, selection.len() as u64);
+    // A gap takes a byte, and is slower than plain bits to write and to read.
+    if count_ones(marks) * 12 >= selection.len() {
+        out.push(BITS);
+        out.extend(words.iter().flat_map(|word| word.to_le_bytes()));
+        out.truncate(out.len() - (words.len() * 8 - selection.len().div_ceil(8)));
+        return out;
+    }
+    out.push(form);
+    ones(marks).fold(0, |previous, mark| {
+        varint::put(&mut out, (mark - previous) as u64);
+        mark
+    });
+    out
+}
+
+fn decode(bytes: &[u8]) -> Result<Selection, Malformed> {
+    let mut cursor = Cursor(bytes);
+    let len = cursor.at_most(MAX_LEN)?;
+    let form = cursor.byte()?;
+    if form == BITS {
+        let (whole, rest) = cursor.take(len.div_ceil(8))?.as_chunks();
+        let last = rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
+        let words = whole.iter().map(|word| u64::from_le_bytes(*word)).chain([last]);
+        return Ok(Selection::from_words(words.collect(), len));
+    }
+    let mut selection = Selection::none(len);
+    let mut mark = 0;
+    while !cursor.0.is_empty() {
+        mark += cursor.at_most(len - mark)?;
+        match form {
+            LINES if mark < len => selection.set(mark),
+            EDGES => {
+                let run = if cursor.0.is_empty() { len - mark } else { cursor.at_most(len - mark)? };
+                selection.set_range(mark..mark + run);
+                mark += run;
+            }
+            _ => return Err(Malformed),
+        }
+    }
+    Ok(selection)
+}
+
+impl Serialize for Selection {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&encode(self))
+    }
+}
+
+impl<'de> Deserialize<'de> for Selection {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Selection, D::Error> {
+        decode(&Bytes::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}

@@ -1,0 +1,120 @@
+//! Every operation gives what the same loop over a plain vector gives, and forged bytes never cause a panic.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use shardcount_pack::{Packed, Selection};
+
+fn vectors() -> impl Strategy<Value = Vec<i64>> {
+    let len = prop_oneof![0..20usize, 250..260usize, 1020..1030usize, 0..3500usize];
+    let base = prop_oneof![Just(0), Just(i64::MIN), Just(i64::MAX), any::<i64>(), -5000..5000i64];
+    let step = prop_oneof![Just(1), Just(1000), Just(1i64 << 40)];
+    let noise = len.prop_flat_map(|len| vec(any::<(i64, u8)>(), len));
+    let framed = (noise, base, step, 0..=64u32, 0..64u32, 0..80u8).prop_map(
+        |(noise, base, step, shift, wild, rate)| {
+            let value = |(bits, dice): (i64, u8)| match dice < rate {
+                true => bits >> wild,
+                false => base.wrapping_add_unsigned((bits as u64).checked_shr(shift).unwrap_or(0)),
+            };
+            noise.into_iter().map(|draw| value(draw).wrapping_mul(step)).collect()
+        },
+    );
+    let text = (vec(0..1i64 << 56, 1..9), 0..3000usize)
+        .prop_map(|(words, len)| words.into_iter().cycle().take(len).collect());
+    prop_oneof![6 => framed, 1 => text]
+}
+
+/// Runs of random lengths, from lone lines to whole blocks.
+fn flags() -> impl Strategy<Value = Vec<bool>> {
+    let longest = || prop_oneof![Just(2usize), Just(5), Just(200), Just(3000)];
+    (longest(), longest()).prop_flat_map(|(off, on)| vec((0..off, 0..on), 1..60)).prop_map(|runs| {
+        let run = |&(off, on): &(usize, usize)| (0..=off + on).map(move |line| line >= off && on > 0);
+        runs.iter().cycle().flat_map(run).take(3500).collect()
+    })
+}
+
+fn selection(flags: &[bool]) -> Selection {
+    let mut selection = Selection::none(flags.len());
+    (0..flags.len()).filter(|&line| flags[line]).for_each(|line| selection.set(line));
+    selection
+}
+
+fn resent<T: serde::Serialize + serde::de::DeserializeOwned>(value: &T) -> T {
+    postcard::from_bytes(&postcard::to_stdvec(value).unwrap()).unwrap()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn scans_agree(values in vectors(), flags in flags(), cuts: [usize; 5], nudge in -1..=1i64) {
+        let [a, b, short] = [0, 1, 2].map(|i| cuts[i] % (values.len() + 1));
+        let flags = &flags[..if short % 2 == 0 { values.len() } else { short }];
+        let [lo, hi] = [3, 4].map(|i| values.get(cuts[i] % (values.len() + 1)).map_or(0, |v| v.saturating_add(nudge)));
+        for packed in [Packed::encode(&values), Packed::compress(&values)].iter().map(resent) {
+            prop_assert_eq!(&packed.to_vec(), &values);
+            prop_assert_eq!(packed.is_zero(), values.iter().all(|&value| value == 0));
+            for range in [a.min(b)..a.max(b), a..values.len().min(a + 9)] {
+                let mut out = vec![7];
+                packed.decode(range.clone(), &mut out);
+                prop_assert_eq!(&out[1..], &values[range.clone()]);
+                prop_assert_eq!(packed.sum(range.clone()), values[range].iter().map(|&v| i128::from(v)).sum::<i128>());
+            }
+            let mut out = vec![7];
+            packed.select(&selection(flags), &mut out);
+            prop_assert!(out[1..].iter().eq(values.iter().zip(flags).filter(|pair| *pair.1).map(|pair| pair.0)));
+            for (lo, hi) in [(lo, hi), (lo, lo), (i64::MIN, hi), (lo, i64::MAX)] {
+                let mut kept = selection(flags);
+                packed.retain_between(lo, hi, &mut kept);
+                let plain: Vec<_> = flags.iter().zip(&values).map(|(&on, v)| on && (lo..=hi).contains(v)).collect();
+                prop_assert_eq!(kept, selection(&plain));
+            }
+        }
+    }
+
+    #[test]
+    fn selections_agree(flags in flags(), keep in flags(), len in 0..3500usize, cuts: [usize; 2]) {
+        let flags = &flags[..len];
+        let mut mine = selection(flags);
+        prop_assert_eq!(&resent(&mine), &mine);
+        prop_assert!(mine.ones().eq((0..len).filter(|&line| flags[line])));
+        let [a, b] = cuts.map(|cut| cut % (len + 1));
+        let range = a.min(b)..a.max(b);
+        prop_assert_eq!(mine.count_range(range.clone()), flags[range.clone()].iter().filter(|&&on| on).count());
+        let mut widened = mine.clone();
+        widened.set_range(range.clone());
+        prop_assert!(widened.ones().eq((0..len).filter(|line| flags[*line] || range.contains(line))));
+        let kept: Vec<_> = mine.ones().zip(&keep).filter(|pair| *pair.1).map(|pair| pair.0).collect();
+        mine.narrow(selection(&keep[..mine.count()]).words());
+        prop_assert!(mine.ones().eq(kept));
+    }
+
+    #[test]
+    fn forged_bytes_do_not_panic(values in vectors(), flags in flags(), damage in vec(any::<(usize, u8)>(), 1..4)) {
+        let forge = |mut bytes: Vec<u8>| {
+            for &(at, byte) in &damage {
+                let reach = if at % 2 == 0 { bytes.len() } else { bytes.len().min(24) };
+                bytes[at / 2 % reach] = byte;
+            }
+            bytes
+        };
+        if let Ok(packed) = Packed::from_bytes(forge(Packed::compress(&values).to_bytes().to_vec()).into()) {
+            let len = packed.len().min(flags.len());
+            packed.decode(len / 3..len, &mut Vec::new());
+            packed.sum(len / 3..len);
+            packed.select(&selection(&flags[..len]), &mut Vec::new());
+            packed.retain_between(-9, 1 << 20, &mut selection(&flags[..len]));
+        }
+        let _ = postcard::from_bytes::<Selection>(&forge(postcard::to_stdvec(&selection(&flags)).unwrap()));
+    }
+}
+
+#[test]
+fn sizes_follow_the_content() {
+    let milliseconds: Vec<i64> = (0..7).map(|i| i * 700_000 + 1000).collect();
+    assert!(Packed::encode(&milliseconds).byte_len() <= 18);
+    let heavy_tail: Vec<i64> = (0..25_000).map(|i| if i % 100 == 0 { i << 20 } else { i % 256 }).collect();
+    assert!(Packed::compress(&heavy_tail).byte_len() < 25_000 * 9 / 8);
+    for plain in [Selection::none(25_000), Selection::all(25_000)] {
+        assert!(postcard::to_stdvec(&plain).unwrap().len() <= 9);
+    }
+}
