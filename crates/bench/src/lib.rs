@@ -1,1 +1,6 @@
+//! Measures a cluster from the outside, and checks its answers.
+//!
+//! This crate knows only the public HTTP interface and `shardcount dev`. It shares no code with the
+//! routes that it checks, and so it can drive other versions of the binary too.
 
+pub mod logs;
