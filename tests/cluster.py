@@ -1,0 +1,187 @@
+"""A cluster of real processes under `shardcount dev`, driven only through its public interface."""
+import contextlib
+import http.client
+import itertools
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+CSV, NDJSON = "text/csv", "application/x-ndjson"
+ARROW, PARQUET = "application/vnd.apache.arrow.stream", "application/vnd.apache.parquet"
+PATIENCE = 90  # seconds for anything that must happen in the end; no test measures speed
+TRANSIENT = {"overloaded", "no_quorum", "timeout", "too_few_peers"}
+
+
+class Refused(Exception):
+    """An error reply."""
+
+    def __init__(self, status, error):
+        super().__init__(f"{status} {error}")
+        self.status, self.error, self.code, self.message = status, error, error["code"], error["message"]
+
+
+def eventually(condition, what):
+    """Polls until the condition gives something true, and returns that. Transient errors count as false."""
+    deadline, last = time.monotonic() + PATIENCE, None
+    while time.monotonic() < deadline:
+        try:
+            if last := condition():
+                return last
+        except Refused as error:
+            if error.code not in TRANSIENT:
+                raise
+            last = error
+        except ConnectionError as error:
+            last = error
+        time.sleep(0.05)
+    raise AssertionError(f"waited in vain for {what}; last saw {last!r}")
+
+
+def connect(address):
+    host, port = address.rsplit(":", 1)
+    return socket.create_connection((host, int(port)), PATIENCE)
+
+
+class Cluster:
+    """Peers are named by their index. A request goes to the next healthy peer, unless `peer=` names one."""
+
+    def __init__(self, binary, directory, peers=14, flags=()):
+        self.binary, self.directory = str(binary), Path(directory)
+        self.argv = [self.binary, "dev", "--peers", str(peers), "--dir", str(directory), *map(str, flags)]
+        self.dev, self.token, self.peers = None, None, []
+        self.restarted, self.frozen, self.dead = {}, set(), set()
+        self.turn = itertools.count()
+
+    def __enter__(self):
+        try:
+            return self.start()
+        except BaseException:
+            self.stop()
+            raise
+
+    def __exit__(self, *_):
+        self.stop()
+
+    def start(self):
+        description = self.directory / "cluster.json"
+        description.unlink(missing_ok=True)
+        self.dev = subprocess.Popen(self.argv, stdin=subprocess.DEVNULL)
+        eventually(lambda: description.exists() or self.dev.poll() is not None, "cluster.json")
+        assert self.dev.poll() is None, "`dev` gave up"
+        content = json.loads(description.read_text())
+        self.token, self.peers = content["token"], content["peers"]
+        return self
+
+    def stop(self):
+        self.kill(*self.restarted)
+        if self.dev:
+            self.dev.terminate()
+            self.dev.wait(PATIENCE)
+        self.dev, self.frozen, self.dead = None, set(), set()
+
+    # Faults
+
+    def signal(self, peer, number):
+        assert peer not in self.dead, "its pid may belong to another process by now"
+        os.kill(self.peers[peer]["pid"], number)
+
+    def freeze(self, *peers):
+        for peer in peers:
+            self.signal(peer, signal.SIGSTOP)
+        self.frozen |= set(peers)
+
+    def thaw(self, *peers):
+        for peer in peers:
+            self.signal(peer, signal.SIGCONT)
+        self.frozen -= set(peers)
+
+    @contextlib.contextmanager
+    def while_frozen(self, *peers):
+        self.freeze(*peers)
+        try:
+            yield
+        finally:
+            self.thaw(*peers)
+
+    def kill(self, *peers):
+        for peer in peers:
+            self.signal(peer, signal.SIGKILL)
+        self.frozen -= set(peers)
+        self.dead |= set(peers)
+        for peer in peers:
+            if peer in self.restarted:
+                self.restarted.pop(peer).wait()
+            eventually(lambda: not self.listens(peer), "a killed peer to let go of its ports")
+
+    def restart(self, *peers, empty=False):
+        """Starts killed peers again, with an emptied disk if asked."""
+        for peer in peers:
+            if empty:
+                shutil.rmtree(self.peers[peer]["dir"])
+            self.restarted[peer] = subprocess.Popen(self.peers[peer]["argv"], stdin=subprocess.DEVNULL)
+            self.peers[peer]["pid"] = self.restarted[peer].pid
+            self.dead.remove(peer)
+        for peer in peers:
+            eventually(lambda: self.status(peer=peer), "a restarted peer to answer")
+
+    def listens(self, peer):
+        try:
+            connect(self.peers[peer]["http"]).close()
+        except ConnectionError:
+            return False
+        return True
+
+    def healthy(self):
+        return [peer for peer in range(len(self.peers)) if peer not in self.frozen | self.dead]
+
+    def await_whole(self):
+        """Waits until every peer is up and no stripe is degraded."""
+
+        def whole():
+            status = self.status()
+            return status["peers"]["up"] == len(self.peers) and not status["stripes"]["degraded"]
+
+        eventually(whole, "a whole cluster")
+
+    # Requests
+
+    def request(self, path, body=None, content_type="application/json", peer=None, token=...):
+        """The reply's JSON, or its text if it is something else. Raises Refused."""
+        if peer is None:
+            healthy = self.healthy()
+            peer = healthy[next(self.turn) % len(healthy)]
+        token = self.token if token is ... else token
+        headers = {"Content-Type": content_type} | ({} if token is None else {"Authorization": f"Bearer {token}"})
+        body = body.encode() if isinstance(body, str) else body
+        with contextlib.closing(http.client.HTTPConnection(self.peers[peer]["http"], timeout=PATIENCE)) as link:
+            link.request("GET" if body is None else "POST", path, body, headers)
+            response = link.getresponse()
+            text = response.read().decode()
+        reply = json.loads(text) if response.getheader("Content-Type") == "application/json" else text
+        if response.status != 200:
+            raise Refused(response.status, reply["error"])
+        return reply
+
+    def ask(self, sql, snapshot=None, timeout_ms=PATIENCE * 1000 // 2, **options):
+        keys = {"sql": sql, "timeout_ms": timeout_ms} | ({} if snapshot is None else {"snapshot": snapshot})
+        return self.request("/v1/sql", json.dumps(keys), **options)
+
+    def rows(self, sql, **options):
+        return self.ask(sql, **options)["rows"]
+
+    def append(self, table, body, content_type=CSV, producer=None, sequence=None, **options):
+        query = "" if producer is None else f"?producer={producer}&sequence={sequence}"
+        return self.request(f"/v1/tables/{table}/rows{query}", body, content_type, **options)
+
+    def deliver(self, table, body, content_type=CSV):
+        """Appends as a careful producer does: again and again under one sequence, until acknowledged."""
+        producer = os.urandom(8).hex()
+        return eventually(lambda: self.append(table, body, content_type, producer, 1), "an acknowledgement")
+
+    def status(self, **options):
+        return self.request("/v1/status", **options)

@@ -1,0 +1,42 @@
+"""Fixtures. SHARDCOUNT names the binary to test, if it is not the release build of this tree."""
+import contextlib
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from cluster import Cluster
+
+
+@pytest.fixture(scope="session")
+def binary():
+    root = Path(__file__).resolve().parent.parent
+    target = root / os.environ.get("CARGO_TARGET_DIR", "target")
+    return Path(os.environ.get("SHARDCOUNT", target / "release/shardcount")).resolve()
+
+
+@contextlib.contextmanager
+def running(binary, directory, **options):
+    """A cluster whose logs are shown if a test fails, and whose files are removed in any case."""
+    try:
+        with Cluster(binary, directory, **options) as started:
+            yield started
+    finally:
+        for log in sorted(directory.glob("logs/*.log")):
+            print(*(f"{log.stem}: {line}" for line in log.read_text().splitlines()[-10:]), sep="\n")
+        shutil.rmtree(directory)
+
+
+@pytest.fixture(scope="module")
+def cluster(binary, tmp_path_factory):
+    """14 peers, shared by a module's tests. Each test makes its own tables, and leaves the peers healthy."""
+    with running(binary, tmp_path_factory.mktemp("cluster")) as started:
+        yield started
+
+
+@pytest.fixture
+def start_cluster(binary, tmp_path_factory):
+    """Starts a cluster for one test: start_cluster(peers=28, flags=["--cell-size", 14])."""
+    with contextlib.ExitStack() as stack:
+        yield lambda **options: stack.enter_context(running(binary, tmp_path_factory.mktemp("cluster"), **options))
