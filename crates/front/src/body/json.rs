@@ -1,0 +1,103 @@
+//! One JSON object a line. Values are taken as their source text, so no number passes through a double.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use serde::de::{self, Deserializer as _, MapAccess, Visitor};
+use serde_json::value::RawValue;
+
+use super::column::Value;
+use super::rows::Rows;
+use super::{BodyError, Flaw, Place, newlines};
+
+pub fn decode(text: &str, schema: &SchemaRef) -> Result<RecordBatch, BodyError> {
+    let rows = Rows::new(schema, newlines(text.as_bytes()) + 1);
+    let mut objects = Objects { rows, line: 0, given_on: vec![0; schema.fields().len()], refusal: None };
+    for line in text.lines() {
+        objects.line += 1;
+        if !line.trim_ascii().is_empty() {
+            objects.read(line)?;
+        }
+    }
+    Ok(objects.rows.finish())
+}
+
+struct Objects {
+    rows: Rows,
+    line: usize,
+    /// The last line that gave each column a value.
+    given_on: Vec<usize>,
+    /// Serde carries only its own errors, so ours waits here.
+    refusal: Option<BodyError>,
+}
+
+impl Objects {
+    fn read(&mut self, line: &str) -> Result<(), BodyError> {
+        let place = Place::Line(self.line);
+        self.rows.admit(1)?;
+        let mut parser = serde_json::Deserializer::from_str(line);
+        parser.deserialize_map(&mut *self).and_then(|()| parser.end()).map_err(|error| {
+            self.refusal.take().unwrap_or_else(|| BodyError::Value {
+                place,
+                column: format!("at byte {}", error.column()),
+                flaw: Flaw::Expected("one whole JSON object on the line"),
+            })
+        })?;
+        for (column, &line) in self.given_on.iter().enumerate() {
+            if line != self.line {
+                self.rows.push(place, column, Value::Null)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the column that the key names.
+    fn set(&mut self, key: &str, guess: usize, source: &str) -> Result<usize, BodyError> {
+        let place = Place::Line(self.line);
+        let column = self.rows.find(key, guess, place)?;
+        let blame = |flaw| self.rows.blame(place, column, flaw);
+        if std::mem::replace(&mut self.given_on[column], self.line) == self.line {
+            return Err(blame(Flaw::Repeated));
+        }
+        let text;
+        let value = match source.as_bytes()[0] {
+            b'n' => Value::Null,
+            b'"' => {
+                text = unquote(source).map_err(|_| blame(Flaw::Expected("valid escapes")))?;
+                Value::Text(&text)
+            }
+            _ => Value::Literal(source),
+        };
+        self.rows.push(place, column, value)?;
+        Ok(column)
+    }
+}
+
+impl<'de> Visitor<'de> for &mut Objects {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<(), M::Error> {
+        let mut guess = 0;
+        while let Some((key, value)) = map.next_entry::<&RawValue, &RawValue>()? {
+            match self.set(&unquote(key.get()).map_err(de::Error::custom)?, guess, value.get()) {
+                Ok(column) => guess = column + 1,
+                Err(refusal) => return Err(de::Error::custom(self.refusal.insert(refusal))),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn unquote(source: &str) -> serde_json::Result<Cow<'_, str>> {
+    if source.contains('\\') {
+        serde_json::from_str::<String>(source).map(Cow::Owned)
+    } else {
+        Ok(Cow::Borrowed(&source[1..source.len() - 1]))
+    }
+}

@@ -1,0 +1,110 @@
+//! Turns an append's body into a batch of the table's schema, or says which line and column is wrong.
+//!
+//! A value is stored exactly as it was sent or the whole body is refused: nothing wraps or rounds, save
+//! that a double is the nearest one and a time is cut to the microsecond. Every format feeds the same
+//! [`rows::Rows`], so they agree on what a value means and share one bound on memory.
+//!
+//! Parquet is not read here. [`parquet`] turns it into an Arrow stream first, in a process of its own.
+
+mod column;
+mod csv;
+mod ipc;
+mod json;
+pub mod parquet;
+mod rows;
+#[cfg(test)]
+mod tests;
+mod text;
+
+use std::fmt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+
+/// The most that one append's rows may take in memory, however small its body.
+const MAX_DECODED_BYTES: usize = 128 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    Csv,
+    Ndjson,
+    Arrow,
+}
+
+/// Where a bad row is, counted from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    Line(usize),
+    /// Binary formats have no lines.
+    Row(usize),
+    Schema,
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Line(line) => write!(f, "line {line}"),
+            Self::Row(row) => write!(f, "row {row}"),
+            Self::Schema => f.write_str("the body's schema"),
+        }
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BodyError {
+    #[error("{place}, column {column}: {flaw}; correct it and send the append again")]
+    Value { place: Place, column: String, flaw: Flaw },
+    #[error("the body cannot be read as {format}: {reason}")]
+    Unreadable { format: &'static str, reason: String },
+    #[error("the rows take over {} MiB in memory; send them in smaller appends", MAX_DECODED_BYTES >> 20)]
+    TooLarge,
+}
+
+/// What is wrong with one value. It never quotes the value, lest a record end up in somebody's log.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Flaw {
+    #[error("a value is required, as the column is NOT NULL")]
+    Null,
+    #[error("expected {0}")]
+    Expected(&'static str),
+    #[error("the value is out of range for the column's type")]
+    OutOfRange,
+    #[error("the value has more decimal places than the column's type")]
+    Inexact,
+    #[error("the table has no such column")]
+    Unknown,
+    #[error("the column is given twice")]
+    Repeated,
+    #[error("Arrow's {0} cannot be stored")]
+    Type(String),
+}
+
+/// Hostile bytes make this fail, but never panic or exhaust memory.
+pub fn decode(format: Format, body: &Bytes, schema: &SchemaRef) -> Result<RecordBatch, BodyError> {
+    match format {
+        Format::Csv => csv::decode(as_text(body)?, schema),
+        Format::Ndjson => json::decode(as_text(body)?, schema),
+        // The library asserts much of what it should check.
+        Format::Arrow => catch_unwind(AssertUnwindSafe(|| ipc::decode(body, schema)))
+            .unwrap_or_else(|_| Err(ipc::unreadable("its buffers do not fit its schema"))),
+    }
+}
+
+fn as_text(body: &[u8]) -> Result<&str, BodyError> {
+    let text = str::from_utf8(body).map_err(|error| {
+        let before = &body[..error.valid_up_to()];
+        let start = memchr::memrchr(b'\n', before).map_or(0, |newline| newline + 1);
+        BodyError::Value {
+            place: Place::Line(newlines(before) + 1),
+            column: format!("at byte {}", before.len() - start + 1),
+            flaw: Flaw::Expected("UTF-8"),
+        }
+    })?;
+    Ok(text.strip_prefix('\u{feff}').unwrap_or(text))
+}
+
+fn newlines(bytes: &[u8]) -> usize {
+    memchr::memchr_iter(b'\n', bytes).count()
+}

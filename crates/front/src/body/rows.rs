@@ -1,0 +1,99 @@
+//! The batch being built from a body: columns found by name, within a bound on memory.
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+
+use super::column::{Column, Value};
+use super::{BodyError, Flaw, MAX_DECODED_BYTES, Place};
+
+/// A name from a body is quoted in an error only this far.
+const MAX_QUOTED_CHARS: usize = 64;
+
+pub struct Rows {
+    schema: SchemaRef,
+    columns: Vec<Column>,
+    row_width: usize,
+    bytes: usize,
+}
+
+/// How a body's columns, in their order, map to the table's.
+pub struct Header {
+    pub given: Vec<usize>,
+    /// These are NULL in every row.
+    pub absent: Vec<usize>,
+}
+
+impl Rows {
+    pub fn new(schema: &SchemaRef, expected_rows: usize) -> Self {
+        let widths = schema.fields().iter().map(|field| field.data_type().primitive_width().unwrap_or(4));
+        let row_width: usize = widths.sum();
+        let capacity = expected_rows.min(MAX_DECODED_BYTES / 2 / row_width);
+        let columns = schema.fields().iter().map(|field| Column::new(field, capacity)).collect();
+        Self { schema: schema.clone(), columns, row_width, bytes: 0 }
+    }
+
+    /// The column of that name. `guess` is tried first, as names mostly come in the table's order.
+    pub fn find(&self, name: &str, guess: usize, place: Place) -> Result<usize, BodyError> {
+        let fields = self.schema.fields();
+        if fields.get(guess).is_some_and(|field| field.name() == name) {
+            return Ok(guess);
+        }
+        // SQL folds unquoted names to lower case, so `Region` in the DDL and in a header should meet.
+        (fields.iter().position(|field| field.name() == name))
+            .or_else(|| fields.iter().position(|field| field.name().eq_ignore_ascii_case(name)))
+            .ok_or_else(|| BodyError::Value {
+                place,
+                column: format!("{:?}", name.chars().take(MAX_QUOTED_CHARS).collect::<String>()),
+                flaw: Flaw::Unknown,
+            })
+    }
+
+    pub fn header<S: AsRef<str>>(
+        &self,
+        names: impl IntoIterator<Item = Result<S, BodyError>>,
+        place: Place,
+    ) -> Result<Header, BodyError> {
+        let mut given = Vec::new();
+        for name in names {
+            let column = self.find(name?.as_ref(), given.len(), place)?;
+            if given.contains(&column) {
+                return Err(self.blame(place, column, Flaw::Repeated));
+            }
+            given.push(column);
+        }
+        let absent: Vec<usize> = (0..self.columns.len()).filter(|column| !given.contains(column)).collect();
+        match absent.iter().find(|&&column| !self.schema.field(column).is_nullable()) {
+            Some(&column) => Err(self.blame(place, column, Flaw::Null)),
+            None => Ok(Header { given, absent }),
+        }
+    }
+
+    /// Must come before those rows' values are pushed.
+    pub fn admit(&mut self, rows: usize) -> Result<(), BodyError> {
+        self.charge(rows.saturating_mul(self.row_width))
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, place: Place, column: usize, value: Value<'_>) -> Result<(), BodyError> {
+        match self.columns[column].push(value) {
+            Ok(bytes) => self.charge(bytes),
+            Err(flaw) => Err(self.blame(place, column, flaw)),
+        }
+    }
+
+    #[inline]
+    fn charge(&mut self, bytes: usize) -> Result<(), BodyError> {
+        self.bytes = self.bytes.saturating_add(bytes);
+        if self.bytes > MAX_DECODED_BYTES { Err(BodyError::TooLarge) } else { Ok(()) }
+    }
+
+    #[cold]
+    pub fn blame(&self, place: Place, column: usize, flaw: Flaw) -> BodyError {
+        BodyError::Value { place, column: self.schema.field(column).name().clone(), flaw }
+    }
+
+    pub fn finish(self) -> RecordBatch {
+        RecordBatch::try_new(self.schema, self.columns.into_iter().map(Column::finish).collect())
+            .expect("every column was given one checked value for each row")
+    }
+}
