@@ -1,1 +1,46 @@
+//! How rows become symbols: schemas, families, zones, lines and slots.
+//!
+//! It knows nothing of disks, peers or queries.
 
+mod diagonal;
+mod directory;
+mod families;
+mod ids;
+mod labels;
+mod lane;
+mod name;
+mod schema;
+mod summary;
+mod texts;
+mod values;
+
+pub use code::{DATA, PARITY, Position, Slice, WIDTH};
+
+pub use diagonal::{Diagonal, MAX_FAMILIES};
+pub use directory::{Directory, HOUR, MAX_ZONE_LINES, MINUTE, Zone};
+pub use ids::{AppendId, ColumnId, Family, FamilySet, GroupId, Slot, SlotSet, Snapshot, StripeId, TableId};
+pub use labels::{Dictionary, LabelCounter, Labels, MAX_LABELS};
+pub use lane::{Lane, Part, join_sums};
+pub use name::{Digest, Entry, StripeName};
+pub use schema::{Column, Schema, SchemaError, Table, Type};
+pub use summary::Summary;
+pub use texts::{TextKey, Texts};
+pub use values::Values;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
+pub enum Error {
+    #[error("the rows do not match the table's columns")]
+    WrongColumns,
+    #[error("column {0} may not be NULL")]
+    NullValue(String),
+    #[error("a value of column {0} has too many digits")]
+    OutOfRange(String),
+    #[error("an append needs at least one row")]
+    NoRows,
+    #[error("the strings are too large to handle at once")]
+    TooLarge,
+    #[error("a label is newer than this peer's copy of the table")]
+    UnknownLabel,
+    #[error("the symbols are not those of any column")]
+    Malformed,
+}

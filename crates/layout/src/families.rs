@@ -1,0 +1,69 @@
+//! Default families, for a table of which only names and types are known.
+//!
+//! Most questions put to logs group wide numbers by labels and small integers, so those share the
+//! first family, and meet without traffic. Columns that look as if they identify someone are dealt
+//! over the other families, so that neighbours (a source and a destination) part. A wrong guess
+//! costs time or some discretion, but never invariant 1.
+
+use crate::{ColumnId, Schema, SchemaError, Type};
+
+/// The fewest with which any two families have five slots that may see both.
+const FAMILIES: usize = 4;
+
+#[rustfmt::skip]
+const IDENTIFYING: &[&str] = &[
+    "account", "addr", "address", "client", "customer", "email", "imei", "imsi", "ip", "login", "mac",
+    "msisdn", "phone", "session", "ssn", "subscriber", "uid", "uri", "url", "user", "username", "uuid",
+];
+const PROSE: &[&str] = &["agent", "body", "comment", "description", "detail", "message", "msg", "text"];
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Role {
+    Measure,
+    Key,
+    /// Seldom read beside the measures: prose, and times, for which zones mostly answer.
+    Aside,
+    Identity,
+}
+
+fn role(name: &str, ty: Type) -> Role {
+    let name = name.to_ascii_lowercase();
+    let mentions =
+        |words: &[&str]| name.split(|c: char| !c.is_alphabetic()).any(|word| words.contains(&word));
+    match ty {
+        Type::Timestamp => Role::Aside,
+        Type::Varchar if mentions(PROSE) => Role::Aside,
+        Type::Varchar | Type::Int | Type::BigInt if mentions(IDENTIFYING) => Role::Identity,
+        Type::BigInt if mentions(&["id"]) => Role::Identity,
+        Type::BigInt | Type::Decimal { .. } | Type::Double => Role::Measure,
+        Type::Boolean | Type::SmallInt | Type::Int | Type::Varchar | Type::Date => Role::Key,
+    }
+}
+
+pub(crate) fn choose(schema: &Schema) -> Result<Vec<Vec<ColumnId>>, SchemaError> {
+    let role_of = |id: &ColumnId| role(&schema.column(*id).name, schema.column(*id).ty);
+    let mut private: Vec<ColumnId> = schema.ids().filter(|id| !schema.index().contains(id)).collect();
+    let count = private.len().min(FAMILIES);
+    if count < schema.fewest_families() {
+        return Err(SchemaError::FamilyExposed);
+    }
+    private.sort_by_key(role_of);
+
+    let most = schema.largest_family();
+    let wanted = private.iter().filter(|id| role_of(id) <= Role::Key).count();
+    let rest = private.split_off(wanted.clamp(1, most.min(private.len() - (count - 1))));
+    let mut families = vec![private];
+    families.resize(count, Vec::new());
+
+    // Identities first, so that they part as far as they can.
+    let (identities, others): (Vec<_>, Vec<_>) = rest.iter().partition(|id| role_of(id) == Role::Identity);
+    for id in identities.into_iter().chain(others) {
+        let open = (1..count).filter(|&family| families[family].len() < most);
+        let family = open.min_by_key(|&family| families[family].len()).unwrap_or(0);
+        families[family].push(id);
+    }
+    for &id in schema.index() {
+        families.iter_mut().find(|family| family.len() < most).expect("two halves hold all").push(id);
+    }
+    Ok(families)
+}

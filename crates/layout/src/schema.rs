@@ -1,0 +1,237 @@
+//! A table's columns, their types, and how they fall into families.
+
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, SchemaRef, TimeUnit};
+use serde::{Deserialize, Serialize};
+
+use crate::diagonal::MAX_FAMILIES;
+use crate::{ColumnId, Diagonal, Family, FamilySet, Labels, TableId, families};
+
+pub const MAX_COLUMNS: usize = 512;
+pub const MAX_INDEX_COLUMNS: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Type {
+    Boolean,
+    SmallInt,
+    Int,
+    BigInt,
+    Decimal { precision: u8, scale: u8 },
+    Double,
+    Varchar,
+    Date,
+    Timestamp,
+}
+
+impl Type {
+    pub fn arrow(self) -> DataType {
+        match self {
+            Type::Boolean => DataType::Boolean,
+            Type::SmallInt => DataType::Int16,
+            Type::Int => DataType::Int32,
+            Type::BigInt => DataType::Int64,
+            Type::Decimal { precision, scale } => DataType::Decimal128(precision, scale as i8),
+            Type::Double => DataType::Float64,
+            Type::Varchar => DataType::Utf8,
+            Type::Date => DataType::Date32,
+            Type::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
+        }
+    }
+
+    /// Whether values are ordered as their words are.
+    pub fn is_integer_like(self) -> bool {
+        !matches!(self, Type::Double | Type::Varchar)
+    }
+}
+
+impl fmt::Display for Type {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Type::Boolean => "BOOLEAN",
+            Type::SmallInt => "SMALLINT",
+            Type::Int => "INT",
+            Type::BigInt => "BIGINT",
+            Type::Decimal { precision, scale } => return write!(f, "DECIMAL({precision},{scale})"),
+            Type::Double => "DOUBLE",
+            Type::Varchar => "VARCHAR",
+            Type::Date => "DATE",
+            Type::Timestamp => "TIMESTAMP",
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Column {
+    pub name: String,
+    pub ty: Type,
+    pub nullable: bool,
+    pub family: Family,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum SchemaError {
+    #[error("a table needs 2 to {MAX_COLUMNS} columns, so that no peer holds a whole record")]
+    ColumnCount,
+    #[error("column {0} is named twice")]
+    Repeated(String),
+    #[error("there is no column {0}")]
+    UnknownColumn(String),
+    #[error("column {0} must be a DECIMAL of 1 to 18 digits, with a scale no larger than that")]
+    BadDecimal(String),
+    #[error("column {0} is in no family: put every column in one, or declare none")]
+    NoFamily(String),
+    #[error("this table needs {least} to {MAX_FAMILIES} families")]
+    FamilyCount { least: usize },
+    #[error("a family of this table may hold at most {most} columns")]
+    FamilyTooLarge { most: usize },
+    #[error(
+        "every family needs a column that is not an index column, as all peers see those columns' bounds"
+    )]
+    FamilyExposed,
+    #[error("column {0} cannot be an index column, as it is a DOUBLE or a VARCHAR")]
+    BadIndex(String),
+    #[error("a table may have at most {MAX_INDEX_COLUMNS} index columns")]
+    IndexCount,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schema {
+    columns: Vec<Column>,
+    families: u8,
+    time: Option<ColumnId>,
+    index: Vec<ColumnId>,
+}
+
+impl Schema {
+    /// Columns are `(name, type, nullable)`. Without `families`, they are chosen from names and types.
+    pub fn new(
+        columns: Vec<(String, Type, bool)>,
+        families: Option<Vec<Vec<String>>>,
+        index: Vec<String>,
+    ) -> Result<Schema, SchemaError> {
+        if !(2..=MAX_COLUMNS).contains(&columns.len()) {
+            return Err(SchemaError::ColumnCount);
+        }
+        let mut schema = Schema { columns: Vec::new(), families: 0, time: None, index: Vec::new() };
+        for (name, ty, nullable) in columns {
+            if schema.find(&name).is_some() {
+                return Err(SchemaError::Repeated(name));
+            }
+            if matches!(ty, Type::Decimal { precision, scale } if !(1..=18).contains(&precision) || scale > precision)
+            {
+                return Err(SchemaError::BadDecimal(name));
+            }
+            schema.columns.push(Column { name, ty, nullable, family: Family(0) });
+        }
+        schema.time = schema.ids().find(|&id| schema.column(id).ty == Type::Timestamp);
+        schema.set_index(index)?;
+        let families = match families {
+            Some(named) => named.into_iter().map(|names| schema.resolve(names)).collect::<Result<_, _>>()?,
+            None => families::choose(&schema)?,
+        };
+        schema.set_families(&families)?;
+        Ok(schema)
+    }
+
+    fn resolve(&self, names: Vec<String>) -> Result<Vec<ColumnId>, SchemaError> {
+        names.into_iter().map(|name| self.find(&name).ok_or(SchemaError::UnknownColumn(name))).collect()
+    }
+
+    fn set_index(&mut self, names: Vec<String>) -> Result<(), SchemaError> {
+        for id in self.resolve(names)? {
+            if !self.column(id).ty.is_integer_like() {
+                return Err(SchemaError::BadIndex(self.column(id).name.clone()));
+            }
+            // Zones bound the time already, and only to the minute, as they should.
+            if Some(id) != self.time && !self.index.contains(&id) {
+                self.index.push(id);
+            }
+        }
+        if self.index.len() > MAX_INDEX_COLUMNS { Err(SchemaError::IndexCount) } else { Ok(()) }
+    }
+
+    fn set_families(&mut self, families: &[Vec<ColumnId>]) -> Result<(), SchemaError> {
+        let (least, most) = (self.fewest_families(), self.largest_family());
+        if !(least..=MAX_FAMILIES).contains(&families.len()) {
+            return Err(SchemaError::FamilyCount { least });
+        }
+        self.families = families.len() as u8;
+        let mut placed = vec![false; self.columns.len()];
+        for (family, ids) in families.iter().enumerate() {
+            if ids.len() > most {
+                return Err(SchemaError::FamilyTooLarge { most });
+            }
+            if ids.iter().all(|id| self.index.contains(id)) {
+                return Err(SchemaError::FamilyExposed);
+            }
+            for id in ids {
+                let column = &mut self.columns[usize::from(id.0)];
+                if std::mem::replace(&mut placed[usize::from(id.0)], true) {
+                    return Err(SchemaError::Repeated(column.name.clone()));
+                }
+                column.family = Family(family as u8);
+            }
+        }
+        match placed.iter().position(|placed| !placed) {
+            Some(left_out) => Err(SchemaError::NoFamily(self.columns[left_out].name.clone())),
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn fewest_families(&self) -> usize {
+        self.columns.len().min(3)
+    }
+
+    pub(crate) fn largest_family(&self) -> usize {
+        self.columns.len().div_ceil(2)
+    }
+
+    pub fn columns(&self) -> &[Column] {
+        &self.columns
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = ColumnId> + Clone + use<> {
+        (0..self.columns.len() as u16).map(ColumnId)
+    }
+
+    pub fn column(&self, id: ColumnId) -> &Column {
+        &self.columns[usize::from(id.0)]
+    }
+
+    pub fn find(&self, name: &str) -> Option<ColumnId> {
+        self.ids().find(|&id| self.column(id).name == name)
+    }
+
+    /// The first `TIMESTAMP` column.
+    pub fn time(&self) -> Option<ColumnId> {
+        self.time
+    }
+
+    /// The columns, besides the time, that appends are sorted by and that zones have bounds on.
+    pub fn index(&self) -> &[ColumnId] {
+        &self.index
+    }
+
+    pub fn families_of(&self, columns: &[ColumnId]) -> FamilySet {
+        columns.iter().map(|&id| self.column(id).family).collect()
+    }
+
+    pub fn diagonal(&self) -> Diagonal {
+        Diagonal::new(self.families.into())
+    }
+
+    pub fn arrow(&self) -> SchemaRef {
+        let field = |column: &Column| Field::new(&column.name, column.ty.arrow(), column.nullable);
+        Arc::new(arrow::datatypes::Schema::new(self.columns.iter().map(field).collect::<Vec<_>>()))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Table {
+    pub id: TableId,
+    pub name: String,
+    pub schema: Schema,
+    pub labels: Labels,
+}

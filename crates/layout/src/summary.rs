@@ -1,0 +1,36 @@
+//! What the catalog knows of an append or a stripe.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub rows: u64,
+    pub lines: u64,
+    /// Microseconds, ends included, rounded outward to the minute. `None` if no row has a time.
+    pub time: Option<(i64, i64)>,
+    /// Whether some rows have no time.
+    pub untimed: bool,
+    /// Whether every zone that has times lies within one hour.
+    pub hourly: bool,
+}
+
+impl Default for Summary {
+    fn default() -> Summary {
+        Summary { rows: 0, lines: 0, time: None, untimed: false, hourly: true }
+    }
+}
+
+impl Summary {
+    pub fn merge(&mut self, other: &Summary) {
+        self.rows += other.rows;
+        self.lines += other.lines;
+        self.time = hull(self.time, other.time);
+        self.untimed |= other.untimed;
+        self.hourly &= other.hourly;
+    }
+}
+
+/// The smallest range that covers both.
+pub(crate) fn hull(a: Option<(i64, i64)>, b: Option<(i64, i64)>) -> Option<(i64, i64)> {
+    a.into_iter().chain(b).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
+}

@@ -1,0 +1,233 @@
+//! Strings as integer tags, and bytes on a heap for those that need more.
+//!
+//! | tag | string |
+//! | --- | --- |
+//! | below -1 | `-1 - tag` opaque bytes on the heap |
+//! | -1 | an IPv6 address, 16 bytes on the heap |
+//! | 0 | the empty string; also NULL and padding |
+//! | 1 and up | label `tag - 1` |
+//! | 65,536 and up | the IPv4 address `tag - 65536` |
+//!
+//! An address is coded as one only if it prints back exactly the same.
+
+use std::fmt::Write;
+use std::net::{Ipv4Addr, Ipv6Addr};
+
+use arrow::array::{StringArray, StringBuilder};
+use arrow::buffer::NullBuffer;
+
+use crate::{Dictionary, Error};
+
+const IPV6: i64 = -1;
+const FIRST_IPV4: i64 = 1 << 16;
+
+/// A string in its cheapest form. Under one dictionary, strings are equal just when their keys are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum TextKey<'a> {
+    /// The empty string, a label or an IPv4 address. Never negative.
+    Tag(i64),
+    Ipv6([u8; 16]),
+    Opaque(&'a [u8]),
+}
+
+impl<'a> TextKey<'a> {
+    pub fn of(text: &'a str, labels: &Dictionary) -> TextKey<'a> {
+        if text.is_empty() {
+            TextKey::Tag(0)
+        } else if let Some(address) = ipv4(text) {
+            TextKey::Tag(FIRST_IPV4 + i64::from(address))
+        } else if let Some(id) = labels.id(text) {
+            TextKey::Tag(i64::from(id) + 1)
+        } else {
+            ipv6(text).map_or(TextKey::Opaque(text.as_bytes()), TextKey::Ipv6)
+        }
+    }
+
+    /// Appends the string to `out`.
+    pub fn write(self, labels: &Dictionary, out: &mut impl Write) -> Result<(), Error> {
+        let written = match self {
+            TextKey::Tag(0) => Ok(()),
+            TextKey::Tag(tag @ 1..FIRST_IPV4) => {
+                out.write_str(labels.text(tag as u32 - 1).ok_or(Error::UnknownLabel)?)
+            }
+            TextKey::Tag(_) => write_ipv4(self.ipv4().ok_or(Error::Malformed)?, out),
+            TextKey::Ipv6(octets) => write!(out, "{}", Ipv6Addr::from(octets)),
+            TextKey::Opaque(bytes) => out.write_str(str::from_utf8(bytes).map_err(|_| Error::Malformed)?),
+        };
+        written.map_err(|_| Error::TooLarge)
+    }
+
+    pub fn ipv4(self) -> Option<Ipv4Addr> {
+        let TextKey::Tag(tag) = self else { return None };
+        u32::try_from(tag.checked_sub(FIRST_IPV4)?).ok().map(Ipv4Addr::from)
+    }
+
+    pub(crate) fn tag(self) -> i64 {
+        match self {
+            TextKey::Tag(tag) => tag,
+            TextKey::Ipv6(_) => IPV6,
+            TextKey::Opaque(bytes) => -1 - bytes.len() as i64,
+        }
+    }
+
+    pub(crate) fn heap(&self) -> &[u8] {
+        match self {
+            TextKey::Tag(_) => &[],
+            TextKey::Ipv6(octets) => octets,
+            TextKey::Opaque(bytes) => bytes,
+        }
+    }
+}
+
+/// How many bytes of the heap a tag owns.
+pub(crate) fn heap_len(tag: i64) -> usize {
+    match tag {
+        0.. => 0,
+        IPV6 => 16,
+        _ => (-1 - tag) as usize,
+    }
+}
+
+/// The standard parser takes only the printed form: it refuses leading zeros.
+fn ipv4(text: &str) -> Option<u32> {
+    if !text.starts_with(|first: char| first.is_ascii_digit()) {
+        return None;
+    }
+    text.parse::<Ipv4Addr>().ok().map(u32::from)
+}
+
+fn ipv6(text: &str) -> Option<[u8; 16]> {
+    if text.len() > 45 || !text.bytes().take(5).any(|byte| byte == b':') {
+        return None;
+    }
+    let address: Ipv6Addr = text.parse().ok()?;
+    (address.to_string() == text).then(|| address.octets())
+}
+
+/// Several times faster than `Display`, and a `LIKE` on addresses prints every row.
+fn write_ipv4(address: Ipv4Addr, out: &mut impl Write) -> std::fmt::Result {
+    let (mut text, mut len) = ([b'.'; 16], 0);
+    for octet in address.octets() {
+        for (digit, shown) in
+            [(octet / 100, octet >= 100), (octet / 10 % 10, octet >= 10), (octet % 10, true)]
+        {
+            text[len] = b'0' + digit;
+            len += usize::from(shown);
+        }
+        len += 1;
+    }
+    out.write_str(str::from_utf8(&text[..len - 1]).expect("digits and dots are ASCII"))
+}
+
+/// Some rows of a `VARCHAR` column.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Texts {
+    tags: Vec<i64>,
+    nulls: Option<NullBuffer>,
+    heap: Vec<u8>,
+    /// Where each row's bytes start. Empty when the heap is.
+    starts: Vec<u32>,
+}
+
+impl Texts {
+    /// `heap` holds the bytes of just these rows, in order.
+    pub(crate) fn new(tags: Vec<i64>, nulls: Option<NullBuffer>, heap: Vec<u8>) -> Result<Texts, Error> {
+        u32::try_from(heap.len()).map_err(|_| Error::TooLarge)?;
+        let (mut starts, mut end) = (Vec::new(), 0usize);
+        if any_on_heap(&tags) {
+            starts.extend(tags.iter().map(|&tag| {
+                let start = end;
+                end = end.saturating_add(heap_len(tag));
+                start as u32
+            }));
+        }
+        if end == heap.len() { Ok(Texts { tags, nulls, heap, starts }) } else { Err(Error::Malformed) }
+    }
+
+    /// The rows as an append would code them.
+    pub fn from_strings<'a>(
+        strings: impl IntoIterator<Item = Option<&'a str>>,
+        labels: &Dictionary,
+    ) -> Result<Texts, Error> {
+        let (mut tags, mut valid, mut heap) = (Vec::new(), Vec::new(), Vec::new());
+        for text in strings {
+            let key = TextKey::of(text.unwrap_or_default(), labels);
+            tags.push(key.tag());
+            valid.push(text.is_some());
+            heap.extend_from_slice(key.heap());
+        }
+        Texts::new(tags, valid.contains(&false).then(|| valid.into()), heap)
+    }
+
+    pub fn len(&self) -> usize {
+        self.tags.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.tags.is_empty()
+    }
+
+    /// A tag that is not negative is its row's [`TextKey::Tag`]. A NULL row's is 0.
+    pub fn tags(&self) -> &[i64] {
+        &self.tags
+    }
+
+    pub fn nulls(&self) -> Option<&NullBuffer> {
+        self.nulls.as_ref()
+    }
+
+    /// Whether no tag is negative, so that the tags alone tell the rows apart.
+    pub fn is_all_tags(&self) -> bool {
+        self.heap.is_empty()
+    }
+
+    pub(crate) fn heap(&self) -> &[u8] {
+        &self.heap
+    }
+
+    pub(crate) fn heap_of(&self, row: usize) -> &[u8] {
+        self.starts.get(row).map_or(&[], |&start| &self.heap[start as usize..][..heap_len(self.tags[row])])
+    }
+
+    /// The row's canonical key: a string stored before it became a label gets the label's key.
+    #[inline]
+    pub fn key(&self, row: usize, labels: &Dictionary) -> TextKey<'_> {
+        match self.stored(row) {
+            TextKey::Opaque(bytes) if !labels.is_empty() => {
+                let id = str::from_utf8(bytes).ok().and_then(|text| labels.id(text));
+                id.map_or(TextKey::Opaque(bytes), |id| TextKey::Tag(i64::from(id) + 1))
+            }
+            key => key,
+        }
+    }
+
+    #[inline]
+    fn stored(&self, row: usize) -> TextKey<'_> {
+        match self.tags[row] {
+            tag @ 0.. => TextKey::Tag(tag),
+            IPV6 => TextKey::Ipv6(self.heap_of(row).try_into().expect("the tag owns 16 bytes")),
+            _ => TextKey::Opaque(self.heap_of(row)),
+        }
+    }
+
+    pub fn to_arrow(&self, labels: &Dictionary) -> Result<StringArray, Error> {
+        // Arrow's offsets are 32 bits, and no tag prints longer than a label.
+        if self.heap.len() + self.len() * crate::labels::MAX_LABEL_BYTES > i32::MAX as usize {
+            return Err(Error::TooLarge);
+        }
+        let mut strings = StringBuilder::with_capacity(self.len(), self.heap.len() + 8 * self.len());
+        for row in 0..self.len() {
+            if self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
+                strings.append_null();
+            } else {
+                self.stored(row).write(labels, &mut strings)?;
+                strings.append_value("");
+            }
+        }
+        Ok(strings.finish())
+    }
+}
+
+pub(crate) fn any_on_heap(tags: &[i64]) -> bool {
+    tags.iter().fold(0, |signs, tag| signs | tag) < 0
+}
