@@ -1,1 +1,101 @@
+//! Everything that a peer takes from its machine: disk, network, randomness, the wall clock and threads.
+//!
+//! Peer-side crates reach these only through a [`Host`], and take monotonic time only from `tokio::time`.
+//! Given other implementations of [`Disk`], [`Network`] and [`Machine`], the same code therefore runs in a
+//! simulation that a seed replays. This crate knows nothing of what is stored or sent.
 
+mod disk;
+mod machine;
+mod network;
+mod pool;
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use tokio::sync::oneshot;
+
+pub use disk::{Disk, File, LocalDisk};
+pub use machine::{Job, LocalMachine, Machine, Priority};
+pub use network::{Listener, Network, Stream, Tcp};
+
+/// One peer's surroundings.
+#[derive(Clone)]
+pub struct Host {
+    disk: Arc<dyn Disk>,
+    network: Arc<dyn Network>,
+    machine: Arc<dyn Machine>,
+}
+
+impl Host {
+    pub fn new(disk: Arc<dyn Disk>, network: Arc<dyn Network>, machine: Arc<dyn Machine>) -> Self {
+        Self { disk, network, machine }
+    }
+
+    /// This machine, storing under `dir`, which is made with the first file.
+    pub fn real(dir: impl Into<PathBuf>) -> Self {
+        Self::new(Arc::new(LocalDisk::new(dir)), Arc::new(Tcp), Arc::new(LocalMachine::default()))
+    }
+
+    pub fn disk(&self) -> &Arc<dyn Disk> {
+        &self.disk
+    }
+
+    pub fn network(&self) -> &Arc<dyn Network> {
+        &self.network
+    }
+
+    /// On a real host, good enough for secrets.
+    pub fn random(&self) -> u64 {
+        self.machine.random()
+    }
+
+    /// For showing to people and for expiry. No promise about data may depend on it.
+    pub fn wall_clock(&self) -> SystemTime {
+        self.machine.wall_clock()
+    }
+
+    /// How many pieces of work [`Host::compute`] runs side by side.
+    pub fn cores(&self) -> usize {
+        self.machine.cores()
+    }
+
+    /// Runs `work`, which waits for the disk, off the I/O thread. It starts now, and runs to its end even if
+    /// the future is dropped.
+    pub fn blocking<T, F>(&self, work: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (done, outcome) = oneshot::channel();
+        self.machine.run_blocking(Box::new(move || drop(done.send(catch_unwind(AssertUnwindSafe(work))))));
+        finished(outcome)
+    }
+
+    /// Queues `work` for the compute pool now. It is skipped if the future is dropped before its turn.
+    pub fn compute<T, F>(&self, priority: Priority, work: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (done, outcome) = oneshot::channel();
+        let job = move || {
+            if !done.is_closed() {
+                drop(done.send(catch_unwind(AssertUnwindSafe(work))));
+            }
+        };
+        self.machine.run_compute(priority, Box::new(job));
+        finished(outcome)
+    }
+}
+
+/// A panic in the work is the caller's panic.
+async fn finished<T>(outcome: oneshot::Receiver<std::thread::Result<T>>) -> T {
+    match outcome.await {
+        Ok(Ok(value)) => value,
+        Ok(Err(panic)) => resume_unwind(panic),
+        // Jobs are thrown away only when the runtime is going, and the caller with it.
+        Err(_) => std::future::pending().await,
+    }
+}

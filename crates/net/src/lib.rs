@@ -1,1 +1,159 @@
+//! Calls between peers, and what they reveal about each peer's health.
+//!
+//! Two peers that talk share one connection, made on first use and closed when idle. A call is never sent
+//! twice and has no timeout: the caller knows best when to give up, and hedges on [`Net::stalled`]. Calls are
+//! not ordered. This crate knows nothing of what the requests mean, nor of who belongs to the cluster beyond
+//! whose certificate is valid.
 
+mod call;
+mod connection;
+mod driver;
+mod frame;
+mod handshake;
+mod health;
+pub mod identity;
+mod link;
+mod outbox;
+mod read_ahead;
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use host::Host;
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+pub use call::{Meter, NetError, Received, Request};
+pub use frame::MAX_MESSAGE_BYTES;
+pub use health::Health;
+use identity::{Authority, Credentials};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PeerId(pub u32);
+
+impl Display for PeerId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "p{}", self.0)
+    }
+}
+
+#[derive(Clone)]
+pub struct Config {
+    pub id: PeerId,
+    pub listen: String,
+    /// Where others reach this peer, if not where it listens.
+    pub advertise: Option<String>,
+    /// Without credentials nothing is encrypted and anyone may claim any id: that is for simulations.
+    pub credentials: Option<Credentials>,
+}
+
+/// Totals since the peer started.
+#[derive(Clone, Copy, Debug)]
+pub struct Traffic {
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    pub stalls: u64,
+    /// Open now.
+    pub connections: usize,
+}
+
+#[derive(Clone)]
+pub struct Net(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    hello: handshake::Hello,
+    tls: Option<identity::Tls>,
+    links: RwLock<BTreeMap<PeerId, Arc<link::Link>>>,
+    handlers: RwLock<BTreeMap<frame::Method, Arc<dyn call::Handler>>>,
+    observer: RwLock<Option<call::Observer>>,
+    patience: Mutex<health::Patience>,
+    stopped: watch::Sender<bool>,
+    bytes_sent: AtomicU64,
+    bytes_received: AtomicU64,
+    stalls: AtomicU64,
+}
+
+impl Net {
+    /// Listens until [`Net::shutdown`] or the end of the runtime.
+    pub async fn start(config: Config, host: Host) -> io::Result<Self> {
+        let tls = config.credentials.map(|credentials| identity::Tls::new(&credentials, config.id));
+        let tls = tls.transpose().map_err(io::Error::other)?;
+        let listener = host.network().listen(&config.listen).await?;
+        let address = config.advertise.map_or_else(|| listener.address(), Ok)?;
+        let net = Self(Arc::new(Shared {
+            hello: handshake::Hello { id: config.id, incarnation: host.random(), address },
+            host,
+            tls,
+            links: RwLock::default(),
+            handlers: RwLock::default(),
+            observer: RwLock::default(),
+            patience: Mutex::default(),
+            stopped: watch::Sender::new(false),
+            bytes_sent: AtomicU64::new(0),
+            bytes_received: AtomicU64::new(0),
+            stalls: AtomicU64::new(0),
+        }));
+        net.spawn(net.clone().accept(listener));
+        Ok(net)
+    }
+
+    /// For tests: peers 0, 1, ... on loopback ports, under a new authority, all knowing each other's addresses.
+    pub async fn loopback(host: &Host, peers: u32) -> io::Result<Vec<Self>> {
+        let authority = Authority::generate().map_err(io::Error::other)?;
+        let mut nets = Vec::new();
+        for id in (0..peers).map(PeerId) {
+            let credentials = Some(authority.issue(id).map_err(io::Error::other)?);
+            let config = Config { id, listen: "127.0.0.1:0".into(), advertise: None, credentials };
+            nets.push(Self::start(config, host.clone()).await?);
+        }
+        for net in &nets {
+            nets.iter().for_each(|other| net.learn(other.me(), other.address()));
+        }
+        Ok(nets)
+    }
+
+    pub fn me(&self) -> PeerId {
+        self.0.hello.id
+    }
+
+    /// Where others reach this peer.
+    pub fn address(&self) -> &str {
+        &self.0.hello.address
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        Traffic {
+            bytes_sent: self.0.bytes_sent.load(Relaxed),
+            bytes_received: self.0.bytes_received.load(Relaxed),
+            stalls: self.0.stalls.load(Relaxed),
+            connections: self.0.links.read().values().map(|link| link.connections()).sum(),
+        }
+    }
+
+    /// Leaves the network as a killed process would: connections close, handlers stop, and calls fail.
+    pub fn shutdown(&self) {
+        self.0.stopped.send_replace(true);
+        let handlers = std::mem::take(&mut *self.0.handlers.write());
+        drop(handlers);
+    }
+
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let net = self.clone();
+        tokio::spawn(async move { net.until_stopped(task).await });
+    }
+
+    /// Tasks clean up by being dropped.
+    async fn until_stopped(&self, task: impl Future<Output = ()>) {
+        let mut stopped = self.0.stopped.subscribe();
+        tokio::select! {
+            biased;
+            _ = stopped.wait_for(|&stopped| stopped) => {}
+            () = task => {}
+        }
+    }
+}

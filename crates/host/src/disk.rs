@@ -1,0 +1,155 @@
+//! A peer's directory. Every call blocks.
+//!
+//! What survives a power loss is what POSIX promises and no more: a file's bytes after [`File::sync`], and its
+//! name (or its absence) after [`Disk::sync_dir`] of the directory that holds it.
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+/// Names are relative to the peer's directory, with `/` between parts; `""` is the directory itself.
+pub trait Disk: Send + Sync + 'static {
+    /// Opens an existing file for reading and writing.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Makes an empty file, emptying any of that name. Missing directories are made, durably.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Atomically replaces `to`.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Those who have the file open can still read it.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// The sorted names in `dir`, without `dir` in front. A missing directory is empty.
+    fn list(&self, dir: &str) -> io::Result<Vec<String>>;
+    fn sync_dir(&self, dir: &str) -> io::Result<()>;
+    fn free_bytes(&self) -> io::Result<u64>;
+}
+
+#[expect(clippy::len_without_is_empty)]
+pub trait File: Send + Sync + 'static {
+    /// Fills all of `buffer`, or fails with `UnexpectedEof`.
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Writes all of `bytes`.
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    fn len(&self) -> io::Result<u64>;
+    fn set_len(&self, len: u64) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+}
+
+pub struct LocalDisk {
+    root: PathBuf,
+}
+
+impl LocalDisk {
+    pub fn new(root: impl Into<PathBuf>) -> Self {
+        // The dot gives a bare relative name a parent that can be synced.
+        Self { root: Path::new(".").join(root.into()) }
+    }
+
+    fn made(&self, dir: &str) -> io::Result<PathBuf> {
+        let path = self.root.join(dir);
+        make_dir(&path)?;
+        Ok(path)
+    }
+}
+
+fn make_dir(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    make_dir(parent)?;
+    fs::create_dir_all(path)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+fn dir_of(name: &str) -> &str {
+    name.rsplit_once('/').map_or("", |(dir, _)| dir)
+}
+
+impl Disk for LocalDisk {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(LocalFile(fs::File::options().read(true).write(true).open(self.root.join(name))?)))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.made(dir_of(name))?;
+        let file =
+            fs::File::options().read(true).write(true).create(true).truncate(true).open(self.root.join(name));
+        Ok(Arc::new(LocalFile(file?)))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.made(dir_of(to))?;
+        fs::rename(self.root.join(from), self.root.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.root.join(name))
+    }
+
+    fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+        let entries = match fs::read_dir(self.root.join(dir)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries?,
+        };
+        let mut names = entries
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect::<io::Result<Vec<_>>>()?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn sync_dir(&self, dir: &str) -> io::Result<()> {
+        fs::File::open(self.made(dir)?)?.sync_all()
+    }
+
+    #[allow(clippy::useless_conversion, reason = "the widths differ between systems")]
+    fn free_bytes(&self) -> io::Result<u64> {
+        let stats = nix::sys::statvfs::statvfs(&self.made("")?)?;
+        Ok(u64::from(stats.blocks_available()) * u64::from(stats.fragment_size()))
+    }
+}
+
+struct LocalFile(fs::File);
+
+impl File for LocalFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    fn len(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn set_len(&self, len: u64) -> io::Result<()> {
+        self.0.set_len(len)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_is_written_renamed_listed_and_read_in_a_directory_that_did_not_exist() -> io::Result<()> {
+        let root = tempfile::tempdir()?;
+        let disk = LocalDisk::new(root.path().join("peer"));
+        assert!(disk.list("stripes")?.is_empty());
+        disk.create("scratch/a")?.write_at(b"fragment", 2)?;
+        disk.rename("scratch/a", "stripes/7")?;
+        disk.sync_dir("stripes")?;
+        assert_eq!(disk.list("stripes")?, ["7"]);
+
+        let (file, mut bytes) = (disk.open("stripes/7")?, [0; 8]);
+        file.read_at(&mut bytes, 2)?;
+        assert_eq!(&bytes, b"fragment");
+        assert_eq!(file.read_at(&mut bytes, 3).unwrap_err().kind(), ErrorKind::UnexpectedEof);
+        Ok(())
+    }
+}

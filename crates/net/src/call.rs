@@ -1,0 +1,178 @@
+//! Typed requests, and the handlers that serve them.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::connection::Outcome;
+use crate::frame::{self, MAX_MESSAGE_BYTES, Method, Refusal};
+use crate::{Net, PeerId};
+
+pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+    /// Names the request on the wire. A change of its encoding needs a new name.
+    const NAME: &'static str;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum NetError {
+    #[error("{0} cannot be reached")]
+    Unreachable(PeerId),
+    #[error("{0} does not serve this request: it is still starting, or runs another version")]
+    NotServed(PeerId),
+    #[error("the connection to {0} was lost before the reply")]
+    Lost(PeerId),
+    #[error("too much is waiting on the connection to {0}")]
+    Overloaded(PeerId),
+    #[error("a message to or from {0} is too large")]
+    TooLarge(PeerId),
+    #[error("a message to or from {0} could not be read, or its handler failed")]
+    Garbled(PeerId),
+}
+
+impl NetError {
+    /// Whether the handler surely never saw the request. After any other error it may have run.
+    pub fn never_arrived(self) -> bool {
+        matches!(self, Self::Unreachable(_) | Self::NotServed(_))
+    }
+
+    pub(crate) fn refused(peer: PeerId, refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::NotServed => Self::NotServed(peer),
+            Refusal::Overloaded => Self::Overloaded(peer),
+            Refusal::TooLarge => Self::TooLarge(peer),
+            Refusal::Garbled => Self::Garbled(peer),
+        }
+    }
+}
+
+/// Counts the bytes of some calls, both ways, with their framing but not TLS's. Clones share the count.
+#[derive(Clone, Debug, Default)]
+pub struct Meter(Arc<AtomicU64>);
+
+impl Meter {
+    pub fn add(&self, bytes: u64) {
+        self.0.fetch_add(bytes, Relaxed);
+    }
+
+    pub fn total(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+/// A request or a reply from another peer, still in postcard.
+pub struct Received<'a> {
+    pub from: PeerId,
+    /// The request's [`Request::NAME`].
+    pub name: &'static str,
+    pub is_reply: bool,
+    pub payload: &'a [u8],
+}
+
+pub(crate) type Observer = Arc<dyn Fn(Received<'_>) + Send + Sync>;
+
+pub(crate) trait Handler: Any + Send + Sync {
+    fn name(&self) -> &'static str;
+    fn handle(&self, from: PeerId, payload: &[u8]) -> Result<BoxFuture<'static, Outcome>, Refusal>;
+}
+
+struct Typed<R: Request>(Box<dyn Fn(PeerId, R) -> BoxFuture<'static, R::Reply> + Send + Sync>);
+
+impl<R: Request> Handler for Typed<R> {
+    fn name(&self) -> &'static str {
+        R::NAME
+    }
+
+    fn handle(&self, from: PeerId, payload: &[u8]) -> Result<BoxFuture<'static, Outcome>, Refusal> {
+        let request = postcard::from_bytes(payload).map_err(|_| Refusal::Garbled)?;
+        Ok(self.0(from, request).map(|reply| encode(&reply, Vec::with_capacity(64))).boxed())
+    }
+}
+
+fn encode(message: &impl Serialize, mut buffer: Vec<u8>) -> Outcome {
+    postcard::to_io(message, &mut buffer).map_err(|_| Refusal::Garbled)?;
+    if buffer.len() > MAX_MESSAGE_BYTES { Err(Refusal::TooLarge) } else { Ok(buffer) }
+}
+
+impl Net {
+    /// Serves `R` from now on. The handler runs on the I/O thread, and is dropped wherever it waits if the
+    /// caller gives up or goes away: spawn what must finish.
+    pub fn serve<R: Request, F>(&self, handler: impl Fn(PeerId, R) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        let typed = Typed::<R>(Box::new(move |from, request| handler(from, request).boxed()));
+        let earlier = self.0.handlers.write().insert(Method::of::<R>(), Arc::new(typed));
+        assert!(earlier.is_none_or(|earlier| earlier.name() == R::NAME), "{} needs another name", R::NAME);
+    }
+
+    /// Shows `observer` everything that this peer receives from now on, so that a test can tell what it learns.
+    pub fn on_frame(&self, observer: impl Fn(Received<'_>) + Send + Sync + 'static) {
+        *self.0.observer.write() = Some(Arc::new(observer));
+    }
+
+    /// Dropping the future cancels the handler. A call to oneself is neither encoded nor sent.
+    pub async fn call<R: Request>(&self, peer: PeerId, request: R) -> Result<R::Reply, NetError> {
+        self.call_counting(peer, request, |_| ()).await
+    }
+
+    pub async fn call_metered<R: Request>(
+        &self,
+        peer: PeerId,
+        request: R,
+        meter: &Meter,
+    ) -> Result<R::Reply, NetError> {
+        self.call_counting(peer, request, |bytes| meter.add(frame::framed_len(bytes) as u64)).await
+    }
+
+    async fn call_counting<R: Request>(
+        &self,
+        peer: PeerId,
+        request: R,
+        count: impl Fn(usize),
+    ) -> Result<R::Reply, NetError> {
+        if peer == self.me() {
+            let handler: Arc<dyn Any + Send + Sync> =
+                self.handler(Method::of::<R>()).ok_or(NetError::NotServed(peer))?;
+            let handler = handler.downcast::<Typed<R>>().map_err(|_| NetError::NotServed(peer))?;
+            return Ok(handler.0(peer, request).await);
+        }
+        let mut message = Vec::with_capacity(128);
+        message.extend(Method::of::<R>().0);
+        let message = encode(&request, message).map_err(|refusal| NetError::refused(peer, refusal))?;
+        drop(request);
+        let sent = message.len();
+        let reply = self.link(peer).call(self, message)?;
+        count(sent);
+        let payload = reply.await?;
+        count(payload.len());
+        self.observe(Received { from: peer, name: R::NAME, is_reply: true, payload: &payload });
+        postcard::from_bytes(&payload).map_err(|_| NetError::Garbled(peer))
+    }
+
+    /// The work that a request's bytes ask for.
+    pub(crate) async fn dispatch(self, from: PeerId, message: Vec<u8>) -> Outcome {
+        let (method, payload) = message.split_first_chunk().ok_or(Refusal::Garbled)?;
+        let handler = self.handler(Method(*method)).ok_or(Refusal::NotServed)?;
+        self.observe(Received { from, name: handler.name(), is_reply: false, payload });
+        let reply = handler.handle(from, payload)?;
+        drop(message);
+        reply.await
+    }
+
+    fn handler(&self, method: Method) -> Option<Arc<dyn Handler>> {
+        self.0.handlers.read().get(&method).cloned()
+    }
+
+    fn observe(&self, received: Received<'_>) {
+        let observer = self.0.observer.read().clone();
+        if let Some(observer) = observer {
+            observer(received);
+        }
+    }
+}

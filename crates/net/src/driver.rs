@@ -1,0 +1,152 @@
+//! The task that moves one connection's bytes, and watches it for silence and idleness.
+//!
+//! It always reads, also when it cannot write, so two peers that flood each other do not deadlock. Writing from
+//! this task and not from the caller's lets everything queued in one turn of the runtime share a system call.
+
+use std::io::{self, ErrorKind};
+use std::mem::MaybeUninit;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use host::Stream;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Instant, sleep};
+
+use crate::Net;
+use crate::connection::Connection;
+use crate::frame::{Kind, Parser};
+use crate::link::Link;
+
+/// Silence is counted in ticks and not by the clock, so that a pause of this process counts as one.
+const TICK: Duration = Duration::from_secs(1);
+const SUSPECT_TICKS: u32 = 2;
+const DEAD_TICKS: u32 = 6;
+const IDLE: Duration = Duration::from_secs(120);
+/// Reads or writes in a row, before other connections get their turn.
+const TURN: usize = 8;
+
+pub(crate) struct Driver<'a> {
+    net: &'a Net,
+    link: &'a Link,
+    connection: &'a Arc<Connection>,
+    stream: Box<dyn Stream>,
+    parser: Parser,
+    batch: Vec<u8>,
+    written: usize,
+    silent_ticks: u32,
+    dozing: bool,
+}
+
+impl<'a> Driver<'a> {
+    pub(crate) fn new(
+        net: &'a Net,
+        link: &'a Link,
+        connection: &'a Arc<Connection>,
+        stream: Box<dyn Stream>,
+    ) -> Self {
+        let parser = Parser::default();
+        Self {
+            net,
+            link,
+            connection,
+            stream,
+            parser,
+            batch: Vec::new(),
+            written: 0,
+            silent_ticks: 0,
+            dozing: false,
+        }
+    }
+
+    pub(crate) async fn run(mut self) -> io::Result<()> {
+        let mut timer = pin!(sleep(TICK));
+        std::future::poll_fn(|context| {
+            self.read(context)?;
+            if self.dozing && self.connection.take_used() {
+                self.dozing = false;
+                timer.as_mut().reset(Instant::now() + TICK);
+            }
+            while timer.as_mut().poll(context).is_ready() {
+                timer.as_mut().reset(Instant::now() + self.tick()?);
+            }
+            if self.connection.is_closed() { Poll::Ready(Ok(())) } else { self.write(context) }
+        })
+        .await
+    }
+
+    fn read(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        // On the stack, so that a connection at rest holds no buffer.
+        let mut space = [MaybeUninit::uninit(); 16 << 10];
+        let mut messages = Vec::new();
+        for turn in 0..TURN {
+            let mut buffer = ReadBuf::uninit(&mut space);
+            if Pin::new(&mut self.stream).poll_read(context, &mut buffer)?.is_pending() {
+                return Ok(());
+            }
+            if buffer.filled().is_empty() {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            if turn == 0 {
+                self.silent_ticks = 0;
+                self.link.heard(self.net);
+            }
+            self.net.0.bytes_received.fetch_add(buffer.filled().len() as u64, Relaxed);
+            self.parser.feed(buffer.filled(), &mut messages).map_err(io::Error::other)?;
+            for message in messages.drain(..) {
+                if message.kind == Kind::Goodbye {
+                    self.link.retire(self.connection);
+                }
+                self.connection.receive(self.net, message).map_err(io::Error::other)?;
+            }
+        }
+        context.waker().wake_by_ref();
+        Ok(())
+    }
+
+    /// Ready once the connection has ended in good order.
+    fn write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        for _ in 0..TURN {
+            if self.written == self.batch.len() {
+                (self.batch, self.written) = (Vec::new(), 0);
+                ready!(Pin::new(&mut self.stream).poll_flush(context))?;
+                let Some(batch) = ready!(self.connection.poll_batch(context)) else {
+                    return Poll::Ready(Ok(()));
+                };
+                self.net.0.bytes_sent.fetch_add(batch.len() as u64, Relaxed);
+                self.batch = batch;
+            }
+            match ready!(Pin::new(&mut self.stream).poll_write(context, &self.batch[self.written..]))? {
+                0 => return Poll::Ready(Err(ErrorKind::WriteZero.into())),
+                written => self.written += written,
+            }
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    /// Returns the time until the next tick.
+    fn tick(&mut self) -> io::Result<Duration> {
+        let retired = !self.link.uses(self.connection);
+        // A stall's ping must be followed up even if the caller has gone elsewhere meanwhile.
+        if retired || self.connection.is_busy() || self.link.awaits_answer() {
+            match self.silent_ticks {
+                0 => {}
+                DEAD_TICKS => return Err(ErrorKind::TimedOut.into()),
+                SUSPECT_TICKS if !retired => self.link.suspect(self.net),
+                _ => self.link.ping(self.connection),
+            }
+            self.silent_ticks += 1;
+        } else if !self.connection.take_used() {
+            if !self.dozing {
+                self.dozing = true;
+                return Ok(IDLE);
+            }
+            self.link.retire(self.connection);
+        }
+        self.dozing = false;
+        Ok(TICK)
+    }
+}

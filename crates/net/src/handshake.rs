@@ -1,0 +1,117 @@
+//! From a socket to a connection with a known peer: TLS, then a hello each way.
+//!
+//! The id in a hello counts only if the sender's certificate was issued for it. Until then a stranger can cost
+//! this peer one of a bounded number of places, for a bounded time.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use host::{Listener, Stream};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use crate::read_ahead::ReadAhead;
+use crate::{Net, PeerId, identity};
+
+const MAGIC: [u8; 4] = *b"SHRD";
+const VERSION: u8 = 1;
+const LIMIT: Duration = Duration::from_secs(5);
+const MAX_UNDER_WAY: usize = 256;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub id: PeerId,
+    /// New at each start, so that connections to a peer's former self are known to be dead.
+    pub incarnation: u64,
+    pub address: String,
+}
+
+pub(crate) type Greeted = (Box<dyn Stream>, Hello);
+
+impl Hello {
+    async fn write(&self, stream: &mut Box<dyn Stream>) -> io::Result<()> {
+        let body = postcard::to_stdvec(self).map_err(io::Error::other)?;
+        let len =
+            u8::try_from(body.len()).map_err(|_| io::Error::other("this peer's address is too long"))?;
+        stream.write_all(&[&MAGIC[..], &[VERSION, len], &body].concat()).await?;
+        stream.flush().await
+    }
+
+    async fn read(stream: &mut Box<dyn Stream>) -> io::Result<Self> {
+        let mut header = [0; 6];
+        stream.read_exact(&mut header).await?;
+        let [magic @ .., version, len] = header;
+        if (magic, version) != (MAGIC, VERSION) {
+            return Err(io::Error::other(format!(
+                "the other end does not speak version {VERSION} of the protocol"
+            )));
+        }
+        let mut body = vec![0; len.into()];
+        stream.read_exact(&mut body).await?;
+        postcard::from_bytes(&body).map_err(io::Error::other)
+    }
+}
+
+impl Net {
+    pub(crate) async fn dial(&self, peer: PeerId, address: &str) -> io::Result<Greeted> {
+        let greet = async {
+            let mut stream = self.0.host.network().dial(address).await?;
+            if let Some(tls) = &self.0.tls {
+                stream = Box::new(tls.connector.connect(identity::name(peer), ReadAhead::new(stream)).await?);
+            }
+            self.0.hello.write(&mut stream).await?;
+            match Hello::read(&mut stream).await? {
+                hello if hello.id == peer => Ok((stream, hello)),
+                hello => Err(io::Error::other(format!("{address} is {}", hello.id))),
+            }
+        };
+        // Boxed, because a handshake's state is large and its task lives long.
+        timeout(LIMIT, Box::pin(greet)).await?
+    }
+
+    pub(crate) async fn accept(self, mut listener: Box<dyn Listener>) {
+        let places = Arc::new(Semaphore::new(MAX_UNDER_WAY));
+        while let Ok(place) = places.clone().acquire_owned().await {
+            let stream = match listener.accept().await {
+                Ok(stream) => stream,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(Duration::from_millis(20)).await;
+                    continue;
+                }
+            };
+            let net = self.clone();
+            self.spawn(async move {
+                let greeted = timeout(LIMIT, Box::pin(net.answer(stream))).await;
+                drop(place);
+                match greeted.unwrap_or_else(|late| Err(late.into())) {
+                    Ok(greeted) => net.link(greeted.1.id).accepted(&net, greeted).await,
+                    Err(error) => tracing::debug!(%error, "refused a connection"),
+                }
+            });
+        }
+    }
+
+    async fn answer(&self, mut stream: Box<dyn Stream>) -> io::Result<Greeted> {
+        let mut certificate = None;
+        if let Some(tls) = &self.0.tls {
+            let secured = tls.acceptor.accept(ReadAhead::new(stream)).await?;
+            certificate = secured.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
+            stream = Box::new(secured);
+        }
+        let hello = Hello::read(&mut stream).await?;
+        if self.0.tls.is_some()
+            && !certificate.is_some_and(|certificate| identity::is_for(&certificate, hello.id))
+        {
+            return Err(io::Error::other(format!("the certificate is not {}'s", hello.id)));
+        }
+        if hello.id == self.me() || self.link(hello.id).is_revoked() {
+            return Err(io::Error::other(format!("{} may not connect", hello.id)));
+        }
+        self.0.hello.write(&mut stream).await?;
+        Ok((stream, hello))
+    }
+}

@@ -1,0 +1,117 @@
+//! The cluster's certificate authority, and the credentials that it issues.
+//!
+//! A certificate names one peer, and only the authority signs, so a peer can pass for no other. Certificates do
+//! not expire, because a cluster must come back whatever its clocks say: a stolen one is revoked by its peer's id.
+
+use std::fmt;
+use std::sync::Arc;
+
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+use rustls::client::{Resumption, verify_server_name};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::PeerId;
+
+#[derive(Debug, thiserror::Error)]
+pub enum IdentityError {
+    #[error("cannot make a certificate: {0}")]
+    Issue(#[from] rcgen::Error),
+    #[error("cannot read a certificate or key: {0}")]
+    Pem(#[from] rustls::pki_types::pem::Error),
+    #[error("cannot use the credentials: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error("cannot use the authority's certificate: {0}")]
+    Authority(#[from] rustls::server::VerifierBuilderError),
+    #[error("the certificate was not issued for {0}")]
+    NotFor(PeerId),
+}
+
+/// Whoever holds this can admit peers. No peer needs it. In PEM.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Authority {
+    pub certificate: String,
+    key: String,
+}
+
+/// What one peer needs to prove its id and to check those of others. In PEM.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Credentials {
+    pub authority: String,
+    pub certificate: String,
+    pub key: String,
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Credentials").finish_non_exhaustive()
+    }
+}
+
+impl Authority {
+    pub fn generate() -> Result<Self, IdentityError> {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, "Shardcount cluster");
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let key = KeyPair::generate()?;
+        Ok(Self { certificate: params.self_signed(&key)?.pem(), key: key.serialize_pem() })
+    }
+
+    pub fn issue(&self, peer: PeerId) -> Result<Credentials, IdentityError> {
+        let issuer = Issuer::from_ca_cert_pem(&self.certificate, KeyPair::from_pem(&self.key)?)?;
+        let mut params = CertificateParams::new([name(peer).to_str().into_owned()])?;
+        params.distinguished_name.push(DnType::CommonName, peer.to_string());
+        params.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        let certificate = params.signed_by(&key, &issuer)?.pem();
+        Ok(Credentials { authority: self.certificate.clone(), certificate, key: key.serialize_pem() })
+    }
+}
+
+pub(crate) fn name(peer: PeerId) -> ServerName<'static> {
+    ServerName::try_from(format!("{peer}.shardcount.internal")).expect("a valid DNS name")
+}
+
+pub(crate) fn is_for(certificate: &CertificateDer<'_>, peer: PeerId) -> bool {
+    ParsedCertificate::try_from(certificate)
+        .is_ok_and(|parsed| verify_server_name(&parsed, &name(peer)).is_ok())
+}
+
+pub(crate) struct Tls {
+    pub connector: TlsConnector,
+    pub acceptor: TlsAcceptor,
+}
+
+impl Tls {
+    pub(crate) fn new(credentials: &Credentials, me: PeerId) -> Result<Self, IdentityError> {
+        let certificate = CertificateDer::from_pem_slice(credentials.certificate.as_bytes())?;
+        if !is_for(&certificate, me) {
+            return Err(IdentityError::NotFor(me));
+        }
+        let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())?;
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_slice(credentials.authority.as_bytes())?)?;
+        #[expect(deprecated, reason = "ring has no post-quantum exchange, but builds anywhere and starts small")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let versions = [&rustls::version::TLS13];
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&versions)?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+        client.resumption = Resumption::disabled();
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&versions)?
+            .with_client_cert_verifier(
+                WebPkiClientVerifier::builder_with_provider(roots.into(), provider).build()?,
+            )
+            .with_single_cert(vec![certificate], key)?;
+        server.send_tls13_tickets = 0;
+        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+    }
+}

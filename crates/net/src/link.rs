@@ -1,0 +1,238 @@
+//! All that this peer knows of one other: its address, its connections, and when it last showed life.
+//!
+//! New calls take the *current* connection. If both peers dial at once, both settle on the one that the lower
+//! id dialled, and the other is retired once its calls end. A peer is Down only because its current connection
+//! broke or could not be made, and is then dialled again for as long as anyone takes an interest in it.
+
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::connection::{Call, Connection};
+use crate::driver::Driver;
+use crate::handshake::Greeted;
+use crate::{Health, Net, NetError, PeerId};
+
+/// How soon after a failed dial a call, or a question about health, may cause another.
+const REDIAL_ON_DEMAND: Duration = Duration::from_millis(50);
+const REDIAL_UNASKED: Duration = Duration::from_secs(1);
+const INTEREST: Duration = Duration::from_secs(30);
+/// Calls to a peer that is Down wait only for a dial younger than this: an older one is going nowhere.
+const HOPEFUL_DIAL: Duration = Duration::from_millis(250);
+
+pub(crate) struct Link {
+    pub peer: PeerId,
+    pub state: Mutex<State>,
+}
+
+pub(crate) struct State {
+    pub health: Health,
+    pub heard: Instant,
+    /// When a ping or a dial went out that nothing has answered yet.
+    pub asked: Option<Instant>,
+    pub current: Option<Arc<Connection>>,
+    /// Those that have a socket. `current` is not among them while it is being dialled.
+    open: Vec<Arc<Connection>>,
+    address: Option<String>,
+    incarnation: Option<u64>,
+    dialled: Option<Instant>,
+    wanted: Instant,
+    probing: bool,
+    revoked: bool,
+}
+
+impl State {
+    pub(crate) fn uses(&self, connection: &Arc<Connection>) -> bool {
+        self.current.as_ref().is_some_and(|current| Arc::ptr_eq(current, connection))
+    }
+
+    pub(crate) fn is_connected(&self) -> bool {
+        self.open.iter().any(|open| self.uses(open))
+    }
+
+    fn dialled_within(&self, span: Duration) -> bool {
+        self.dialled.is_some_and(|dialled| dialled.elapsed() < span)
+    }
+}
+
+impl Net {
+    /// A peer that connects to this one brings its own address.
+    pub fn learn(&self, peer: PeerId, address: impl Display) {
+        let (link, address) = (self.link(peer), Some(address.to_string()));
+        let mut state = link.state.lock();
+        if state.address != address {
+            (state.address, state.dialled) = (address, None);
+        }
+    }
+
+    /// Cuts `peer` off for as long as this process lives, whatever certificate it shows.
+    pub fn revoke(&self, peer: PeerId) {
+        let link = self.link(peer);
+        let mut state = link.state.lock();
+        (state.revoked, state.health) = (true, Health::Down);
+        let current = state.current.take();
+        state.open.iter().chain(&current).for_each(|connection| connection.close(NetError::Lost(peer)));
+    }
+
+    pub(crate) fn link(&self, peer: PeerId) -> Arc<Link> {
+        let known = self.0.links.read().get(&peer).cloned();
+        known.unwrap_or_else(|| self.0.links.write().entry(peer).or_insert_with(|| Link::new(peer)).clone())
+    }
+}
+
+impl Link {
+    fn new(peer: PeerId) -> Arc<Self> {
+        let state = State {
+            health: Health::Up,
+            heard: Instant::now(),
+            asked: None,
+            current: None,
+            open: Vec::new(),
+            address: None,
+            incarnation: None,
+            dialled: None,
+            wanted: Instant::now(),
+            probing: false,
+            revoked: false,
+        };
+        Arc::new(Self { peer, state: Mutex::new(state) })
+    }
+
+    pub(crate) fn connections(&self) -> usize {
+        self.state.lock().open.len()
+    }
+
+    pub(crate) fn is_revoked(&self) -> bool {
+        self.state.lock().revoked
+    }
+
+    pub(crate) fn uses(&self, connection: &Arc<Connection>) -> bool {
+        self.state.lock().uses(connection)
+    }
+
+    pub(crate) fn call(self: &Arc<Self>, net: &Net, request: Vec<u8>) -> Result<Call, NetError> {
+        let mut state = self.state.lock();
+        self.want(net, &mut state);
+        let hopeless = state.health == Health::Down && !state.dialled_within(HOPEFUL_DIAL);
+        state.current.as_ref().filter(|_| !hopeless).ok_or(NetError::Unreachable(self.peer))?.call(request)
+    }
+
+    /// Notes an interest in the peer, and dials it if that is due.
+    pub(crate) fn want(self: &Arc<Self>, net: &Net, state: &mut State) {
+        state.wanted = Instant::now();
+        if state.health != Health::Down || !state.dialled_within(REDIAL_ON_DEMAND) {
+            self.dial(net, state);
+        }
+    }
+
+    fn dial(self: &Arc<Self>, net: &Net, state: &mut State) {
+        if state.current.is_some() {
+            return;
+        }
+        let address = state.address.clone().filter(|_| !state.revoked && !*net.0.stopped.borrow());
+        let Some(address) = address else { return };
+        let connection = Connection::new(self.peer);
+        (state.dialled, state.asked) = (Some(Instant::now()), Some(Instant::now()));
+        state.current = Some(connection.clone());
+        let (net, link) = (net.clone(), self.clone());
+        tokio::spawn(async move {
+            // Made in the task, because dropping it takes the lock that the spawner holds.
+            let attempt = Attempt { net: net.clone(), link, connection };
+            net.until_stopped(async {
+                match net.dial(attempt.link.peer, &address).await {
+                    Ok(greeted) => attempt.drive(greeted, true).await,
+                    Err(error) => tracing::debug!(peer = %attempt.link.peer, %error, "cannot connect"),
+                }
+            })
+            .await;
+        });
+    }
+
+    pub(crate) async fn accepted(self: Arc<Self>, net: &Net, greeted: Greeted) {
+        Attempt { net: net.clone(), connection: Connection::new(self.peer), link: self }
+            .drive(greeted, false)
+            .await;
+    }
+
+    /// Starts no more calls on `connection`, so that it closes without anyone being thought dead.
+    pub(crate) fn retire(&self, connection: &Arc<Connection>) {
+        let mut state = self.state.lock();
+        if state.uses(connection) {
+            (state.current, state.asked) = (None, None);
+        }
+        connection.say_goodbye();
+    }
+
+    /// Dials a peer that is Down now and then, so that the next to ask finds it Up if it is back.
+    async fn probe(self: Arc<Self>, net: Net) {
+        loop {
+            sleep(REDIAL_UNASKED).await;
+            let mut state = self.state.lock();
+            state.probing = state.health == Health::Down && state.wanted.elapsed() < INTEREST;
+            if !state.probing {
+                return;
+            }
+            self.dial(&net, &mut state);
+        }
+    }
+}
+
+/// One connection's life, from its dial or its acceptance. However that ends, dropping this cleans up.
+struct Attempt {
+    net: Net,
+    link: Arc<Link>,
+    connection: Arc<Connection>,
+}
+
+impl Attempt {
+    async fn drive(&self, (stream, hello): Greeted, dialled_here: bool) {
+        let Self { net, link, connection } = self;
+        {
+            let mut state = link.state.lock();
+            if state.revoked {
+                return;
+            }
+            if state.incarnation.replace(hello.incarnation) != Some(hello.incarnation) {
+                state.open.drain(..).for_each(|dead| dead.close(NetError::Lost(link.peer)));
+            }
+            if !dialled_here {
+                state.address = Some(hello.address);
+            }
+            let preferred = dialled_here == (net.me() < link.peer);
+            if preferred || !state.is_connected() {
+                state.open.iter().for_each(|former| former.say_goodbye());
+                state.current = Some(connection.clone());
+            } else {
+                connection.say_goodbye();
+            }
+            state.open.push(connection.clone());
+            // A handshake is several round trips, and says little about how long a ping takes.
+            state.asked = None;
+        }
+        link.heard(net);
+        if let Err(error) = Driver::new(net, link, connection, stream).run().await {
+            tracing::debug!(peer = %link.peer, %error, "lost a connection");
+        }
+    }
+}
+
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        let peer = self.link.peer;
+        let mut state = self.link.state.lock();
+        let was_open = state.open.extract_if(.., |open| Arc::ptr_eq(open, &self.connection)).count() > 0;
+        let mut start_probing = false;
+        if state.uses(&self.connection) {
+            (state.current, state.asked, state.health) = (None, None, Health::Down);
+            start_probing = !std::mem::replace(&mut state.probing, true);
+        }
+        drop(state);
+        self.connection.close(if was_open { NetError::Lost(peer) } else { NetError::Unreachable(peer) });
+        if start_probing && tokio::runtime::Handle::try_current().is_ok() {
+            self.net.spawn(self.link.clone().probe(self.net.clone()));
+        }
+    }
+}
