@@ -1,0 +1,138 @@
+//! An aggregate query as SQL sees it, and the measures that each of its functions needs.
+
+use arrow::array::ArrayRef;
+use layout::TableId;
+
+use crate::{Error, Expr, Result, ValueType};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Aggregation {
+    pub table: TableId,
+    /// The conjuncts of the `WHERE`.
+    pub filter: Vec<Expr>,
+    pub keys: Vec<Expr>,
+    pub aggregates: Vec<Aggregate>,
+    pub top: Option<Top>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Aggregate {
+    pub function: Function,
+    /// Only `count(*)` has none.
+    pub argument: Option<Expr>,
+    pub filter: Option<Expr>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Function {
+    Count,
+    CountDistinct,
+    Sum,
+    Avg,
+    Min,
+    Max,
+    VarPop,
+    VarSamp,
+    StddevPop,
+    StddevSamp,
+    QuantileDisc(Fraction),
+    ApproxQuantile(Fraction),
+    ApproxCountDistinct,
+}
+
+/// An exact decimal from 0 to 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Fraction {
+    digits: u128,
+    scale: u8,
+}
+
+/// Only the first `limit` groups in this order are needed. The answer may hold more, unsorted.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Top {
+    pub order: Vec<Sort>,
+    pub limit: usize,
+    /// Also keep the groups that tie with the last, because the caller sorts by more than `order`.
+    pub with_ties: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Sort {
+    /// Counts the keys, then the aggregates.
+    pub column: usize,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+/// The keys, then the aggregates.
+#[derive(Clone, Debug)]
+pub struct Finished {
+    pub rows: usize,
+    pub columns: Vec<ArrayRef>,
+    pub bounds: Vec<Option<Bound>>,
+}
+
+/// Each value is within `error` of the truth, with probability at least `confidence`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Bound {
+    pub kind: BoundKind,
+    pub error: f64,
+    pub confidence: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BoundKind {
+    Relative,
+    Absolute,
+}
+
+impl Fraction {
+    /// `digits / 10^scale`.
+    pub fn new(digits: i128, scale: u8) -> Result<Self> {
+        match (u128::try_from(digits), 10u128.checked_pow(scale.into())) {
+            (Ok(digits), Some(one)) if digits <= one => Ok(Self { digits, scale }),
+            _ => Err(Error::Invalid("a quantile must be a constant from 0 to 1".into())),
+        }
+    }
+}
+
+impl Function {
+    /// The type of the result, or why the argument will not do.
+    pub fn ty(self, argument: Option<ValueType>) -> Result<ValueType> {
+        use ValueType::{BigInt, Decimal, Double};
+        let refusal = |what: &dyn std::fmt::Display| Error::Unsupported(format!("{} of {what}", self.name()));
+        match (self, argument) {
+            (Self::Count, _) | (Self::CountDistinct | Self::ApproxCountDistinct, Some(_)) => Ok(BigInt),
+            (_, None) => Err(refusal(&"*")),
+            (Self::Min | Self::Max | Self::QuantileDisc(_), Some(ty)) => Ok(ty),
+            (_, Some(ty)) => match ty.scale() {
+                Some(scale) if self == Self::Sum => Ok(Decimal { precision: 38, scale }),
+                None if ty != Double => Err(refusal(&ty)),
+                _ => Ok(Double),
+            },
+        }
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Count | Self::CountDistinct => "count",
+            Self::Sum => "sum",
+            Self::Avg => "avg",
+            Self::Min => "min",
+            Self::Max => "max",
+            Self::VarPop => "var_pop",
+            Self::VarSamp => "var_samp",
+            Self::StddevPop => "stddev_pop",
+            Self::StddevSamp => "stddev_samp",
+            Self::QuantileDisc(_) => "quantile_disc",
+            Self::ApproxQuantile(_) => "approx_quantile",
+            Self::ApproxCountDistinct => "approx_count_distinct",
+        }
+    }
+}
+
+impl Aggregate {
+    pub fn ty(&self) -> Result<ValueType> {
+        self.function.ty(self.argument.as_ref().map(|argument| argument.ty))
+    }
+}

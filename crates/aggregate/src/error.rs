@@ -1,0 +1,62 @@
+//! Why a job can fail, wherever it runs.
+
+use arrow::error::ArrowError;
+use datafusion::error::DataFusionError;
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    #[error("a value is out of range for its type: cast it to a wider one first")]
+    Overflow,
+    #[error("division by zero: guard the divisor with nullif or CASE")]
+    DivisionByZero,
+    /// A function or a cast refused one of its arguments.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0} is not supported")]
+    Unsupported(String),
+    #[error("the query needs more memory than its limit: group by fewer keys, or narrow the range")]
+    TooLarge,
+    /// Parts that should belong to one job do not fit together. The query is not at fault.
+    #[error("a partial result does not fit its job")]
+    Mismatch,
+    /// The [`Scatter`](crate::Scatter) gave up, and keeps its own reason.
+    #[error("the query was aborted")]
+    Aborted,
+}
+
+impl From<ArrowError> for Error {
+    fn from(error: ArrowError) -> Self {
+        match error {
+            ArrowError::DivideByZero => Self::DivisionByZero,
+            ArrowError::ArithmeticOverflow(_) => Self::Overflow,
+            ArrowError::CastError(message)
+            | ArrowError::ComputeError(message)
+            | ArrowError::ParseError(message)
+            | ArrowError::InvalidArgumentError(message) => Self::Invalid(message),
+            other => Self::Invalid(other.to_string()),
+        }
+    }
+}
+
+impl From<DataFusionError> for Error {
+    fn from(error: DataFusionError) -> Self {
+        match error {
+            DataFusionError::ArrowError(error, _) => (*error).into(),
+            DataFusionError::Context(_, error) => (*error).into(),
+            DataFusionError::External(error) => match error.downcast::<Self>() {
+                Ok(ours) => *ours,
+                Err(other) => Self::Invalid(other.to_string()),
+            },
+            other => Self::Invalid(other.message().into_owned()),
+        }
+    }
+}
+
+impl From<Error> for DataFusionError {
+    fn from(error: Error) -> Self {
+        Self::External(Box::new(error))
+    }
+}

@@ -1,0 +1,104 @@
+//! Arithmetic that fails where Arrow's would wrap, pass its type's limits, or turn infinite.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, Int64Array};
+use arrow::compute::kernels::{arity, numeric};
+use arrow::datatypes::{DataType, Float64Type, Int64Type, TimestampMicrosecondType};
+
+use super::evaluate::Value;
+use super::{Arithmetic, ValueType, cast};
+use crate::words::Words;
+use crate::{Error, Result};
+
+pub(super) fn binary(
+    how: Arithmetic,
+    ty: ValueType,
+    left: &Value,
+    right: &Value,
+    rows: usize,
+) -> Result<ArrayRef> {
+    let is_date = |value: &Value| *value.array.data_type() == DataType::Date32;
+    let is_integer = |value: &Value| *value.array.data_type() == DataType::Int64;
+    if ty == ValueType::Double {
+        return doubles(how, &left.spread(rows)?, &right.spread(rows)?);
+    }
+    if (is_date(left) || is_date(right)) && [left, right].iter().all(|each| is_date(each) || is_integer(each))
+    {
+        let days = |value: &Value| value.map(|array| Ok(arrow::compute::cast(array, &DataType::Int64)?));
+        let days = binary(how, ValueType::Int, &days(left)?, &days(right)?, rows)?;
+        return cast::conform(&days, ty);
+    }
+    let kernel = match how {
+        Arithmetic::Add => numeric::add,
+        Arithmetic::Subtract => numeric::sub,
+        Arithmetic::Multiply => numeric::mul,
+        Arithmetic::Divide => numeric::div,
+        Arithmetic::Remainder => numeric::rem,
+        _ => return bits(how, ty, &left.spread(rows)?, &right.spread(rows)?),
+    };
+    cast::conform(&kernel(left, right)?, ty)
+}
+
+pub(super) fn negate(ty: ValueType, array: &ArrayRef) -> Result<ArrayRef> {
+    cast::conform(&numeric::neg(array)?, ty)
+}
+
+fn doubles(how: Arithmetic, left: &ArrayRef, right: &ArrayRef) -> Result<ArrayRef> {
+    let [left, right] =
+        [left, right].map(|array| array.as_primitive_opt::<Float64Type>().ok_or(Error::Mismatch));
+    let (left, right) = (left?, right?);
+    let result: Float64Array = match how {
+        Arithmetic::Add => arity::binary(left, right, |a, b| a + b),
+        Arithmetic::Subtract => arity::binary(left, right, |a, b| a - b),
+        Arithmetic::Multiply => arity::binary(left, right, |a, b| a * b),
+        Arithmetic::Divide => arity::binary(left, right, |a, b| a / b),
+        Arithmetic::Remainder => arity::binary(left, right, |a, b| a % b),
+        _ => return Err(Error::Mismatch),
+    }?;
+    let divides = matches!(how, Arithmetic::Divide | Arithmetic::Remainder);
+    for row in (0..result.len()).filter(|&row| !result.value(row).is_finite() && result.is_valid(row)) {
+        let (a, b) = (left.value(row), right.value(row));
+        if divides && b == 0.0 && !a.is_nan() {
+            return Err(Error::DivisionByZero);
+        }
+        if a.is_finite() && b.is_finite() {
+            return Err(Error::Overflow);
+        }
+    }
+    Ok(Arc::new(result))
+}
+
+fn bits(how: Arithmetic, ty: ValueType, left: &ArrayRef, right: &ArrayRef) -> Result<ArrayRef> {
+    let [left, right] =
+        [left, right].map(|array| array.as_primitive_opt::<Int64Type>().ok_or(Error::Mismatch));
+    let overflow = || arrow::error::ArrowError::ArithmeticOverflow(String::new());
+    let result: Int64Array = arity::try_binary(left?, right?, |a, b| match how {
+        Arithmetic::BitAnd => Ok(a & b),
+        Arithmetic::BitOr => Ok(a | b),
+        Arithmetic::BitXor => Ok(a ^ b),
+        _ if !(0..64).contains(&b) => Err(overflow()),
+        Arithmetic::ShiftLeft => i64::try_from(i128::from(a) << b).map_err(|_| overflow()),
+        _ => Ok(a >> b),
+    })?;
+    cast::conform(&(Arc::new(result) as ArrayRef), ty)
+}
+
+pub(super) fn floor(times: &ArrayRef, width: i64, origin: i64) -> Result<ArrayRef> {
+    let times =
+        times.as_primitive_opt::<TimestampMicrosecondType>().filter(|_| width > 0).ok_or(Error::Mismatch)?;
+    // Rows come nearly in order of time, so most fall where the last one did and need no division.
+    let (mut start, mut overflowed) = (origin, false);
+    let floored = times.values().iter().enumerate().map(|(row, &time)| {
+        if time < start || time.abs_diff(start) >= width as u64 {
+            let past = (time.rem_euclid(width) - origin).rem_euclid(width);
+            match time.checked_sub(past) {
+                Some(floor) => start = floor,
+                None => overflowed |= times.is_valid(row),
+            }
+        }
+        start
+    });
+    let words = Words { values: floored.collect(), nulls: times.nulls().cloned() };
+    if overflowed { Err(Error::Overflow) } else { words.into_array(ValueType::Timestamp) }
+}

@@ -1,0 +1,235 @@
+//! From DataFusion's logical expressions, already coerced, to ours. Runs only at the root.
+
+use arrow::array::AsArray;
+use arrow::datatypes::{Decimal128Type, IntervalMonthDayNanoType};
+use datafusion::common::{Column, DFSchema, ScalarValue};
+use datafusion::logical_expr::{self as logical, ExprSchemable, Operator, Volatility};
+use layout::ColumnId;
+
+use super::{Arithmetic, Comparison, DAY, Expr, HOUR, Literal, Op, ValueType, cast, functions};
+use crate::words::Words;
+use crate::{Error, Result};
+
+/// Evaluation and serialisation recurse, on threads with ordinary stacks.
+const MAX_DEPTH: usize = 128;
+
+impl Expr {
+    pub fn from_logical(
+        expr: &logical::Expr,
+        schema: &DFSchema,
+        column: &dyn Fn(&Column) -> Option<ColumnId>,
+    ) -> Result<Self> {
+        Converter { schema, column, depth: 0 }.convert(expr)
+    }
+
+    pub fn from_scalar(value: &ScalarValue) -> Result<Self> {
+        let ty = ValueType::from_arrow(&value.data_type())?;
+        if value.is_null() {
+            return Ok(Self::literal(ty, Literal::Null));
+        }
+        let array = cast::conform(&value.to_array()?, ty)?;
+        let literal = match ty {
+            ValueType::Varchar => Literal::Text(array.as_string::<i32>().value(0).to_owned()),
+            ValueType::Decimal { .. } => Literal::Number(array.as_primitive::<Decimal128Type>().value(0)),
+            ValueType::Interval => {
+                let span = array.as_primitive::<IntervalMonthDayNanoType>().value(0);
+                Literal::Interval { months: span.months, days: span.days, nanos: span.nanoseconds }
+            }
+            _ => Literal::Number(Words::of_array(&array)?.values[0].into()),
+        };
+        Ok(Self::literal(ty, literal))
+    }
+
+    fn negated_if(self, negated: bool) -> Self {
+        if negated { test(Op::Not, vec![self]) } else { self }
+    }
+}
+
+fn test(op: Op, operands: Vec<Expr>) -> Expr {
+    Expr::apply(ValueType::Boolean, op, operands)
+}
+
+#[derive(Clone, Copy)]
+struct Converter<'a> {
+    schema: &'a DFSchema,
+    column: &'a dyn Fn(&Column) -> Option<ColumnId>,
+    depth: usize,
+}
+
+impl Converter<'_> {
+    fn convert(mut self, expr: &logical::Expr) -> Result<Expr> {
+        use logical::Expr as L;
+        self.depth += 1;
+        if self.depth > MAX_DEPTH {
+            return Err(Error::Unsupported(format!("an expression nested more than {MAX_DEPTH} deep")));
+        }
+        let ty = || ValueType::from_arrow(&expr.get_type(self.schema)?);
+        let is = |operand: &L, truth: bool| {
+            let truth = Expr::literal(ValueType::Boolean, Literal::Number(truth.into()));
+            Ok::<_, Error>(test(Op::Compare(Comparison::NotDistinct), vec![self.convert(operand)?, truth]))
+        };
+        Ok(match expr {
+            L::Alias(alias) => self.convert(&alias.expr)?,
+            L::Column(name) => {
+                let id = (self.column)(name).ok_or_else(|| Error::Invalid(format!("no column {name}")))?;
+                Expr { ty: ty()?, node: super::Node::Column(id) }
+            }
+            L::Literal(value, _) => Expr::from_scalar(value)?,
+            L::BinaryExpr(binary) => self.binary(expr, binary)?,
+            L::Like(like) if matches!(like.escape_char, None | Some('\\')) => {
+                let op = Op::Like { ignore_case: like.case_insensitive };
+                test(op, self.alike([&*like.expr, &like.pattern])?).negated_if(like.negated)
+            }
+            L::Not(operand) => self.convert(operand)?.negated_if(true),
+            L::IsNull(operand) | L::IsUnknown(operand) => test(Op::IsNull, vec![self.convert(operand)?]),
+            L::IsNotNull(operand) | L::IsNotUnknown(operand) => {
+                test(Op::IsNull, vec![self.convert(operand)?]).negated_if(true)
+            }
+            L::IsTrue(operand) => is(operand, true)?,
+            L::IsFalse(operand) => is(operand, false)?,
+            L::IsNotTrue(operand) => is(operand, true)?.negated_if(true),
+            L::IsNotFalse(operand) => is(operand, false)?.negated_if(true),
+            L::Negative(operand) => Expr::apply(ty()?, Op::Negate, vec![self.convert(operand)?]),
+            L::Between(range) => {
+                let low = test(Op::Compare(Comparison::AtLeast), self.alike([&*range.expr, &range.low])?);
+                let high = test(Op::Compare(Comparison::AtMost), self.alike([&*range.expr, &range.high])?);
+                test(Op::And, vec![low, high]).negated_if(range.negated)
+            }
+            L::Case(case) => self.case(case, ty()?)?,
+            L::Cast(cast) => self.convert(&cast.expr)?.cast(ty()?),
+            L::TryCast(cast) => {
+                Expr::apply(ty()?, Op::Cast { or_null: true }, vec![self.convert(&cast.expr)?])
+            }
+            L::InList(list) => test(Op::In, self.alike([&*list.expr].into_iter().chain(&list.list))?)
+                .negated_if(list.negated),
+            L::ScalarFunction(call) => self.call(call, ty()?)?,
+            other => return Err(Error::Unsupported(format!("the expression {other}"))),
+        })
+    }
+
+    /// Operands that must share a type, which an untyped NULL takes from the others.
+    fn alike<'e>(self, operands: impl IntoIterator<Item = &'e logical::Expr>) -> Result<Vec<Expr>> {
+        let operands = operands.into_iter().map(|each| self.convert(each)).collect::<Result<Vec<_>>>()?;
+        let is_null = |each: &Expr| each.node == super::Node::Literal(Literal::Null);
+        let ty = operands.iter().find(|each| !is_null(each)).unwrap_or(&operands[0]).ty;
+        Ok(operands.into_iter().map(|each| if is_null(&each) { each.cast(ty) } else { each }).collect())
+    }
+
+    fn binary(self, expr: &logical::Expr, binary: &logical::BinaryExpr) -> Result<Expr> {
+        use Operator as O;
+        let op = match binary.op {
+            O::And => return self.chain(expr, O::And, Op::And),
+            O::Or => return self.chain(expr, O::Or, Op::Or),
+            O::Eq => Op::Compare(Comparison::Equal),
+            O::NotEq => Op::Compare(Comparison::NotEqual),
+            O::Lt => Op::Compare(Comparison::Less),
+            O::LtEq => Op::Compare(Comparison::AtMost),
+            O::Gt => Op::Compare(Comparison::Greater),
+            O::GtEq => Op::Compare(Comparison::AtLeast),
+            O::IsDistinctFrom => Op::Compare(Comparison::Distinct),
+            O::IsNotDistinctFrom => Op::Compare(Comparison::NotDistinct),
+            O::Plus => Op::Arithmetic(Arithmetic::Add),
+            O::Minus => Op::Arithmetic(Arithmetic::Subtract),
+            O::Multiply => Op::Arithmetic(Arithmetic::Multiply),
+            O::Divide => Op::Arithmetic(Arithmetic::Divide),
+            O::Modulo => Op::Arithmetic(Arithmetic::Remainder),
+            O::BitwiseAnd => Op::Arithmetic(Arithmetic::BitAnd),
+            O::BitwiseOr => Op::Arithmetic(Arithmetic::BitOr),
+            O::BitwiseXor => Op::Arithmetic(Arithmetic::BitXor),
+            O::BitwiseShiftLeft => Op::Arithmetic(Arithmetic::ShiftLeft),
+            O::BitwiseShiftRight => Op::Arithmetic(Arithmetic::ShiftRight),
+            O::StringConcat => Op::Concat,
+            O::LikeMatch | O::NotLikeMatch => Op::Like { ignore_case: false },
+            O::ILikeMatch | O::NotILikeMatch => Op::Like { ignore_case: true },
+            O::RegexMatch | O::RegexNotMatch => Op::Matches { ignore_case: false },
+            O::RegexIMatch | O::RegexNotIMatch => Op::Matches { ignore_case: true },
+            other => return Err(Error::Unsupported(format!("the operator {other}"))),
+        };
+        let negated =
+            matches!(binary.op, O::NotLikeMatch | O::NotILikeMatch | O::RegexNotMatch | O::RegexNotIMatch);
+        let ty = ValueType::from_arrow(&expr.get_type(self.schema)?)?;
+        Ok(Expr::apply(ty, op, self.alike([&*binary.left, &binary.right])?).negated_if(negated))
+    }
+
+    /// Flattens `a OR b OR c`, which tools generate hundreds long.
+    fn chain(self, expr: &logical::Expr, operator: Operator, op: Op) -> Result<Expr> {
+        let (mut pending, mut operands) = (vec![expr], Vec::new());
+        while let Some(next) = pending.pop() {
+            match next {
+                logical::Expr::BinaryExpr(both) if both.op == operator => {
+                    pending.extend([&*both.right, &*both.left]);
+                }
+                other => operands.push(self.convert(other)?),
+            }
+        }
+        Ok(test(op, operands))
+    }
+
+    fn case(self, case: &logical::Case, ty: ValueType) -> Result<Expr> {
+        let mut operands = Vec::new();
+        for (when, then) in &case.when_then_expr {
+            operands.push(match &case.expr {
+                Some(subject) => test(Op::Compare(Comparison::Equal), self.alike([&**subject, when])?),
+                None => self.convert(when)?,
+            });
+            operands.push(self.convert(then)?.cast(ty));
+        }
+        operands.push(match &case.else_expr {
+            Some(otherwise) => self.convert(otherwise)?.cast(ty),
+            None => Expr::literal(ty, Literal::Null),
+        });
+        Ok(Expr::apply(ty, Op::Case, operands))
+    }
+
+    fn call(self, call: &logical::expr::ScalarFunction, ty: ValueType) -> Result<Expr> {
+        let name = call.name();
+        let mut operands = call.args.iter().map(|each| self.convert(each)).collect::<Result<Vec<_>>>()?;
+        if matches!(name, "coalesce" | "nvl") {
+            return Ok(Expr::apply(
+                ty,
+                Op::Coalesce,
+                operands.into_iter().map(|each| each.cast(ty)).collect(),
+            ));
+        }
+        // A task may be computed twice, or by peers whose clocks differ, and must come out the same.
+        if functions::find(name)?.signature().volatility == Volatility::Volatile {
+            return Err(Error::Unsupported(format!("the volatile function {name}")));
+        }
+        Ok(match floor(name, &operands) {
+            Some(floor) if ty == ValueType::Timestamp => {
+                Expr::apply(ty, floor, vec![operands.swap_remove(1).cast(ty)])
+            }
+            _ => Expr::apply(ty, Op::Call(name.to_owned()), operands),
+        })
+    }
+}
+
+/// `date_trunc` and `date_bin` by a fixed length of time, which is plain arithmetic.
+fn floor(name: &str, operands: &[Expr]) -> Option<Op> {
+    const FIRST_MONDAY: i64 = 4 * DAY;
+    let (width, origin) = match (name, operands) {
+        ("date_trunc", [unit, _]) => match &*unit.as_text()?.to_ascii_lowercase() {
+            "millisecond" => (1_000, 0),
+            "second" => (1_000_000, 0),
+            "minute" => (60_000_000, 0),
+            "hour" => (HOUR, 0),
+            "day" => (DAY, 0),
+            "week" => (7 * DAY, FIRST_MONDAY),
+            _ => return None,
+        },
+        ("date_bin", [stride, _, origin @ ..]) => {
+            let super::Node::Literal(Literal::Interval { months: 0, days, nanos }) = stride.node else {
+                return None;
+            };
+            let width = i64::from(days).checked_mul(DAY)?.checked_add(nanos / 1000)?;
+            let origin = match origin {
+                [] => 0,
+                [origin] if origin.ty == ValueType::Timestamp => origin.as_number()?.try_into().ok()?,
+                _ => return None,
+            };
+            (width, origin)
+        }
+        _ => return None,
+    };
+    (width > 0).then(|| Op::Floor { width, origin: origin.rem_euclid(width) })
+}

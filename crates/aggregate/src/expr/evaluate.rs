@@ -1,0 +1,300 @@
+//! Evaluates an expression over Arrow arrays, by PostgreSQL's rules.
+//!
+//! A part that can fail sees only the rows that reach it, so `CASE`, `coalesce`, `AND` and `OR`
+//! guard as they do when rows are taken one at a time. A part that reads nothing but one coded
+//! column is evaluated on that column's dictionary.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, Datum, Decimal128Array, IntervalMonthDayNanoArray, StringArray,
+    UInt32Array, new_null_array,
+};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::compute::kernels::{boolean, cmp, comparison, concat_elements, regexp, zip};
+use arrow::compute::{filter, take};
+use arrow::datatypes::IntervalMonthDayNano;
+use arrow::row::{RowConverter, SortField};
+use layout::ColumnId;
+
+use super::{Comparison, Expr, Literal, Node, Op, ValueType, arithmetic, cast, functions};
+use crate::words::{Words, gather};
+use crate::{Error, Result};
+
+/// A longer `IN` list is searched, not compared item by item.
+const SHORT_LIST: usize = 16;
+
+/// An array with a value for each row, or with one value that stands for all of them.
+#[derive(Clone)]
+pub(super) struct Value {
+    pub array: ArrayRef,
+    pub constant: bool,
+}
+
+impl Datum for Value {
+    fn get(&self) -> (&dyn Array, bool) {
+        (&self.array, self.constant)
+    }
+}
+
+impl Value {
+    fn each(array: impl Array + 'static) -> Self {
+        Self { array: Arc::new(array), constant: false }
+    }
+
+    pub fn map(&self, f: impl FnOnce(&ArrayRef) -> Result<ArrayRef>) -> Result<Self> {
+        Ok(Self { array: f(&self.array)?, constant: self.constant })
+    }
+
+    pub fn spread(&self, rows: usize) -> Result<ArrayRef> {
+        if self.constant && rows != 1 {
+            return Ok(take(&self.array, &UInt32Array::from(vec![0; rows]), None)?);
+        }
+        Ok(self.array.clone())
+    }
+
+    fn truths(&self, rows: usize) -> Result<BooleanArray> {
+        self.spread(rows)?.as_boolean_opt().cloned().ok_or(Error::Mismatch)
+    }
+}
+
+/// One column's values, in their physical type.
+#[derive(Clone)]
+pub(crate) enum Source {
+    Plain(ArrayRef),
+    /// The dictionary may hold values that no row has.
+    Coded {
+        codes: UInt32Array,
+        dictionary: ArrayRef,
+    },
+}
+
+impl Source {
+    pub fn decode(self) -> Result<ArrayRef> {
+        match self {
+            Self::Plain(array) => Ok(array),
+            Self::Coded { codes, dictionary } => gather(&dictionary, &codes),
+        }
+    }
+}
+
+pub(crate) struct Frame {
+    pub rows: usize,
+    pub columns: Vec<(ColumnId, Source)>,
+}
+
+impl Expr {
+    /// Its value for each row. `columns` are indexed by [`ColumnId`].
+    pub fn evaluate(&self, columns: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+        let source = |id: ColumnId| {
+            let array = columns.get(usize::from(id.0)).ok_or(Error::Mismatch)?;
+            Ok((id, Source::Plain(cast::conform(array, ValueType::from_arrow(array.data_type())?)?)))
+        };
+        let frame = Frame { rows, columns: self.columns().into_iter().map(source).collect::<Result<_>>()? };
+        cast::logical(&frame.evaluate(self)?.decode()?, self.ty)
+    }
+}
+
+impl Frame {
+    /// The result is coded if the expression reads only one column, and that is.
+    pub fn evaluate(&self, expr: &Expr) -> Result<Source> {
+        if self.rows == 0 {
+            return Ok(Source::Plain(new_null_array(&expr.ty.physical(), 0)));
+        }
+        match self.on_dictionary(expr) {
+            Some(coded) => Ok(coded),
+            None => Ok(Source::Plain(self.on_rows(expr)?.spread(self.rows)?)),
+        }
+    }
+
+    fn source(&self, id: ColumnId) -> Result<&Source> {
+        self.columns.iter().find(|(each, _)| *each == id).map(|(_, source)| source).ok_or(Error::Mismatch)
+    }
+
+    /// Gives up on an error, since the value to blame may be one that no row has.
+    fn on_dictionary(&self, expr: &Expr) -> Option<Source> {
+        let [id] = expr.columns()[..] else { return None };
+        let Source::Coded { codes, dictionary } = self.source(id).ok()? else { return None };
+        let small = Self { rows: dictionary.len(), columns: vec![(id, Source::Plain(dictionary.clone()))] };
+        Some(Source::Coded { codes: codes.clone(), dictionary: small.evaluate(expr).ok()?.decode().ok()? })
+    }
+
+    fn value(&self, expr: &Expr) -> Result<Value> {
+        match self.on_dictionary(expr) {
+            Some(coded) => Ok(Value { array: coded.decode()?, constant: false }),
+            None => self.on_rows(expr),
+        }
+    }
+
+    fn on_rows(&self, expr: &Expr) -> Result<Value> {
+        let (op, operands) = match &expr.node {
+            Node::Column(id) => {
+                return Ok(Value { array: self.source(*id)?.clone().decode()?, constant: false });
+            }
+            Node::Literal(literal) => return constant(expr.ty, literal),
+            Node::Apply(op, operands) => (op, &operands[..]),
+        };
+        match (op, operands) {
+            (Op::And | Op::Or, _) => self.connect(operands, *op == Op::Or),
+            (Op::Case, [arms @ .., otherwise]) => self.case(arms, otherwise),
+            (Op::Coalesce, [first, others @ ..]) => {
+                others.iter().try_fold(self.value(first)?, |so_far, next| {
+                    let missing = boolean::is_null(&so_far.spread(self.rows)?)?;
+                    choose(missing.values(), &self.value_where(next, missing.values())?, &so_far)
+                })
+            }
+            _ => {
+                let values = operands.iter().map(|each| self.value(each)).collect::<Result<Vec<_>>>()?;
+                let constant = values.iter().all(|value| value.constant);
+                let rows = if constant { 1 } else { self.rows };
+                Ok(Value { array: apply(expr.ty, op, operands, &values, rows)?, constant })
+            }
+        }
+    }
+
+    /// The value on the `wanted` rows, and anything on the others.
+    fn value_where(&self, expr: &Expr, wanted: &BooleanBuffer) -> Result<Value> {
+        let rows = wanted.count_set_bits();
+        if rows == 0 {
+            return constant(expr.ty, &Literal::Null);
+        }
+        if rows == self.rows || !expr.can_fail() {
+            return self.value(expr);
+        }
+        let mask = BooleanArray::new(wanted.clone(), None);
+        let narrow = |id: ColumnId| {
+            let source = match self.source(id)? {
+                Source::Plain(array) => Source::Plain(filter(array, &mask)?),
+                Source::Coded { codes, dictionary } => Source::Coded {
+                    codes: filter(codes, &mask)?.as_primitive().clone(),
+                    dictionary: dictionary.clone(),
+                },
+            };
+            Ok((id, source))
+        };
+        let columns = expr.columns().into_iter().map(narrow).collect::<Result<_>>()?;
+        let value = Self { rows, columns }.value(expr)?;
+        if value.constant {
+            return Ok(value);
+        }
+        let mut places = vec![0; self.rows];
+        wanted.set_indices().zip(0..).for_each(|(row, place)| places[row] = place);
+        let places = UInt32Array::new(places.into(), Some(NullBuffer::new(wanted.clone())));
+        value.map(|array| Ok(take(array, &places, None)?))
+    }
+
+    /// `AND`, which a false operand settles, or `OR`, which a true one does.
+    fn connect(&self, operands: &[Expr], is_or: bool) -> Result<Value> {
+        let (first, others) = operands.split_first().ok_or(Error::Mismatch)?;
+        let mut so_far = self.value(first)?.truths(self.rows)?;
+        for next in others {
+            let settled = if is_or { holds(&so_far) } else { holds(&boolean::not(&so_far)?) };
+            let next = self.value_where(next, &!&settled)?.truths(self.rows)?;
+            so_far =
+                if is_or { boolean::or_kleene(&so_far, &next) } else { boolean::and_kleene(&so_far, &next) }?;
+        }
+        Ok(Value::each(so_far))
+    }
+
+    fn case(&self, arms: &[Expr], otherwise: &Expr) -> Result<Value> {
+        let mut open = BooleanBuffer::new_set(self.rows);
+        let mut taken = Vec::new();
+        for [when, then] in arms.as_chunks().0 {
+            let hit = &holds(&self.value_where(when, &open)?.truths(self.rows)?) & &open;
+            open = &open ^ &hit;
+            taken.push((hit, then));
+        }
+        let otherwise = self.value_where(otherwise, &open)?;
+        taken
+            .iter()
+            .try_fold(otherwise, |rest, (hit, then)| choose(hit, &self.value_where(then, hit)?, &rest))
+    }
+}
+
+/// The rows where a test is true, and neither false nor NULL.
+fn holds(test: &BooleanArray) -> BooleanBuffer {
+    test.nulls().map_or_else(|| test.values().clone(), |nulls| test.values() & nulls.inner())
+}
+
+fn choose(mask: &BooleanBuffer, set: &Value, unset: &Value) -> Result<Value> {
+    Ok(Value { array: zip::zip(&BooleanArray::new(mask.clone(), None), set, unset)?, constant: false })
+}
+
+fn constant(ty: ValueType, literal: &Literal) -> Result<Value> {
+    let array: ArrayRef = match *literal {
+        Literal::Null => new_null_array(&ty.physical(), 1),
+        Literal::Number(number) if matches!(ty, ValueType::Decimal { .. }) => {
+            Arc::new(Decimal128Array::from(vec![number]).with_data_type(ty.arrow()))
+        }
+        Literal::Number(number) => Words::dense(vec![number as i64]).into_array(ty)?,
+        Literal::Text(ref text) => Arc::new(StringArray::from(vec![text.as_str()])),
+        Literal::Interval { months, days, nanos } => {
+            Arc::new(IntervalMonthDayNanoArray::from(vec![IntervalMonthDayNano::new(months, days, nanos)]))
+        }
+    };
+    Ok(Value { array, constant: true })
+}
+
+/// The operations that need all their operands on all rows.
+fn apply(ty: ValueType, op: &Op, operands: &[Expr], values: &[Value], rows: usize) -> Result<ArrayRef> {
+    let strings = |value: &Value| value.spread(rows)?.as_string_opt::<i32>().cloned().ok_or(Error::Mismatch);
+    Ok(match (op, values) {
+        (Op::Compare(how), [left, right]) => Arc::new(compare(*how, left, right)?),
+        (Op::Arithmetic(how), [left, right]) => arithmetic::binary(*how, ty, left, right, rows)?,
+        (Op::Not, [test]) => Arc::new(boolean::not(&test.truths(rows)?)?),
+        (Op::IsNull, [value]) => Arc::new(boolean::is_null(&value.array)?),
+        (Op::Negate, [value]) => arithmetic::negate(ty, &value.array)?,
+        (Op::Cast { or_null }, [value]) => cast::cast(&value.array, operands[0].ty, ty, *or_null)?,
+        (Op::In, [subject, list @ ..]) => Arc::new(is_in(subject, list, rows)?),
+        (Op::Like { ignore_case: false }, [text, pattern]) => Arc::new(comparison::like(text, pattern)?),
+        (Op::Like { ignore_case: true }, [text, pattern]) => Arc::new(comparison::ilike(text, pattern)?),
+        (Op::Matches { ignore_case }, [text, pattern]) => {
+            let flags = ignore_case.then(|| StringArray::from(vec!["i"; rows]));
+            Arc::new(regexp::regexp_is_match(&strings(text)?, &strings(pattern)?, flags.as_ref())?)
+        }
+        (Op::Concat, [left, right]) => {
+            Arc::new(concat_elements::concat_elements_utf8(&strings(left)?, &strings(right)?)?)
+        }
+        (Op::Floor { width, origin }, [time]) => arithmetic::floor(&time.array, *width, *origin)?,
+        (Op::Call(name), _) => functions::call(name, ty, operands, values, rows)?,
+        _ => return Err(Error::Mismatch),
+    })
+}
+
+fn compare(how: Comparison, left: &Value, right: &Value) -> Result<BooleanArray> {
+    let kernel = match how {
+        Comparison::Equal => cmp::eq,
+        Comparison::NotEqual => cmp::neq,
+        Comparison::Less => cmp::lt,
+        Comparison::AtMost => cmp::lt_eq,
+        Comparison::Greater => cmp::gt,
+        Comparison::AtLeast => cmp::gt_eq,
+        Comparison::Distinct => cmp::distinct,
+        Comparison::NotDistinct => cmp::not_distinct,
+    };
+    Ok(kernel(&left.map(cast::comparable)?, &right.map(cast::comparable)?)?)
+}
+
+fn is_in(subject: &Value, list: &[Value], rows: usize) -> Result<BooleanArray> {
+    if list.len() <= SHORT_LIST || !list.iter().all(|item| item.constant) {
+        let none = BooleanArray::new(BooleanBuffer::new_unset(rows), None);
+        return list.iter().try_fold(none, |found, item| {
+            let equal = Arc::new(compare(Comparison::Equal, subject, item)?);
+            let equal = Value { array: equal, constant: subject.constant && item.constant };
+            Ok(boolean::or_kleene(&found, &equal.truths(rows)?)?)
+        });
+    }
+    let items: Vec<&dyn Array> = list.iter().map(|item| &*item.array).collect();
+    let items = cast::comparable(&arrow::compute::concat(&items)?)?;
+    let subject = cast::comparable(&subject.spread(rows)?)?;
+    let converter = RowConverter::new(vec![SortField::new(subject.data_type().clone())])?;
+    let known = converter.convert_columns(std::slice::from_ref(&items))?;
+    let known: hashbrown::HashSet<_> = known.iter().collect();
+    let found: BooleanBuffer = converter
+        .convert_columns(std::slice::from_ref(&subject))?
+        .iter()
+        .map(|row| known.contains(&row))
+        .collect();
+    let unknown = (items.null_count() > 0).then(|| NullBuffer::new(found.clone()));
+    Ok(BooleanArray::new(found, NullBuffer::union(subject.nulls(), unknown.as_ref())))
+}

@@ -1,0 +1,92 @@
+//! The scalar functions that planner and peers share: DataFusion's, and the few that it lacks.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::{DataType, Field, FieldRef, Float64Type};
+use datafusion::common::ScalarValue;
+use datafusion::config::ConfigOptions;
+use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
+use datafusion::logical_expr::{ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF};
+
+use super::evaluate::Value;
+use super::subnet::InSubnet;
+use super::width_bucket::WidthBucket;
+use super::{Expr, ValueType, cast};
+use crate::{Error, Result};
+
+/// In order of name.
+static FUNCTIONS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
+    let mut all = datafusion::functions::all_default_functions();
+    all.extend([ScalarUDF::from(WidthBucket::new()), ScalarUDF::from(InSubnet::new())].map(Arc::new));
+    all.sort_by(|a, b| a.name().cmp(b.name()));
+    all
+});
+
+static OPTIONS: LazyLock<Arc<ConfigOptions>> = LazyLock::new(Arc::default);
+
+/// Every function that an [`Expr`] may call.
+pub fn functions() -> &'static [Arc<ScalarUDF>] {
+    &FUNCTIONS
+}
+
+pub(super) fn find(name: &str) -> Result<&'static ScalarUDF> {
+    let place = FUNCTIONS.binary_search_by(|function| function.name().cmp(name));
+    place.map(|place| &*FUNCTIONS[place]).map_err(|_| Error::Unsupported(format!("the function {name}")))
+}
+
+pub(super) fn call(
+    name: &str,
+    ty: ValueType,
+    operands: &[Expr],
+    values: &[Value],
+    rows: usize,
+) -> Result<ArrayRef> {
+    let function = find(name)?;
+    check_domain(name, values)?;
+    // Our types are fewer than those the planner coerced to, so the signature is consulted again.
+    let ours: Vec<FieldRef> =
+        operands.iter().map(|each| Field::new("", each.ty.arrow(), true).into()).collect();
+    let arg_fields = fields_with_udf(&ours, function)?;
+    let argument = |(value, field): (&Value, &FieldRef)| {
+        let is_double = *value.array.data_type() == DataType::Float64;
+        let array = if is_double { cast::comparable(&value.array)? } else { value.array.clone() };
+        let argument = ColumnarValue::Array(array).cast_to(field.data_type(), None)?;
+        if !value.constant {
+            return Ok(argument);
+        }
+        Ok(ColumnarValue::Scalar(ScalarValue::try_from_array(&argument.into_array(1)?, 0)?))
+    };
+    let args = values.iter().zip(&arg_fields).map(argument).collect::<Result<Vec<_>>>()?;
+    let constants: Vec<_> = args
+        .iter()
+        .map(|each| if let ColumnarValue::Scalar(value) = each { Some(value) } else { None })
+        .collect();
+    let return_field = function
+        .return_field_from_args(ReturnFieldArgs { arg_fields: &arg_fields, scalar_arguments: &constants })?;
+    let call = ScalarFunctionArgs {
+        args,
+        arg_fields,
+        number_rows: rows,
+        return_field,
+        config_options: OPTIONS.clone(),
+    };
+    cast::conform(&function.invoke_with_args(call)?.into_array(rows)?, ty)
+}
+
+/// DataFusion answers these with NaN or an infinity, which would spoil a whole sum unnoticed.
+fn check_domain(name: &str, values: &[Value]) -> Result<()> {
+    let outside: fn(f64) -> bool = match name {
+        "ln" | "log" | "log2" | "log10" => |x| x <= 0.0,
+        "sqrt" => |x| x < 0.0,
+        "asin" | "acos" => |x| x.abs() > 1.0,
+        _ => return Ok(()),
+    };
+    for value in values {
+        let doubles = arrow::compute::cast(&value.array, &DataType::Float64)?;
+        if let Some(x) = doubles.as_primitive::<Float64Type>().iter().flatten().find(|&x| outside(x)) {
+            return Err(Error::Invalid(format!("{name} is not defined for {x}")));
+        }
+    }
+    Ok(())
+}

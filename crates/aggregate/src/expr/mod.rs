@@ -1,0 +1,214 @@
+//! Scalar expressions, in a form of our own that is typed, small, and stable on the wire.
+//!
+//! DataFusion's serialised plans change between versions and need a session to come back to life.
+//! An [`Expr`] needs nothing: it is evaluated as it stands. Operands have already been coerced, so
+//! there are no typing rules here.
+
+mod arithmetic;
+mod cast;
+mod convert;
+mod evaluate;
+mod functions;
+mod subnet;
+mod types;
+mod width_bucket;
+
+use layout::{ColumnId, HOUR, Table};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::evaluate::{Frame, Source};
+pub use self::functions::functions;
+pub use self::types::ValueType;
+
+const DAY: i64 = 24 * HOUR;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Expr {
+    pub ty: ValueType,
+    pub node: Node,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Node {
+    Column(ColumnId),
+    Literal(Literal),
+    Apply(Op, Vec<Expr>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Literal {
+    Null,
+    /// As a column stores it: 0 or 1, an unscaled decimal, days, microseconds, or a double's bits.
+    Number(i128),
+    Text(String),
+    Interval {
+        months: i32,
+        days: i32,
+        nanos: i64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Op {
+    Compare(Comparison),
+    Arithmetic(Arithmetic),
+    /// Of any number of operands, from left to right.
+    And,
+    Or,
+    Not,
+    IsNull,
+    Negate,
+    Cast {
+        or_null: bool,
+    },
+    /// Pairs of a condition and its result, then the result if no condition holds.
+    Case,
+    Coalesce,
+    /// Whether the first operand equals one of the others.
+    In,
+    Like {
+        ignore_case: bool,
+    },
+    Matches {
+        ignore_case: bool,
+    },
+    Concat,
+    /// Rounds a timestamp down to `origin` plus a multiple of `width`, in microseconds.
+    Floor {
+        width: i64,
+        origin: i64,
+    },
+    /// One of [`functions`].
+    Call(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Comparison {
+    Equal,
+    NotEqual,
+    Less,
+    AtMost,
+    Greater,
+    AtLeast,
+    Distinct,
+    NotDistinct,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Arithmetic {
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    Remainder,
+    BitAnd,
+    BitOr,
+    BitXor,
+    ShiftLeft,
+    ShiftRight,
+}
+
+impl Comparison {
+    /// The same test with its operands swapped.
+    pub(crate) fn flipped(self) -> Self {
+        match self {
+            Self::Less => Self::Greater,
+            Self::AtMost => Self::AtLeast,
+            Self::Greater => Self::Less,
+            Self::AtLeast => Self::AtMost,
+            symmetric => symmetric,
+        }
+    }
+}
+
+impl Expr {
+    pub fn column(table: &Table, id: ColumnId) -> Self {
+        Self { ty: table.schema.column(id).ty.into(), node: Node::Column(id) }
+    }
+
+    pub fn literal(ty: ValueType, literal: Literal) -> Self {
+        Self { ty, node: Node::Literal(literal) }
+    }
+
+    pub fn apply(ty: ValueType, op: Op, operands: Vec<Self>) -> Self {
+        Self { ty, node: Node::Apply(op, operands) }
+    }
+
+    pub fn cast(self, ty: ValueType) -> Self {
+        match self.node {
+            _ if self.ty == ty => self,
+            Node::Literal(Literal::Null) => Self { ty, ..self },
+            _ => Self::apply(ty, Op::Cast { or_null: false }, vec![self]),
+        }
+    }
+
+    /// The columns that it reads, in order, each once.
+    pub fn columns(&self) -> Vec<ColumnId> {
+        let mut columns: Vec<_> = self.operands().iter().flat_map(Self::columns).collect();
+        columns.extend(self.as_column());
+        columns.sort_unstable();
+        columns.dedup();
+        columns
+    }
+
+    pub fn as_column(&self) -> Option<ColumnId> {
+        if let Node::Column(id) = self.node { Some(id) } else { None }
+    }
+
+    /// False only if no row can make it fail, so that it may see rows that a filter will drop.
+    pub fn can_fail(&self) -> bool {
+        let Node::Apply(op, operands) = &self.node else { return false };
+        let itself = match (op, &operands[..]) {
+            (Op::Cast { or_null }, [from]) => {
+                let lossy_but_total = self.ty == ValueType::Double && from.ty.scale().is_some();
+                !(*or_null || lossy_but_total || from.ty.widens_to(self.ty))
+            }
+            (Op::Arithmetic(_) | Op::Negate | Op::Matches { .. } | Op::Floor { .. }, _) => true,
+            (Op::Call(name), _) => !matches!(&**name, "lower" | "upper" | "starts_with" | "nullif"),
+            _ => false,
+        };
+        itself || operands.iter().any(Self::can_fail)
+    }
+
+    /// Whether its value stays the same when the column `time` is floored to the hour.
+    pub fn needs_only_hour_of(&self, time: ColumnId) -> bool {
+        let Node::Apply(op, operands) = &self.node else { return self.as_column() != Some(time) };
+        let is_time = |operand: &Self| operand.as_column() == Some(time);
+        let coarse = match (op, &operands[..]) {
+            (Op::Floor { width, origin }, [t]) => is_time(t) && width % HOUR == 0 && origin % HOUR == 0,
+            (Op::Cast { .. }, [t]) => is_time(t) && self.ty == ValueType::Date,
+            (Op::IsNull, [t]) => is_time(t),
+            (Op::Compare(Comparison::Less | Comparison::AtLeast), [t, edge]) => {
+                is_time(t) && edge.as_number().is_some_and(|edge| edge % i128::from(HOUR) == 0)
+            }
+            (Op::Call(name), [unit, t]) if matches!(&**name, "date_trunc" | "date_part") => {
+                const UNITS: [&str; 10] =
+                    ["hour", "day", "dow", "isodow", "doy", "week", "month", "quarter", "year", "isoyear"];
+                let is_coarse = |unit: &str| UNITS.iter().any(|known| known.eq_ignore_ascii_case(unit));
+                is_time(t) && unit.as_text().is_some_and(is_coarse)
+            }
+            _ => false,
+        };
+        coarse || operands.iter().all(|operand| operand.needs_only_hour_of(time))
+    }
+
+    pub(crate) fn operands(&self) -> &[Self] {
+        if let Node::Apply(_, operands) = &self.node { operands } else { &[] }
+    }
+
+    pub(crate) fn as_number(&self) -> Option<i128> {
+        if let Node::Literal(Literal::Number(number)) = self.node { Some(number) } else { None }
+    }
+
+    pub(crate) fn as_text(&self) -> Option<&str> {
+        if let Node::Literal(Literal::Text(text)) = &self.node { Some(text) } else { None }
+    }
+
+    /// What lies under any casts that change no value.
+    pub(crate) fn unwidened(&self) -> &Self {
+        match (&self.node, self.operands()) {
+            (Node::Apply(Op::Cast { .. }, _), [from]) if from.ty.widens_to(self.ty) => from.unwidened(),
+            _ => self,
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! What peers are asked to compute: which rows, in which groups, measured how.
+
+use layout::{ColumnId, TableId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Comparison, Expr, Node, Op, ValueType};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Job {
+    pub table: TableId,
+    /// At most one for each column.
+    pub ranges: Vec<Between>,
+    /// The conjuncts that are not ranges, in the order written.
+    pub filters: Vec<Expr>,
+    pub keys: Vec<Expr>,
+    pub measures: Vec<Measure>,
+}
+
+/// A test of an integer-like column's words, ends included. NULL fails it, and `lo` may exceed `hi`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Between {
+    pub column: ColumnId,
+    pub lo: i64,
+    pub hi: i64,
+}
+
+/// One mergeable state for each group. Rows whose argument is NULL do not count.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Measure {
+    pub kind: Kind,
+    /// Only a count of rows has none.
+    pub argument: Option<Expr>,
+    pub filter: Option<Expr>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Kind {
+    Count,
+    /// The exact sum, and how many values went into it.
+    Sum,
+    /// The exact sum of the squares.
+    Squares,
+    Min,
+    Max,
+    /// How many values fall in each of DDSketch's logarithmic buckets.
+    LogBuckets,
+    HyperLogLog,
+    /// Each distinct value, and how often it occurs.
+    Frequencies,
+    /// The values themselves. They stay with their task, which answers with histograms of them.
+    Ranks,
+}
+
+impl Job {
+    /// Sorts the conjuncts of a `WHERE` into ranges and filters.
+    pub fn new(table: TableId, conjuncts: &[Expr], keys: Vec<Expr>, measures: Vec<Measure>) -> Self {
+        let mut job = Self { table, ranges: Vec::new(), filters: Vec::new(), keys, measures };
+        conjuncts.iter().for_each(|conjunct| job.require(conjunct));
+        job
+    }
+
+    fn require(&mut self, test: &Expr) {
+        let range = match (&test.node, test.operands()) {
+            (Node::Apply(Op::And, _), conjuncts) => {
+                return conjuncts.iter().for_each(|each| self.require(each));
+            }
+            (&Node::Column(column), _) => Some(Between { column, lo: 1, hi: 1 }),
+            (&Node::Apply(Op::Compare(how), _), [left, right]) => {
+                Between::of(left, how, right).or_else(|| Between::of(right, how.flipped(), left))
+            }
+            (Node::Apply(Op::In, _), [subject, list @ ..]) => {
+                // The list's ends let zones be skipped; the list itself must still be tested.
+                let each: Option<Vec<_>> =
+                    list.iter().map(|item| Between::of(subject, Comparison::Equal, item)).collect();
+                let hull = |a: Between, b: Between| Between { lo: a.lo.min(b.lo), hi: a.hi.max(b.hi), ..a };
+                each.into_iter().flatten().reduce(hull).into_iter().for_each(|range| self.narrow(range));
+                None
+            }
+            _ => None,
+        };
+        match range {
+            Some(range) => self.narrow(range),
+            None => self.filters.push(test.clone()),
+        }
+    }
+
+    fn narrow(&mut self, range: Between) {
+        match self.ranges.iter_mut().find(|known| known.column == range.column) {
+            Some(known) => (known.lo, known.hi) = (known.lo.max(range.lo), known.hi.min(range.hi)),
+            None => self.ranges.push(range),
+        }
+    }
+}
+
+impl Between {
+    fn of(subject: &Expr, how: Comparison, constant: &Expr) -> Option<Self> {
+        let (source, number) = (subject.unwidened(), constant.as_number()?);
+        let column =
+            source.as_column().filter(|_| source.ty.is_integer_like() && subject.ty == constant.ty)?;
+        let scale = |ty: ValueType| u32::from(ty.scale().unwrap_or(0));
+        let unit = 10i128.pow(scale(subject.ty) - scale(source.ty));
+        let floor = number.div_euclid(unit);
+        let ceiling = floor + i128::from(number % unit != 0);
+        let (lo, hi) = match how {
+            Comparison::Equal | Comparison::NotDistinct => (ceiling, floor),
+            Comparison::Less => (i128::MIN, ceiling - 1),
+            Comparison::AtMost => (i128::MIN, floor),
+            Comparison::Greater => (floor + 1, i128::MAX),
+            Comparison::AtLeast => (ceiling, i128::MAX),
+            Comparison::NotEqual | Comparison::Distinct => return None,
+        };
+        Some(match (lo.max(i64::MIN.into()).try_into(), hi.min(i64::MAX.into()).try_into()) {
+            (Ok(lo), Ok(hi)) => Self { column, lo, hi },
+            _ => Self { column, lo: 1, hi: 0 },
+        })
+    }
+}
