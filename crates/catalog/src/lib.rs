@@ -1,1 +1,19 @@
+//! The catalog: the cluster's replicated record of tables, peers, groups and stripes.
 
+mod change;
+mod command;
+mod handle;
+mod placement;
+mod records;
+mod settings;
+mod state;
+mod view;
+
+pub use command::{Command, Commit, Outcome, Refusal};
+pub use handle::{Catalog, CatalogError};
+pub use records::{CellId, Group, Members, PeerInfo, Stripe, seats};
+pub use settings::{Config, Settings};
+pub use view::View;
+
+/// The slots of a group.
+const WIDTH: usize = 14;

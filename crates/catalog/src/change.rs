@@ -1,0 +1,166 @@
+//! The effects of commands. Voters decide, and everyone applies the same changes by the same code, so a
+//! view cannot drift from the state it follows.
+
+use std::sync::Arc;
+
+use layout::{ColumnId, Digest, Entry, GroupId, SlotSet, StripeId, Summary, Table, TableId};
+use net::PeerId;
+use serde::{Deserialize, Serialize};
+
+use crate::view::{Common, Holdings};
+use crate::{CellId, Group, PeerInfo, Stripe, View};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Change {
+    Common(CommonChange),
+    Cell(CellId, CellChange),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum CommonChange {
+    Table(Arc<Table>),
+    TableDropped(TableId),
+    Labels { table: TableId, column: ColumnId, labels: Vec<String> },
+    Peer(Arc<PeerInfo>),
+    PeerRemoved(PeerId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum CellChange {
+    Group(Box<Group>),
+    GroupDropped(GroupId),
+    /// Adds an append to a stripe, which its first append creates.
+    Appended {
+        stripe: StripeId,
+        table: TableId,
+        group: GroupId,
+        entry: Entry,
+        summary: Summary,
+    },
+    Closed(StripeId),
+    Sealed(StripeId, SlotSet),
+    Moving(StripeId, Option<GroupId>),
+    Arrived(StripeId, SlotSet),
+    TableDropped(TableId),
+}
+
+impl Change {
+    pub fn concerns(&self, cell: CellId) -> bool {
+        !matches!(self, Change::Cell(other, _) if *other != cell)
+    }
+}
+
+impl View {
+    pub(crate) fn apply(&mut self, change: &Change) {
+        assert!(change.concerns(self.cell), "a change of another cell");
+        match change {
+            Change::Common(change) => self.common.apply(change),
+            Change::Cell(_, change) => self.holdings.apply(change),
+        }
+    }
+}
+
+impl Common {
+    pub fn apply(&mut self, change: &CommonChange) {
+        match change {
+            CommonChange::Table(table) => drop(self.tables.insert(table.id, table.clone())),
+            CommonChange::TableDropped(table) => drop(self.tables.remove(table)),
+            CommonChange::Labels { table, column, labels } => {
+                let table = Arc::make_mut(&mut self.tables[table]);
+                for label in labels {
+                    table.labels.admit(*column, label);
+                }
+            }
+            CommonChange::Peer(peer) => {
+                self.cells.entry(peer.cell).or_default().insert(peer.id);
+                self.peers.insert(peer.id, peer.clone());
+            }
+            CommonChange::PeerRemoved(id) => {
+                let peer = self.peers.remove(id).expect("only known peers are removed");
+                self.cells[&peer.cell].remove(id);
+            }
+        }
+    }
+}
+
+impl Holdings {
+    pub fn apply(&mut self, change: &CellChange) {
+        match *change {
+            CellChange::Group(ref group) => drop(self.groups.insert(group.id, Group::clone(group))),
+            CellChange::GroupDropped(group) => drop(self.groups.remove(&group)),
+            CellChange::Appended { stripe, table, group, entry, ref summary } => {
+                self.append(stripe, table, group, entry, summary);
+            }
+            CellChange::Closed(stripe) => self.stripe(stripe).closed = true,
+            CellChange::Sealed(stripe, slots) => {
+                let stripe = self.stripe(stripe);
+                stripe.sealed = slots;
+                if slots.len() == crate::WIDTH {
+                    stripe.entries = None;
+                }
+            }
+            CellChange::Moving(stripe, target) => self.start_move(stripe, target),
+            CellChange::Arrived(stripe, slots) => {
+                let stripe = self.stripe(stripe);
+                stripe.arrived = slots;
+                if slots.len() == crate::WIDTH {
+                    stripe.group = stripe.moving_to.take().expect("fragments arrive only during a move");
+                    stripe.sealed = std::mem::take(&mut stripe.arrived);
+                    stripe.entries = None;
+                }
+            }
+            CellChange::TableDropped(table) => {
+                let kept = self.stripes.iter().filter(|(_, stripe)| stripe.table != table);
+                self.stripes = kept.map(|(&id, stripe)| (id, stripe.clone())).collect();
+            }
+        }
+    }
+
+    fn stripe(&mut self, id: StripeId) -> &mut Stripe {
+        Arc::make_mut(&mut self.stripes[&id])
+    }
+
+    fn append(&mut self, id: StripeId, table: TableId, group: GroupId, entry: Entry, summary: &Summary) {
+        let stripe = Arc::make_mut(self.stripes.entry(id).or_insert_with(|| {
+            Arc::new(Stripe {
+                id,
+                table,
+                group,
+                moving_to: None,
+                closed: false,
+                summary: *summary,
+                first: entry.snapshot,
+                last: entry.snapshot,
+                appends: 0,
+                digest: Digest::EMPTY,
+                sealed: SlotSet::default(),
+                arrived: SlotSet::default(),
+                past: Vec::new(),
+                entries: Some(Box::default()),
+            })
+        }));
+        assert!(!stripe.closed, "an append to a closed stripe");
+        if stripe.appends > 0 {
+            stripe.summary.merge(summary);
+        }
+        stripe.appends += 1;
+        stripe.last = entry.snapshot;
+        stripe.digest = stripe.digest.then(entry);
+        stripe.entries.as_mut().expect("an open stripe has entries").push_back((entry, stripe.digest));
+    }
+
+    fn start_move(&mut self, id: StripeId, target: Option<GroupId>) {
+        let from = self.groups[&self.stripes[&id].group].members;
+        let to = target.map_or(from, |target| self.groups[&target].members);
+        let stripe = self.stripe(id);
+        stripe.moving_to = target;
+        stripe.arrived = SlotSet::default();
+        for (leaving, coming) in crate::seats(&from).zip(crate::seats(&to)).filter(|(a, b)| a != b) {
+            for seat in [leaving, coming] {
+                if !stripe.past.contains(&seat) {
+                    stripe.past.push(seat);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Who gets which slot. Pure functions of a view, so that a peer can see what the catalog would decide.
+//!
+//! Invariant 1 rests on one rule here: a peer that was given one slot of some rows is never given another.
+//! Among the peers that the rule allows, a slot goes to the emptiest failure domain, then the least load.
+
+use std::collections::BTreeMap;
+
+use layout::{GroupId, Slot};
+use net::PeerId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Group, Members, Stripe, View, WIDTH, seats};
+
+/// Where a stripe should go.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Target {
+    Existing(GroupId),
+    New(Members),
+}
+
+fn clashes(held: &[(PeerId, Slot)], (peer, slot): (PeerId, Slot)) -> bool {
+    held.iter().any(|&(holder, other)| holder == peer && other != slot)
+}
+
+impl Group {
+    /// Whether it has none of `without`, and gives nobody in `held` another slot.
+    pub fn fits(&self, without: &[PeerId], held: &[(PeerId, Slot)]) -> bool {
+        seats(&self.members).all(|seat| !without.contains(&seat.0) && !clashes(held, seat))
+    }
+}
+
+impl View {
+    /// The groups that can take an append now: open, all up, and fitting as in [`Group::fits`]. If there is
+    /// none, propose [`Command::Detour`](crate::Command::Detour).
+    pub fn writable<'a>(
+        &'a self,
+        without: &'a [PeerId],
+        held: &'a [(PeerId, Slot)],
+    ) -> impl Iterator<Item = &'a Group> {
+        let whole = |group: &Group| group.members.iter().all(|&peer| self.is_eligible(peer));
+        self.groups().filter(move |group| group.open && group.fits(without, held) && whole(group))
+    }
+
+    /// Whether [`Command::Move`](crate::Command::Move) would send the stripe somewhere new.
+    pub fn wants_move(&self, stripe: &Stripe, without: &[PeerId]) -> bool {
+        let heading = Target::Existing(stripe.moving_to.unwrap_or(stripe.group));
+        self.target(stripe, without).is_some_and(|target| target != heading)
+    }
+
+    fn is_eligible(&self, peer: PeerId) -> bool {
+        self.peer(peer).is_some_and(|peer| peer.is_eligible())
+    }
+
+    /// The members of a new home.
+    pub(crate) fn new_home(&self, salt: u64) -> Option<Members> {
+        self.fill([None; WIDTH], &[], &[], salt)
+    }
+
+    /// The members of a detour that differs from `home` only where it must.
+    pub(crate) fn detour(
+        &self,
+        home: &Group,
+        without: &[PeerId],
+        held: &[(PeerId, Slot)],
+    ) -> Option<Members> {
+        let down = home.members.iter().filter(|&&peer| !self.is_eligible(peer));
+        let without: Vec<PeerId> = without.iter().chain(down).copied().collect();
+        self.variant(home, &without, held)
+    }
+
+    /// The members of the successor of `home`. If it can be, it is one that all the stripes of `home` and of
+    /// its detours may move to.
+    pub(crate) fn successor(&self, home: &Group, without: &[PeerId]) -> Option<Members> {
+        let family = |id: GroupId| self.holdings.groups[&id].home() == home.id;
+        let mut held: Vec<_> =
+            self.groups().filter(|group| family(group.id)).flat_map(|group| seats(&group.members)).collect();
+        held.extend(self.all_stripes().filter(|stripe| family(stripe.group)).flat_map(|stripe| &stripe.past));
+        held.retain(|(peer, _)| !home.members.contains(peer));
+        held.sort_unstable();
+        held.dedup();
+        self.variant(home, without, &held).or_else(|| self.variant(home, without, &[]))
+    }
+
+    /// Where the stripe should be: at home, or else where it is or is heading, or else as near as may be.
+    pub(crate) fn target(&self, stripe: &Stripe, without: &[PeerId]) -> Option<Target> {
+        let current = &self.holdings.groups[&stripe.group];
+        let held: Vec<_> = seats(&current.members).chain(stripe.past.iter().copied()).collect();
+        let newcomers_up = |group: &Group| {
+            group.members.iter().all(|peer| current.members.contains(peer) || self.is_eligible(*peer))
+        };
+        let near = |group: &Group| {
+            let mut pairs = current.members.iter().zip(group.members);
+            pairs.all(|(&old, new)| old == new || without.contains(&old))
+        };
+        let first_choices = [Some(current.home()), Some(current.id), stripe.moving_to];
+        let first_choices = first_choices.into_iter().flatten().map(|id| &self.holdings.groups[&id]);
+        let mut choices = first_choices.chain(self.groups().filter(|group| near(group)));
+        match choices.find(|group| group.fits(without, &held) && newcomers_up(group)) {
+            Some(group) => Some(Target::Existing(group.id)),
+            None => self.variant(current, without, &held).map(Target::New),
+        }
+    }
+
+    /// `group` with others in the slots of those who are left out, or who hold another slot.
+    fn variant(&self, group: &Group, without: &[PeerId], held: &[(PeerId, Slot)]) -> Option<Members> {
+        let mut kept = [None; WIDTH];
+        for (place, seat) in kept.iter_mut().zip(seats(&group.members)) {
+            *place = (!without.contains(&seat.0) && !clashes(held, seat)).then_some(seat.0);
+        }
+        let held: Vec<_> = held.iter().copied().chain(seats(&group.members)).collect();
+        self.fill(kept, without, &held, group.id.0)
+    }
+
+    fn fill(
+        &self,
+        mut members: [Option<PeerId>; WIDTH],
+        without: &[PeerId],
+        held: &[(PeerId, Slot)],
+        salt: u64,
+    ) -> Option<Members> {
+        let mut load = BTreeMap::<PeerId, u32>::new();
+        for &peer in self.groups().filter(|group| group.parent.is_none()).flat_map(|group| &group.members) {
+            *load.entry(peer).or_default() += 1;
+        }
+        for (place, slot) in Slot::all().enumerate() {
+            if members[place].is_some() {
+                continue;
+            }
+            let domains: Vec<&str> =
+                members.iter().flatten().filter_map(|&id| Some(self.peer(id)?.domain.as_str())).collect();
+            let chosen = self
+                .peers_of(self.cell)
+                .filter(|peer| peer.is_eligible() && !without.contains(&peer.id))
+                .filter(|peer| !members.contains(&Some(peer.id)) && !clashes(held, (peer.id, slot)))
+                .min_by_key(|peer| {
+                    let neighbours = domains.iter().filter(|&&domain| domain == peer.domain).count();
+                    // One who has had this slot is of no use for another, so it goes first.
+                    let fresh = !held.contains(&(peer.id, slot));
+                    let lot = xxh3_64_with_seed(&peer.id.0.to_le_bytes(), salt);
+                    (neighbours, fresh, load.get(&peer.id).copied().unwrap_or(0), lot)
+                })?;
+            members[place] = Some(chosen.id);
+        }
+        Some(members.map(|peer| peer.expect("every slot was filled")))
+    }
+}

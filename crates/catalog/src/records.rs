@@ -1,0 +1,145 @@
+//! What the catalog records about peers, groups and stripes.
+
+use std::fmt;
+
+use layout::{Digest, Entry, GroupId, Slot, SlotSet, Snapshot, StripeId, StripeName, Summary, TableId};
+use net::PeerId;
+use serde::{Deserialize, Serialize};
+
+/// A cell: some 140 peers that own their groups and stripes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CellId(pub u32);
+
+/// Group and stripe ids carry their cell in the bits above these, so that finding one needs no index.
+const SERIAL_BITS: u32 = 40;
+
+impl CellId {
+    pub fn of_group(group: GroupId) -> CellId {
+        CellId((group.0 >> SERIAL_BITS) as u32)
+    }
+
+    pub fn of_stripe(stripe: StripeId) -> CellId {
+        CellId((stripe.0 >> SERIAL_BITS) as u32)
+    }
+
+    pub(crate) fn id(self, serial: u64) -> u64 {
+        assert!(serial < 1 << SERIAL_BITS, "a cell has run out of ids");
+        u64::from(self.0) << SERIAL_BITS | serial
+    }
+}
+
+impl fmt::Display for CellId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "c{}", self.0)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerInfo {
+    pub id: PeerId,
+    pub address: String,
+    /// Never changes.
+    pub cell: CellId,
+    /// Peers that may fail together have the same domain.
+    pub domain: String,
+    pub up: bool,
+    /// Takes no new slot and no vote: it is leaving, or its disk is full or failing.
+    pub draining: bool,
+}
+
+impl PeerInfo {
+    /// Whether the peer may be given a new slot or a vote.
+    pub fn is_eligible(&self) -> bool {
+        self.up && !self.draining
+    }
+}
+
+/// The peer in each slot.
+pub type Members = [PeerId; 14];
+
+/// Each member with its slot.
+pub fn seats(members: &Members) -> impl Iterator<Item = (PeerId, Slot)> + '_ {
+    members.iter().copied().zip(Slot::all())
+}
+
+/// Fourteen slots on fourteen peers. The members never change: stripes move to another group instead.
+///
+/// Ids are never reused. So a piece can never commit if its group is closed in some view, or is absent
+/// from a view at least as new as the piece.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    pub id: GroupId,
+    pub members: Members,
+    /// The *home* where this group's stripes belong: the group that a detour stands in for, or the one that
+    /// succeeded this. A home has no parent, and is always open.
+    pub parent: Option<GroupId>,
+    /// Whether it takes appends. A closed group never opens again, and is dropped once it is empty.
+    pub open: bool,
+    /// A piece born below this can never commit.
+    pub floor: Snapshot,
+}
+
+impl Group {
+    pub fn slot_of(&self, peer: PeerId) -> Option<Slot> {
+        seats(&self.members).find(|&(member, _)| member == peer).map(|(_, slot)| slot)
+    }
+
+    pub fn home(&self) -> GroupId {
+        self.parent.unwrap_or(self.id)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stripe {
+    pub id: StripeId,
+    pub table: TableId,
+    pub group: GroupId,
+    pub moving_to: Option<GroupId>,
+    pub closed: bool,
+    pub summary: Summary,
+    pub first: Snapshot,
+    pub last: Snapshot,
+    pub appends: u32,
+    pub digest: Digest,
+    /// The slots of `group` that have reported a sealed fragment.
+    pub sealed: SlotSet,
+    /// The slots of `moving_to` that have reported their fragment.
+    pub arrived: SlotSet,
+    /// Who was given which slot in the groups that the stripe has left, or set out for.
+    pub past: Vec<(PeerId, Slot)>,
+    /// Each append with the digest up to it, until all 14 have sealed.
+    pub(crate) entries: Option<Box<imbl::Vector<(Entry, Digest)>>>,
+}
+
+impl Stripe {
+    /// The appends from number `offset` on, or `None` once all 14 members have sealed them.
+    pub fn entries(&self, offset: usize) -> Option<impl Iterator<Item = Entry> + '_> {
+        let entries = self.entries.as_ref()?;
+        Some((offset..entries.len()).map(|i| entries[i].0))
+    }
+
+    /// Whether all 14 members have sealed it.
+    pub fn is_sealed(&self) -> bool {
+        self.entries.is_none()
+    }
+
+    /// Names all of its appends.
+    pub fn name(&self) -> StripeName {
+        StripeName { id: self.id, appends: self.appends, digest: self.digest }
+    }
+
+    /// Names the appends that `snapshot` sees, if any. A sealed stripe is named whole: its members cut it by
+    /// the snapshots in its directory.
+    pub fn name_at(&self, snapshot: Snapshot) -> Option<StripeName> {
+        if snapshot < self.first {
+            return None;
+        }
+        let Some(entries) = self.entries.as_ref().filter(|_| snapshot < self.last) else {
+            return Some(self.name());
+        };
+        // Appends can share a snapshot, so search for the boundary, which equals no entry.
+        let (Ok(seen) | Err(seen)) = entries
+            .binary_search_by(|(entry, _)| entry.snapshot.cmp(&snapshot).then(std::cmp::Ordering::Less));
+        Some(StripeName { id: self.id, appends: seen as u32, digest: entries[seen - 1].1 })
+    }
+}

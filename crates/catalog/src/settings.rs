@@ -1,0 +1,40 @@
+//! How a peer finds the cluster, and the settings that a cluster is founded with.
+
+use net::PeerId;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Config {
+    pub domain: String,
+    /// Peers to ask for the cluster. The first of them founds it, once every one of them has said that it
+    /// knows of none. So the first must list at least 5, and should list 14 or more: while one of them keeps
+    /// its disk, no second cluster can be founded. Any other peer needs only one that is alive.
+    pub seeds: Vec<(PeerId, String)>,
+    pub settings: Settings,
+}
+
+/// Only the founder's count: they are stored in the catalog.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Settings {
+    pub cell_size: u32,
+    pub groups_per_peer: u32,
+    /// A stripe closes once it has this many rows.
+    pub stripe_rows: u64,
+    /// The first cells are formed once this many peers have joined, and all the seeds.
+    pub expected_peers: u32,
+    /// A voter that has been silent for this long is replaced.
+    pub voter_grace_ms: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings {
+            cell_size: 140,
+            groups_per_peer: 2,
+            stripe_rows: 250_000,
+            expected_peers: 0,
+            voter_grace_ms: 10_000,
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Commits, producers, and the life of a stripe from its first append until all 14 have sealed it.
+
+use layout::{Entry, GroupId, Snapshot, StripeId};
+use net::PeerId;
+use serde::{Deserialize, Serialize};
+
+use super::{Decision, State};
+use crate::change::CellChange;
+use crate::{CellId, Commit, Outcome, Refusal, Stripe};
+
+/// Every peer of a cell keeps an open stripe's entries, so tiny appends close it early.
+const MOST_APPENDS: u32 = 4096;
+
+/// A producer's latest committed sequence and its first reply, kept for ever.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Producer {
+    sequence: u64,
+    snapshot: Snapshot,
+    rows: u64,
+}
+
+impl State {
+    pub(super) fn stripe(&self, id: StripeId) -> Result<&Stripe, Refusal> {
+        let holdings = self.holdings.get(&CellId::of_stripe(id));
+        Ok(holdings.and_then(|holdings| holdings.stripes.get(&id)).ok_or(Refusal::Outdated)?)
+    }
+
+    pub(super) fn commit(&mut self, commit: Commit) -> Decision {
+        let Commit { table, group, append, born, summary, producer } = commit;
+        self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
+        // Sequences are counted for each table: a name may be used with several, and again after a drop.
+        let producer = producer.map(|(name, sequence)| (format!("{}/{name}", table.0), sequence));
+        if let Some((name, sequence)) = &producer
+            && let Some(latest) = self.producers.get(name.as_str()).filter(|it| it.sequence >= *sequence)
+        {
+            return match latest.sequence == *sequence {
+                true => Ok(Outcome::Committed { snapshot: latest.snapshot, rows: latest.rows }),
+                false => Err(Refusal::StaleSequence { latest: latest.sequence }),
+            };
+        }
+        let (snapshot, rows) = (self.snapshot, summary.rows);
+        if rows > 0 {
+            if !self.group(group).is_ok_and(|group| group.open && group.floor <= born) {
+                return Err(Refusal::GroupClosed);
+            }
+            let cell = CellId::of_group(group);
+            let stripe = self.filling.get(&(group, table)).copied().unwrap_or_else(|| {
+                let stripe = StripeId(cell.id(self.next_serial()));
+                self.filling.insert((group, table), stripe);
+                stripe
+            });
+            let entry = Entry { append, snapshot };
+            self.change_cell(cell, CellChange::Appended { stripe, table, group, entry, summary });
+            let grown = self.stripe(stripe)?;
+            if grown.summary.rows >= self.settings.stripe_rows || grown.appends >= MOST_APPENDS {
+                self.close_stripe(stripe)?;
+            }
+        }
+        if let Some((name, sequence)) = producer {
+            self.producers.insert(name.into(), Producer { sequence, snapshot, rows });
+        }
+        Ok(Outcome::Committed { snapshot, rows })
+    }
+
+    pub(super) fn close_stripe(&mut self, id: StripeId) -> Decision {
+        let &Stripe { group, table, closed, .. } = self.stripe(id)?;
+        if !closed {
+            self.filling.remove(&(group, table));
+            self.change_cell(CellId::of_stripe(id), CellChange::Closed(id));
+        }
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn raise_floor(&mut self, id: GroupId, floor: Snapshot) -> Decision {
+        let floor = floor.min(self.snapshot);
+        self.update_group(id, |group| group.floor = group.floor.max(floor))
+    }
+
+    pub(super) fn holds(&mut self, id: StripeId, group: GroupId, peer: PeerId) -> Decision {
+        let slot = self.group(group)?.slot_of(peer).ok_or(Refusal::Outdated)?;
+        let stripe = self.stripe(id)?;
+        let (source, arriving) = (stripe.group, stripe.moving_to == Some(group));
+        if !stripe.closed || !(arriving || source == group) {
+            return Err(Refusal::Outdated);
+        }
+        let mut slots = if arriving { stripe.arrived } else { stripe.sealed };
+        if !slots.contains(slot) {
+            slots.insert(slot);
+            let change =
+                if arriving { CellChange::Arrived(id, slots) } else { CellChange::Sealed(id, slots) };
+            self.change_cell(CellId::of_stripe(id), change);
+            if arriving && slots.len() == crate::WIDTH {
+                self.drop_if_spent(source);
+            }
+        }
+        Ok(Outcome::Done)
+    }
+}

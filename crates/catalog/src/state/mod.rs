@@ -1,0 +1,151 @@
+//! The state machine: commands in, changes and outcomes out.
+//!
+//! It knows nothing of Raft, the network or the time, and every map in it is ordered and persistent. So all
+//! voters come to the same state, and a copy for a view or a checkpoint costs a few pointers.
+
+mod appends;
+mod cells;
+mod groups;
+mod recent;
+#[cfg(test)]
+pub(crate) mod tests;
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use layout::{ColumnId, GroupId, Labels, Schema, Snapshot, StripeId, Table, TableId};
+use net::PeerId;
+use serde::{Deserialize, Serialize};
+
+use self::appends::Producer;
+use self::cells::Applicant;
+use self::recent::Recent;
+use crate::change::{CellChange, Change, CommonChange};
+use crate::command::{Proposal, Verdict};
+use crate::view::{Common, Holdings};
+use crate::{CellId, Command, Outcome, Refusal, Settings, View};
+
+type Decision = Result<Outcome, Refusal>;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub snapshot: Snapshot,
+    pub settings: Settings,
+    pub common: Common,
+    holdings: OrdMap<CellId, Holdings>,
+    /// Peers that have joined and have no cell yet.
+    pub waiting: OrdMap<PeerId, Applicant>,
+    /// The open stripes.
+    filling: OrdMap<(GroupId, TableId), StripeId>,
+    producers: OrdMap<Arc<str>, Producer>,
+    recent: Recent,
+    /// The last serial number given to a table, group or stripe.
+    serial: u64,
+    /// The changes that [`State::take_changes`] has yet to hand out.
+    #[serde(skip)]
+    changes: Vec<Change>,
+}
+
+impl State {
+    pub fn new(settings: Settings) -> State {
+        State { settings, ..State::default() }
+    }
+
+    pub fn view(&self, cell: CellId) -> View {
+        let holdings = self.holdings.get(&cell).cloned().unwrap_or_default();
+        View { snapshot: self.snapshot, cell, common: self.common.clone(), holdings }
+    }
+
+    /// Applies the proposals of one log entry, which all take effect at `snapshot`.
+    pub fn apply(&mut self, snapshot: Snapshot, proposals: Vec<Proposal>) -> Vec<Verdict> {
+        assert!(snapshot >= self.snapshot, "snapshots never go backward");
+        self.snapshot = snapshot;
+        proposals.into_iter().map(|proposal| self.apply_once(proposal)).collect()
+    }
+
+    pub fn take_changes(&mut self) -> Vec<Change> {
+        std::mem::take(&mut self.changes)
+    }
+
+    fn apply_once(&mut self, Proposal { id, born, command }: Proposal) -> Verdict {
+        let remembered =
+            matches!(command, Command::Commit(_) | Command::CreateTable { .. } | Command::DropTable { .. });
+        if remembered && let Some(verdict) = self.recent.recall(id, born) {
+            return verdict;
+        }
+        let outcome = self.decide(command).unwrap_or_else(Outcome::Refused);
+        if remembered {
+            self.recent.remember(id, self.snapshot, outcome);
+        }
+        Some(outcome)
+    }
+
+    fn decide(&mut self, command: Command) -> Decision {
+        match command {
+            Command::CreateTable { name, schema } => self.create_table(name, *schema),
+            Command::DropTable { table } => self.drop_table(table),
+            Command::AdmitLabels { table, column, labels } => self.admit_labels(table, column, labels),
+            Command::Join { peer, address, domain } => self.join(peer, Applicant { address, domain }),
+            Command::Arrange => self.arrange(),
+            Command::SetUp { peer, up } => self.update_peer(peer, |peer| peer.up = up),
+            Command::SetDraining { peer, draining } => {
+                self.update_peer(peer, |peer| peer.draining = draining)
+            }
+            Command::Remove { peer } => self.remove_peer(peer),
+            Command::Commit(commit) => self.commit(commit),
+            Command::CloseStripe { stripe } => self.close_stripe(stripe),
+            Command::RaiseFloor { group, floor } => self.raise_floor(group, floor),
+            Command::Holds { stripe, group, peer } => self.holds(stripe, group, peer),
+            Command::Detour { group, without, held } => self.detour(group, &without, &held),
+            Command::CloseGroup { group } => self.close_detour(group),
+            Command::Succeed { group, without } => self.succeed(group, &without),
+            Command::Move { stripe, without } => self.start_move(stripe, &without),
+        }
+    }
+
+    fn change_common(&mut self, change: CommonChange) {
+        self.common.apply(&change);
+        self.changes.push(Change::Common(change));
+    }
+
+    fn change_cell(&mut self, cell: CellId, change: CellChange) {
+        self.holdings.entry(cell).or_default().apply(&change);
+        self.changes.push(Change::Cell(cell, change));
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    fn create_table(&mut self, name: String, schema: Schema) -> Decision {
+        if self.common.tables.values().any(|table| table.name == name) {
+            return Err(Refusal::TableExists);
+        }
+        let id = TableId(self.next_serial());
+        let table = Table { id, name, schema, labels: Labels::default() };
+        self.change_common(CommonChange::Table(Arc::new(table)));
+        Ok(Outcome::Table(id))
+    }
+
+    fn drop_table(&mut self, table: TableId) -> Decision {
+        self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
+        self.change_common(CommonChange::TableDropped(table));
+        self.filling = self.filling.clone().into_iter().filter(|((_, of), _)| *of != table).collect();
+        for (cell, holdings) in self.holdings.clone() {
+            self.change_cell(cell, CellChange::TableDropped(table));
+            holdings.groups.keys().for_each(|&group| self.drop_if_spent(group));
+        }
+        Ok(Outcome::Done)
+    }
+
+    fn admit_labels(&mut self, table: TableId, column: ColumnId, mut labels: Vec<String>) -> Decision {
+        let known = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
+        known.schema.columns().get(usize::from(column.0)).ok_or(Refusal::Outdated)?;
+        labels.retain(|label| known.labels.id(column, label).is_none());
+        if !labels.is_empty() {
+            self.change_common(CommonChange::Labels { table, column, labels });
+        }
+        Ok(Outcome::Done)
+    }
+}

@@ -1,0 +1,41 @@
+//! The outcomes of the latest commits and DDL, so that one delivered twice takes effect once.
+//!
+//! The memory is bounded, and knows its own limit: a proposal born before something that has been forgotten
+//! is neither applied nor refused, since it may be that very thing.
+
+use imbl::{OrdMap, Vector};
+use layout::Snapshot;
+use serde::{Deserialize, Serialize};
+
+use crate::Outcome;
+use crate::command::Verdict;
+
+/// A minute of Larchmont's commits, and 6 s at ten times that.
+pub(super) const CAPACITY: usize = 1 << 17;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Recent {
+    outcomes: OrdMap<u64, Outcome>,
+    order: Vector<(u64, Snapshot)>,
+    /// The snapshot of the newest thing forgotten.
+    horizon: Snapshot,
+}
+
+impl Recent {
+    /// `None` if the proposal is certainly new.
+    pub fn recall(&self, id: u64, born: Snapshot) -> Option<Verdict> {
+        let outcome = self.outcomes.get(&id).copied();
+        (outcome.is_some() || born < self.horizon).then_some(outcome)
+    }
+
+    pub fn remember(&mut self, id: u64, snapshot: Snapshot, outcome: Outcome) {
+        self.outcomes.insert(id, outcome);
+        self.order.push_back((id, snapshot));
+        if self.order.len() > CAPACITY
+            && let Some((oldest, snapshot)) = self.order.pop_front()
+        {
+            self.outcomes.remove(&oldest);
+            self.horizon = snapshot;
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The catalog as one cell sees it at one snapshot: the tables and peers of all cells, and its own groups
+//! and stripes. A view is immutable, and shares its memory with the views before it.
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet};
+use layout::{GroupId, Snapshot, StripeId, Table, TableId};
+use net::PeerId;
+use serde::{Deserialize, Serialize};
+
+use crate::{CellId, Group, PeerInfo, Stripe};
+
+/// The part that every peer follows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Common {
+    pub tables: OrdMap<TableId, Arc<Table>>,
+    pub peers: OrdMap<PeerId, Arc<PeerInfo>>,
+    pub cells: OrdMap<CellId, OrdSet<PeerId>>,
+}
+
+/// The part that only one cell follows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Holdings {
+    pub groups: OrdMap<GroupId, Group>,
+    pub stripes: OrdMap<StripeId, Arc<Stripe>>,
+}
+
+/// The default is the empty view at snapshot 0, which a peer has until it has been placed in a cell.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct View {
+    pub(crate) snapshot: Snapshot,
+    pub(crate) cell: CellId,
+    pub(crate) common: Common,
+    pub(crate) holdings: Holdings,
+}
+
+impl View {
+    pub fn snapshot(&self) -> Snapshot {
+        self.snapshot
+    }
+
+    pub fn table(&self, name: &str) -> Option<&Arc<Table>> {
+        self.tables().find(|table| table.name == name)
+    }
+
+    pub fn table_by_id(&self, id: TableId) -> Option<&Arc<Table>> {
+        self.common.tables.get(&id)
+    }
+
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.common.tables.values()
+    }
+
+    pub fn peer(&self, id: PeerId) -> Option<&PeerInfo> {
+        self.common.peers.get(&id).map(Arc::as_ref)
+    }
+
+    /// The peers of all cells, by id.
+    pub fn peers(&self) -> impl ExactSizeIterator<Item = &PeerInfo> {
+        self.common.peers.values().map(Arc::as_ref)
+    }
+
+    pub fn is_up(&self, id: PeerId) -> bool {
+        self.peer(id).is_some_and(|peer| peer.up)
+    }
+
+    /// The cell whose groups and stripes this view has.
+    pub fn cell(&self) -> CellId {
+        self.cell
+    }
+
+    pub fn cells(&self) -> impl ExactSizeIterator<Item = CellId> + '_ {
+        self.common.cells.keys().copied()
+    }
+
+    /// By id.
+    pub fn peers_of(&self, cell: CellId) -> impl Iterator<Item = &PeerInfo> {
+        self.common.cells.get(&cell).into_iter().flatten().filter_map(|&id| self.peer(id))
+    }
+
+    pub fn groups(&self) -> impl ExactSizeIterator<Item = &Group> {
+        self.holdings.groups.values()
+    }
+
+    pub fn group(&self, id: GroupId) -> Option<&Group> {
+        self.holdings.groups.get(&id)
+    }
+
+    /// This cell's stripes of one table, by id.
+    pub fn stripes(&self, table: TableId) -> impl Iterator<Item = &Stripe> {
+        self.all_stripes().filter(move |stripe| stripe.table == table)
+    }
+
+    /// This cell's stripes of all tables, by id.
+    pub fn all_stripes(&self) -> impl ExactSizeIterator<Item = &Stripe> {
+        self.holdings.stripes.values().map(Arc::as_ref)
+    }
+
+    pub fn stripe(&self, id: StripeId) -> Option<&Stripe> {
+        self.holdings.stripes.get(&id).map(Arc::as_ref)
+    }
+
+    /// The stripes that are new, different or gone since an earlier view. The cost follows the changes.
+    pub fn stripes_changed_since(&self, earlier: &View) -> Vec<StripeId> {
+        use imbl::ordmap::DiffItem::{Add, Remove, Update};
+        let changes = earlier.holdings.stripes.diff(&self.holdings.stripes);
+        changes.map(|(Add(&id, _) | Remove(&id, _) | Update { new: (&id, _), .. })| id).collect()
+    }
+}
