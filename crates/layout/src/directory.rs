@@ -26,6 +26,12 @@ pub struct Zone {
 }
 
 impl Zone {
+    /// The time column is stored less this.
+    #[inline]
+    pub(crate) fn time_base(&self) -> i64 {
+        self.time.map_or(0, |(first, _)| first)
+    }
+
     /// The lines in which `slice` has a row, and not padding.
     #[inline]
     pub fn lines_of(&self, slice: Slice) -> Range<usize> {

@@ -4,24 +4,32 @@
 
 mod diagonal;
 mod directory;
+mod encode;
 mod families;
+mod heap;
 mod ids;
 mod labels;
 mod lane;
 mod name;
+mod piece;
+mod read;
 mod schema;
 mod summary;
 mod texts;
 mod values;
+mod zoning;
 
 pub use code::{DATA, PARITY, Position, Slice, WIDTH};
 
 pub use diagonal::{Diagonal, MAX_FAMILIES};
 pub use directory::{Directory, HOUR, MAX_ZONE_LINES, MINUTE, Zone};
+pub use encode::{Encoded, encode};
 pub use ids::{AppendId, ColumnId, Family, FamilySet, GroupId, Slot, SlotSet, Snapshot, StripeId, TableId};
 pub use labels::{Dictionary, LabelCounter, Labels, MAX_LABELS};
 pub use lane::{Lane, Part, join_sums};
 pub use name::{Digest, Entry, StripeName};
+pub use piece::{Piece, content_digest};
+pub use read::{Symbols, retain_between};
 pub use schema::{Column, Schema, SchemaError, Table, Type};
 pub use summary::Summary;
 pub use texts::{TextKey, Texts};

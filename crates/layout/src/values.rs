@@ -3,14 +3,22 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, BooleanArray, Date32Array, Decimal128Array, Float64Array, Int16Array, Int32Array, Int64Array,
-    TimestampMicrosecondArray,
+    Array, ArrayRef, AsArray, BooleanArray, Date32Array, Decimal128Array, Float64Array, Int16Array,
+    Int32Array, Int64Array, TimestampMicrosecondArray,
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
+use arrow::datatypes::{
+    ArrowPrimitiveType, Date32Type, Decimal128Type, Float64Type, Int16Type, Int32Type, Int64Type,
+    TimestampMicrosecondType,
+};
+use bytes::Bytes;
+use pack::{Packed, Selection};
+use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{ColumnId, Error, Table, Texts, Type};
+use crate::{Column, ColumnId, Error, Table, Texts, Type};
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "Wire")]
 pub enum Values {
     /// Microseconds, days, an unscaled decimal, 0 or 1, a double's bits or an integer. NULL is 0.
     Words {
@@ -45,6 +53,66 @@ impl Values {
         }
     }
 
+    /// `None` for NULL.
+    #[inline]
+    pub fn word(&self, row: usize) -> Option<i64> {
+        self.nulls().is_none_or(|nulls| nulls.is_valid(row)).then(|| self.words()[row])
+    }
+
+    /// Just these rows, in this order.
+    pub fn take(&self, rows: &[usize]) -> Result<Values, Error> {
+        let words = self.words();
+        let values = rows.iter().map(|&row| words[row]).collect();
+        let nulls =
+            self.nulls().map(|nulls| rows.iter().map(|&row| nulls.is_valid(row)).collect::<NullBuffer>());
+        let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
+        let Values::Texts(texts) = self else { return Ok(Values::Words { values, nulls }) };
+        let mut heap = Vec::new();
+        if !texts.is_all_tags() {
+            rows.iter().for_each(|&row| heap.extend_from_slice(texts.heap_of(row)));
+        }
+        Texts::new(values, nulls, heap).map(Values::Texts)
+    }
+
+    /// The rows as an append would code them. It refuses what the column may not hold.
+    pub fn from_arrow(table: &Table, column: ColumnId, array: &dyn Array) -> Result<Values, Error> {
+        fn words<T: ArrowPrimitiveType>(array: &dyn Array, word: fn(T::Native) -> i64) -> Vec<i64> {
+            array.as_primitive::<T>().values().iter().map(|&value| word(value)).collect()
+        }
+        let Column { name, ty, nullable, .. } = table.schema.column(column);
+        if *array.data_type() != ty.arrow() {
+            return Err(Error::WrongColumns);
+        }
+        let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0).cloned();
+        if nulls.is_some() && !nullable {
+            return Err(Error::NullValue(name.clone()));
+        }
+        let mut values = match *ty {
+            Type::Varchar => {
+                return Texts::from_strings(array.as_string::<i32>(), table.labels.of(column))
+                    .map(Values::Texts);
+            }
+            Type::Boolean => array.as_boolean().values().iter().map(i64::from).collect(),
+            Type::SmallInt => words::<Int16Type>(array, i64::from),
+            Type::Int => words::<Int32Type>(array, i64::from),
+            Type::BigInt => words::<Int64Type>(array, i64::from),
+            Type::Decimal { precision, .. } => {
+                let decimals = array.as_primitive::<Decimal128Type>();
+                decimals
+                    .validate_decimal_precision(precision)
+                    .map_err(|_| Error::OutOfRange(name.clone()))?;
+                words::<Decimal128Type>(array, |unscaled| unscaled as i64)
+            }
+            Type::Double => words::<Float64Type>(array, |double| double.to_bits() as i64),
+            Type::Date => words::<Date32Type>(array, i64::from),
+            Type::Timestamp => words::<TimestampMicrosecondType>(array, i64::from),
+        };
+        for (value, valid) in values.iter_mut().zip(nulls.iter().flatten()) {
+            *value *= i64::from(valid);
+        }
+        Ok(Values::Words { values, nulls })
+    }
+
     pub fn to_arrow(&self, table: &Table, column: ColumnId) -> Result<ArrayRef, Error> {
         fn cast<T: arrow::datatypes::ArrowNativeType>(words: &[i64], to: fn(i64) -> T) -> ScalarBuffer<T> {
             words.iter().map(|&word| to(word)).collect()
@@ -69,5 +137,41 @@ impl Values {
             (_, Type::Date) => Arc::new(Date32Array::new(cast(words, |word| word as i32), nulls)),
             (_, Type::Timestamp) => Arc::new(TimestampMicrosecondArray::new(words.to_vec().into(), nulls)),
         })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Wire {
+    words: Packed,
+    valid: Option<Selection>,
+    /// Present just for strings.
+    heap: Option<Bytes>,
+}
+
+impl Serialize for Values {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let bits = |nulls: &NullBuffer| nulls.inner().bit_chunks().iter_padded().collect();
+        let valid = self.nulls().map(|nulls| Selection::from_words(bits(nulls), nulls.len()));
+        let heap = match self {
+            Values::Words { .. } => None,
+            Values::Texts(texts) => Some(Bytes::copy_from_slice(texts.heap())),
+        };
+        Wire { words: Packed::encode(self.words()), valid, heap }.serialize(serializer)
+    }
+}
+
+impl TryFrom<Wire> for Values {
+    type Error = Error;
+
+    fn try_from(Wire { words, valid, heap }: Wire) -> Result<Values, Error> {
+        if valid.as_ref().is_some_and(|valid| valid.len() != words.len()) {
+            return Err(Error::Malformed);
+        }
+        let nulls =
+            valid.map(|valid| BooleanBuffer::new(valid.words().to_vec().into(), 0, valid.len()).into());
+        match heap {
+            None => Ok(Values::Words { values: words.to_vec(), nulls }),
+            Some(heap) => Texts::new(words.to_vec(), nulls, heap.into()).map(Values::Texts),
+        }
     }
 }

@@ -1,0 +1,126 @@
+//! Turns an append's rows into 14 pieces. This is the only place where complete records are read.
+
+use arrow::array::RecordBatch;
+use code::{DATA, PARITY, Position, WIDTH};
+use pack::Packed;
+
+use crate::lane::{high_limb, low_limb};
+use crate::piece::ContentHash;
+use crate::zoning::{Zoning, bounds};
+use crate::{ColumnId, Diagonal, Error, Family, Lane, Piece, Slot, Summary, Table, Values, heap};
+
+pub struct Encoded {
+    /// By slot.
+    pub pieces: [Piece; WIDTH],
+    pub summary: Summary,
+}
+
+/// `batch` must have the table's columns, in order, with the types of [`crate::Type::arrow`].
+pub fn encode(table: &Table, batch: &RecordBatch) -> Result<Encoded, Error> {
+    let schema = &table.schema;
+    if batch.num_columns() != schema.columns().len() {
+        return Err(Error::WrongColumns);
+    }
+    match batch.num_rows() {
+        0 => return Err(Error::NoRows),
+        rows if rows > pack::MAX_LEN => return Err(Error::TooLarge),
+        _ => {}
+    }
+    let read = |column: ColumnId| Values::from_arrow(table, column, batch.column(column.0.into()));
+    let time = schema.time().map(read).transpose()?;
+    let index = schema.index().iter().copied().map(read).collect::<Result<Vec<_>, _>>()?;
+    let mut zoning = Zoning::new(batch.num_rows(), time.as_ref(), &index);
+    for (&column, values) in schema.index().iter().zip(&index) {
+        let of_zone = |rows: &[u32]| {
+            let words = rows.iter().map(|&row| values.word(row as usize));
+            (bounds(words.clone().flatten()), words.clone().any(|word| word.is_none()))
+        };
+        let zones: Vec<_> = zoning.zones().map(of_zone).collect();
+        zoning.directory.add_index(column, zones.into_iter());
+    }
+
+    let mut coder = Coder::new(schema.diagonal());
+    for column in schema.ids() {
+        let (values, family) = (read(column)?, schema.column(column).family);
+        let [low, high, null] = Lane::of(column);
+        match &values {
+            Values::Texts(texts) => {
+                coder.add(low, family, &zoning.deal(|_, row| texts.tags()[row]));
+                if !texts.is_all_tags() {
+                    let (words, ends) = heap::deal(texts, &zoning);
+                    if words.len() > DATA * pack::MAX_LEN {
+                        return Err(Error::TooLarge);
+                    }
+                    zoning.directory.add_heap(column, ends);
+                    coder.add(high, family, &words);
+                }
+            }
+            Values::Words { values, .. } if schema.time() == Some(column) => {
+                let base = |zone| zoning.directory.zone(zone).time_base();
+                coder.add_words(
+                    column,
+                    family,
+                    zoning.deal(|zone, row| values[row].wrapping_sub(base(zone))),
+                );
+            }
+            Values::Words { values, .. } => {
+                coder.add_words(column, family, zoning.deal(|_, row| values[row]))
+            }
+        }
+        if let Some(nulls) = values.nulls() {
+            coder.add(null, family, &zoning.deal(|_, row| nulls.is_null(row).into()));
+        }
+    }
+
+    let directory = zoning.directory;
+    let zones = directory.digest(0..directory.len());
+    let digests = std::array::from_fn(|slot| coder.hashes[slot].finish(Slot(slot as u8), zones));
+    let pieces = std::array::from_fn(|slot| Piece {
+        slot: Slot(slot as u8),
+        directory: directory.clone(),
+        lanes: std::mem::take(&mut coder.lanes[slot]),
+        digests,
+    });
+    Ok(Encoded { pieces, summary: directory.summary() })
+}
+
+/// Gathers each slot's lanes.
+struct Coder {
+    diagonal: Diagonal,
+    lanes: [Vec<(Lane, Packed)>; WIDTH],
+    hashes: [ContentHash; WIDTH],
+    parity: [Vec<i64>; PARITY],
+}
+
+impl Coder {
+    fn new(diagonal: Diagonal) -> Coder {
+        Coder { diagonal, lanes: Default::default(), hashes: Default::default(), parity: Default::default() }
+    }
+
+    fn add_words(&mut self, column: ColumnId, family: Family, words: Vec<i64>) {
+        let [low, high, _] = Lane::of(column);
+        if words.iter().fold(0, |bits, &word| bits | high_limb(word)) == 0 {
+            return self.add(low, family, &words);
+        }
+        self.add(low, family, &words.iter().copied().map(low_limb).collect::<Vec<_>>());
+        self.add(high, family, &words.into_iter().map(high_limb).collect::<Vec<_>>());
+    }
+
+    /// `dealt` holds the ten slices, one after another.
+    fn add(&mut self, lane: Lane, family: Family, dealt: &[i64]) {
+        let len = dealt.len() / DATA;
+        let data: [&[i64]; DATA] = std::array::from_fn(|slice| &dealt[slice * len..][..len]);
+        self.parity.iter_mut().for_each(Vec::clear);
+        code::encode(&data, &mut self.parity);
+        for (position, symbols) in
+            Position::all().zip(data.into_iter().chain(self.parity.iter().map(|p| &p[..])))
+        {
+            let packed = Packed::encode(symbols);
+            if !packed.is_zero() {
+                let slot = usize::from(self.diagonal.slot(family, position).0);
+                self.hashes[slot].add(lane, symbols);
+                self.lanes[slot].push((lane, packed));
+            }
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! From one slice's symbols back to values: the inner loop of every scan.
+//!
+//! Only the time column and strings on a heap need the zones. Selections must leave out padding,
+//! which reads as zeros, and may be shorter than the lanes, which grow while a stripe is open.
+
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use code::DATA_BITS;
+use pack::{Packed, Selection};
+use serde::{Deserialize, Serialize};
+
+use crate::texts::any_on_heap;
+use crate::{ColumnId, Directory, Error, Lane, Part, Table, Texts, Type, Values, Zone, heap};
+
+/// One column at one position of one stripe. A lane of zeros may have any length.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Symbols {
+    pub low: Packed,
+    pub high: Packed,
+    pub null: Packed,
+}
+
+impl Symbols {
+    /// Takes the lanes in the order of [`Part::ALL`].
+    pub fn new([low, high, null]: [Packed; 3]) -> Symbols {
+        Symbols { low, high, null }
+    }
+
+    pub fn part(&self, part: Part) -> &Packed {
+        match part {
+            Part::Low => &self.low,
+            Part::High => &self.high,
+            Part::Null => &self.null,
+        }
+    }
+
+    pub fn byte_len(&self) -> usize {
+        self.low.byte_len() + self.high.byte_len() + self.null.byte_len()
+    }
+}
+
+impl Values {
+    /// Decodes the selected lines of a data position.
+    pub fn read(
+        table: &Table,
+        column: ColumnId,
+        symbols: &Symbols,
+        directory: &Directory,
+        selection: &Selection,
+    ) -> Result<Values, Error> {
+        let mut values = select(&symbols.low, selection)?;
+        let nulls = read_nulls(&symbols.null, selection)?;
+        if table.schema.column(column).ty == Type::Varchar {
+            let heap = if directory.has_heap(column) && any_on_heap(&values) {
+                heap::read(Lane { column, part: Part::High }, symbols, directory, selection)?
+            } else {
+                Vec::new()
+            };
+            return Texts::new(values, nulls, heap).map(Values::Texts);
+        }
+        if !symbols.high.is_zero() {
+            for (value, high) in values.iter_mut().zip(select(&symbols.high, selection)?) {
+                *value = value.wrapping_add(high << DATA_BITS);
+            }
+        }
+        if table.schema.time() == Some(column) {
+            let mut rest = &mut values[..];
+            for zone in zones_under(directory, selection)? {
+                let own = rest.split_off_mut(..selection.count_range(zone.lines.clone()));
+                own.into_iter().flatten().for_each(|value| *value = value.wrapping_add(zone.time_base()));
+            }
+        }
+        Ok(Values::Words { values, nulls })
+    }
+}
+
+/// Deselects the lines of an integer-like column that are NULL or outside `lo..=hi`.
+pub fn retain_between(
+    table: &Table,
+    column: ColumnId,
+    symbols: &Symbols,
+    directory: &Directory,
+    lo: i64,
+    hi: i64,
+    selection: &mut Selection,
+) -> Result<(), Error> {
+    assert!(table.schema.column(column).ty.is_integer_like(), "a range needs an integer-like column");
+    let is_time = table.schema.time() == Some(column);
+    if !is_time && symbols.high.is_zero() {
+        retain(&symbols.low, lo, hi, selection)?;
+        // NULL is stored as 0, so most ranges have dropped it already.
+        return if (lo..=hi).contains(&0) { retain(&symbols.null, 0, 0, selection) } else { Ok(()) };
+    }
+
+    let (mut kept, mut unsure) = (Selection::none(selection.len()), selection.clone());
+    if is_time {
+        let mut cut = kept.clone();
+        for zone in zones_under(directory, selection)? {
+            match zone.time {
+                Some((first, last)) if lo <= first && last <= hi => kept.set_range(zone.lines),
+                Some((first, last)) if lo <= last && first <= hi => cut.set_range(zone.lines),
+                _ => {}
+            }
+        }
+        unsure.and(&cut);
+    }
+    if !unsure.is_empty() {
+        let values = Values::read(table, column, symbols, directory, &unsure)?;
+        let bit = |word: &i64| u64::from((lo..=hi).contains(word));
+        let within =
+            values.words().chunks(64).map(|words| words.iter().rev().fold(0, |bits, w| bits << 1 | bit(w)));
+        unsure.narrow(&within.collect::<Vec<_>>());
+        retain(&symbols.null, 0, 0, &mut unsure)?;
+        kept.or(&unsure);
+    }
+    selection.and(&kept);
+    Ok(())
+}
+
+/// The zones, cut off at the selection's length.
+fn zones_under<'a>(
+    directory: &'a Directory,
+    selection: &Selection,
+) -> Result<impl Iterator<Item = Zone> + use<'a>, Error> {
+    let len = selection.len();
+    if directory.lines() < len {
+        return Err(Error::Malformed);
+    }
+    let zones = directory.zones().take_while(move |zone| zone.lines.start < len);
+    Ok(zones.map(move |zone| Zone { lines: zone.lines.start..zone.lines.end.min(len), ..zone }))
+}
+
+fn covering(lane: &Packed, selection: &Selection) -> Result<Packed, Error> {
+    match lane.len() >= selection.len() {
+        true => Ok(lane.clone()),
+        false if lane.is_zero() => Ok(Packed::zeros(selection.len())),
+        false => Err(Error::Malformed),
+    }
+}
+
+fn select(lane: &Packed, selection: &Selection) -> Result<Vec<i64>, Error> {
+    let mut symbols = Vec::new();
+    covering(lane, selection)?.select(selection, &mut symbols);
+    Ok(symbols)
+}
+
+fn retain(lane: &Packed, lo: i64, hi: i64, selection: &mut Selection) -> Result<(), Error> {
+    covering(lane, selection).map(|lane| lane.retain_between(lo, hi, selection))
+}
+
+fn read_nulls(lane: &Packed, selection: &Selection) -> Result<Option<NullBuffer>, Error> {
+    if lane.is_zero() {
+        return Ok(None);
+    }
+    let flags = select(lane, selection)?;
+    let nulls = NullBuffer::new(BooleanBuffer::collect_bool(flags.len(), |row| flags[row] == 0));
+    Ok((nulls.null_count() > 0).then_some(nulls))
+}
