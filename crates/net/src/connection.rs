@@ -34,6 +34,7 @@ struct State {
     serving: BTreeMap<CallId, AbortHandle>,
     /// Whether a call has started, either way, since the driver last asked.
     used: bool,
+    leaving: bool,
     said_goodbye: bool,
     heard_goodbye: bool,
     closed: bool,
@@ -81,12 +82,11 @@ impl Connection {
         self.state.lock().signal(Kind::Ping, CallId::default());
     }
 
-    /// The link must have stopped handing out this connection.
-    pub(crate) fn say_goodbye(&self) {
+    /// Says goodbye once this end's calls have ended. The link must have stopped handing out the connection.
+    pub(crate) fn leave(&self) {
         let mut state = self.state.lock();
-        if !std::mem::replace(&mut state.said_goodbye, true) {
-            state.signal(Kind::Goodbye, CallId::default());
-        }
+        state.leaving = true;
+        state.wake();
     }
 
     pub(crate) fn receive(self: &Arc<Self>, net: &Net, message: Message) -> Result<(), ProtocolError> {
@@ -139,6 +139,9 @@ impl Connection {
     /// The next bytes to write, or `None` once there will be no more.
     pub(crate) fn poll_batch(&self, context: &Context<'_>) -> Poll<Option<Vec<u8>>> {
         let mut state = self.state.lock();
+        if state.leaving && state.calling.is_empty() && !std::mem::replace(&mut state.said_goodbye, true) {
+            state.outbox.signal(Kind::Goodbye, CallId::default());
+        }
         if state.closed || (state.said_goodbye && state.heard_goodbye && !state.is_busy()) {
             Poll::Ready(None)
         } else if state.outbox.is_empty() {

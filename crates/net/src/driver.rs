@@ -40,6 +40,12 @@ pub(crate) struct Driver<'a> {
     dozing: bool,
 }
 
+impl Drop for Driver<'_> {
+    fn drop(&mut self) {
+        self.net.0.open.fetch_sub(1, Relaxed);
+    }
+}
+
 impl<'a> Driver<'a> {
     pub(crate) fn new(
         net: &'a Net,
@@ -47,6 +53,7 @@ impl<'a> Driver<'a> {
         connection: &'a Arc<Connection>,
         stream: Box<dyn Stream>,
     ) -> Self {
+        net.0.open.fetch_add(1, Relaxed);
         let parser = Parser::default();
         Self {
             net,

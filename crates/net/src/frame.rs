@@ -56,7 +56,7 @@ pub(crate) enum Kind {
     Refuse(Refusal),
     Ping,
     Pong,
-    /// The sender starts no more calls here. When both have said so and all calls have ended, both close.
+    /// The sender has no calls left here, and starts no more. When both have said so, both close.
     Goodbye,
 }
 

@@ -115,3 +115,25 @@ impl Net {
         Ok((stream, hello))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use host::Host;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_member_cannot_claim_another_members_id() {
+        let nets = Net::loopback(&Host::real("unused"), 3).await.unwrap();
+        let greet_as = async |id| {
+            let socket = nets[1].0.host.network().dial(nets[0].address()).await?;
+            let tls = nets[1].0.tls.as_ref().unwrap();
+            let mut stream: Box<dyn Stream> =
+                Box::new(tls.connector.connect(identity::name(PeerId(0)), socket).await?);
+            Hello { id, incarnation: 1, address: String::new() }.write(&mut stream).await?;
+            Hello::read(&mut stream).await
+        };
+        assert!(greet_as(PeerId(1)).await.is_ok());
+        assert!(greet_as(PeerId(2)).await.is_err());
+    }
+}

@@ -20,7 +20,7 @@ use crate::{Net, PeerId};
 const LEAST_PATIENCE: Duration = Duration::from_millis(20);
 const MOST_PATIENCE: Duration = Duration::from_secs(1);
 const MEMORY: Duration = Duration::from_secs(3);
-/// So many slow peers never raise the patience, since the code is made to do without them.
+/// So many slow peers, or a fifth of those connected, never raise the patience: hedges are made for them.
 const STRAGGLERS: usize = 4;
 /// A dial is three round trips and two signatures.
 const DIAL_FACTOR: u32 = 4;
@@ -51,9 +51,9 @@ impl Patience {
         }
     }
 
-    fn at(&mut self, now: Instant) -> Duration {
+    fn at(&mut self, now: Instant, peers: usize) -> Duration {
         self.slowest.retain(|_, (_, when)| now - *when < MEMORY);
-        let rank = STRAGGLERS.max(self.slowest.len() / 5);
+        let rank = STRAGGLERS.max(peers / 5);
         if self.slowest.len() <= rank {
             return LEAST_PATIENCE;
         }
@@ -75,7 +75,8 @@ impl Net {
 
     /// How long a ping may now go unanswered: 20 ms when peers are prompt, more when many are slow.
     pub fn patience(&self) -> Duration {
-        self.0.patience.lock().at(Instant::now())
+        let peers = self.0.open.load(Relaxed);
+        self.0.patience.lock().at(Instant::now(), peers)
     }
 
     /// Resolves once `peer` is not Up, pinging it meanwhile whenever it falls quiet. Never for this peer itself.
@@ -165,9 +166,10 @@ mod tests {
     fn patience_ignores_four_stragglers_follows_a_slow_crowd_and_forgets() {
         let (mut patience, now) = (Patience::default(), Instant::now());
         (0..4).for_each(|peer| patience.record(PeerId(peer), Duration::from_secs(5), now));
-        assert_eq!(patience.at(now), LEAST_PATIENCE);
+        assert_eq!(patience.at(now, 14), LEAST_PATIENCE);
         (4..14).for_each(|peer| patience.record(PeerId(peer), Duration::from_millis(50), now));
-        assert_eq!(patience.at(now), Duration::from_millis(150));
-        assert_eq!(patience.at(now + MEMORY), LEAST_PATIENCE);
+        assert_eq!(patience.at(now, 14), Duration::from_millis(150));
+        assert_eq!(patience.at(now, 140), LEAST_PATIENCE);
+        assert_eq!(patience.at(now + MEMORY, 14), LEAST_PATIENCE);
     }
 }

@@ -96,7 +96,10 @@ impl Tls {
         let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())?;
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_slice(credentials.authority.as_bytes())?)?;
-        #[expect(deprecated, reason = "ring has no post-quantum exchange, but builds anywhere and starts small")]
+        #[expect(
+            deprecated,
+            reason = "ring has no post-quantum exchange, but builds anywhere and starts small"
+        )]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let versions = [&rustls::version::TLS13];
 

@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use host::Host;
 use parking_lot::{Mutex, RwLock};
@@ -76,6 +76,7 @@ struct Shared {
     bytes_sent: AtomicU64,
     bytes_received: AtomicU64,
     stalls: AtomicU64,
+    open: AtomicUsize,
 }
 
 impl Net {
@@ -97,6 +98,7 @@ impl Net {
             bytes_sent: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),
             stalls: AtomicU64::new(0),
+            open: AtomicUsize::new(0),
         }));
         net.spawn(net.clone().accept(listener));
         Ok(net)
@@ -131,7 +133,7 @@ impl Net {
             bytes_sent: self.0.bytes_sent.load(Relaxed),
             bytes_received: self.0.bytes_received.load(Relaxed),
             stalls: self.0.stalls.load(Relaxed),
-            connections: self.0.links.read().values().map(|link| link.connections()).sum(),
+            connections: self.0.open.load(Relaxed),
         }
     }
 

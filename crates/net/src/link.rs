@@ -101,10 +101,6 @@ impl Link {
         Arc::new(Self { peer, state: Mutex::new(state) })
     }
 
-    pub(crate) fn connections(&self) -> usize {
-        self.state.lock().open.len()
-    }
-
     pub(crate) fn is_revoked(&self) -> bool {
         self.state.lock().revoked
     }
@@ -163,7 +159,7 @@ impl Link {
         if state.uses(connection) {
             (state.current, state.asked) = (None, None);
         }
-        connection.say_goodbye();
+        connection.leave();
     }
 
     /// Dials a peer that is Down now and then, so that the next to ask finds it Up if it is back.
@@ -203,10 +199,10 @@ impl Attempt {
             }
             let preferred = dialled_here == (net.me() < link.peer);
             if preferred || !state.is_connected() {
-                state.open.iter().for_each(|former| former.say_goodbye());
+                state.open.iter().for_each(|former| former.leave());
                 state.current = Some(connection.clone());
             } else {
-                connection.say_goodbye();
+                connection.leave();
             }
             state.open.push(connection.clone());
             // A handshake is several round trips, and says little about how long a ping takes.
