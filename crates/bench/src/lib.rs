@@ -3,4 +3,6 @@
 //! This crate knows only the public HTTP interface and `shardcount dev`. It shares no code with the
 //! routes that it checks, and so it can drive other versions of the binary too.
 
+#![allow(clippy::disallowed_methods, reason = "a client, which no simulation replays")]
+
 pub mod logs;

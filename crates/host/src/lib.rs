@@ -4,6 +4,8 @@
 //! Given other implementations of [`Disk`], [`Network`] and [`Machine`], the same code therefore runs in a
 //! simulation that a seed replays. This crate knows nothing of what is stored or sent.
 
+#![allow(clippy::disallowed_methods, reason = "this is where the real clock and threads come in")]
+
 mod disk;
 mod machine;
 mod network;
@@ -98,4 +100,16 @@ async fn finished<T>(outcome: oneshot::Receiver<std::thread::Result<T>>) -> T {
         // Jobs are thrown away only when the runtime is going, and the caller with it.
         Err(_) => std::future::pending().await,
     }
+}
+
+/// Wraps a loop that the peer cannot do without, so that its panic ends the process. A dead peer is
+/// repaired or restarted; one that still answers pings but has lost a part of itself is not. Work for a
+/// single request must not be wrapped, or one request could end every peer.
+pub async fn vital<F: Future>(task: F) -> F::Output {
+    let mut task = std::pin::pin!(task);
+    std::future::poll_fn(|context| {
+        catch_unwind(AssertUnwindSafe(|| task.as_mut().poll(context)))
+            .unwrap_or_else(|_| std::process::abort())
+    })
+    .await
 }

@@ -3,6 +3,8 @@
 //! Each subcommand lives in a file of its own, with its `Args` and a blocking `run`. Each builds the
 //! runtime that suits it, since a peer must share a machine with hundreds of others and a client need not.
 
+#![allow(clippy::disallowed_methods, reason = "commands, which no simulation replays")]
+
 use clap::{Parser, Subcommand};
 
 #[global_allocator]
