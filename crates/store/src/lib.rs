@@ -1,1 +1,185 @@
+//! One peer's fragments on its disk.
+//!
+//! A piece is first *staged* in the log. Once its append is committed it is joined to its *open* stripe, and when the
+//! stripe is closed its pieces are *sealed* into one file. The store remembers no commits: after a restart the catalog
+//! tells it again which pieces make which stripe. So an old disk cannot disagree with the catalog, only lack things.
+//!
+//! Every byte is checksummed on every read, and a fragment is served only under the exact name that it was stored
+//! under. Damage makes a fragment missing, never wrong. The store knows nothing of other peers or of queries.
 
+mod caches;
+mod envelope;
+mod fragment;
+mod index;
+mod log;
+mod open;
+mod publish;
+mod sealed;
+mod staging;
+mod whole;
+
+use std::borrow::Borrow;
+use std::io;
+use std::sync::Arc;
+
+use host::Host;
+use layout::{AppendId, Entry, GroupId, Piece, Snapshot, StripeId, StripeName, TableId};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+pub use fragment::Fragment;
+pub use whole::{Manifest, Whole};
+
+use crate::caches::Caches;
+use crate::index::{Held, Index};
+use crate::log::Log;
+use crate::staging::Queue;
+
+/// A piece of an append that may yet be committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Staged {
+    pub append: AppendId,
+    pub table: TableId,
+    pub group: GroupId,
+    /// The snapshot that its sender knew. It can never commit once its group's floor is above this.
+    pub born: Snapshot,
+    pub piece: Piece,
+}
+
+/// Why a fragment cannot be read here. In each case, ask another member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum FragmentError {
+    #[error("this peer does not hold the fragment")]
+    Missing,
+    #[error("this peer holds another version of the stripe")]
+    Stale,
+    #[error("the fragment does not match its checksum")]
+    Corrupt,
+}
+
+/// Why something was not stored. What was stored before is unharmed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum StoreError {
+    #[error("the disk is full")]
+    Full,
+    #[error("the disk is too far behind")]
+    Busy,
+    #[error("the disk failed: {0}")]
+    Disk(String),
+    #[error("{0} was written by a newer version of Shardcount")]
+    NewerFormat(String),
+    #[error("the fragment does not match the digest from when it was written")]
+    WrongDigest,
+    #[error(transparent)]
+    Fragment(#[from] FragmentError),
+}
+
+impl From<io::Error> for StoreError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StoreError::Full,
+            _ => StoreError::Disk(error.to_string()),
+        }
+    }
+}
+
+/// What a store holds, for metrics.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub staged_pieces: u64,
+    pub open_fragments: u64,
+    pub sealed_fragments: u64,
+    pub sealed_bytes: u64,
+    /// Fragments found damaged since the store was opened.
+    pub damaged: u64,
+}
+
+#[derive(Clone)]
+pub struct Store(Arc<Shared>);
+
+/// Locks are taken in the order of these fields. Only `publishing` and `log` are held while the disk is used.
+struct Shared {
+    host: Host,
+    publishing: Mutex<()>,
+    log: Mutex<Log>,
+    queue: Mutex<Queue>,
+    index: Mutex<Index>,
+    caches: Caches,
+}
+
+impl Store {
+    /// Recovers whatever is sound on the disk. The rest is missing.
+    pub async fn open(host: Host) -> Result<Store, StoreError> {
+        let recover = {
+            let host = host.clone();
+            move || {
+                let mut index = Index::default();
+                publish::recover(&**host.disk(), &mut index)?;
+                let log = Log::recover(host.disk().clone(), |record| index.stage(record))?;
+                Ok(Store(Arc::new(Shared {
+                    host,
+                    publishing: Mutex::default(),
+                    log: Mutex::new(log),
+                    queue: Mutex::default(),
+                    index: Mutex::new(index),
+                    caches: Caches::new(),
+                })))
+            }
+        };
+        host.blocking(recover).await
+    }
+
+    /// Joins staged pieces to an open stripe, given all its entries from the first. It stops at a piece that is not
+    /// here. Entries that were given before are skipped.
+    pub fn extend(&self, stripe: StripeId, entries: impl IntoIterator<Item = impl Borrow<Entry>>) {
+        self.0.index.lock().extend(stripe, entries.into_iter().map(|entry| *entry.borrow()));
+    }
+
+    /// Forgets the staged pieces that can never commit. Extend every stripe first, or committed ones will go too.
+    pub fn drop_staged(&self, mut doomed: impl FnMut(AppendId, GroupId, Snapshot) -> bool) {
+        self.0.index.lock().staged.retain(|&append, record| !doomed(append, record.group, record.born));
+    }
+
+    /// For each group with staged pieces, when the oldest was born.
+    pub fn oldest_staged(&self) -> std::collections::BTreeMap<GroupId, Snapshot> {
+        let mut oldest = std::collections::BTreeMap::new();
+        for record in self.0.index.lock().staged.values() {
+            let born = oldest.entry(record.group).or_insert(record.born);
+            *born = record.born.min(*born);
+        }
+        oldest
+    }
+
+    /// Every stripe of which something is here, damaged or not.
+    pub fn stripes(&self) -> Vec<StripeId> {
+        self.0.index.lock().stripes.keys().copied().collect()
+    }
+
+    /// Whether the named appends are here, as far as is known without reading them.
+    pub fn holds(&self, name: &StripeName) -> bool {
+        match self.0.index.lock().stripes.get(&name.id) {
+            Some(Held::Open(open)) => open.prefix(name).is_ok(),
+            Some(Held::Sealed(sealed)) => sealed.name == *name || sealed.name.appends > name.appends,
+            Some(Held::Damaged) | None => false,
+        }
+    }
+
+    pub fn is_sealed(&self, stripe: StripeId) -> bool {
+        matches!(self.0.index.lock().stripes.get(&stripe), Some(Held::Sealed(_)))
+    }
+
+    /// The named appends of a stripe. It reads the disk only to check a name of part of a sealed stripe.
+    pub fn fragment(&self, name: &StripeName) -> Result<Fragment, FragmentError> {
+        let held = self.0.index.lock().stripes.get(&name.id).cloned();
+        Fragment::of(&self.0, held.ok_or(FragmentError::Missing)?, name)
+    }
+
+    /// How many fragments have been found damaged. Whoever repairs looks again when it rises.
+    pub fn damaged(&self) -> tokio::sync::watch::Receiver<u64> {
+        self.0.index.lock().damaged.subscribe()
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.0.index.lock().usage()
+    }
+}

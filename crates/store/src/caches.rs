@@ -1,0 +1,69 @@
+//! The store's bounded caches. Everything in them can be read from the disk again.
+
+use std::sync::Arc;
+
+use foldhash::fast::FixedState;
+use layout::Directory;
+use parking_lot::Mutex;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
+
+use crate::index::Generation;
+use crate::open::Joined;
+use crate::sealed::SealedFile;
+
+/// Well under the usual limit of 1,024 descriptors, which sockets share.
+const FILES: u64 = 512;
+const DIRECTORY_BYTES: u64 = 48 << 20;
+const JOINED_BYTES: u64 = 48 << 20;
+
+#[derive(Clone)]
+struct AsGiven;
+
+impl<T> Weighter<Generation, (T, usize)> for AsGiven {
+    fn weight(&self, _: &Generation, (_, weight): &(T, usize)) -> u64 {
+        (*weight).max(1) as u64
+    }
+}
+
+/// Its policy (S3-FIFO) keeps part of a scan that is larger than the cache, where LRU would keep none of it.
+pub struct Bounded<T>(Cache<Generation, (Arc<T>, usize), AsGiven, FixedState>);
+
+impl<T> Bounded<T> {
+    fn new(capacity: u64) -> Self {
+        let mut options = OptionsBuilder::new();
+        let options = options.shards(1).estimated_items_capacity(256).weight_capacity(capacity).build();
+        let options = options.expect("the options are constants");
+        Bounded(Cache::with_options(options, AsGiven, FixedState::default(), DefaultLifecycle::default()))
+    }
+
+    pub fn get(&self, generation: Generation) -> Option<Arc<T>> {
+        self.0.get(&generation).map(|(value, _)| value)
+    }
+
+    pub fn keep(&self, generation: Generation, value: &Arc<T>, weight: usize) {
+        self.0.insert(generation, (value.clone(), weight));
+    }
+}
+
+pub struct Caches {
+    pub files: Bounded<SealedFile>,
+    pub directories: Bounded<Directory>,
+    pub joined: Bounded<Mutex<Joined>>,
+}
+
+impl Caches {
+    pub fn new() -> Caches {
+        Caches {
+            files: Bounded::new(FILES),
+            directories: Bounded::new(DIRECTORY_BYTES),
+            joined: Bounded::new(JOINED_BYTES),
+        }
+    }
+
+    pub fn forget(&self, generation: Generation) {
+        self.files.0.remove(&generation);
+        self.directories.0.remove(&generation);
+        self.joined.0.remove(&generation);
+    }
+}

@@ -1,0 +1,54 @@
+//! The wrapping of log records and of sealed files' headers: `length u32, checksum u64, version u8, postcard`.
+//!
+//! The version is under the checksum, so that a flipped bit is damage, and only a newer writer is a newer format.
+
+use host::File;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
+
+const VERSION: u8 = 1;
+const HEAD: usize = 12;
+/// More than any message that could have carried the content.
+const MAX_BODY: usize = 128 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unreadable {
+    Damaged,
+    NewerFormat,
+}
+
+pub fn wrap(content: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(1024);
+    bytes.extend([0; HEAD].into_iter().chain([VERSION]));
+    let mut bytes = postcard::to_extend(content, bytes).expect("writing to memory cannot fail");
+    let (head, body) = bytes.split_at_mut(HEAD);
+    assert!(body.len() <= MAX_BODY, "a record of {} bytes could not be read back", body.len());
+    head[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
+    head[4..].copy_from_slice(&xxh3_64(body).to_le_bytes());
+    bytes
+}
+
+/// The whole length of the envelope that seems to start at `offset`, if it ends within the file's `len`.
+pub fn measure(file: &dyn File, offset: u64, len: u64) -> Option<usize> {
+    let mut length = [0; 4];
+    file.read_at(&mut length, offset).ok()?;
+    let body = u32::from_le_bytes(length) as usize;
+    ((1..=MAX_BODY).contains(&body) && offset + (HEAD + body) as u64 <= len).then_some(HEAD + body)
+}
+
+/// The envelope's bytes, if they are what was written.
+pub fn read(file: &dyn File, offset: u64, len: usize) -> Result<Vec<u8>, Unreadable> {
+    let mut bytes = vec![0; len];
+    file.read_at(&mut bytes, offset).map_err(|_| Unreadable::Damaged)?;
+    let (head, body) = bytes.split_at(HEAD);
+    let sound = head[..4] == (body.len() as u32).to_le_bytes() && head[4..] == xxh3_64(body).to_le_bytes();
+    if sound { Ok(bytes) } else { Err(Unreadable::Damaged) }
+}
+
+pub fn open<T: DeserializeOwned>(file: &dyn File, offset: u64, len: usize) -> Result<T, Unreadable> {
+    match &read(file, offset, len)?[HEAD..] {
+        [VERSION, content @ ..] => postcard::from_bytes(content).map_err(|_| Unreadable::Damaged),
+        _ => Err(Unreadable::NewerFormat),
+    }
+}

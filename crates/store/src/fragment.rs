@@ -1,0 +1,200 @@
+//! Reading a named fragment, open or sealed. A read that finds damage condemns the fragment, so repair hears of it.
+
+use std::io::ErrorKind;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
+
+use layout::{ColumnId, Digest, Directory, Lane, Part, Slot, StripeId, StripeName, Symbols, WIDTH};
+use pack::Packed;
+use parking_lot::Mutex;
+
+use crate::index::{Generation, Held};
+use crate::open::{Extent, Joined, Open};
+use crate::sealed::{Sealed, SealedFile};
+use crate::whole::check_of;
+use crate::{FragmentError, Manifest, Shared, Whole, publish};
+
+type Result<T> = std::result::Result<T, FragmentError>;
+
+/// One slot's share of the appends that a [`StripeName`] names. Its reads block.
+#[derive(Clone)]
+pub struct Fragment {
+    shared: Arc<Shared>,
+    name: StripeName,
+    extent: Extent,
+    source: Source,
+}
+
+#[derive(Clone)]
+enum Source {
+    /// The joined pieces are kept from the first read on, in case the cache has no room for them.
+    Open(Arc<Open>, Arc<OnceLock<Arc<Mutex<Joined>>>>),
+    Sealed(Arc<Sealed>),
+}
+
+impl Fragment {
+    pub(crate) fn of(shared: &Arc<Shared>, held: Held, name: &StripeName) -> Result<Fragment> {
+        let (extent, source) = match held {
+            Held::Open(open) => (open.prefix(name)?, Source::Open(open, Arc::default())),
+            Held::Sealed(sealed) => {
+                sealed.wanted.store(true, Ordering::Relaxed);
+                (shared.prefix(&sealed, name)?, Source::Sealed(sealed))
+            }
+            Held::Damaged => return Err(FragmentError::Missing),
+        };
+        Ok(Fragment { shared: shared.clone(), name: *name, extent, source })
+    }
+
+    pub fn name(&self) -> &StripeName {
+        &self.name
+    }
+
+    pub fn slot(&self) -> Slot {
+        match &self.source {
+            Source::Open(open, _) => open.slot,
+            Source::Sealed(sealed) => sealed.slot,
+        }
+    }
+
+    /// How many lines the named appends have. The lanes may have more.
+    pub fn lines(&self) -> usize {
+        self.extent.lines
+    }
+
+    /// How many zones the named appends have. The directory may have more.
+    pub fn zones(&self) -> usize {
+        self.extent.zones
+    }
+
+    /// The directory of exactly the lanes that this fragment gives.
+    pub fn directory(&self) -> Result<Arc<Directory>> {
+        match &self.source {
+            Source::Open(open, kept) => self.joined(open, kept, |joined| joined.directory(self.zones()).clone()),
+            Source::Sealed(sealed) => self.shared.directory(sealed),
+        }
+    }
+
+    pub fn lane(&self, lane: Lane) -> Result<Packed> {
+        match &self.source {
+            Source::Open(open, kept) => self.joined(open, kept, |joined| joined.lane(lane, self.zones())),
+            Source::Sealed(sealed) => match self.shared.read(sealed, |file| file.lane(lane))? {
+                Some(symbols) => Ok(symbols),
+                None if lane.part == Part::High => Ok(Packed::zeros(self.directory()?.lane_len(lane))),
+                None => Ok(Packed::zeros(sealed.extent.lines)),
+            },
+        }
+    }
+
+    pub fn symbols(&self, column: ColumnId) -> Result<Symbols> {
+        let [low, high, null] = Lane::of(column);
+        Ok(Symbols { low: self.lane(low)?, high: self.lane(high)?, null: self.lane(null)? })
+    }
+
+    /// Every slot's digest, from when the pieces were written. A sealed stripe must be named whole.
+    pub fn digests(&self) -> Result<[Digest; WIDTH]> {
+        self.manifest().map(|manifest| manifest.digests)
+    }
+
+    /// A sealed stripe must be named whole.
+    pub fn manifest(&self) -> Result<Manifest> {
+        let name = self.name;
+        match &self.source {
+            Source::Open(open, kept) => self.joined(open, kept, |joined| open.manifest(joined, name)),
+            Source::Sealed(sealed) if sealed.name != name => Err(FragmentError::Stale),
+            Source::Sealed(sealed) => {
+                self.shared.read(sealed, |file| Ok(Manifest { name, digests: file.digests(), checks: file.checks()? }))
+            }
+        }
+    }
+
+    /// All of it, to be sealed here or installed elsewhere. A sealed stripe must be named whole.
+    pub fn whole(&self) -> Result<Whole> {
+        let manifest = self.manifest()?;
+        let lanes = match &self.source {
+            Source::Open(open, kept) => self.joined(open, kept, |joined| joined.compressed(self.zones()))?,
+            Source::Sealed(sealed) => self.shared.read(sealed, SealedFile::lanes)?,
+        };
+        Ok(Whole { manifest, slot: self.slot(), directory: Arc::unwrap_or_clone(self.directory()?), lanes })
+    }
+
+    pub(crate) fn condemn(&self) {
+        match &self.source {
+            Source::Open(open, _) => self.shared.condemn(open.id, open.generation),
+            Source::Sealed(sealed) => self.shared.condemn(sealed.name.id, sealed.generation),
+        }
+    }
+
+    fn joined<T>(
+        &self,
+        open: &Open,
+        kept: &OnceLock<Arc<Mutex<Joined>>>,
+        read: impl FnOnce(&mut Joined) -> T,
+    ) -> Result<T> {
+        let cache = &self.shared.caches.joined;
+        let shared = kept.get_or_init(|| cache.get(open.generation).unwrap_or_default());
+        let mut joined = shared.lock();
+        let before = joined.byte_len();
+        open.join(&mut joined, self.name.appends as usize).inspect_err(|_| self.condemn())?;
+        if joined.byte_len() != before {
+            // Under the index's lock, so that a stripe that was sealed meanwhile does not linger in the cache.
+            let index = self.shared.index.lock();
+            if matches!(index.stripes.get(&open.id), Some(Held::Open(_))) {
+                cache.keep(open.generation, shared, joined.byte_len());
+            }
+        }
+        Ok(read(&mut joined))
+    }
+}
+
+impl Shared {
+    pub(crate) fn condemn(&self, stripe: StripeId, generation: Generation) {
+        self.index.lock().condemn(stripe, generation);
+        self.caches.forget(generation);
+    }
+
+    pub(crate) fn open_file(&self, sealed: &Sealed) -> Result<SealedFile> {
+        let file = self.host.disk().open(&publish::path(sealed.name.id)).map_err(|error| match error.kind() {
+            ErrorKind::NotFound => FragmentError::Corrupt,
+            // Running out of descriptors says nothing against the file.
+            _ => FragmentError::Missing,
+        })?;
+        SealedFile::read(file).ok().filter(|file| file.is(sealed)).ok_or(FragmentError::Corrupt)
+    }
+
+    fn read<T>(&self, sealed: &Sealed, read: impl FnOnce(&SealedFile) -> Result<T>) -> Result<T> {
+        let file = self.caches.files.get(sealed.generation).map(Ok).unwrap_or_else(|| {
+            let file = Arc::new(self.open_file(sealed)?);
+            self.caches.files.keep(sealed.generation, &file, 1);
+            Ok(file)
+        });
+        let outcome = file.and_then(|file| read(&file));
+        if let Err(FragmentError::Corrupt) = outcome {
+            self.condemn(sealed.name.id, sealed.generation);
+        }
+        outcome
+    }
+
+    fn directory(&self, sealed: &Sealed) -> Result<Arc<Directory>> {
+        self.caches.directories.get(sealed.generation).map(Ok).unwrap_or_else(|| {
+            let directory = Arc::new(self.read(sealed, SealedFile::directory)?);
+            self.caches.directories.keep(sealed.generation, &directory, directory.byte_len() + 256);
+            Ok(directory)
+        })
+    }
+
+    fn prefix(&self, sealed: &Sealed, name: &StripeName) -> Result<Extent> {
+        if *name == sealed.name {
+            return Ok(sealed.extent);
+        }
+        if !(1..sealed.name.appends).contains(&name.appends) {
+            return Err(FragmentError::Stale);
+        }
+        let last = name.appends as usize - 1;
+        if self.read(sealed, SealedFile::checks)?.get(last) != Some(&check_of(name.digest)) {
+            return Err(FragmentError::Stale);
+        }
+        let directory = self.directory(sealed)?;
+        let zones = directory.appends().nth(last).ok_or(FragmentError::Stale)?.end;
+        Ok(Extent { lines: directory.lines_before(zones), zones })
+    }
+}

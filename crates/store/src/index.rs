@@ -1,0 +1,118 @@
+//! What the store holds, in memory. No I/O.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use layout::{AppendId, Entry, StripeId};
+use tokio::sync::watch;
+
+use crate::Usage;
+use crate::log::Record;
+use crate::open::Open;
+use crate::sealed::Sealed;
+
+/// Tells apart the successive copies of one stripe's fragment, so that none is cached or condemned for another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Generation(u64);
+
+#[derive(Clone)]
+pub enum Held {
+    Open(Arc<Open>),
+    Sealed(Arc<Sealed>),
+    /// Its file, if it had one, stays until a sound one replaces it.
+    Damaged,
+}
+
+impl Held {
+    fn generation(&self) -> Option<Generation> {
+        match self {
+            Held::Open(open) => Some(open.generation),
+            Held::Sealed(sealed) => Some(sealed.generation),
+            Held::Damaged => None,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Index {
+    pub staged: BTreeMap<AppendId, Arc<Record>>,
+    pub stripes: BTreeMap<StripeId, Held>,
+    pub damaged: watch::Sender<u64>,
+    generation: Generation,
+}
+
+impl Index {
+    pub fn next_generation(&mut self) -> Generation {
+        self.generation.0 += 1;
+        self.generation
+    }
+
+    pub fn stage(&mut self, record: Arc<Record>) {
+        self.staged.insert(record.append, record);
+    }
+
+    pub fn extend(&mut self, stripe: StripeId, entries: impl Iterator<Item = Entry>) {
+        let mut entries = entries.peekable();
+        let open = match self.stripes.get(&stripe) {
+            Some(Held::Open(open)) => open.clone(),
+            Some(_) => return,
+            None => {
+                let first = entries.peek().and_then(|entry| self.staged.get(&entry.append));
+                let Some(slot) = first.map(|record| record.slot) else { return };
+                let open = Arc::new(Open::new(stripe, slot, self.next_generation()));
+                self.stripes.insert(stripe, Held::Open(open.clone()));
+                open
+            }
+        };
+        for entry in entries.skip(open.appends()) {
+            let Some(record) = self.staged.remove(&entry.append).filter(|record| record.slot == open.slot) else {
+                break;
+            };
+            open.push(entry, record);
+        }
+    }
+
+    /// Replaces or removes what is held of a stripe, and returns what the caches should forget.
+    pub fn set(&mut self, stripe: StripeId, held: Option<Held>) -> Option<Generation> {
+        let before = match held {
+            Some(held) => self.stripes.insert(stripe, held),
+            None => self.stripes.remove(&stripe),
+        };
+        before?.generation()
+    }
+
+    pub fn condemn(&mut self, stripe: StripeId, generation: Generation) {
+        if self.stripes.get(&stripe).and_then(Held::generation) == Some(generation) {
+            tracing::warn!(%stripe, "a fragment is damaged, and will be rebuilt");
+            self.stripes.insert(stripe, Held::Damaged);
+            self.damaged.send_modify(|count| *count += 1);
+        }
+    }
+
+    /// Every record that the log must keep.
+    pub fn records(&self) -> Vec<Arc<Record>> {
+        let mut records: Vec<_> = self.staged.values().cloned().collect();
+        for held in self.stripes.values() {
+            if let Held::Open(open) = held {
+                records.extend(open.records());
+            }
+        }
+        records
+    }
+
+    pub fn usage(&self) -> Usage {
+        let (staged_pieces, damaged) = (self.staged.len() as u64, *self.damaged.borrow());
+        let mut usage = Usage { staged_pieces, damaged, ..Usage::default() };
+        for held in self.stripes.values() {
+            match held {
+                Held::Open(_) => usage.open_fragments += 1,
+                Held::Sealed(sealed) => {
+                    usage.sealed_fragments += 1;
+                    usage.sealed_bytes += sealed.bytes;
+                }
+                Held::Damaged => {}
+            }
+        }
+        usage
+    }
+}

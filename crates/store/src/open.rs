@@ -1,0 +1,154 @@
+//! A stripe whose pieces are still in the log.
+//!
+//! [`Open`] is only a list of records. Reading joins them into plain lanes, which are cached and extended as the
+//! stripe grows: a query pays for the pieces that are new since the last one, and for packing the lanes that it reads.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use layout::{Digest, Directory, Entry, Lane, Part, Piece, Slot, Snapshot, StripeId, StripeName, WIDTH};
+use pack::Packed;
+use parking_lot::Mutex;
+
+use crate::index::Generation;
+use crate::log::Record;
+use crate::whole::{Manifest, check_of};
+use crate::FragmentError;
+
+/// How much of a stripe a name covers.
+#[derive(Clone, Copy, Default)]
+pub struct Extent {
+    pub lines: usize,
+    pub zones: usize,
+}
+
+#[derive(Clone)]
+struct Member {
+    record: Arc<Record>,
+    snapshot: Snapshot,
+    /// Of the stripe up to and including this append.
+    digest: Digest,
+    extent: Extent,
+}
+
+pub struct Open {
+    pub id: StripeId,
+    pub slot: Slot,
+    pub generation: Generation,
+    members: Mutex<Vec<Member>>,
+}
+
+impl Open {
+    pub fn new(id: StripeId, slot: Slot, generation: Generation) -> Open {
+        Open { id, slot, generation, members: Mutex::default() }
+    }
+
+    pub fn appends(&self) -> usize {
+        self.members.lock().len()
+    }
+
+    pub fn push(&self, entry: Entry, record: Arc<Record>) {
+        let mut members = self.members.lock();
+        let (digest, before) = members.last().map_or_else(Default::default, |last| (last.digest, last.extent));
+        let extent = Extent { lines: before.lines + record.lines, zones: before.zones + record.zones };
+        members.push(Member { record, snapshot: entry.snapshot, digest: digest.then(entry), extent });
+    }
+
+    pub fn records(&self) -> Vec<Arc<Record>> {
+        self.members.lock().iter().map(|member| member.record.clone()).collect()
+    }
+
+    pub fn prefix(&self, name: &StripeName) -> Result<Extent, FragmentError> {
+        let members = self.members.lock();
+        let last = members.get((name.appends as usize).wrapping_sub(1)).ok_or(FragmentError::Missing)?;
+        if last.digest == name.digest { Ok(last.extent) } else { Err(FragmentError::Stale) }
+    }
+
+    /// Makes `joined` cover at least the first `appends`.
+    pub fn join(&self, joined: &mut Joined, appends: usize) -> Result<(), FragmentError> {
+        let members = self.members.lock().get(joined.digests.len()..appends).unwrap_or_default().to_vec();
+        for member in members {
+            let staged = member.record.read().ok_or(FragmentError::Corrupt)?;
+            joined.add(&staged.piece, member.snapshot)?;
+        }
+        Ok(())
+    }
+
+    pub fn manifest(&self, joined: &Joined, name: StripeName) -> Manifest {
+        let appends = name.appends as usize;
+        let mut digests = [Digest::EMPTY; WIDTH];
+        for piece in &joined.digests[..appends] {
+            digests.iter_mut().zip(piece).for_each(|(digest, piece)| *digest = digest.mix(piece.0));
+        }
+        let members = self.members.lock();
+        Manifest { name, digests, checks: members[..appends].iter().map(|member| check_of(member.digest)).collect() }
+    }
+}
+
+/// An open stripe's first pieces, end to end.
+#[derive(Default)]
+pub struct Joined {
+    directory: Directory,
+    /// A lane stops after the last piece in which it is not all zeros.
+    lanes: BTreeMap<Lane, Vec<i64>>,
+    digests: Vec<[Digest; WIDTH]>,
+    /// What the last reader was given. The several reads of one query name the same prefix.
+    shown: Arc<Directory>,
+    packed: BTreeMap<Lane, Packed>,
+}
+
+impl Joined {
+    fn add(&mut self, piece: &Piece, snapshot: Snapshot) -> Result<(), FragmentError> {
+        if piece.lanes.iter().any(|(lane, symbols)| symbols.len() != piece.directory.lane_len(*lane)) {
+            return Err(FragmentError::Corrupt);
+        }
+        let zones = self.directory.append(&piece.directory, snapshot);
+        for (lane, symbols) in &piece.lanes {
+            let values = self.lanes.entry(*lane).or_default();
+            values.resize(self.directory.span(*lane, zones.clone()).start, 0);
+            symbols.decode(0..symbols.len(), values);
+        }
+        self.digests.push(piece.digests);
+        Ok(())
+    }
+
+    pub fn byte_len(&self) -> usize {
+        let symbols: usize = self.lanes.values().map(Vec::capacity).sum();
+        // Packed copies are at most a few bytes a symbol.
+        symbols * 10 + self.directory.byte_len() * 2 + size_of_val(&self.digests[..])
+    }
+
+    pub fn directory(&mut self, zones: usize) -> &Arc<Directory> {
+        if self.shown.len() != zones {
+            self.shown = Arc::new(self.directory.prefix(zones));
+            self.packed.clear();
+        }
+        &self.shown
+    }
+
+    pub fn lane(&mut self, lane: Lane, zones: usize) -> Packed {
+        self.directory(zones);
+        if !self.packed.contains_key(&lane) {
+            self.packed.insert(lane, self.pack(lane, Packed::encode));
+        }
+        self.packed[&lane].clone()
+    }
+
+    /// The lanes that are not all zeros, packed to be kept.
+    pub fn compressed(&mut self, zones: usize) -> Vec<(Lane, Packed)> {
+        self.directory(zones);
+        let lanes = self.lanes.keys().map(|&lane| (lane, self.pack(lane, Packed::compress)));
+        lanes.filter(|(_, symbols)| !symbols.is_zero()).collect()
+    }
+
+    fn pack(&self, lane: Lane, pack: fn(&[i64]) -> Packed) -> Packed {
+        let len = self.shown.lane_len(lane);
+        let heap_begins_later =
+            lane.part == Part::High && self.directory.has_heap(lane.column) != self.shown.has_heap(lane.column);
+        match self.lanes.get(&lane).filter(|_| !heap_begins_later) {
+            None => Packed::zeros(len),
+            Some(values) if values.len() >= len => pack(&values[..len]),
+            Some(values) => pack(&[&values[..], &vec![0; len - values.len()]].concat()),
+        }
+    }
+}

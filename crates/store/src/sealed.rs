@@ -1,0 +1,142 @@
+//! A sealed fragment's file: a header in an envelope, then the directory, the prefixes' checks and the lanes.
+//!
+//! The header has each section's place and checksum, so a lane is one read, checked by itself. The file is never
+//! changed, only replaced.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use bytes::Bytes;
+use host::File;
+use layout::{Digest, Directory, Lane, Slot, StripeName, WIDTH};
+use pack::Packed;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::envelope::{self, Unreadable};
+use crate::index::Generation;
+use crate::open::Extent;
+use crate::{FragmentError, Whole};
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Section {
+    /// From the end of the header.
+    offset: u64,
+    len: u32,
+    #[serde(with = "postcard::fixint::le")]
+    checksum: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    name: StripeName,
+    slot: Slot,
+    lines: usize,
+    zones: usize,
+    digests: [Digest; WIDTH],
+    directory: Section,
+    checks: Section,
+    lanes: Vec<(Lane, Section)>,
+}
+
+pub fn encode(whole: &Whole) -> Vec<u8> {
+    let mut body = Vec::new();
+    let mut section = |bytes: &[u8]| {
+        let offset = body.len() as u64;
+        body.extend_from_slice(bytes);
+        Section { offset, len: bytes.len().try_into().expect("a lane is under 4 GiB"), checksum: xxh3_64(bytes) }
+    };
+    let lanes = whole.lanes.iter().filter(|(_, symbols)| !symbols.is_zero());
+    let header = Header {
+        name: whole.manifest.name,
+        slot: whole.slot,
+        lines: whole.directory.lines(),
+        zones: whole.directory.len(),
+        digests: whole.manifest.digests,
+        directory: section(&postcard::to_stdvec(&whole.directory).expect("writing to memory cannot fail")),
+        checks: section(&whole.manifest.checks.iter().flat_map(|check| check.to_le_bytes()).collect::<Vec<_>>()),
+        lanes: lanes.map(|(lane, symbols)| (*lane, section(&symbols.to_bytes()))).collect(),
+    };
+    [envelope::wrap(&header), body].concat()
+}
+
+/// What is always in memory of a sealed fragment.
+pub struct Sealed {
+    pub name: StripeName,
+    pub slot: Slot,
+    pub extent: Extent,
+    pub bytes: u64,
+    pub generation: Generation,
+    /// Set by every reader, and cleared by whoever would like to remove it.
+    pub wanted: AtomicBool,
+}
+
+/// An open descriptor, with its header.
+pub struct SealedFile {
+    file: Arc<dyn File>,
+    header: Header,
+    body: u64,
+    len: u64,
+}
+
+impl SealedFile {
+    pub fn read(file: Arc<dyn File>) -> Result<SealedFile, Unreadable> {
+        let len = file.len().map_err(|_| Unreadable::Damaged)?;
+        let body = envelope::measure(&*file, 0, len).ok_or(Unreadable::Damaged)?;
+        let sealed = SealedFile { header: envelope::open(&*file, 0, body)?, file, body: body as u64, len };
+        let within = |section: Section| section.offset.saturating_add(section.len.into()) <= len - sealed.body;
+        if sealed.sections().all(within) { Ok(sealed) } else { Err(Unreadable::Damaged) }
+    }
+
+    pub fn describe(&self, generation: Generation) -> Sealed {
+        let Header { name, slot, lines, zones, .. } = self.header;
+        Sealed { name, slot, extent: Extent { lines, zones }, bytes: self.len, generation, wanted: true.into() }
+    }
+
+    pub fn is(&self, sealed: &Sealed) -> bool {
+        (self.header.name, self.header.slot) == (sealed.name, sealed.slot)
+    }
+
+    fn sections(&self) -> impl Iterator<Item = Section> {
+        let lanes = self.header.lanes.iter().map(|(_, section)| *section);
+        [self.header.directory, self.header.checks].into_iter().chain(lanes)
+    }
+
+    fn section(&self, section: Section) -> Result<Bytes, FragmentError> {
+        let mut bytes = vec![0; section.len as usize];
+        match self.file.read_at(&mut bytes, self.body + section.offset) {
+            Ok(()) if xxh3_64(&bytes) == section.checksum => Ok(bytes.into()),
+            _ => Err(FragmentError::Corrupt),
+        }
+    }
+
+    pub fn digests(&self) -> [Digest; WIDTH] {
+        self.header.digests
+    }
+
+    pub fn directory(&self) -> Result<Directory, FragmentError> {
+        postcard::from_bytes(&self.section(self.header.directory)?).map_err(|_| FragmentError::Corrupt)
+    }
+
+    pub fn checks(&self) -> Result<Vec<u32>, FragmentError> {
+        Ok(self.section(self.header.checks)?.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect())
+    }
+
+    /// `None` for a lane of zeros.
+    pub fn lane(&self, lane: Lane) -> Result<Option<Packed>, FragmentError> {
+        let place = self.header.lanes.binary_search_by_key(&lane, |(lane, _)| *lane).ok();
+        place.map(|place| self.packed(self.header.lanes[place].1)).transpose()
+    }
+
+    pub fn lanes(&self) -> Result<Vec<(Lane, Packed)>, FragmentError> {
+        self.header.lanes.iter().map(|&(lane, section)| Ok((lane, self.packed(section)?))).collect()
+    }
+
+    fn packed(&self, section: Section) -> Result<Packed, FragmentError> {
+        Packed::from_bytes(self.section(section)?).map_err(|_| FragmentError::Corrupt)
+    }
+
+    pub fn verify(&self) -> Result<(), FragmentError> {
+        self.sections().try_for_each(|section| self.section(section).map(drop))
+    }
+}

@@ -1,0 +1,44 @@
+//! A fragment in memory, on its way to a sealed file.
+
+use layout::{Digest, Directory, Lane, Slot, StripeName, WIDTH};
+use pack::Packed;
+use serde::{Deserialize, Serialize};
+
+/// What all 14 fragments of a stripe know of it, beside its directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub name: StripeName,
+    /// Of each slot's symbols, folded from the digests that the encoder gave every piece.
+    pub digests: [Digest; WIDTH],
+    /// Half of the digest in the name of each prefix of the stripe.
+    pub checks: Vec<u32>,
+}
+
+pub fn check_of(digest: Digest) -> u32 {
+    digest.0 as u32
+}
+
+/// Everything that one slot holds of a stripe.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Whole {
+    pub manifest: Manifest,
+    pub slot: Slot,
+    pub directory: Directory,
+    /// In order. Lanes of zeros may be left out.
+    pub lanes: Vec<(Lane, Packed)>,
+}
+
+impl Whole {
+    /// Whether the symbols and the directory are those that the encoder made.
+    pub(crate) fn is_authentic(&self) -> bool {
+        let Manifest { name, digests, checks } = &self.manifest;
+        let lanes = self.lanes.iter().map(|(lane, symbols)| (*lane, symbols));
+        self.lanes.is_sorted_by(|a, b| a.0 < b.0)
+            && self.lanes.iter().all(|(lane, symbols)| symbols.len() == self.directory.lane_len(*lane))
+            && [checks.len(), self.directory.appends().count()] == [name.appends as usize; 2]
+            && checks.last() == Some(&check_of(name.digest))
+            && digests.get(usize::from(self.slot.0)).is_some_and(|written| {
+                layout::content_digest(self.slot, &self.directory, lanes).is_ok_and(|digest| digest == *written)
+            })
+    }
+}
