@@ -69,7 +69,9 @@ impl Fragment {
     /// The directory of exactly the lanes that this fragment gives.
     pub fn directory(&self) -> Result<Arc<Directory>> {
         match &self.source {
-            Source::Open(open, kept) => self.joined(open, kept, |joined| joined.directory(self.zones()).clone()),
+            Source::Open(open, kept) => {
+                self.joined(open, kept, |joined| joined.directory(self.zones()).clone())
+            }
             Source::Sealed(sealed) => self.shared.directory(sealed),
         }
     }
@@ -101,9 +103,9 @@ impl Fragment {
         match &self.source {
             Source::Open(open, kept) => self.joined(open, kept, |joined| open.manifest(joined, name)),
             Source::Sealed(sealed) if sealed.name != name => Err(FragmentError::Stale),
-            Source::Sealed(sealed) => {
-                self.shared.read(sealed, |file| Ok(Manifest { name, digests: file.digests(), checks: file.checks()? }))
-            }
+            Source::Sealed(sealed) => self
+                .shared
+                .read(sealed, |file| Ok(Manifest { name, digests: file.digests(), checks: file.checks()? })),
         }
     }
 
@@ -153,11 +155,12 @@ impl Shared {
     }
 
     pub(crate) fn open_file(&self, sealed: &Sealed) -> Result<SealedFile> {
-        let file = self.host.disk().open(&publish::path(sealed.name.id)).map_err(|error| match error.kind() {
-            ErrorKind::NotFound => FragmentError::Corrupt,
-            // Running out of descriptors says nothing against the file.
-            _ => FragmentError::Missing,
-        })?;
+        let file =
+            self.host.disk().open(&publish::path(sealed.name.id)).map_err(|error| match error.kind() {
+                ErrorKind::NotFound => FragmentError::Corrupt,
+                // Running out of descriptors says nothing against the file.
+                _ => FragmentError::Missing,
+            })?;
         SealedFile::read(file).ok().filter(|file| file.is(sealed)).ok_or(FragmentError::Corrupt)
     }
 

@@ -65,7 +65,8 @@ impl Index {
             }
         };
         for entry in entries.skip(open.appends()) {
-            let Some(record) = self.staged.remove(&entry.append).filter(|record| record.slot == open.slot) else {
+            let Some(record) = self.staged.remove(&entry.append).filter(|record| record.slot == open.slot)
+            else {
                 break;
             };
             open.push(entry, record);

@@ -19,6 +19,7 @@ mod staging;
 mod whole;
 
 use std::borrow::Borrow;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -141,8 +142,8 @@ impl Store {
     }
 
     /// For each group with staged pieces, when the oldest was born.
-    pub fn oldest_staged(&self) -> std::collections::BTreeMap<GroupId, Snapshot> {
-        let mut oldest = std::collections::BTreeMap::new();
+    pub fn oldest_staged(&self) -> BTreeMap<GroupId, Snapshot> {
+        let mut oldest = BTreeMap::new();
         for record in self.0.index.lock().staged.values() {
             let born = oldest.entry(record.group).or_insert(record.born);
             *born = record.born.min(*born);

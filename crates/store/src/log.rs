@@ -103,14 +103,19 @@ impl Log {
 
     /// Writes and syncs the records, and only then tells each where it now is.
     pub fn append(&mut self, records: &[(Arc<Record>, Vec<u8>)]) -> Result<(), StoreError> {
-        let (segment, file) = match self.head.take() {
+        // Recovery would not find records written beyond a hole, which a truncated head would have.
+        let intact = |(segment, file): &(u64, Arc<dyn File>)| file.len().ok() == Some(self.segments[segment]);
+        let (segment, file) = match self.head.take().filter(intact) {
             Some(head) => head,
             None => self.begin_segment()?,
         };
         let mut offset = self.segments[&segment];
         match records {
             [(_, bytes)] => file.write_at(bytes, offset)?,
-            _ => file.write_at(&records.iter().map(|(_, bytes)| &bytes[..]).collect::<Vec<_>>().concat(), offset)?,
+            _ => file.write_at(
+                &records.iter().map(|(_, bytes)| &bytes[..]).collect::<Vec<_>>().concat(),
+                offset,
+            )?,
         }
         file.sync()?;
         for (record, bytes) in records {

@@ -10,10 +10,10 @@ use layout::{Digest, Directory, Entry, Lane, Part, Piece, Slot, Snapshot, Stripe
 use pack::Packed;
 use parking_lot::Mutex;
 
+use crate::FragmentError;
 use crate::index::Generation;
 use crate::log::Record;
 use crate::whole::{Manifest, check_of};
-use crate::FragmentError;
 
 /// How much of a stripe a name covers.
 #[derive(Clone, Copy, Default)]
@@ -49,7 +49,8 @@ impl Open {
 
     pub fn push(&self, entry: Entry, record: Arc<Record>) {
         let mut members = self.members.lock();
-        let (digest, before) = members.last().map_or_else(Default::default, |last| (last.digest, last.extent));
+        let (digest, before) =
+            members.last().map_or_else(Default::default, |last| (last.digest, last.extent));
         let extent = Extent { lines: before.lines + record.lines, zones: before.zones + record.zones };
         members.push(Member { record, snapshot: entry.snapshot, digest: digest.then(entry), extent });
     }
@@ -81,7 +82,11 @@ impl Open {
             digests.iter_mut().zip(piece).for_each(|(digest, piece)| *digest = digest.mix(piece.0));
         }
         let members = self.members.lock();
-        Manifest { name, digests, checks: members[..appends].iter().map(|member| check_of(member.digest)).collect() }
+        Manifest {
+            name,
+            digests,
+            checks: members[..appends].iter().map(|member| check_of(member.digest)).collect(),
+        }
     }
 }
 
@@ -143,8 +148,8 @@ impl Joined {
 
     fn pack(&self, lane: Lane, pack: fn(&[i64]) -> Packed) -> Packed {
         let len = self.shown.lane_len(lane);
-        let heap_begins_later =
-            lane.part == Part::High && self.directory.has_heap(lane.column) != self.shown.has_heap(lane.column);
+        let heap_begins_later = lane.part == Part::High
+            && self.directory.has_heap(lane.column) != self.shown.has_heap(lane.column);
         match self.lanes.get(&lane).filter(|_| !heap_begins_later) {
             None => Packed::zeros(len),
             Some(values) if values.len() >= len => pack(&values[..len]),

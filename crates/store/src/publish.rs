@@ -36,7 +36,9 @@ pub fn recover(disk: &dyn Disk, index: &mut Index) -> Result<(), StoreError> {
     }
     for stripe in names.iter().filter_map(|name| name.parse().ok()).map(StripeId) {
         let held = match SealedFile::read(disk.open(&path(stripe))?) {
-            Ok(file) => Some(file.describe(index.next_generation())).filter(|sealed| sealed.name.id == stripe),
+            Ok(file) => {
+                Some(file.describe(index.next_generation())).filter(|sealed| sealed.name.id == stripe)
+            }
             Err(Unreadable::Damaged) => None,
             Err(Unreadable::NewerFormat) => return Err(StoreError::NewerFormat(path(stripe))),
         };
@@ -78,7 +80,9 @@ impl Store {
             let _alone = shared.publishing.lock();
             let disk = shared.host.disk();
             let file = disk.create(UNFINISHED)?;
-            file.write_at(&bytes, 0).and_then(|()| file.sync()).inspect_err(|_| drop(disk.remove(UNFINISHED)))?;
+            file.write_at(&bytes, 0)
+                .and_then(|()| file.sync())
+                .inspect_err(|_| drop(disk.remove(UNFINISHED)))?;
             let file = SealedFile::read(file).map_err(|_| FragmentError::Corrupt)?;
             disk.rename(UNFINISHED, &path(stripe))?;
             disk.sync_dir(DIR)?;

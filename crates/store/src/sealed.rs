@@ -44,7 +44,11 @@ pub fn encode(whole: &Whole) -> Vec<u8> {
     let mut section = |bytes: &[u8]| {
         let offset = body.len() as u64;
         body.extend_from_slice(bytes);
-        Section { offset, len: bytes.len().try_into().expect("a lane is under 4 GiB"), checksum: xxh3_64(bytes) }
+        Section {
+            offset,
+            len: bytes.len().try_into().expect("a lane is under 4 GiB"),
+            checksum: xxh3_64(bytes),
+        }
     };
     let lanes = whole.lanes.iter().filter(|(_, symbols)| !symbols.is_zero());
     let header = Header {
@@ -54,7 +58,9 @@ pub fn encode(whole: &Whole) -> Vec<u8> {
         zones: whole.directory.len(),
         digests: whole.manifest.digests,
         directory: section(&postcard::to_stdvec(&whole.directory).expect("writing to memory cannot fail")),
-        checks: section(&whole.manifest.checks.iter().flat_map(|check| check.to_le_bytes()).collect::<Vec<_>>()),
+        checks: section(
+            &whole.manifest.checks.iter().flat_map(|check| check.to_le_bytes()).collect::<Vec<_>>(),
+        ),
         lanes: lanes.map(|(lane, symbols)| (*lane, section(&symbols.to_bytes()))).collect(),
     };
     [envelope::wrap(&header), body].concat()
@@ -84,13 +90,21 @@ impl SealedFile {
         let len = file.len().map_err(|_| Unreadable::Damaged)?;
         let body = envelope::measure(&*file, 0, len).ok_or(Unreadable::Damaged)?;
         let sealed = SealedFile { header: envelope::open(&*file, 0, body)?, file, body: body as u64, len };
-        let within = |section: Section| section.offset.saturating_add(section.len.into()) <= len - sealed.body;
+        let within =
+            |section: Section| section.offset.saturating_add(section.len.into()) <= len - sealed.body;
         if sealed.sections().all(within) { Ok(sealed) } else { Err(Unreadable::Damaged) }
     }
 
     pub fn describe(&self, generation: Generation) -> Sealed {
         let Header { name, slot, lines, zones, .. } = self.header;
-        Sealed { name, slot, extent: Extent { lines, zones }, bytes: self.len, generation, wanted: true.into() }
+        Sealed {
+            name,
+            slot,
+            extent: Extent { lines, zones },
+            bytes: self.len,
+            generation,
+            wanted: true.into(),
+        }
     }
 
     pub fn is(&self, sealed: &Sealed) -> bool {

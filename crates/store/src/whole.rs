@@ -38,7 +38,8 @@ impl Whole {
             && [checks.len(), self.directory.appends().count()] == [name.appends as usize; 2]
             && checks.last() == Some(&check_of(name.digest))
             && digests.get(usize::from(self.slot.0)).is_some_and(|written| {
-                layout::content_digest(self.slot, &self.directory, lanes).is_ok_and(|digest| digest == *written)
+                layout::content_digest(self.slot, &self.directory, lanes)
+                    .is_ok_and(|digest| digest == *written)
             })
     }
 }
