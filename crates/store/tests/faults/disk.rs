@@ -37,7 +37,7 @@ impl MemoryDisk {
     }
 
     pub fn host(self: &Arc<Self>) -> Host {
-        Host::new(self.clone(), Arc::new(Tcp), Arc::new(LocalMachine::with_cores(1)))
+        Host::new(self.clone(), Arc::new(Tcp), Arc::new(LocalMachine::default()))
     }
 
     pub fn fail_after(&self, changes: i64) {
@@ -45,7 +45,12 @@ impl MemoryDisk {
     }
 
     pub fn bytes_under(&self, dir: &str) -> usize {
-        self.names.lock().iter().filter(|(name, _)| name.starts_with(dir)).map(|(_, f)| f.written.lock().len()).sum()
+        self.names
+            .lock()
+            .iter()
+            .filter(|(name, _)| name.starts_with(dir))
+            .map(|(_, f)| f.written.lock().len())
+            .sum()
     }
 
     /// What is left after a power loss. If `torn`, unsynced names survive, and so do half of the unsynced bytes.
@@ -69,7 +74,8 @@ impl Disk for MemoryDisk {
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.fuse.burn()?;
-        let inode = Arc::new(Inode { written: Mutex::default(), synced: Mutex::default(), fuse: self.fuse.clone() });
+        let inode =
+            Arc::new(Inode { written: Mutex::default(), synced: Mutex::default(), fuse: self.fuse.clone() });
         self.names.lock().insert(name.into(), inode.clone());
         Ok(inode)
     }
@@ -90,7 +96,12 @@ impl Disk for MemoryDisk {
     }
 
     fn list(&self, dir: &str) -> io::Result<Vec<String>> {
-        Ok(self.names.lock().keys().filter_map(|name| Some(name.strip_prefix(dir)?[1..].to_owned())).collect())
+        Ok(self
+            .names
+            .lock()
+            .keys()
+            .filter_map(|name| Some(name.strip_prefix(dir)?[1..].to_owned()))
+            .collect())
     }
 
     fn sync_dir(&self, dir: &str) -> io::Result<()> {
@@ -109,7 +120,9 @@ impl Disk for MemoryDisk {
 impl File for Inode {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let written = self.written.lock();
-        buffer.copy_from_slice(written.get(offset as usize..offset as usize + buffer.len()).ok_or(ErrorKind::UnexpectedEof)?);
+        buffer.copy_from_slice(
+            written.get(offset as usize..offset as usize + buffer.len()).ok_or(ErrorKind::UnexpectedEof)?,
+        );
         Ok(())
     }
 

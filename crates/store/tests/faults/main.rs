@@ -151,7 +151,8 @@ async fn a_full_disk_refuses_loses_nothing_and_recovers() {
 
 #[tokio::test]
 async fn dropping_unclaimed_pieces_spares_those_in_a_stripe() {
-    let (disk, committed, abandoned) = (MemoryDisk::new(), Sample::new(1, 0, &[30]), Sample::new(2, 0, &[5, 5]));
+    let (disk, committed, abandoned) =
+        (MemoryDisk::new(), Sample::new(1, 0, &[30]), Sample::new(2, 0, &[5, 5]));
     let store = open(&disk).await;
     committed.commit(&store).await;
     for staged in &abandoned.staged {

@@ -16,11 +16,13 @@ impl Sample {
     /// Appends of the given sizes. Only some have NULLs, only some a heap, and two share each snapshot.
     pub fn new(id: u64, slot: u8, sizes: &[i64]) -> Sample {
         let columns = [("at", Type::Timestamp), ("n", Type::BigInt), ("text", Type::Varchar)];
-        let schema = Schema::new(columns.map(|(name, ty)| (name.into(), ty, true)).into(), None, vec![]).unwrap();
+        let schema =
+            Schema::new(columns.map(|(name, ty)| (name.into(), ty, true)).into(), None, vec![]).unwrap();
         let table = Table { id: TableId(1), name: "t".into(), schema, labels: Labels::default() };
         let (mut entries, mut staged) = (Vec::new(), Vec::new());
         for (index, &rows) in (0..).zip(sizes) {
-            let number = |row: i64| (index % 3 != 1 || row % 4 > 0).then(|| row.wrapping_mul(0x1234_5678_9abc_def1));
+            let number =
+                |row: i64| (index % 3 != 1 || row % 4 > 0).then(|| row.wrapping_mul(0x1234_5678_9abc_def1));
             let text = |row| if index % 4 == 2 { format!("link {row} went down") } else { "10.0.0.1".into() };
             let arrays: Vec<ArrayRef> = vec![
                 Arc::new(TimestampMicrosecondArray::from_iter_values((0..rows).map(|row| row * MINUTE / 50))),
