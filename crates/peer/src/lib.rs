@@ -1,1 +1,80 @@
+//! One peer: its parts wired together, what clients may ask of it, and the chores that keep its fragments
+//! in step with the catalog. It knows nothing of HTTP, PostgreSQL or the formats in which rows arrive.
 
+mod access;
+mod append;
+mod config;
+mod error;
+mod metrics;
+
+use std::io;
+use std::sync::Arc;
+
+use catalog::{Catalog, View};
+use host::Host;
+use layout::Table;
+use net::Net;
+use store::Store;
+
+pub use access::Role;
+pub use append::Ack;
+pub use config::{Config, Settings};
+pub use error::Error;
+
+#[derive(Clone)]
+pub struct Peer(Arc<Parts>);
+
+struct Parts {
+    config: Config,
+    host: Host,
+    net: Net,
+    catalog: Catalog,
+    store: Store,
+    writer: append::Writer,
+    metrics: metrics::Metrics,
+}
+
+impl Peer {
+    /// Returns once the disk has been read and the port is open, which may be before the cluster is reachable.
+    pub async fn start(config: Config, host: Host) -> io::Result<Self> {
+        let store = Store::open(host.clone()).await.map_err(io::Error::other)?;
+        let Config { id, listen, advertise, credentials, domain, seeds, settings, .. } = config.clone();
+        let net = Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await?;
+        append::serve_pieces(&net, store.clone());
+        let catalog = catalog::Config { domain, seeds, settings: settings.catalog };
+        let catalog = Catalog::start(catalog, host.clone(), net.clone()).await?;
+        let peer = Self(Arc::new(Parts {
+            config,
+            host,
+            net,
+            catalog,
+            store,
+            writer: append::Writer::default(),
+            metrics: metrics::Metrics::default(),
+        }));
+        Ok(peer)
+    }
+
+    /// For tests that watch what this peer receives.
+    pub fn net(&self) -> &Net {
+        &self.0.net
+    }
+
+    /// The table as this peer last heard of it, without waiting if it has. It may since have been dropped and
+    /// made anew: [`Peer::table_now`] tells.
+    pub async fn table(&self, name: &str) -> Result<Arc<Table>, Error> {
+        match self.0.catalog.view().table(name) {
+            Some(table) => Ok(table.clone()),
+            None => self.table_now(name).await,
+        }
+    }
+
+    /// The table after all DDL that has been answered anywhere.
+    pub async fn table_now(&self, name: &str) -> Result<Arc<Table>, Error> {
+        self.fresh_view().await?.table(name).cloned().ok_or_else(|| Error::UnknownTable(name.into()))
+    }
+
+    async fn fresh_view(&self) -> Result<Arc<View>, Error> {
+        Ok(self.0.catalog.view_at(self.0.catalog.latest().await?, None).await?)
+    }
+}

@@ -1,0 +1,264 @@
+//! Gets an append's 14 pieces synced in one group, trying further groups while earlier ones lag.
+//!
+//! An attempt in trouble is not abandoned, since its member may yet answer. A group that exists already is tried
+//! as soon as a member stalls. A new detour, which costs a stripe and a move later, waits a moment longer unless
+//! the member is known to be gone. Nobody is ever sent two different slots.
+
+use std::time::Duration;
+
+use catalog::{Command, Group, Members, Outcome, View, seats};
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use layout::{AppendId, GroupId, Piece, Slot, SlotSet, Snapshot, TableId, WIDTH};
+use net::{Health, PeerId};
+use store::Staged;
+use tokio::time::{Instant, sleep_until};
+
+use super::choice;
+use super::piece::Put;
+use crate::Peer;
+
+const TICK: Duration = Duration::from_millis(20);
+/// Most stalls are over sooner.
+const BEFORE_DETOUR: Duration = Duration::from_millis(100);
+const BETWEEN_DETOURS: Duration = Duration::from_millis(250);
+/// A live member lags once it has taken this long, and `LAG_FACTOR` times as long as the tenth fastest.
+const LAG: Duration = Duration::from_millis(400);
+const LAG_FACTOR: u32 = 4;
+const SHUN: Duration = Duration::from_secs(5);
+/// How long to go on with no attempt whose members are all alive, and how long at all.
+const WITHOUT_HOPE: Duration = Duration::from_secs(2);
+const IN_ALL: Duration = Duration::from_secs(25);
+const MAX_ATTEMPTS: usize = 8;
+
+#[derive(Clone, Copy)]
+pub(super) struct Attempt {
+    pub group: GroupId,
+    pub append: AppendId,
+    pub born: Snapshot,
+    members: Members,
+    started: Instant,
+    synced: SlotSet,
+    tenth_took: Option<Duration>,
+    /// A member failed, or the attempt has been handed out for its commit.
+    over: bool,
+}
+
+impl Attempt {
+    fn awaited(&self) -> impl Iterator<Item = PeerId> {
+        seats(&self.members).filter(|&(_, slot)| !self.synced.contains(slot)).map(|(peer, _)| peer)
+    }
+
+    fn lags(&self) -> bool {
+        self.tenth_took.is_some_and(|tenth| self.started.elapsed() > LAG.max(tenth * LAG_FACTOR))
+    }
+}
+
+enum Event {
+    Put {
+        attempt: usize,
+        member: PeerId,
+        slot: Slot,
+        synced: bool,
+    },
+    /// Whether the catalog has a group for the append, which the view then shows.
+    Detour(bool),
+}
+
+pub(super) struct Delivery<'a> {
+    peer: &'a Peer,
+    table: TableId,
+    pieces: [Piece; WIDTH],
+    lot: u64,
+    attempts: Vec<Attempt>,
+    events: FuturesUnordered<BoxFuture<'a, Event>>,
+    /// Who has, or may have from an earlier try of the client's, which slot.
+    held: Vec<(PeerId, Slot)>,
+    failed: Vec<PeerId>,
+    started: Instant,
+    /// When an attempt was last seen going well, and when last with all its members alive.
+    untroubled: Instant,
+    hopeful: Instant,
+    /// `None` while a proposal is under way.
+    next_detour: Option<Instant>,
+    detour_refused: bool,
+}
+
+impl<'a> Delivery<'a> {
+    pub(super) fn new(peer: &'a Peer, table: TableId, pieces: [Piece; WIDTH], lot: u64) -> Self {
+        let now = Instant::now();
+        Self {
+            peer,
+            table,
+            pieces,
+            lot,
+            attempts: Vec::new(),
+            events: FuturesUnordered::new(),
+            held: Vec::new(),
+            failed: Vec::new(),
+            started: now,
+            untroubled: now,
+            hopeful: now,
+            next_detour: Some(now),
+            detour_refused: false,
+        }
+    }
+
+    /// The next attempt whose 14 pieces are all synced, or `None` when it is time to give up.
+    pub(super) async fn synced(&mut self) -> Option<Attempt> {
+        self.hopeful = Instant::now();
+        loop {
+            self.reconsider();
+            if self.hopeful.elapsed() > WITHOUT_HOPE || self.started.elapsed() > IN_ALL {
+                return None;
+            }
+            let mut tick = std::pin::pin!(sleep_until(Instant::now() + TICK));
+            loop {
+                let event = tokio::select! {
+                    biased;
+                    Some(event) = self.events.next() => event,
+                    () = &mut tick => break,
+                };
+                match event {
+                    Event::Put { attempt, slot, synced: true, .. } => {
+                        let attempt = &mut self.attempts[attempt];
+                        attempt.synced.insert(slot);
+                        if attempt.synced.len() == layout::DATA {
+                            attempt.tenth_took = Some(attempt.started.elapsed());
+                        } else if attempt.synced.len() == WIDTH {
+                            attempt.over = true;
+                            return Some(*attempt);
+                        }
+                    }
+                    Event::Put { attempt, member, synced: false, .. } => {
+                        self.attempts[attempt].over = true;
+                        self.failed.push(member);
+                        break;
+                    }
+                    Event::Detour(found) => {
+                        self.next_detour = Some(Instant::now() + BETWEEN_DETOURS);
+                        self.detour_refused = !found;
+                        break;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Starts another attempt, or asks for a detour, unless an attempt is going well.
+    fn reconsider(&mut self) {
+        let (now, net) = (Instant::now(), &self.peer.0.net);
+        for attempt in self.attempts.iter().filter(|attempt| !attempt.over) {
+            if attempt.awaited().all(|member| net.health(member) == Health::Up) {
+                self.hopeful = now;
+                if !attempt.lags() {
+                    self.untroubled = now;
+                    return;
+                }
+                self.peer
+                    .0
+                    .writer
+                    .shunned
+                    .lock()
+                    .extend(attempt.awaited().map(|member| (member, now + SHUN)));
+            }
+        }
+        let view = self.peer.0.catalog.view();
+        let Some(home) = choice::home(&view, self.lot).filter(|_| self.attempts.len() < MAX_ATTEMPTS) else {
+            return;
+        };
+        if self.held.is_empty() {
+            self.held.extend(seats(&home.members));
+        }
+        let mut without = self.unwell(&view, home.members.iter().copied());
+        if !without.is_empty() || !self.attempts.is_empty() {
+            without = self.unwell(&view, view.peers_of(view.cell()).map(|peer| peer.id));
+        }
+        let untried =
+            |group: &&Group| self.attempts.iter().all(|attempt| attempt.over || attempt.group != group.id);
+        let nearness = |group: &&Group| (group.id != home.id, group.home() != home.id);
+        if let Some(group) = view.writable(&without, &self.held).filter(untried).min_by_key(nearness).cloned()
+        {
+            return self.start(&group, view.snapshot());
+        }
+
+        let gone = |&member: &PeerId| self.failed.contains(&member) || net.health(member) == Health::Down;
+        let written_off =
+            |member: &PeerId| gone(member) || !view.peer(*member).is_some_and(|it| it.is_eligible());
+        let certain = home.members.iter().any(written_off) || !self.failed.is_empty();
+        let possible = view.peers_of(view.cell()).count() >= without.len() + WIDTH;
+        // The home is worth a try while its trouble may pass, and as a last resort.
+        let try_home = (!certain || !possible || self.detour_refused)
+            && !home.members.iter().any(gone)
+            && home.fits(&[], &self.held)
+            && untried(&home);
+        if try_home {
+            self.start(home, view.snapshot());
+        }
+        let due = certain || now >= self.untroubled + BEFORE_DETOUR;
+        if possible && due && self.next_detour.take_if(|next| now >= *next).is_some() {
+            self.propose_detour(home.id, without);
+        }
+    }
+
+    fn unwell(&self, view: &View, peers: impl Iterator<Item = PeerId>) -> Vec<PeerId> {
+        let mut shunned = self.peer.0.writer.shunned.lock();
+        shunned.retain(|_, until| Instant::now() < *until);
+        let well = |peer: &PeerId| {
+            view.peer(*peer).is_some_and(|peer| peer.is_eligible())
+                && self.peer.0.net.health(*peer) == Health::Up
+                && !self.failed.contains(peer)
+                && !shunned.contains_key(peer)
+        };
+        peers.filter(|peer| !well(peer)).collect()
+    }
+
+    fn start(&mut self, group: &Group, born: Snapshot) {
+        assert!(group.fits(&[], &self.held), "a peer would get a second slot of the same rows");
+        let (parts, attempt) = (&*self.peer.0, self.attempts.len());
+        let append = AppendId(parts.host.random());
+        for ((member, slot), piece) in seats(&group.members).zip(self.pieces.clone()) {
+            let put = parts
+                .net
+                .call(member, Put(Staged { append, table: self.table, group: group.id, born, piece }));
+            let watch = parts.net.stalled(member).then(|()| std::future::pending());
+            let event = async move {
+                let reply = tokio::select! { biased; reply = put => reply, never = watch => never };
+                if reply == Ok(false) {
+                    parts.writer.shunned.lock().insert(member, Instant::now() + SHUN);
+                }
+                Event::Put { attempt, member, slot, synced: reply == Ok(true) }
+            };
+            self.events.push(event.boxed());
+            if !self.held.contains(&(member, slot)) {
+                self.held.push((member, slot));
+            }
+        }
+        parts.metrics.append_hedges.inc_by(u64::from(attempt > 0));
+        self.attempts.push(Attempt {
+            group: group.id,
+            append,
+            born,
+            members: group.members,
+            started: Instant::now(),
+            synced: SlotSet::default(),
+            tenth_took: None,
+            over: false,
+        });
+    }
+
+    fn propose_detour(&mut self, group: GroupId, without: Vec<PeerId>) {
+        let (catalog, held) = (&self.peer.0.catalog, self.held.clone());
+        let event = async move {
+            let Ok((snapshot, outcome)) = catalog.propose(Command::Detour { group, without, held }).await
+            else {
+                return Event::Detour(false);
+            };
+            Event::Detour(
+                catalog.view_at(snapshot, None).await.is_ok() && matches!(outcome, Outcome::Group(_)),
+            )
+        };
+        self.events.push(event.boxed());
+    }
+}

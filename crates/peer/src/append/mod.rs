@@ -1,0 +1,141 @@
+//! An append: encode once, get 14 pieces synced in some group, commit.
+//!
+//! The pieces may go to several groups at once, but one commit at a time is proposed, only for a group whose 14
+//! members have all synced, and another only after the catalog has refused the last for good. So at most one
+//! attempt becomes visible, and after any error but `NoQuorum` none ever will.
+
+mod choice;
+mod delivery;
+mod labels;
+mod piece;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use catalog::{Command, Commit, Outcome, Refusal};
+use host::Priority;
+use layout::{AppendId, Encoded, GroupId, Snapshot, Summary, Table};
+use net::PeerId;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout};
+
+use self::delivery::Delivery;
+pub(crate) use self::piece::serve_pieces;
+use crate::{Error, Peer};
+
+const MAX_IN_FLIGHT: usize = 2048;
+/// A batch this small is worked on in about the time that handing it to another thread would take.
+const INLINE_ROWS: usize = 200;
+const INLINE_BYTES: usize = 256 << 10;
+/// How long a refusal may be held back to see whether the sequence was committed earlier.
+const RECALL: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ack {
+    /// The first snapshot that contains the append.
+    pub snapshot: Snapshot,
+    pub rows: u64,
+}
+
+/// What a peer's appends share.
+pub(crate) struct Writer {
+    in_flight: Semaphore,
+    labels: labels::Admitter,
+    /// Members that lately failed to sync a piece or lagged far behind, and until when they are avoided.
+    shunned: Mutex<BTreeMap<PeerId, Instant>>,
+}
+
+impl Default for Writer {
+    fn default() -> Self {
+        Self {
+            in_flight: Semaphore::new(MAX_IN_FLIGHT),
+            labels: Default::default(),
+            shunned: Mutex::default(),
+        }
+    }
+}
+
+type Producer = Option<(String, u64)>;
+
+impl Peer {
+    /// `rows` must have the table's schema. If the future is dropped the append may or may not be committed.
+    pub async fn append(
+        &self,
+        table: &Arc<Table>,
+        rows: RecordBatch,
+        producer: Producer,
+    ) -> Result<Ack, Error> {
+        let start = Instant::now();
+        let ack = self.write(table, rows, producer).await;
+        self.0.metrics.appends.record(&ack, start.elapsed());
+        ack.inspect(|ack| _ = self.0.metrics.rows_appended.inc_by(ack.rows))
+    }
+
+    async fn write(&self, table: &Arc<Table>, rows: RecordBatch, producer: Producer) -> Result<Ack, Error> {
+        let _in_flight = self.0.writer.in_flight.try_acquire().map_err(|_| Error::Overloaded)?;
+        let labelled = self.with_labels_for(table, &rows).await;
+        let encoded = self.work_on(rows, move |rows| layout::encode(&labelled, rows)).await;
+        let Encoded { pieces, summary } = encoded.map_err(|error| Error::BadRows(error.to_string()))?;
+        // A commit in no group can add no rows, but gets a producer's sequence checked and, if empty, noted.
+        let nowhere = Commit {
+            table: table.id,
+            group: GroupId(u64::MAX),
+            append: AppendId(0),
+            born: Snapshot(0),
+            summary,
+            producer,
+        };
+        if let Summary { rows: 0, .. } = summary {
+            return self.commit(table, nowhere).await?.map_err(|_| Error::TooFewPeers);
+        }
+
+        let mut delivery =
+            Delivery::new(self, table.id, pieces, choice::lot(&self.0.host, &nowhere.producer));
+        while let Some(attempt) = delivery.synced().await {
+            let commit = Commit {
+                group: attempt.group,
+                append: attempt.append,
+                born: attempt.born,
+                ..nowhere.clone()
+            };
+            match self.commit(table, commit).await? {
+                Ok(ack) => return Ok(ack),
+                Err(refused_at) => _ = self.0.catalog.view_at(refused_at, None).await,
+            }
+        }
+        drop(delivery);
+        if nowhere.producer.is_some() {
+            match timeout(RECALL, self.commit(table, nowhere)).await {
+                Ok(Ok(Ok(first_reply))) => return Ok(first_reply),
+                Ok(Err(stale @ Error::StaleSequence { .. })) => return Err(stale),
+                _ => {}
+            }
+        }
+        Err(Error::TooFewPeers)
+    }
+
+    /// The inner error is the snapshot at which the group would not take the append.
+    async fn commit(&self, table: &Table, commit: Commit) -> Result<Result<Ack, Snapshot>, Error> {
+        match self.0.catalog.propose(Command::Commit(commit)).await? {
+            (_, Outcome::Committed { snapshot, rows }) => Ok(Ok(Ack { snapshot, rows })),
+            (_, Outcome::Refused(Refusal::StaleSequence { latest })) => Err(Error::StaleSequence { latest }),
+            (_, Outcome::Refused(Refusal::UnknownTable)) => Err(Error::UnknownTable(table.name.clone())),
+            (snapshot, Outcome::Refused(_)) => Ok(Err(snapshot)),
+            (_, other) => unreachable!("a commit gave {other:?}"),
+        }
+    }
+
+    async fn work_on<T: Send + 'static>(
+        &self,
+        rows: RecordBatch,
+        work: impl FnOnce(&RecordBatch) -> T + Send + 'static,
+    ) -> T {
+        if rows.num_rows() <= INLINE_ROWS && rows.get_array_memory_size() <= INLINE_BYTES {
+            return work(&rows);
+        }
+        self.0.host.compute(Priority::Normal, move || work(&rows)).await
+    }
+}

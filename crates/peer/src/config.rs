@@ -1,0 +1,37 @@
+//! What a peer is told when it starts. It is kept outside the peer's directory, which may be lost.
+
+use net::PeerId;
+use net::identity::Credentials;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Config {
+    pub id: PeerId,
+    /// For other peers.
+    pub listen: String,
+    /// Where other peers reach this one, if not where it listens.
+    pub advertise: Option<String>,
+    /// As in [`catalog::Config`]: the first founds the cluster.
+    pub seeds: Vec<(PeerId, String)>,
+    /// Peers that may fail together have the same domain.
+    pub domain: String,
+    /// `None` turns TLS between peers off, which is for simulations.
+    pub credentials: Option<Credentials>,
+    pub admin_token: String,
+    #[serde(default)]
+    pub settings: Settings,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Settings {
+    pub catalog: catalog::Settings,
+    /// How long a peer may be away before its fragments are rebuilt on others.
+    pub grace_ms: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { catalog: catalog::Settings::default(), grace_ms: 15 * 60 * 1000 }
+    }
+}

@@ -1,0 +1,69 @@
+//! What a client can be told: one variant for each code of the interface.
+
+use catalog::CatalogError;
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Error {
+    #[error("{0}")]
+    BadRequest(String),
+    #[error("{0}")]
+    BadSql(String),
+    #[error("{0}")]
+    Unsupported(String),
+    #[error("{0}")]
+    RawRows(String),
+    #[error("{0}")]
+    BadRows(String),
+    #[error("the token is missing, unknown or revoked; give a valid one")]
+    Unauthorized,
+    #[error("this token's role does not allow that; use one that does")]
+    Forbidden,
+    /// Holds the table's name.
+    #[error("there is no table {0}; create it first")]
+    UnknownTable(String),
+    #[error("there is no snapshot {asked} yet; ask for {latest} or an earlier one")]
+    UnknownSnapshot { asked: u64, latest: u64 },
+    #[error("this producer has committed sequence {latest}; go on from there")]
+    StaleSequence { latest: u64 },
+    #[error("{0}")]
+    TooLarge(String),
+    #[error("the cluster is too busy and nothing was stored; try again in a moment")]
+    Overloaded,
+    #[error("14 peers could not be reached and this attempt will never be visible; send it again")]
+    TooFewPeers,
+    #[error("the catalog cannot be reached and a change may or may not have been made; send it again")]
+    NoQuorum,
+    #[error("the time ran out and a change may or may not have been made; send it again, or allow more time")]
+    Timeout,
+}
+
+impl Error {
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::BadRequest(_) => "bad_request",
+            Self::BadSql(_) => "bad_sql",
+            Self::Unsupported(_) => "unsupported",
+            Self::RawRows(_) => "raw_rows",
+            Self::BadRows(_) => "bad_rows",
+            Self::Unauthorized => "unauthorized",
+            Self::Forbidden => "forbidden",
+            Self::UnknownTable(_) => "unknown_table",
+            Self::UnknownSnapshot { .. } => "unknown_snapshot",
+            Self::StaleSequence { .. } => "stale_sequence",
+            Self::TooLarge(_) => "too_large",
+            Self::Overloaded => "overloaded",
+            Self::TooFewPeers => "too_few_peers",
+            Self::NoQuorum => "no_quorum",
+            Self::Timeout => "timeout",
+        }
+    }
+}
+
+impl From<CatalogError> for Error {
+    fn from(error: CatalogError) -> Self {
+        match error {
+            CatalogError::NoQuorum => Self::NoQuorum,
+            CatalogError::Overloaded => Self::Overloaded,
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! A peer's own figures, as Prometheus text.
+
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::{Error, Peer};
+
+#[derive(Default)]
+pub(crate) struct Metrics {
+    pub appends: Requests,
+    pub statements: Requests,
+    pub rows_appended: Counter,
+    pub append_hedges: Counter,
+}
+
+pub(crate) struct Requests {
+    outcomes: Family<[(&'static str, &'static str); 1], Counter>,
+    seconds: Histogram,
+}
+
+impl Default for Requests {
+    fn default() -> Self {
+        Self { outcomes: Family::default(), seconds: Histogram::new(exponential_buckets(0.001, 2.0, 16)) }
+    }
+}
+
+impl Requests {
+    pub(crate) fn record<T>(&self, outcome: &Result<T, Error>, took: Duration) {
+        self.outcomes
+            .get_or_create(&[("outcome", outcome.as_ref().map_or_else(Error::code, |_| "ok"))])
+            .inc();
+        self.seconds.observe(took.as_secs_f64());
+    }
+}
+
+impl Peer {
+    pub fn metrics(&self) -> String {
+        let (metrics, traffic, usage) = (&self.0.metrics, self.0.net.traffic(), self.0.store.usage());
+        let mut registry = Registry::with_prefix("shardcount");
+        for (name, requests) in [("append", &metrics.appends), ("statement", &metrics.statements)] {
+            registry.register(format!("{name}s"), "Requests by outcome", requests.outcomes.clone());
+            registry.register(format!("{name}_seconds"), "Time to answer", requests.seconds.clone());
+        }
+        let counters = [
+            ("rows_appended", "Rows acknowledged by this peer", metrics.rows_appended.get()),
+            ("append_hedges", "Appends sent to a further group", metrics.append_hedges.get()),
+            ("fragments_damaged", "Fragments found damaged here", usage.damaged),
+            ("peer_sent_bytes", "Bytes sent to other peers", traffic.bytes_sent),
+            ("peer_received_bytes", "Bytes received from other peers", traffic.bytes_received),
+            ("peer_stalls", "Times that another peer missed a ping", traffic.stalls),
+        ];
+        for (name, help, value) in counters {
+            registry.register(name, help, ConstCounter::new(value));
+        }
+        let gauges = [
+            ("snapshot", "The newest snapshot known here", self.0.catalog.view().snapshot().0 as f64),
+            ("staged_pieces", "Pieces waiting for their commit", usage.staged_pieces as f64),
+            ("open_fragments", "Fragments not yet sealed", usage.open_fragments as f64),
+            ("sealed_fragments", "Sealed fragments", usage.sealed_fragments as f64),
+            ("sealed_bytes", "The size of the sealed fragments", usage.sealed_bytes as f64),
+            ("peer_connections", "Open connections to other peers", traffic.connections as f64),
+            (
+                "peer_patience_seconds",
+                "How long a ping may go unanswered",
+                self.0.net.patience().as_secs_f64(),
+            ),
+        ];
+        for (name, help, value) in gauges {
+            registry.register(name, help, ConstGauge::new(value));
+        }
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
+        text
+    }
+}
