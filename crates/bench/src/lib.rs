@@ -5,4 +5,18 @@
 
 #![allow(clippy::disallowed_methods, reason = "a client, which no simulation replays")]
 
+pub mod client;
+pub mod cluster;
+mod error;
+pub mod ledger;
+pub mod load;
 pub mod logs;
+pub mod mix;
+pub mod oracle;
+pub mod progress;
+mod report;
+mod run;
+
+pub use error::Error;
+pub use report::Report;
+pub use run::{Settings, run};

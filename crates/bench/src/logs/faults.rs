@@ -94,10 +94,15 @@ pub struct Fault {
 }
 
 impl World {
+    /// An index into [`CODES`], the common ones most often.
+    pub fn sample_code(&self, random: &mut Random) -> u8 {
+        skewed(random.random(), CODES.len()) as u8
+    }
+
     pub(super) fn fault(&self, arrival: Millis, switches: &Picker, random: &mut Random) -> Fault {
         let ts = row_time(arrival, random);
         let mut switch = switches.pick(random);
-        let mut code = skewed(random.random(), CODES.len()) as u8;
+        let mut code = self.sample_code(random);
         if let Some(incident) = self.incident(arrival)
             && random.random_ratio(INCIDENT_ERRORS - 1, INCIDENT_ERRORS)
         {

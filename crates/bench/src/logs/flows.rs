@@ -93,10 +93,9 @@ impl Flow {
 }
 
 impl World {
-    /// Flows drawn like any others, for those who need values that occur, the common ones most often.
-    pub fn sample_flows(&self, random: &mut Random, count: usize) -> Vec<Flow> {
-        let picker = self.network.picker(Switches::ALL);
-        (0..count).map(|_| self.flow(self.week.end, &picker, random)).collect()
+    /// A flow drawn like any other, for those who need values that occur, the common ones most often.
+    pub fn sample_flow(&self, random: &mut Random) -> Flow {
+        self.flow(self.week.end, &self.network.picker(Switches::ALL), random)
     }
 
     pub(super) fn flow(&self, arrival: Millis, switches: &Picker, random: &mut Random) -> Flow {

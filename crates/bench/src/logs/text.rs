@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use arrow::record_batch::RecordBatch;
@@ -60,16 +60,19 @@ impl Table {
     }
 
     /// The first line of its CSV, with the line break.
-    pub fn header(self) -> String {
-        let schema = self.schema();
-        schema.fields().iter().map(|field| field.name().as_str()).collect::<Vec<_>>().join(",") + "\n"
+    pub fn header(self) -> &'static str {
+        static HEADERS: LazyLock<[String; 2]> = LazyLock::new(|| {
+            let names = |schema: Schema| schema.fields().iter().map(|field| field.name().clone()).collect();
+            Table::ALL.map(|table| names(table.schema())).map(|names: Vec<String>| names.join(",") + "\n")
+        });
+        &HEADERS[self as usize]
     }
 }
 
 impl World {
     /// The append as CSV, with its header line.
     pub fn csv(&self, append: &Append) -> Vec<u8> {
-        let mut csv = Csv { out: append.table.header().into_bytes(), day: -1, date: String::new() };
+        let mut csv = Csv { out: append.table.header().into(), day: -1, date: String::new() };
         csv.out.reserve(append.rows as usize * 145);
         match self.rows(append) {
             Rows::Traffic(flows) => flows.iter().for_each(|flow| csv.flow(self, flow)),

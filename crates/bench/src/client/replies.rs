@@ -1,0 +1,82 @@
+//! What peers send back. Fields that not every version sends have defaults.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct Ack {
+    pub snapshot: u64,
+    pub rows: u64,
+}
+
+/// `Cell` is how values are held. [`Value`] rounds integers of over 64 bits; a `Box<RawValue>` does not.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(bound = "Cell: Deserialize<'de>")]
+pub struct Answer<Cell = Value> {
+    pub snapshot: u64,
+    #[serde(default)]
+    pub columns: Vec<Column>,
+    #[serde(default)]
+    pub rows: Vec<Vec<Cell>>,
+    #[serde(default)]
+    pub stats: Stats,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Column {
+    pub name: String,
+    #[serde(rename = "type")]
+    pub ty: String,
+    pub bound: Option<Bound>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Bound {
+    /// `relative` or `absolute`.
+    pub kind: String,
+    pub error: f64,
+    pub confidence: f64,
+}
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(default)]
+pub struct Stats {
+    pub elapsed_ms: f64,
+    pub routes: Vec<String>,
+    pub rows_by_route: BTreeMap<String, u64>,
+    pub peers_asked: u64,
+    pub network_bytes: u64,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("{code}: {message}")]
+    Refused { status: u16, code: String, message: String },
+    #[error("cannot reach {address}: {cause}")]
+    Unreachable { address: String, cause: String },
+    #[error("no peer answered within {0:?}")]
+    TimedOut(Duration),
+    #[error("the address or the token cannot be sent over HTTP: {0}")]
+    Unsendable(String),
+    #[error("the reply is not what the interface promises: {0}")]
+    Garbled(String),
+}
+
+impl Failure {
+    pub(super) fn refused(status: u16, body: &[u8]) -> Failure {
+        let error = serde_json::from_slice::<Value>(body).unwrap_or_default()["error"].take();
+        let field = |name: &str| error[name].as_str().map(str::to_owned);
+        let message = field("message").unwrap_or_else(|| String::from_utf8_lossy(body).into_owned());
+        let ranges = error["ranges"].as_array().into_iter().flatten().map(|range| format!("\n  {range}"));
+        let message = ranges.fold(message, |message, range| message + &range);
+        Failure::Refused { status, code: field("code").unwrap_or_else(|| format!("HTTP {status}")), message }
+    }
+
+    /// Whether another attempt could end differently.
+    pub(super) fn may_pass(&self) -> bool {
+        matches!(self, Failure::Unreachable { .. } | Failure::Refused { status: 429 | 500.., .. })
+    }
+}

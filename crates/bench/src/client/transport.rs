@@ -1,0 +1,124 @@
+//! One attempt at one peer, and whether that peer is alive.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::Method;
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
+use hyper_util::client::legacy::Client as Pool;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::Failure;
+
+const LARGEST_REPLY: usize = 1 << 30;
+const IDLE_CONNECTIONS: usize = 64;
+const PING_LIMIT: Duration = Duration::from_secs(15);
+
+pub struct Request {
+    pub method: Method,
+    pub path: String,
+    pub content_type: &'static str,
+    pub body: Bytes,
+}
+
+impl Request {
+    pub fn get(path: &str) -> Request {
+        Request { method: Method::GET, path: path.into(), content_type: "text/plain", body: Bytes::new() }
+    }
+}
+
+struct Peer {
+    address: String,
+    /// When it last replied to anything.
+    heard: watch::Sender<Instant>,
+    /// One ping serves all who wait for this peer.
+    pinging: AtomicBool,
+}
+
+pub struct Transport {
+    pool: Pool<HttpConnector, Full<Bytes>>,
+    authorization: String,
+    peers: Vec<Peer>,
+}
+
+impl Transport {
+    pub fn new(addresses: Vec<String>, token: &str) -> Transport {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let pool = Pool::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(Duration::from_secs(20))
+            .pool_max_idle_per_host(IDLE_CONNECTIONS)
+            .build(connector);
+        let peer =
+            |address| Peer { address, heard: watch::Sender::new(Instant::now()), pinging: false.into() };
+        Transport {
+            pool,
+            authorization: format!("Bearer {token}"),
+            peers: addresses.into_iter().map(peer).collect(),
+        }
+    }
+
+    pub fn peers(&self) -> usize {
+        self.peers.len()
+    }
+
+    /// The body of a successful reply.
+    pub async fn send(&self, peer: usize, request: &Request) -> Result<Bytes, Failure> {
+        let peer = &self.peers[peer];
+        let unreachable = |error: &dyn Error| {
+            let causes = std::iter::successors(Some(error), |&error| error.source());
+            let cause = causes.last().unwrap_or(error).to_string();
+            Failure::Unreachable { address: peer.address.clone(), cause }
+        };
+        let request = hyper::Request::builder()
+            .method(&request.method)
+            .uri(format!("http://{}{}", peer.address, request.path))
+            .header(AUTHORIZATION, &self.authorization)
+            .header(CONTENT_TYPE, request.content_type)
+            .body(Full::new(request.body.clone()))
+            .map_err(|error| Failure::Unsendable(error.to_string()))?;
+        let reply = self.pool.request(request).await.map_err(|error| unreachable(&error))?;
+        peer.heard.send_replace(Instant::now());
+        let status = reply.status();
+        let body = Limited::new(reply.into_body(), LARGEST_REPLY).collect().await;
+        let body = body.map_err(|error| unreachable(&*error))?.to_bytes();
+        if status.is_success() { Ok(body) } else { Err(Failure::refused(status.as_u16(), &body)) }
+    }
+
+    /// Resolves once the peer has shown no sign of life for `limit`, counting from now at the earliest.
+    pub async fn silence(self: &Arc<Self>, peer: usize, limit: Duration) {
+        let before_ping = limit / 3;
+        let mut heard = self.peers[peer].heard.subscribe();
+        let mut since = Instant::now();
+        loop {
+            sleep_until(since + before_ping).await;
+            if *heard.borrow_and_update() <= since {
+                self.ping(peer);
+                if timeout(limit - before_ping, heard.changed()).await.is_err() {
+                    return;
+                }
+            }
+            since = *heard.borrow();
+        }
+    }
+
+    fn ping(self: &Arc<Self>, peer: usize) {
+        if self.peers[peer].pinging.swap(true, Ordering::Relaxed) {
+            return;
+        }
+        let transport = self.clone();
+        tokio::spawn(async move {
+            // Any reply is a sign of life, even a 404, and `send` has noted it.
+            let _ = timeout(PING_LIMIT, transport.send(peer, &Request::get("/v1/ping"))).await;
+            transport.peers[peer].pinging.store(false, Ordering::Relaxed);
+        });
+    }
+}

@@ -1,0 +1,227 @@
+//! The processes of a cluster on this machine, as `shardcount dev` describes them.
+//!
+//! Only the processes that `cluster.json` names, or that were started here, are ever signalled.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::{Signal, kill, killpg};
+use nix::unistd::Pid;
+use parking_lot::Mutex;
+use serde::Deserialize;
+use serde_json::Value;
+use tokio_util::sync::CancellationToken;
+
+use crate::client::Client;
+use crate::error::{At, Error};
+
+const START_LIMIT: Duration = Duration::from_secs(300);
+const STOP_LIMIT: Duration = Duration::from_secs(15);
+const POLL: Duration = Duration::from_millis(20);
+
+/// The contents of `cluster.json`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Description {
+    pub token: String,
+    pub peers: Vec<Process>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Process {
+    pub id: String,
+    pub pid: i32,
+    pub http: String,
+    pub dir: PathBuf,
+    pub argv: Vec<String>,
+}
+
+impl Description {
+    pub fn read(path: &Path) -> Result<Description, Error> {
+        let description: Description = serde_json::from_slice(&fs::read(path).at(path)?).at(path)?;
+        if description.peers.is_empty() {
+            return Err(std::io::Error::other("it lists no peers")).at(path);
+        }
+        Ok(description)
+    }
+
+    pub fn client(&self) -> Client {
+        Client::new(self.peers.iter().map(|peer| peer.http.clone()).collect(), &self.token)
+    }
+}
+
+/// Dropping it stops a cluster that it started, and leaves one that it attached to.
+pub struct Cluster {
+    file: PathBuf,
+    description: Description,
+    /// These change when a peer is restarted.
+    pids: Mutex<Vec<Pid>>,
+    dev: Option<Dev>,
+    restarted: Mutex<Vec<Child>>,
+}
+
+impl Cluster {
+    pub fn attach(file: &Path) -> Result<Cluster, Error> {
+        let description = Description::read(file)?;
+        let pids = Mutex::new(description.peers.iter().map(|peer| Pid::from_raw(peer.pid)).collect());
+        Ok(Cluster { file: file.into(), description, pids, dev: None, restarted: Mutex::default() })
+    }
+
+    /// Runs `binary dev` on `dir`, and waits until the cluster takes requests.
+    pub async fn start(binary: &Path, dir: &Path, peers: usize, flags: &[String]) -> Result<Cluster, Error> {
+        let (file, log_path) = (dir.join("cluster.json"), dir.join("dev.log"));
+        fs::create_dir_all(dir).at(dir)?;
+        if let Ok(earlier) = Description::read(&file) {
+            if std::net::TcpStream::connect(&earlier.peers[0].http).is_ok() {
+                return Err(std::io::Error::other("this cluster is running; attach with --cluster"))
+                    .at(&file);
+            }
+            fs::remove_file(&file).at(&file)?;
+        }
+        let mut command = Command::new(binary);
+        command.args(["dev", "--peers", &peers.to_string(), "--dir"]).arg(dir).args(flags);
+        let mut dev = Dev(spawn(&mut command, &log_path).at(binary)?);
+        let deadline = Instant::now() + START_LIMIT;
+        while !file.exists() {
+            if Instant::now() > deadline || !matches!(dev.0.try_wait(), Ok(None)) {
+                let log = fs::read_to_string(&log_path).unwrap_or_default();
+                let lines: Vec<&str> = log.lines().collect();
+                return Err(Error::NoCluster(lines[lines.len().saturating_sub(10)..].join("\n")));
+            }
+            tokio::time::sleep(POLL).await;
+        }
+        let mut cluster = Cluster::attach(&file)?;
+        cluster.dev = Some(dev);
+        Ok(cluster)
+    }
+
+    /// The path of its `cluster.json`.
+    pub fn file(&self) -> &Path {
+        &self.file
+    }
+
+    pub fn peers(&self) -> &[Process] {
+        &self.description.peers
+    }
+
+    pub fn pids(&self) -> Vec<Pid> {
+        self.pids.lock().clone()
+    }
+
+    pub fn client(&self) -> Client {
+        self.description.client()
+    }
+
+    /// Freezes a peer until the guard is dropped.
+    pub fn freeze(&self, peer: usize) -> Frozen {
+        let pid = self.pids.lock()[peer];
+        // Here and below: a peer that has died by itself needs no signal.
+        let _ = kill(pid, Signal::SIGSTOP);
+        Frozen(pid)
+    }
+
+    pub fn kill(&self, peer: usize) {
+        let _ = kill(self.pids.lock()[peer], Signal::SIGKILL);
+    }
+
+    pub fn empty_disk(&self, peer: usize) -> Result<(), Error> {
+        let dir = &self.peers()[peer].dir;
+        fs::remove_dir_all(dir).and_then(|()| fs::create_dir(dir)).at(dir)
+    }
+
+    /// Starts a dead peer, and puts its new pid into `cluster.json` for whoever attaches next.
+    pub fn restart(&self, peer: usize) -> Result<(), Error> {
+        let Process { argv, id, .. } = &self.peers()[peer];
+        let log = self.file.with_file_name(format!("{id}.restarted.log"));
+        let child = spawn(Command::new(&argv[0]).args(&argv[1..]), &log).at(Path::new(&argv[0]))?;
+        let mut pids = self.pids.lock();
+        pids[peer] = pid(&child);
+        self.restarted.lock().push(child);
+
+        let (file, draft) = (&self.file, self.file.with_extension("draft"));
+        let mut description: Value = serde_json::from_slice(&fs::read(file).at(file)?).at(file)?;
+        description["peers"][peer]["pid"] = pids[peer].as_raw().into();
+        // Copying first keeps the permissions that guard the token.
+        fs::copy(file, &draft).and_then(|_| fs::write(&draft, description.to_string())).at(&draft)?;
+        fs::rename(draft, file).at(file)
+    }
+
+    /// What all peers' directories take up, in whole blocks.
+    pub fn disk_bytes(&self) -> u64 {
+        self.peers().iter().map(|peer| disk_bytes(&peer.dir)).sum()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if self.dev.is_some() {
+            for child in self.restarted.get_mut() {
+                let _ = child.kill();
+                let _ = child.wait();
+            }
+        }
+    }
+}
+
+pub struct Frozen(Pid);
+
+impl Drop for Frozen {
+    fn drop(&mut self) {
+        let _ = kill(self.0, Signal::SIGCONT);
+    }
+}
+
+struct Dev(Child);
+
+impl Drop for Dev {
+    fn drop(&mut self) {
+        let deadline = Instant::now() + STOP_LIMIT;
+        if let Ok(None) = self.0.try_wait() {
+            let _ = kill(pid(&self.0), Signal::SIGTERM);
+        }
+        while let Ok(None) = self.0.try_wait() {
+            if Instant::now() > deadline {
+                let _ = killpg(pid(&self.0), Signal::SIGKILL);
+            }
+            std::thread::sleep(POLL);
+        }
+    }
+}
+
+/// In a process group of its own, so that Ctrl-C reaches only us, and we can finish in good order.
+fn spawn(command: &mut Command, log: &Path) -> std::io::Result<Child> {
+    let log = File::options().create(true).append(true).open(log)?;
+    command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0).spawn()
+}
+
+fn pid(child: &Child) -> Pid {
+    Pid::from_raw(child.id().cast_signed())
+}
+
+/// Files that a running peer removes meanwhile count as nothing.
+fn disk_bytes(dir: &Path) -> u64 {
+    let size = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => disk_bytes(&entry.path()),
+        Ok(metadata) => metadata.blocks() * 512,
+        Err(_) => 0,
+    };
+    fs::read_dir(dir).into_iter().flatten().flatten().map(size).sum()
+}
+
+/// Cancelled by Ctrl-C, SIGTERM or SIGHUP, which from now on do not end the process: whoever has started
+/// a cluster must live to stop it.
+pub fn interruption() -> CancellationToken {
+    use tokio::signal::unix::{SignalKind, signal};
+    let token = CancellationToken::new();
+    for kind in [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()] {
+        let (mut signals, token) = (signal(kind).expect("these signals can be caught"), token.clone());
+        tokio::spawn(async move {
+            signals.recv().await;
+            token.cancel();
+        });
+    }
+    token
+}

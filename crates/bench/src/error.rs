@@ -1,0 +1,37 @@
+//! What can stop a run before it has a report.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use crate::client::Failure;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{path}: {cause}")]
+    File { path: PathBuf, cause: io::Error },
+    #[error("the cluster did not start; the end of its log:\n{0}")]
+    NoCluster(String),
+    #[error("{0} is from another version of the generator; load a new cluster")]
+    ForeignLedger(PathBuf),
+    #[error("cannot create the tables (a cluster can be used again only after a run that ended): {0}")]
+    Schema(Failure),
+    #[error("an append was never acknowledged, so answers cannot be checked: {0}")]
+    Append(Failure),
+    #[error("an append of {sent} rows was acknowledged with {acknowledged}")]
+    Miscounted { sent: u32, acknowledged: u64 },
+    #[error("the mix has no query or class named {0}")]
+    UnknownQuery(String),
+    #[error("interrupted")]
+    Interrupted,
+}
+
+/// Names the file that an error is about.
+pub(crate) trait At<T> {
+    fn at(self, path: &Path) -> Result<T, Error>;
+}
+
+impl<T, E: Into<io::Error>> At<T> for Result<T, E> {
+    fn at(self, path: &Path) -> Result<T, Error> {
+        self.map_err(|cause| Error::File { path: path.into(), cause: cause.into() })
+    }
+}

@@ -1,0 +1,158 @@
+//! The analysts' queries, and the parameters that make each one a question.
+
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use serde::Serialize;
+
+use crate::logs::{APPS, CODES, DAY, Flow, HOUR, Millis, REGIONS, Random, WEEK, World, timestamp};
+
+pub const SCHEMA: &str = include_str!("../../../examples/larchmont/schema.sql");
+
+pub static QUERIES: LazyLock<Vec<Query>> =
+    LazyLock::new(|| parse(include_str!("../../../examples/larchmont/queries.sql")));
+
+#[derive(Debug)]
+pub struct Query {
+    pub name: &'static str,
+    /// In percent of the mix.
+    pub weight: usize,
+    /// `dashboard`, `adhoc` or `heavy`.
+    pub class: &'static str,
+    text: &'static str,
+}
+
+/// Each query follows a comment of the form `-- name weight class`.
+fn parse(file: &'static str) -> Vec<Query> {
+    let query = |block: &'static str| {
+        let (title, text) = block.strip_prefix("-- ")?.split_once('\n')?;
+        let [name, weight, class] = title.split(' ').collect::<Vec<_>>()[..] else { return None };
+        Some(Query { name, weight: weight.parse().ok()?, class, text: text.trim_end().strip_suffix(';')? })
+    };
+    file.split("\n\n").filter_map(query).collect()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Span {
+    Hour,
+    Day,
+    Week,
+}
+
+impl Span {
+    pub fn draw(random: &mut Random) -> Span {
+        match random.random_range(0..100) {
+            0..15 => Span::Hour,
+            15..40 => Span::Day,
+            _ => Span::Week,
+        }
+    }
+
+    fn length(self) -> Millis {
+        [HOUR, DAY, WEEK][self as usize]
+    }
+}
+
+/// A query with its parameters.
+#[derive(Clone, Debug)]
+pub struct Question {
+    pub query: &'static Query,
+    pub span: Span,
+    pub time: Range<Millis>,
+    /// Lends its switch, region, subscriber, port, network and app. Busy ones come up as often as in the logs.
+    pub like: Flow,
+    pub rtt_us: u32,
+    pub code: u8,
+    /// What `message` must contain.
+    pub word: &'static str,
+}
+
+impl Question {
+    /// `now` is the logs' time at which it will be asked.
+    pub fn draw(
+        query: &'static Query,
+        span: Span,
+        now: Millis,
+        world: &World,
+        random: &mut Random,
+    ) -> Question {
+        let (length, week) = (span.length(), world.week());
+        let to = if random.random_bool(0.5) {
+            now + random.random_range(length / 100..length / 20)
+        } else {
+            // There is only one week, so a week-long range in the past hangs a little over its start.
+            random.random_range((week.start + length).min(week.end - length / 20)..week.end)
+        };
+        let code = world.sample_code(random);
+        let text = CODES[usize::from(world.sample_code(random))].text;
+        let words: Vec<&str> = text.split(' ').filter(|word| word.len() > 3).collect();
+        Question {
+            query,
+            span,
+            time: to - length..to,
+            like: world.sample_flow(random),
+            rtt_us: random.random_range(20_000..150_000),
+            code,
+            word: words.choose(random).unwrap_or(&text),
+        }
+    }
+
+    /// The query of this name over `time`, with other parameters that are always the same.
+    pub fn whole(name: &str, time: Range<Millis>, world: &World) -> Question {
+        let query =
+            QUERIES.iter().find(|query| query.name == name).expect("the caller names a query of the mix");
+        Question { time, ..Question::draw(query, Span::Week, 0, world, &mut Random::seed_from_u64(0)) }
+    }
+
+    pub fn sql(&self) -> String {
+        let quoted = |text: &str| format!("'{text}'");
+        let parameters = [
+            (":from", format!("TIMESTAMP '{}'", timestamp(self.time.start))),
+            (":to", format!("TIMESTAMP '{}'", timestamp(self.time.end))),
+            (":region", quoted(REGIONS[usize::from(self.like.region)])),
+            (":switch", self.like.switch.to_string()),
+            (":subscriber", self.like.subscriber.to_string()),
+            (":port", self.like.dst_port.to_string()),
+            (":asn", self.like.dst_asn.to_string()),
+            (":app", quoted(APPS[usize::from(self.like.app)].name)),
+            (":rtt", self.rtt_us.to_string()),
+            (":code", quoted(CODES[usize::from(self.code)].name)),
+            (":pattern", format!("'%{}%'", self.word)),
+        ];
+        parameters.iter().fold(self.query.text.to_owned(), |sql, (name, value)| sql.replace(name, value))
+    }
+}
+
+/// `count` queries in a random order, as near to their weights as that many can be.
+pub fn deal(queries: &[&'static Query], count: usize, random: &mut Random) -> Vec<&'static Query> {
+    let mut deck: Vec<_> =
+        queries.iter().flat_map(|&query| std::iter::repeat_n(query, query.weight)).collect();
+    deck.shuffle(random);
+    let mut dealt: Vec<_> = deck.into_iter().cycle().take(count).collect();
+    dealt.shuffle(random);
+    dealt
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_classes_have_their_shares() {
+        let dealt = deal(&QUERIES.iter().collect::<Vec<_>>(), 100, &mut Random::seed_from_u64(1));
+        let share = |class| dealt.iter().filter(|query| query.class == class).count();
+        assert_eq!((QUERIES.len(), share("dashboard"), share("adhoc"), share("heavy")), (19, 57, 27, 16));
+    }
+
+    #[test]
+    fn every_parameter_gets_a_value() {
+        let (world, random) = (World::new(1), &mut Random::seed_from_u64(1));
+        for query in QUERIES.iter() {
+            let sql = Question::draw(query, Span::Day, world.week().end, &world, random).sql();
+            assert!(!sql.contains(" :"), "{sql}");
+        }
+    }
+}

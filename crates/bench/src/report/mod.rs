@@ -1,0 +1,207 @@
+//! What a run found. It prints as tables and serialises as JSON, where a wait forever is `null`.
+
+mod print;
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use crate::client::Stats;
+use crate::mix::Span;
+use crate::oracle::Verdict;
+use crate::run::Settings;
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    #[serde(flatten)]
+    facts: Facts,
+    all: Summary,
+    by_class: BTreeMap<String, Summary>,
+    by_query: BTreeMap<String, Summary>,
+    /// By the set of routes that a query took.
+    by_routes: BTreeMap<String, Summary>,
+    queries: Vec<Outcome>,
+    /// The untimed counts of both whole tables, after the last append.
+    closing_counts: Vec<Outcome>,
+}
+
+impl Report {
+    pub(crate) fn new(facts: Facts, queries: Vec<Outcome>, closing_counts: Vec<Outcome>) -> Report {
+        let by = |name: fn(&Outcome) -> String| {
+            let mut groups: BTreeMap<String, Vec<&Outcome>> = BTreeMap::new();
+            queries.iter().for_each(|outcome| groups.entry(name(outcome)).or_default().push(outcome));
+            groups.into_iter().map(|(name, outcomes)| (name, Summary::of(&outcomes))).collect()
+        };
+        Report {
+            facts,
+            all: Summary::of(&queries.iter().collect::<Vec<_>>()),
+            by_class: by(|outcome| outcome.class.into()),
+            by_query: by(|outcome| outcome.name.into()),
+            by_routes: by(|outcome| match &outcome.stats.routes[..] {
+                [] => "(none)".into(),
+                routes => routes.join("+"),
+            }),
+            queries,
+            closing_counts,
+        }
+    }
+
+    /// Whether every query was answered, and rightly.
+    pub fn is_clean(&self) -> bool {
+        self.outcomes().all(|outcome| matches!(outcome.verdict, Verdict::Right | Verdict::Unlucky))
+    }
+
+    fn outcomes(&self) -> impl Iterator<Item = &Outcome> {
+        self.queries.iter().chain(&self.closing_counts)
+    }
+}
+
+/// All but the queries.
+#[derive(Debug, Serialize)]
+pub struct Facts {
+    pub settings: Settings,
+    /// Differs from the settings' seed if an earlier run loaded the cluster.
+    pub data_seed: u64,
+    pub peers: usize,
+    /// Before the timed part.
+    pub loaded_rows: u64,
+    pub loading: Vec<Loading>,
+    pub appends: Option<Appends>,
+    pub faults: Vec<Fault>,
+    /// During the timed part.
+    pub usage: Usage,
+    /// At its end, with open stripes and all.
+    pub storage: Storage,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Outcome {
+    pub name: &'static str,
+    pub class: &'static str,
+    pub span: Span,
+    pub sql: String,
+    pub due_seconds: f64,
+    pub wait_ms: f64,
+    pub attempts: u32,
+    pub snapshot: Option<u64>,
+    pub stats: Stats,
+    pub rows_in_range: u64,
+    pub verdict: Verdict,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Loading {
+    pub phase: &'static str,
+    pub rows: u64,
+    pub usage: Usage,
+    /// How long sealing and rollups went on after the last acknowledgement. At least a second.
+    pub settled_after_seconds: f64,
+    /// What the phase added.
+    pub storage: Storage,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Appends {
+    pub rows: u64,
+    pub seconds: f64,
+    pub attempts: u64,
+    pub refused: u64,
+    pub waits: Waits,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Fault {
+    pub at_seconds: f64,
+    pub peer: String,
+    pub kind: FaultKind,
+    /// Unknown if the cluster's status names no leader.
+    pub was_leader: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    Frozen,
+    Killed,
+    KilledAndWiped,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Usage {
+    pub seconds: f64,
+    pub peers_cpu_seconds: f64,
+    /// The load generator's.
+    pub own_cpu_seconds: f64,
+    /// Of any one peer, sampled four times a second.
+    pub peak_private_bytes: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Storage {
+    pub disk_bytes: u64,
+    pub csv_bytes: u64,
+}
+
+/// In milliseconds. A percentile is a wait that occurred: the one at rank `ceil(p * count)`.
+#[derive(Debug, Serialize)]
+pub struct Waits {
+    count: usize,
+    p50: f64,
+    p90: f64,
+    p99: f64,
+    max: f64,
+    geometric_mean: f64,
+}
+
+impl Waits {
+    pub fn of(waits: impl Iterator<Item = f64>) -> Waits {
+        let mut waits: Vec<f64> = waits.collect();
+        waits.sort_by(f64::total_cmp);
+        let count = waits.len();
+        let at = |percent: usize| {
+            waits.get((count * percent).div_ceil(100).max(1) - 1).copied().unwrap_or(f64::NAN)
+        };
+        let geometric_mean = (waits.iter().map(|wait| wait.ln()).sum::<f64>() / count as f64).exp();
+        Waits { count, p50: at(50), p90: at(90), p99: at(99), max: at(100), geometric_mean }
+    }
+}
+
+#[derive(Debug, Serialize)]
+struct Summary {
+    #[serde(flatten)]
+    waits: Waits,
+    /// For each row in the range of its week-long queries.
+    network_bytes_a_row: f64,
+    /// Of the rows that its week-long queries read. Empty if the cluster does not say.
+    route_shares: BTreeMap<String, f64>,
+}
+
+impl Summary {
+    fn of(outcomes: &[&Outcome]) -> Summary {
+        let (mut bytes, mut rows, mut route_shares) = (0, 0, BTreeMap::new());
+        for outcome in outcomes.iter().filter(|outcome| outcome.span == Span::Week) {
+            bytes += outcome.stats.network_bytes;
+            rows += outcome.rows_in_range;
+            for (route, &rows) in outcome.stats.rows_by_route.iter().filter(|(_, rows)| **rows > 0) {
+                *route_shares.entry(route.clone()).or_default() += rows as f64;
+            }
+        }
+        let routed: f64 = route_shares.values().sum();
+        route_shares.values_mut().for_each(|rows| *rows /= routed);
+        let waits = Waits::of(outcomes.iter().map(|outcome| outcome.wait_ms));
+        Summary { waits, network_bytes_a_row: bytes as f64 / rows as f64, route_shares }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failures_reach_the_p99_once_they_are_over_one_percent() {
+        let waits =
+            |failed| Waits::of((1..=200).map(|n| if n <= failed { f64::INFINITY } else { f64::from(n) }));
+        assert_eq!((waits(0).p50, waits(0).p99, waits(0).max), (100.0, 198.0, 200.0));
+        assert_eq!((waits(2).p99, waits(3).p99), (200.0, f64::INFINITY));
+    }
+}

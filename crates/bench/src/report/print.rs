@@ -1,0 +1,148 @@
+//! The report for people. Its last line is for scripts too, and starts with `p99`.
+
+use std::collections::BTreeMap;
+use std::fmt::{Display, Formatter, Result};
+
+use indicatif::HumanCount;
+
+use super::{Appends, FaultKind, Loading, Report, Storage, Summary, Usage, Waits};
+use crate::oracle::Verdict;
+
+const PROBLEMS_SHOWN: usize = 10;
+
+impl Display for Report {
+    fn fmt(&self, out: &mut Formatter) -> Result {
+        let facts = &self.facts;
+        if !self.queries.is_empty() {
+            table(out, "query", &self.by_query)?;
+            table(out, "routes", &self.by_routes)?;
+            table(out, "class", &self.by_class)?;
+            row(out, "all", &self.all)?;
+        }
+        writeln!(out)?;
+        facts.loading.iter().try_for_each(|loading| writeln!(out, "{loading}"))?;
+        facts.appends.iter().try_for_each(|appends| writeln!(out, "{appends}"))?;
+        writeln!(out, "timed part: {}; at its end {}", facts.usage, facts.storage)?;
+        self.faults(out)?;
+        self.problems(out)?;
+
+        let count = |of: fn(&Verdict) -> bool| self.outcomes().filter(|outcome| of(&outcome.verdict)).count();
+        let unlucky = count(|verdict| *verdict == Verdict::Unlucky);
+        if unlucky > 0 {
+            writeln!(out, "{unlucky} answers had a value just outside a bound that is only probable")?;
+        }
+        write!(
+            out,
+            "p99 {:.1} ms (p50 {:.1} ms) of {} queries, {} wrong, {} failed; {}, {} peers, {} rows, seed {}",
+            self.all.waits.p99,
+            self.all.waits.p50,
+            self.queries.len(),
+            count(|verdict| matches!(verdict, Verdict::Wrong(_))),
+            count(|verdict| matches!(verdict, Verdict::Failed(_))),
+            if facts.settings.rough { "rough" } else { "calm" },
+            facts.peers,
+            HumanCount(facts.loaded_rows),
+            facts.settings.seed,
+        )
+    }
+}
+
+impl Report {
+    fn faults(&self, out: &mut Formatter) -> Result {
+        let faults = &self.facts.faults;
+        if faults.is_empty() {
+            return Ok(());
+        }
+        let count = |kind| faults.iter().filter(|fault| fault.kind == kind).count();
+        let (frozen, wiped) = (count(FaultKind::Frozen), count(FaultKind::KilledAndWiped));
+        let deaths = count(FaultKind::Killed) + wiped;
+        write!(out, "faults: {frozen} freezes, {deaths} deaths ({wiped} with the disk emptied); ")?;
+        match faults.iter().filter(|fault| fault.was_leader == Some(true)).count() {
+            0 if faults.iter().all(|fault| fault.was_leader.is_none()) => {
+                writeln!(out, "the leader is unknown")
+            }
+            0 => writeln!(out, "none hit the catalog's leader"),
+            hits => writeln!(out, "{hits} hit the catalog's leader"),
+        }
+    }
+
+    fn problems(&self, out: &mut Formatter) -> Result {
+        let problems = self.outcomes().filter_map(|outcome| match (&outcome.verdict, outcome.snapshot) {
+            (Verdict::Wrong(why), Some(snapshot)) => {
+                Some((format!("WRONG at snapshot {snapshot}"), why, outcome))
+            }
+            (Verdict::Failed(why), _) => Some(("FAILED".to_owned(), why, outcome)),
+            _ => None,
+        });
+        for (what, why, outcome) in problems.take(PROBLEMS_SHOWN) {
+            writeln!(out, "{what}: {}: {why}\n  {}", outcome.name, outcome.sql.replace('\n', " "))?;
+        }
+        Ok(())
+    }
+}
+
+fn table(out: &mut Formatter, title: &str, summaries: &BTreeMap<String, Summary>) -> Result {
+    write!(out, "\n{title:<24}")?;
+    for heading in ["count", "p50 ms", "p90 ms", "p99 ms", "max ms", "geomean", "net B/row"] {
+        write!(out, "{heading:>10}")?;
+    }
+    writeln!(out, "  rows by route")?;
+    summaries.iter().try_for_each(|(name, summary)| row(out, name, summary))
+}
+
+fn row(out: &mut Formatter, name: &str, summary: &Summary) -> Result {
+    let Waits { count, p50, p90, p99, max, geometric_mean } = summary.waits;
+    write!(out, "{name:<24}{count:>10}")?;
+    [p50, p90, p99, max, geometric_mean].iter().try_for_each(|wait| write!(out, "{wait:>10.1}"))?;
+    match summary.network_bytes_a_row {
+        bytes if bytes.is_finite() => write!(out, "{bytes:>10.3}")?,
+        _ => write!(out, "{:>10}", "-")?,
+    }
+    for (route, share) in &summary.route_shares {
+        write!(out, "  {route} {:.1}%", share * 100.0)?;
+    }
+    writeln!(out)
+}
+
+impl Display for Loading {
+    fn fmt(&self, out: &mut Formatter) -> Result {
+        let Loading { phase, rows, usage, settled_after_seconds, storage } = self;
+        let rate = *rows as f64 / usage.seconds;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let (rows, each, rate) =
+            (HumanCount(*rows), HumanCount(rate as u64 / cores as u64), HumanCount(rate as u64));
+        writeln!(out, "{phase}: {rows} rows, {rate} a second, {each} for each of {cores} cores; {storage}")?;
+        write!(out, "  {usage}; at rest {settled_after_seconds:.0} s later")
+    }
+}
+
+impl Display for Appends {
+    fn fmt(&self, out: &mut Formatter) -> Result {
+        let Waits { count, p50, p99, max, .. } = self.waits;
+        let (count, rate) = (HumanCount(count as u64), HumanCount((self.rows as f64 / self.seconds) as u64));
+        let (attempts, refused) =
+            (HumanCount(self.attempts), 100.0 * self.refused as f64 / self.attempts as f64);
+        writeln!(
+            out,
+            "appends meanwhile: {count}, {rate} rows a second; {refused:.3}% of {attempts} attempts refused"
+        )?;
+        write!(
+            out,
+            "  acknowledged in {p50:.1} ms at the median, {p99:.1} at the 99th percentile, {max:.1} at worst"
+        )
+    }
+}
+
+impl Display for Usage {
+    fn fmt(&self, out: &mut Formatter) -> Result {
+        let (peers, own) = (self.peers_cpu_seconds / self.seconds, self.own_cpu_seconds / self.seconds);
+        write!(out, "{:.1} s, peers on {peers:.1} cores and the load on {own:.1}, ", self.seconds)?;
+        write!(out, "a peer's private memory at most {} MiB", self.peak_private_bytes >> 20)
+    }
+}
+
+impl Display for Storage {
+    fn fmt(&self, out: &mut Formatter) -> Result {
+        write!(out, "{:.3} disk bytes a CSV byte", self.disk_bytes as f64 / self.csv_bytes as f64)
+    }
+}

@@ -1,0 +1,154 @@
+//! One run: load, then the timed part, then the check of every answer.
+//!
+//! Nothing is checked while the clock runs, because the checker would take the cluster's cores. By the time
+//! it starts every append has been acknowledged, so the ledger says exactly what each snapshot held.
+
+mod analysts;
+mod check;
+mod export;
+mod faults;
+mod monitor;
+mod prepare;
+mod producers;
+mod settings;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use rand::SeedableRng;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+pub use settings::Settings;
+
+use crate::client::{Client, Patience};
+use crate::cluster::{Cluster, interruption};
+use crate::error::{At, Error};
+use crate::ledger::Ledger;
+use crate::logs::{Millis, Random, World};
+use crate::mix::Query;
+use crate::report::{Appends, Report, Storage};
+use monitor::Monitor;
+
+/// What the analysts, the producers and the faults of a timed part share.
+struct Stage {
+    world: Arc<World>,
+    client: Client,
+    began: Instant,
+    /// The logs' time at `began`.
+    logs_began: Millis,
+    /// The highest snapshot that any client has been given.
+    newest_snapshot: AtomicU64,
+    stop: CancellationToken,
+}
+
+impl Stage {
+    fn logs_time(&self, at: Instant) -> Millis {
+        self.logs_began + (at - self.began).as_millis() as Millis
+    }
+
+    fn saw(&self, snapshot: u64) {
+        self.newest_snapshot.fetch_max(snapshot, Ordering::SeqCst);
+    }
+
+    /// False if the timed part ends first.
+    async fn wait_until(&self, at: Instant) -> bool {
+        self.stop.run_until_cancelled(tokio::time::sleep_until(at)).await.is_some()
+            && !self.stop.is_cancelled()
+    }
+
+    async fn wait(&self, duration: Duration) -> bool {
+        self.wait_until(Instant::now() + duration).await
+    }
+}
+
+/// Ctrl-C during the timed part ends it early, with a report of what was asked until then.
+pub async fn run(settings: &Settings) -> Result<Report, Error> {
+    let queries = settings.chosen_queries()?;
+    let interrupted = interruption();
+    let scratch = tempfile::Builder::new().prefix("shardcount-bench-").tempdir().at(&std::env::temp_dir())?;
+    let ready = interrupted.run_until_cancelled(async {
+        let cluster = Arc::new(prepare::cluster(settings, scratch.path()).await?);
+        let monitor = Monitor::start(&cluster);
+        let (ledger, loading) = prepare::ledger(settings, &cluster, &monitor).await?;
+        Ok::<_, Error>((cluster, monitor, ledger, loading))
+    });
+    let (cluster, monitor, mut ledger, loading) = ready.await.ok_or(Error::Interrupted)??;
+    let loaded_rows = ledger.rows();
+
+    let stage = Arc::new(Stage {
+        world: Arc::new(World::new(ledger.seed)),
+        client: cluster.client().with(Patience::EAGER),
+        began: Instant::now(),
+        logs_began: ledger.now,
+        newest_snapshot: ledger.entries.iter().map(|entry| entry.snapshot).max().unwrap_or(0).into(),
+        stop: interrupted.child_token(),
+    });
+    monitor.lap();
+    let (mut asked, appends, faults) = timed_part(settings, &queries, &stage, &cluster, &mut ledger).await?;
+    let usage = monitor.lap();
+    let first_snapshot = asked.iter().find_map(|asked| Some(asked.answer.as_ref().ok()?.snapshot));
+
+    let timed = asked.len();
+    asked.extend(analysts::count_everything(&stage, ledger.now).await);
+    let storage = Storage { disk_bytes: cluster.disk_bytes(), csv_bytes: ledger.csv_bytes() };
+    let peers = cluster.peers().len();
+    drop((monitor, cluster));
+
+    let mut outcomes = tokio::task::block_in_place(|| check::check(&stage.world, &ledger, asked));
+    if let Some(dir) = &settings.export {
+        let snapshot = first_snapshot.unwrap_or(u64::MAX);
+        tokio::task::block_in_place(|| export::export(&stage.world, &ledger, snapshot, dir))?;
+    }
+    let closing_counts = outcomes.split_off(timed);
+    let (settings, data_seed) = (settings.clone(), ledger.seed);
+    let facts = crate::report::Facts {
+        settings,
+        data_seed,
+        peers,
+        loaded_rows,
+        loading,
+        appends,
+        faults,
+        usage,
+        storage,
+    };
+    Ok(Report::new(facts, outcomes, closing_counts))
+}
+
+async fn timed_part(
+    settings: &Settings,
+    queries: &[&'static Query],
+    stage: &Arc<Stage>,
+    cluster: &Cluster,
+    ledger: &mut Ledger,
+) -> Result<(Vec<analysts::Asked>, Option<Appends>, Vec<crate::report::Fault>), Error> {
+    let count = settings.query_count();
+    let append_rate = if count == 0 { 0 } else { settings.append_rate };
+    let ledger_path = prepare::ledger_path(cluster);
+    if append_rate > 0 {
+        std::fs::remove_file(&ledger_path).at(&ledger_path)?;
+    }
+    // Queries start once every producer has sent for the first time.
+    let start = stage.began + if append_rate > 0 { producers::PERIOD } else { Duration::ZERO };
+    let mut random = Random::seed_from_u64(settings.seed ^ ledger.now as u64);
+    let fault_random = Random::from_rng(&mut random);
+
+    let asking = async {
+        let asked = match settings.one_at_a_time {
+            Some(times) => analysts::one_at_a_time(stage, start, queries, times, &mut random).await,
+            None => analysts::open_loop(stage, start, queries, count, settings.rate, &mut random).await,
+        };
+        stage.stop.cancel();
+        asked
+    };
+    let appending = producers::produce(stage, append_rate);
+    let troubling = faults::trouble(stage, start, cluster, settings, fault_random);
+    let (asked, produced, faults) = tokio::join!(asking, appending, troubling);
+
+    let (entries, appends) = produced?;
+    ledger.record(entries);
+    ledger.write(&ledger_path)?;
+    Ok((asked, appends, faults?))
+}

@@ -1,0 +1,107 @@
+//! What a run may be told. The defaults are the main job on one machine.
+
+use std::path::PathBuf;
+
+use serde::Serialize;
+
+use crate::error::Error;
+use crate::mix::{QUERIES, Query};
+
+#[derive(Clone, Debug, clap::Args, Serialize)]
+pub struct Settings {
+    /// Peers to start
+    #[arg(long, default_value_t = 28, help_heading = "Cluster")]
+    pub peers: usize,
+    /// Peers in a cell [default: dev's]
+    #[arg(long, value_name = "PEERS", help_heading = "Cluster")]
+    pub cell_size: Option<usize>,
+    /// The binary whose `dev` starts the cluster [default: this one]
+    #[arg(long, value_name = "FILE", help_heading = "Cluster")]
+    pub binary: Option<PathBuf>,
+    /// Keep the cluster's data here. A later run on the same directory does not load again
+    #[arg(long, help_heading = "Cluster")]
+    pub dir: Option<PathBuf>,
+    /// Use the running cluster of this cluster.json, loading it unless an earlier run has
+    #[arg(long, value_name = "FILE", help_heading = "Cluster")]
+    #[arg(conflicts_with_all = ["peers", "cell_size", "binary", "dir", "dev_flags"])]
+    pub cluster: Option<PathBuf>,
+    /// More flags for `dev`
+    #[arg(last = true)]
+    pub dev_flags: Vec<String>,
+
+    /// Rows in the week of history, as in 500k or 100M
+    #[arg(long, default_value = "100M", value_parser = count, help_heading = "Data")]
+    pub rows: u64,
+    /// How many of them come in appends of about 65 [default: a tenth, at most 10M]
+    #[arg(long, value_name = "ROWS", value_parser = count, help_heading = "Data")]
+    pub small_rows: Option<u64>,
+    /// The statements that create the tables [default: examples/larchmont/schema.sql, built in]
+    #[arg(long, value_name = "FILE", help_heading = "Data")]
+    pub schema: Option<PathBuf>,
+    /// Decides the rows, the questions and the faults [default: a new one]
+    #[arg(long, default_value_t = rand::random::<u32>().into(), hide_default_value = true, help_heading = "Data")]
+    pub seed: u64,
+
+    /// Queries to ask. With 0 the run only loads
+    #[arg(long, default_value_t = 2_000, help_heading = "Load")]
+    pub queries: usize,
+    /// Ask for this long instead
+    #[arg(long, value_name = "SECONDS", conflicts_with = "queries", help_heading = "Load")]
+    pub duration: Option<u32>,
+    /// Queries an hour
+    #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..), help_heading = "Load")]
+    pub rate: u32,
+    /// Instead of the open loop, ask each query this many times over a week, one at a time
+    #[arg(long, value_name = "TIMES", conflicts_with_all = ["queries", "duration", "rate"], help_heading = "Load")]
+    pub one_at_a_time: Option<usize>,
+    /// Ask only these queries or classes, separated by commas
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', help_heading = "Load")]
+    pub only: Vec<String>,
+    /// Rows a second that are appended meanwhile
+    #[arg(long, value_name = "ROWS", default_value = "120k", value_parser = count, help_heading = "Load")]
+    pub append_rate: u64,
+
+    /// Freeze and kill peers while queries run
+    #[arg(long, help_heading = "Faults")]
+    pub rough: bool,
+    /// The share of peers that are slow at any time, rounded up
+    #[arg(long, value_name = "PERCENT", default_value_t = 1.0, requires = "rough", help_heading = "Faults")]
+    pub slow_percent: f64,
+    /// How long a killed peer stays away, and the longest time between deaths. With 0 none dies
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, requires = "rough", help_heading = "Faults")]
+    pub outage: u32,
+
+    /// Also write the report, with every query's wait, to this file
+    #[arg(long, value_name = "FILE", help_heading = "Output")]
+    pub json: Option<PathBuf>,
+    /// Write the rows that the first query saw as Parquet files, for other engines
+    #[arg(long, value_name = "DIR", help_heading = "Output")]
+    pub export: Option<PathBuf>,
+}
+
+impl Settings {
+    pub(super) fn chosen_queries(&self) -> Result<Vec<&'static Query>, Error> {
+        let matches = |query: &Query, name: &String| query.name == name || query.class == name;
+        if let Some(unknown) = self.only.iter().find(|name| !QUERIES.iter().any(|query| matches(query, name)))
+        {
+            return Err(Error::UnknownQuery(unknown.clone()));
+        }
+        let chosen =
+            |query: &&Query| self.only.is_empty() || self.only.iter().any(|name| matches(query, name));
+        Ok(QUERIES.iter().filter(chosen).collect())
+    }
+
+    pub(super) fn query_count(&self) -> usize {
+        self.duration.map_or(self.queries, |seconds| seconds as usize * self.rate as usize / 3_600)
+    }
+}
+
+fn count(text: &str) -> Result<u64, String> {
+    let scaled =
+        [('k', 1e3), ('M', 1e6), ('G', 1e9)].map(|(unit, scale)| Some((text.strip_suffix(unit)?, scale)));
+    let (digits, scale) = scaled.into_iter().flatten().next().unwrap_or((text, 1.0));
+    match digits.replace('_', "").parse::<f64>() {
+        Ok(number) if number.is_finite() && number >= 0.0 => Ok((number * scale).round() as u64),
+        _ => Err("expected a number, perhaps with k, M or G after it".into()),
+    }
+}
