@@ -5,6 +5,11 @@
 
 #![allow(clippy::disallowed_methods, reason = "commands, which no simulation replays")]
 
+mod benchmark;
+mod connect;
+mod load;
+mod shell;
+
 use clap::{Parser, Subcommand};
 
 #[global_allocator]
@@ -19,8 +24,19 @@ struct Cli {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Run SQL: the statements given, those on standard input, or at a prompt
+    Sql(shell::Args),
+    /// Append the rows of CSV, NDJSON, Arrow or Parquet files to a table
+    Load(load::Args),
+    /// Load generated logs, time queries while appends run, and check every answer
+    Bench(Box<benchmark::Args>),
+}
 
 fn main() -> anyhow::Result<()> {
-    match Cli::parse().command {}
+    match Cli::parse().command {
+        Command::Sql(args) => shell::run(args),
+        Command::Load(args) => load::run(args),
+        Command::Bench(args) => benchmark::run(*args),
+    }
 }

@@ -45,10 +45,12 @@ fn a_lost_or_doubled_append_is_caught_by_every_query() {
     let week = world.week();
     let questions = QUERIES.iter().map(|query| Question::draw(query, Span::Week, week.end, &world, random));
     // Parameters so common that every append has rows that match them.
-    let all = Append { table: Table::Traffic, switches: Switches::only(5), arrival: week.clone(), rows: 1_000 };
+    let all =
+        Append { table: Table::Traffic, switches: Switches::only(5), arrival: week.clone(), rows: 1_000 };
     let Rows::Traffic(flows) = world.rows(&all) else { panic!("not traffic") };
     let count = |same: &dyn Fn(&Flow) -> bool| flows.iter().filter(|flow| same(flow)).count();
-    let commonness = |f: &&Flow| count(&|g| g.subscriber == f.subscriber) * count(&|g| g.dst_asn == f.dst_asn);
+    let commonness =
+        |f: &&Flow| count(&|g| g.subscriber == f.subscriber) * count(&|g| g.dst_asn == f.dst_asn);
     let like = Flow { app: 0, dst_port: 443, ..*flows.iter().max_by_key(commonness).unwrap() };
     let questions: Vec<Question> =
         questions.map(|question| Question { like, rtt_us: 20_000, ..question }).collect();

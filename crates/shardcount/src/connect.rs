@@ -1,0 +1,41 @@
+//! How the client commands find a cluster.
+
+use std::path::PathBuf;
+
+use anyhow::bail;
+use bench::client::Client;
+use bench::cluster::Description;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct Connect {
+    /// The cluster.json that `shardcount dev` wrote, or its directory
+    #[arg(long, value_name = "FILE", env = "SHARDCOUNT_CLUSTER")]
+    cluster: Option<PathBuf>,
+    /// A peer's HTTP address. Give several, and a failing one is passed over
+    #[arg(long, value_name = "HOST:PORT", env = "SHARDCOUNT_PEER", value_delimiter = ',')]
+    peer: Vec<String>,
+    /// The token to show [default: the one in cluster.json]
+    #[arg(long, env = "SHARDCOUNT_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+}
+
+impl Connect {
+    /// A client whose first peer is chosen at random.
+    pub fn client(&self) -> anyhow::Result<Client> {
+        let (mut peers, mut token) = (self.peer.clone(), self.token.clone());
+        if let Some(path) = &self.cluster {
+            let file = if path.is_dir() { path.join("cluster.json") } else { path.clone() };
+            let description = Description::read(&file)?;
+            token.get_or_insert(description.token);
+            if peers.is_empty() {
+                peers = description.peers.into_iter().map(|peer| peer.http).collect();
+            }
+        }
+        let (Some(token), false) = (token, peers.is_empty()) else {
+            bail!("say where the cluster is: --cluster DIR/cluster.json, or --peer HOST:PORT and --token");
+        };
+        let first = rand::random_range(0..peers.len());
+        Ok(Client::new(peers, &token).at(first))
+    }
+}

@@ -1,0 +1,164 @@
+//! Cuts a file into the bodies of appends. Values are not looked at: the peers check them.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use arrow::record_batch::RecordBatchReader;
+use indicatif::ProgressBar;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+
+/// A body ends once it has this many bytes, well short of the 64 MiB that a peer takes.
+const FULL_BODY: usize = 16 << 20;
+/// Without a limit, one stray quote would make the rest of a CSV file one record.
+const LONGEST_RECORD: usize = 32 << 20;
+/// Columnar rows are added to a body this many at a time.
+const ROWS_IN_A_STEP: usize = 4_096;
+/// An Arrow file is a stream with these bytes before it, and an index after it.
+const ARROW_FILE: &[u8] = b"ARROW1\0\0";
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Format {
+    Csv,
+    Ndjson,
+    Arrow,
+    Parquet,
+}
+
+impl Format {
+    pub fn of(path: &Path) -> Option<Format> {
+        match path.extension()?.to_ascii_lowercase().to_str()? {
+            "csv" => Some(Format::Csv),
+            "ndjson" | "jsonl" | "json" => Some(Format::Ndjson),
+            "arrow" | "arrows" | "feather" | "ipc" => Some(Format::Arrow),
+            "parquet" => Some(Format::Parquet),
+            _ => None,
+        }
+    }
+}
+
+pub struct Chunk {
+    pub content_type: &'static str,
+    pub body: Vec<u8>,
+    pub rows: usize,
+    /// Where in the file it is from, to explain a peer's complaint about it.
+    pub place: String,
+}
+
+type Sink<'a> = &'a mut dyn FnMut(Chunk) -> Result<()>;
+
+/// Gives `sink` the file's chunks in order, and moves `bar` on by the file's size.
+pub fn cut(path: &Path, format: Format, most_rows: usize, bar: &ProgressBar, sink: Sink) -> Result<()> {
+    let (name, piped) = (path.display().to_string(), path == Path::new("-"));
+    if format == Format::Parquet {
+        ensure!(!piped, "Parquet cannot be read from a pipe");
+        let file = File::open(path)?;
+        let size = file.metadata()?.len();
+        let reader = ParquetRecordBatchReaderBuilder::try_new(file)?;
+        let bytes_a_row = size as f64 / reader.metadata().file_metadata().num_rows() as f64;
+        return batches(&name, reader.with_batch_size(ROWS_IN_A_STEP).build()?, most_rows, &mut |chunk| {
+            bar.inc((chunk.rows as f64 * bytes_a_row) as u64);
+            sink(chunk)
+        });
+    }
+    let input: Box<dyn Read> = if piped { Box::new(std::io::stdin()) } else { Box::new(File::open(path)?) };
+    let mut input = BufReader::with_capacity(1 << 20, bar.wrap_read(input));
+    if format != Format::Arrow {
+        return lines(&name, input, format == Format::Csv, most_rows, sink);
+    }
+    if input.fill_buf()?.starts_with(ARROW_FILE) {
+        // Writers pad the magic bytes with more or fewer zeros. A stream starts with 0xff.
+        let padding = input.buffer()[ARROW_FILE.len()..].iter().take_while(|&&byte| byte == 0).count();
+        input.consume(ARROW_FILE.len() + padding);
+    }
+    batches(&name, StreamReader::try_new(input, None)?, most_rows, sink)
+}
+
+fn lines(name: &str, mut input: impl BufRead, csv: bool, most_rows: usize, sink: Sink) -> Result<()> {
+    let content_type = if csv { "text/csv" } else { "application/x-ndjson" };
+    let mut header = Vec::new();
+    let header_lines = if csv { record(&mut input, csv, &mut header)? } else { 0 };
+    let mut lines_read = header_lines;
+    loop {
+        let (mut body, mut rows, offset) = (header.clone(), 0, lines_read - header_lines);
+        while rows < most_rows && body.len() < FULL_BODY {
+            let lines = record(&mut input, csv, &mut body)?;
+            if lines == 0 {
+                break;
+            }
+            (lines_read, rows) = (lines_read + lines, rows + 1);
+        }
+        if rows == 0 {
+            return Ok(());
+        }
+        let place = if offset == 0 {
+            format!("in {name}")
+        } else {
+            format!("in {name} (add {offset} to line numbers)")
+        };
+        sink(Chunk { content_type, body, rows, place })?;
+    }
+}
+
+/// Appends one record to `out`, and returns how many lines it had: none at the end of the input.
+fn record(input: &mut impl BufRead, csv: bool, out: &mut Vec<u8>) -> Result<usize> {
+    let (start, mut lines, mut quoted) = (out.len(), 0, false);
+    loop {
+        let read = input.take(LONGEST_RECORD as u64).read_until(b'\n', out)?;
+        ensure!(out.len() - start < LONGEST_RECORD, "a record is over 32 MiB long; is a quote left open?");
+        lines += usize::from(read > 0);
+        quoted ^= csv && memchr::memchr_iter(b'"', &out[out.len() - read..]).count() % 2 == 1;
+        if !quoted || read == 0 {
+            return Ok(lines);
+        }
+    }
+}
+
+fn batches(name: &str, reader: impl RecordBatchReader, most_rows: usize, sink: Sink) -> Result<()> {
+    let schema = reader.schema();
+    let start = || StreamWriter::try_new(Vec::new(), &schema);
+    let mut rows_before = 0;
+    let mut finish = |writer: StreamWriter<Vec<u8>>, rows: usize| {
+        let place = format!("in {name}, among rows {} to {}", rows_before + 1, rows_before + rows);
+        rows_before += rows;
+        sink(Chunk {
+            content_type: "application/vnd.apache.arrow.stream",
+            body: writer.into_inner()?,
+            rows,
+            place,
+        })
+    };
+    let (mut writer, mut rows) = (start()?, 0);
+    for batch in reader {
+        let mut batch = batch?;
+        while batch.num_rows() > 0 {
+            let step = batch.num_rows().min(ROWS_IN_A_STEP).min(most_rows - rows);
+            writer.write(&batch.slice(0, step))?;
+            (batch, rows) = (batch.slice(step, batch.num_rows() - step), rows + step);
+            if rows == most_rows || writer.get_ref().len() >= FULL_BODY {
+                finish(std::mem::replace(&mut writer, start()?), std::mem::take(&mut rows))?;
+            }
+        }
+    }
+    if rows > 0 { finish(writer, rows) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn csv_is_cut_between_records_and_keeps_its_header() {
+        let mut chunks = Vec::new();
+        let mut sink = |chunk: Chunk| {
+            chunks.push((String::from_utf8(chunk.body)?, chunk.place));
+            Ok(())
+        };
+        lines("f", "a,b\n1,x\n2,\"y\n\"\"z\"\n3,w".as_bytes(), true, 2, &mut sink).unwrap();
+        let expected = [("a,b\n1,x\n2,\"y\n\"\"z\"\n", "in f"), ("a,b\n3,w", "in f (add 3 to line numbers)")];
+        assert_eq!(chunks, expected.map(|(body, place)| (body.to_owned(), place.to_owned())));
+    }
+}

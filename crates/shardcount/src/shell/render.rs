@@ -1,0 +1,107 @@
+//! An answer as text.
+
+use bench::client::Answer;
+use indicatif::HumanBytes;
+use serde_json::value::RawValue;
+
+/// An answer whose numbers are kept as they were written, since a sum may have 38 digits.
+pub type Exact = Answer<Box<RawValue>>;
+
+/// `None` for NULL.
+fn text(cell: &RawValue) -> Option<String> {
+    serde_json::from_str(cell.get()).unwrap_or_else(|_| Some(cell.get().to_owned()))
+}
+
+/// Nothing for a statement that has no columns.
+pub fn table(answer: &Exact) -> String {
+    let names = answer.columns.iter().map(|column| column.name.clone()).collect();
+    let shown = |cell: &RawValue| text(cell).map_or("NULL".into(), |text| printable(&text));
+    let rows = answer.rows.iter().map(|row| row.iter().map(|cell| shown(cell)).collect());
+    let is_number = |ty: &str| ["INT", "DOUBLE", "DECIMAL"].iter().any(|number| ty.contains(number));
+    let to_the_right: Vec<bool> = answer.columns.iter().map(|column| is_number(&column.ty)).collect();
+    grid(&std::iter::once(names).chain(rows).collect::<Vec<_>>(), &to_the_right)
+}
+
+/// Lines up rows under the first, which holds the headings.
+pub fn grid(rows: &[Vec<String>], to_the_right: &[bool]) -> String {
+    let width = |column: usize| rows.iter().filter_map(|row| Some(row.get(column)?.chars().count())).max();
+    let widths: Vec<usize> = (0..to_the_right.len()).filter_map(width).collect();
+    if widths.is_empty() {
+        return String::new();
+    }
+    let line = |row: &Vec<String>| {
+        let cells = row.iter().zip(&widths).zip(to_the_right).map(|((cell, &width), &right)| {
+            let padding = " ".repeat(width - cell.chars().count());
+            if right { padding + cell } else { cell.clone() + &padding }
+        });
+        format!(" {}\n", cells.collect::<Vec<_>>().join(" │ ").trim_end())
+    };
+    let rule = widths.iter().map(|width| "─".repeat(width + 2)).collect::<Vec<_>>().join("┼") + "\n";
+    [line(&rows[0]), rule].into_iter().chain(rows[1..].iter().map(line)).collect()
+}
+
+/// Logs hold what strangers sent, which must not get to steer a terminal.
+fn printable(text: &str) -> String {
+    text.chars().map(|c| if c.is_control() { c.escape_default().to_string() } else { c.into() }).collect()
+}
+
+/// As appends are read: NULL is an empty field, and an empty string is quoted.
+pub fn csv(answer: &Exact) -> String {
+    let field = |text: Option<String>| match text {
+        Some(text) if text.is_empty() || text.contains([',', '"', '\n', '\r']) => {
+            format!("\"{}\"", text.replace('"', "\"\""))
+        }
+        text => text.unwrap_or_default(),
+    };
+    let names: Vec<String> = answer.columns.iter().map(|column| field(Some(column.name.clone()))).collect();
+    let rows = answer.rows.iter().map(|row| row.iter().map(|cell| field(text(cell))).collect());
+    let lines = std::iter::once(names).chain(rows).filter(|fields| !fields.is_empty());
+    lines.map(|fields| fields.join(",") + "\n").collect()
+}
+
+/// The snapshot, how the answer came about, and the bound of each approximate column.
+pub fn footer(answer: &Exact) -> String {
+    let (rows, stats) = (answer.rows.len(), &answer.stats);
+    let what = match rows {
+        _ if answer.columns.is_empty() => "Done".into(),
+        1 => "1 row".into(),
+        _ => format!("{rows} rows"),
+    };
+    let mut footer = format!("{what} at snapshot {}, in {:.1} ms", answer.snapshot, stats.elapsed_ms);
+    if !stats.routes.is_empty() {
+        let (routes, moved) = (stats.routes.join(" + "), HumanBytes(stats.network_bytes));
+        footer += &format!(" ({routes}; {} peers, {moved} moved)", stats.peers_asked);
+    }
+    for column in &answer.columns {
+        let Some(bound) = &column.bound else { continue };
+        footer += &match bound.kind.as_str() {
+            "relative" => format!("\n{} is within {:.2}%", column.name, bound.error * 100.0),
+            _ => format!("\n{} is within {}", column.name, bound.error),
+        };
+        if bound.confidence < 1.0 {
+            footer += &format!(", with probability {}", bound.confidence);
+        }
+    }
+    footer
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_survive_rendering() {
+        let reply = r#"{"snapshot": 3, "columns": [{"name": "k", "type": "VARCHAR"}, {"name": "n", "type": "HUGEINT"}],
+            "rows": [["a,\"b\"", 99999999999999999999999], ["", null], ["\u001b", 1]]}"#;
+        let answer: Exact = serde_json::from_str(reply).unwrap();
+        assert_eq!(csv(&answer), "k,n\n\"a,\"\"b\"\"\",99999999999999999999999\n\"\",\n\x1b,1\n");
+        let lines = [
+            " k      │                       n",
+            "────────┼─────────────────────────",
+            " a,\"b\"  │ 99999999999999999999999",
+            "        │                    NULL",
+            " \\u{1b} │                       1",
+        ];
+        assert_eq!(table(&answer).lines().collect::<Vec<_>>(), lines);
+    }
+}
