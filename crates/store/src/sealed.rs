@@ -92,7 +92,8 @@ impl SealedFile {
         let sealed = SealedFile { header: envelope::open(&*file, 0, body)?, file, body: body as u64, len };
         let within =
             |section: Section| section.offset.saturating_add(section.len.into()) <= len - sealed.body;
-        if sealed.sections().all(within) { Ok(sealed) } else { Err(Unreadable::Damaged) }
+        let sound = sealed.header.lines <= pack::MAX_LEN && sealed.sections().all(within);
+        if sound { Ok(sealed) } else { Err(Unreadable::Damaged) }
     }
 
     pub fn describe(&self, generation: Generation) -> Sealed {

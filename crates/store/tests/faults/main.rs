@@ -1,6 +1,7 @@
 //! The store under restarts, power loss, damage and a failing disk.
 
 mod disk;
+mod fuzz;
 mod sample;
 
 use layout::{Digest, Snapshot, StripeName};

@@ -1,0 +1,84 @@
+//! Stored files, mangled at random. `PROPTEST_CASES` makes a longer run of it.
+
+use std::sync::Arc;
+
+use layout::{ColumnId, Lane};
+use proptest::prelude::*;
+use proptest::sample::Index;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::disk::MemoryDisk;
+use crate::open;
+use crate::sample::Sample;
+
+/// What replaces how many bytes, and where.
+type Splice = (Index, usize, Vec<u8>);
+
+fn splices() -> impl Strategy<Value = Vec<Splice>> {
+    let overwrite = prop::collection::vec(any::<u8>(), 1..4).prop_map(|bytes| (bytes.len(), bytes));
+    let huge_varint = (1..10usize).prop_map(|len| (1, [vec![0xff; len], vec![1]].concat()));
+    let hole = (0..200usize, 0..200usize).prop_map(|(cut, zeros)| (cut, vec![0; zeros]));
+    let splice = (any::<Index>(), prop_oneof![overwrite, huge_varint, hole]);
+    prop::collection::vec(splice.prop_map(|(at, (cut, bytes))| (at, cut, bytes)), 1..4)
+}
+
+fn mangle(bytes: &mut Vec<u8>, splices: Vec<Splice>) {
+    for (at, cut, new) in splices {
+        let at = at.index(bytes.len() + 1);
+        bytes.splice(at..bytes.len().min(at + cut), new);
+    }
+}
+
+/// A disk with one file, a log segment or a sealed fragment, which `damage` has changed.
+async fn damaged(sample: &Sample, seal: bool, damage: impl FnOnce(&mut Vec<u8>)) -> Arc<MemoryDisk> {
+    let disk = MemoryDisk::new();
+    let store = open(&disk).await;
+    sample.commit(&store).await;
+    if seal {
+        store.seal(&sample.name()).await.unwrap();
+        store.tidy().await.unwrap();
+    }
+    damage(&mut disk.names.lock().values().next().unwrap().written.lock());
+    disk
+}
+
+fn run(test: impl AsyncFnOnce(Sample)) {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    runtime.block_on(test(Sample::new(1, 11, &[12, 30, 21])));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases * 4, ..Default::default() })]
+
+    #[test]
+    fn a_mangled_file_gives_what_was_written_or_an_error(seal: bool, splices in splices()) {
+        run(async |sample| {
+            let store = open(&damaged(&sample, seal, |file| mangle(file, splices)).await).await;
+            (1..=3).for_each(|appends| _ = sample.read(&store, appends));
+        });
+    }
+
+    /// With its checksum made good, damage gets as far as the parsers. They may believe it, but must not panic.
+    #[test]
+    fn a_forged_envelope_does_not_panic(seal: bool, splices in splices()) {
+        let forge = |file: &mut Vec<u8>| {
+            let end = 12 + u32::from_le_bytes(file[..4].try_into().unwrap()) as usize;
+            let mut content = file[13..end].to_vec();
+            mangle(&mut content, splices);
+            content.insert(0, file[12]);
+            let (len, checksum) = ((content.len() as u32).to_le_bytes(), xxh3_64(&content).to_le_bytes());
+            file.splice(..end, [&len[..], &checksum, &content].concat());
+        };
+        run(async |sample| {
+            let store = open(&damaged(&sample, seal, forge).await).await;
+            store.extend(sample.name().id, &sample.entries);
+            for fragment in (1..=3).filter_map(|appends| store.fragment(&sample.prefix(appends)).ok()) {
+                _ = (fragment.directory(), fragment.whole());
+                for lane in (0..3).map(ColumnId).flat_map(Lane::of) {
+                    _ = fragment.lane(lane);
+                }
+            }
+            _ = store.seal(&sample.name()).await;
+        });
+    }
+}
