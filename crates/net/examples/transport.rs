@@ -1,6 +1,8 @@
 //! Measures the transport between real processes: `cargo run --release --example transport -- PEERS`.
 //! Under `taskset -c 0` it shows what a crowded machine does to the detection of stalls.
 
+#![allow(clippy::disallowed_methods, reason = "a benchmark")]
+
 use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -44,13 +46,13 @@ async fn start(id: PeerId, credentials: Credentials) -> Net {
     net
 }
 
-fn spawn(net: &Net, authority: &Authority, id: PeerId) -> Child {
+fn spawn(authority: &Authority, id: PeerId) -> (Child, String) {
     let mut command = Command::new(std::env::current_exe().unwrap());
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     let orders = postcard::to_stdvec(&(id, authority.issue(id).unwrap())).unwrap();
     child.stdin.take().unwrap().write_all(&orders).unwrap();
-    net.learn(id, BufReader::new(child.stdout.take().unwrap()).lines().next().unwrap().unwrap());
-    child
+    let address = BufReader::new(child.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    (child, address)
 }
 
 async fn timed(net: &Net, peer: PeerId, bytes: usize) -> Duration {
@@ -141,7 +143,14 @@ async fn main() {
     let authority = Authority::generate().unwrap();
     let net = start(PeerId(0), authority.issue(PeerId(0)).unwrap()).await;
     let peers: Vec<_> = (1..=count.parse().unwrap()).map(PeerId).collect();
-    let children: Vec<_> = peers.iter().map(|&id| spawn(&net, &authority, id)).collect();
+    let (children, addresses): (Vec<_>, Vec<_>) = peers.iter().map(|&id| spawn(&authority, id)).unzip();
+    // A process's first handshake also pages in the code for it, so another caller goes first.
+    let pioneer = start(PeerId(u32::MAX), authority.issue(PeerId(u32::MAX)).unwrap()).await;
+    for (&peer, address) in peers.iter().zip(addresses) {
+        pioneer.learn(peer, &address);
+        net.learn(peer, &address);
+        timed(&pioneer, peer, 0).await;
+    }
     speed(&net, &peers).await;
     stalls(&net, &peers, &children).await;
     for mut child in children {

@@ -137,6 +137,7 @@ async fn a_dead_peer_is_down_and_up_again_once_restarted() {
 }
 
 #[tokio::test]
+#[expect(clippy::disallowed_methods, reason = "the frozen peer needs a thread of its own")]
 async fn a_frozen_peer_stalls_and_recovers_with_its_calls_intact() {
     let authority = Authority::generate().unwrap();
     let a = member(&authority, A).await;
