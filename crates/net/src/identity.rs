@@ -4,10 +4,13 @@
 //! not expire, because a cluster must come back whatever its clocks say: a stolen one is revoked by its peer's id.
 
 use std::fmt;
+use std::net::IpAddr;
 use std::sync::Arc;
 
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose, SanType};
 use rustls::client::{Resumption, verify_server_name};
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
@@ -63,14 +66,27 @@ impl Authority {
     }
 
     pub fn issue(&self, peer: PeerId) -> Result<Credentials, IdentityError> {
+        self.issue_at(peer, None)
+    }
+
+    /// With an address, clients that trust the authority can check the peer by it.
+    pub fn issue_at(&self, peer: PeerId, address: Option<IpAddr>) -> Result<Credentials, IdentityError> {
         let issuer = Issuer::from_ca_cert_pem(&self.certificate, KeyPair::from_pem(&self.key)?)?;
         let mut params = CertificateParams::new([name(peer).to_str().into_owned()])?;
         params.distinguished_name.push(DnType::CommonName, peer.to_string());
+        params.subject_alt_names.extend(address.map(SanType::IpAddress));
         params.use_authority_key_identifier_extension = true;
         let key = KeyPair::generate()?;
         let certificate = params.signed_by(&key, &issuer)?.pem();
         Ok(Credentials { authority: self.certificate.clone(), certificate, key: key.serialize_pem() })
     }
+}
+
+/// For every use of TLS. The library's own order puts P-384 first, whose exchange takes milliseconds.
+#[expect(deprecated, reason = "ring has no post-quantum exchange, but builds anywhere")]
+pub fn ciphers() -> Arc<CryptoProvider> {
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    Arc::new(CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() })
 }
 
 pub(crate) fn name(peer: PeerId) -> ServerName<'static> {
@@ -96,11 +112,7 @@ impl Tls {
         let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())?;
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_slice(credentials.authority.as_bytes())?)?;
-        #[expect(
-            deprecated,
-            reason = "ring has no post-quantum exchange, but builds anywhere and starts small"
-        )]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = ciphers();
         let versions = [&rustls::version::TLS13];
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
