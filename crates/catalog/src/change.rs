@@ -23,6 +23,7 @@ pub(crate) enum CommonChange {
     Labels { table: TableId, column: ColumnId, labels: Vec<String> },
     Peer(Arc<PeerInfo>),
     PeerRemoved(PeerId),
+    Access(crate::AccessChange),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,6 +76,7 @@ impl Common {
                 self.cells.entry(peer.cell).or_default().insert(peer.id);
                 self.peers.insert(peer.id, peer.clone());
             }
+            CommonChange::Access(change) => self.access.apply(change),
             CommonChange::PeerRemoved(id) => {
                 let peer = self.peers.remove(id).expect("only known peers are removed");
                 self.cells[&peer.cell].remove(id);

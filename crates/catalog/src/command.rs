@@ -85,6 +85,8 @@ pub enum Command {
         stripe: StripeId,
         without: Vec<PeerId>,
     },
+
+    Access(crate::AccessChange),
 }
 
 /// An append whose 14 pieces are synced.
@@ -130,6 +132,12 @@ pub enum Refusal {
     StillMember,
     #[error("the command no longer applies")]
     Outdated,
+    #[error("the name is taken")]
+    NameTaken,
+    #[error("there are too many already")]
+    TooMany,
+    #[error("it is the last administrator's token")]
+    LastAdministrator,
 }
 
 /// A command as it is stored in the log.

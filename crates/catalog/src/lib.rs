@@ -1,5 +1,6 @@
 //! The catalog: the cluster's replicated record of tables, peers, groups and stripes.
 
+mod access;
 mod change;
 mod command;
 mod handle;
@@ -9,6 +10,7 @@ mod settings;
 mod state;
 mod view;
 
+pub use access::{Access, AccessChange, Fingerprint, Invitation, ROOT_TOKEN, Role};
 pub use command::{Command, Commit, Outcome, Refusal};
 pub use handle::{Catalog, CatalogError};
 pub use records::{CellId, Group, Members, PeerInfo, Stripe, seats};

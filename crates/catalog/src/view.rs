@@ -16,6 +16,7 @@ pub(crate) struct Common {
     pub tables: OrdMap<TableId, Arc<Table>>,
     pub peers: OrdMap<PeerId, Arc<PeerInfo>>,
     pub cells: OrdMap<CellId, OrdSet<PeerId>>,
+    pub access: crate::Access,
 }
 
 /// The part that only one cell follows.
@@ -37,6 +38,10 @@ pub struct View {
 impl View {
     pub fn snapshot(&self) -> Snapshot {
         self.snapshot
+    }
+
+    pub fn access(&self) -> &crate::Access {
+        &self.common.access
     }
 
     pub fn table(&self, name: &str) -> Option<&Arc<Table>> {

@@ -21,6 +21,9 @@ pub(crate) struct Applicant {
 
 impl State {
     pub(super) fn join(&mut self, id: PeerId, applicant: Applicant) -> Decision {
+        if self.common.access.is_revoked(id) {
+            return Err(Refusal::Outdated);
+        }
         if !self.common.peers.contains_key(&id) {
             self.waiting.insert(id, applicant);
             return Ok(Outcome::Done);
@@ -31,7 +34,12 @@ impl State {
     }
 
     pub(super) fn update_peer(&mut self, id: PeerId, update: impl FnOnce(&mut PeerInfo)) -> Decision {
-        let old = self.common.peers.get(&id).ok_or(Refusal::Outdated)?;
+        let old = self
+            .common
+            .peers
+            .get(&id)
+            .filter(|_| !self.common.access.is_revoked(id))
+            .ok_or(Refusal::Outdated)?;
         let mut peer = PeerInfo::clone(old);
         update(&mut peer);
         if peer != **old {

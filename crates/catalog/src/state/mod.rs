@@ -23,7 +23,7 @@ use self::recent::Recent;
 use crate::change::{CellChange, Change, CommonChange};
 use crate::command::{Proposal, Verdict};
 use crate::view::{Common, Holdings};
-use crate::{CellId, Command, Outcome, Refusal, Settings, View};
+use crate::{AccessChange, CellId, Command, Outcome, Refusal, Settings, View};
 
 type Decision = Result<Outcome, Refusal>;
 
@@ -68,8 +68,10 @@ impl State {
     }
 
     fn apply_once(&mut self, Proposal { id, born, command }: Proposal) -> Verdict {
-        let remembered =
-            matches!(command, Command::Commit(_) | Command::CreateTable { .. } | Command::DropTable { .. });
+        let remembered = matches!(
+            command,
+            Command::Commit(_) | Command::CreateTable { .. } | Command::DropTable { .. } | Command::Access(_)
+        );
         if remembered && let Some(verdict) = self.recent.recall(id, born) {
             return verdict;
         }
@@ -86,6 +88,7 @@ impl State {
             Command::DropTable { table } => self.drop_table(table),
             Command::AdmitLabels { table, column, labels } => self.admit_labels(table, column, labels),
             Command::Join { peer, address, domain } => self.join(peer, Applicant { address, domain }),
+            Command::Access(change) => self.change_access(change),
             Command::Arrange => self.arrange(),
             Command::SetUp { peer, up } => self.update_peer(peer, |peer| peer.up = up),
             Command::SetDraining { peer, draining } => {
@@ -116,6 +119,17 @@ impl State {
     fn next_serial(&mut self) -> u64 {
         self.serial += 1;
         self.serial
+    }
+
+    fn change_access(&mut self, change: AccessChange) -> Decision {
+        self.common.access.check(&change)?;
+        if let AccessChange::RevokePeer(peer) = change {
+            self.waiting.remove(&peer);
+            // It may be revoked before it has ever joined.
+            let _ = self.update_peer(peer, |peer| (peer.up, peer.draining) = (false, true));
+        }
+        self.change_common(CommonChange::Access(change));
+        Ok(Outcome::Done)
     }
 
     fn create_table(&mut self, name: String, schema: Schema) -> Decision {

@@ -1,0 +1,141 @@
+//! Who is let in: clients' tokens, invitations for new peers, and the peers that have been revoked.
+//!
+//! Every peer has all of this, and any peer may be stolen. So it holds no secret: only fingerprints of them,
+//! and what is sealed under them.
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet};
+use net::PeerId;
+use serde::{Deserialize, Serialize};
+
+use crate::Refusal;
+
+/// The name of the token that a cluster is founded with. Its fingerprint is in the peers' configuration, so
+/// that it works while the catalog does not.
+pub const ROOT_TOKEN: &str = "root";
+const MAX_TOKENS: usize = 16_384;
+const MAX_SEALED_BYTES: usize = 2 << 20;
+const MAX_INVITATIONS: usize = 1024;
+
+/// The SHA-256 of a secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fingerprint(pub [u8; 32]);
+
+/// A switch appends and cannot read; an analyst reads and cannot append; an administrator does everything.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Read,
+    Append,
+    Admin,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Invitation {
+    /// Times here are seconds since 1970, by the clock of the peer that proposes.
+    pub expires: u64,
+    /// The newcomers' credentials, which only the holder of the join token can open.
+    pub sealed: Arc<str>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AccessChange {
+    Grant {
+        name: String,
+        role: Role,
+        token: Fingerprint,
+    },
+    RevokeToken {
+        name: String,
+    },
+    /// For good: the id is never a member again.
+    RevokePeer(PeerId),
+    /// Also forgets the invitations that have expired.
+    Invite {
+        ticket: Fingerprint,
+        invitation: Invitation,
+        now: u64,
+    },
+    /// Succeeds once.
+    Redeem {
+        ticket: Fingerprint,
+        now: u64,
+    },
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Access {
+    tokens: OrdMap<Fingerprint, (String, Role)>,
+    root_revoked: bool,
+    revoked: OrdSet<PeerId>,
+    invitations: OrdMap<Fingerprint, Invitation>,
+}
+
+impl Access {
+    /// `root` is the fingerprint of the founding token.
+    pub fn role(&self, token: Fingerprint, root: Fingerprint) -> Option<Role> {
+        let granted = || self.tokens.get(&token).map(|&(_, role)| role);
+        (token == root && !self.root_revoked).then_some(Role::Admin).or_else(granted)
+    }
+
+    pub fn tokens(&self) -> impl Iterator<Item = (&str, Role)> {
+        let root = (!self.root_revoked).then_some((ROOT_TOKEN, Role::Admin));
+        root.into_iter().chain(self.tokens.values().map(|(name, role)| (name.as_str(), *role)))
+    }
+
+    pub fn is_revoked(&self, peer: PeerId) -> bool {
+        self.revoked.contains(&peer)
+    }
+
+    pub fn revoked(&self) -> impl ExactSizeIterator<Item = PeerId> {
+        self.revoked.iter().copied()
+    }
+
+    pub fn invitation(&self, ticket: Fingerprint, now: u64) -> Option<&Invitation> {
+        self.invitations.get(&ticket).filter(|invitation| now < invitation.expires)
+    }
+
+    pub(crate) fn check(&self, change: &AccessChange) -> Result<(), Refusal> {
+        let role_of = |wanted: &str| self.tokens().find(|&(name, _)| name == wanted).map(|(_, role)| role);
+        let refusal = match change {
+            AccessChange::Grant { name, .. } if name == ROOT_TOKEN || role_of(name).is_some() => {
+                Some(Refusal::NameTaken)
+            }
+            AccessChange::Grant { .. } => (self.tokens.len() >= MAX_TOKENS).then_some(Refusal::TooMany),
+            AccessChange::RevokeToken { name } if role_of(name).is_none() => Some(Refusal::Outdated),
+            AccessChange::RevokeToken { name } => {
+                let mut others = self.tokens().filter(|(other, _)| other != name);
+                (!others.any(|(_, role)| role == Role::Admin)).then_some(Refusal::LastAdministrator)
+            }
+            AccessChange::RevokePeer(_) => None,
+            AccessChange::Invite { invitation, now, .. } => {
+                let open =
+                    || self.invitations.values().filter(|open| *now < open.expires).chain([invitation]);
+                let bytes: usize = open().map(|open| open.sealed.len()).sum();
+                (bytes > MAX_SEALED_BYTES || open().count() > MAX_INVITATIONS).then_some(Refusal::TooMany)
+            }
+            AccessChange::Redeem { ticket, now } => {
+                self.invitation(*ticket, *now).is_none().then_some(Refusal::Outdated)
+            }
+        };
+        refusal.map_or(Ok(()), Err)
+    }
+
+    pub(crate) fn apply(&mut self, change: &AccessChange) {
+        match change.clone() {
+            AccessChange::Grant { name, role, token } => drop(self.tokens.insert(token, (name, role))),
+            AccessChange::RevokeToken { name } => {
+                self.root_revoked |= name == ROOT_TOKEN;
+                self.tokens =
+                    self.tokens.clone().into_iter().filter(|(_, (other, _))| *other != name).collect();
+            }
+            AccessChange::RevokePeer(peer) => drop(self.revoked.insert(peer)),
+            AccessChange::Invite { ticket, invitation, now } => {
+                let open = self.invitations.clone().into_iter().filter(|(_, open)| now < open.expires);
+                self.invitations = open.chain([(ticket, invitation)]).collect();
+            }
+            AccessChange::Redeem { ticket, .. } => drop(self.invitations.remove(&ticket)),
+        }
+    }
+}
