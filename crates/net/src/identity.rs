@@ -7,7 +7,10 @@ use std::fmt;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose, SanType};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose, SanType,
+    SignatureAlgorithm,
+};
 use rustls::client::{Resumption, verify_server_name};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::kx_group;
@@ -19,6 +22,9 @@ use serde::{Deserialize, Serialize};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::PeerId;
+
+/// Every client understands P-256, and it signs and verifies many times faster than P-384.
+const KEYS: &SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 
 #[derive(Debug, thiserror::Error)]
 pub enum IdentityError {
@@ -61,7 +67,7 @@ impl Authority {
         params.distinguished_name.push(DnType::CommonName, "Shardcount cluster");
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEYS)?;
         Ok(Self { certificate: params.self_signed(&key)?.pem(), key: key.serialize_pem() })
     }
 
@@ -76,7 +82,7 @@ impl Authority {
         params.distinguished_name.push(DnType::CommonName, peer.to_string());
         params.subject_alt_names.extend(address.map(SanType::IpAddress));
         params.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEYS)?;
         let certificate = params.signed_by(&key, &issuer)?.pem();
         Ok(Credentials { authority: self.certificate.clone(), certificate, key: key.serialize_pem() })
     }
