@@ -104,12 +104,7 @@ pub fn retain_between(
         unsure.and(&cut);
     }
     if !unsure.is_empty() {
-        let values = Values::read(table, column, symbols, directory, &unsure)?;
-        let bit = |word: &i64| u64::from((lo..=hi).contains(word));
-        let within =
-            values.words().chunks(64).map(|words| words.iter().rev().fold(0, |bits, w| bits << 1 | bit(w)));
-        unsure.narrow(&within.collect::<Vec<_>>());
-        retain(&symbols.null, 0, 0, &mut unsure)?;
+        unsure.narrow(&Values::read(table, column, symbols, directory, &unsure)?.between(lo, hi));
         kept.or(&unsure);
     }
     selection.and(&kept);

@@ -59,6 +59,21 @@ impl Values {
         self.nulls().is_none_or(|nulls| nulls.is_valid(row)).then(|| self.words()[row])
     }
 
+    /// A bit for each row: whether it is in `lo..=hi`, and not NULL.
+    pub fn between(&self, lo: i64, hi: i64) -> Vec<u64> {
+        let words = self.words();
+        let mut bits = BooleanBuffer::collect_bool(words.len(), |row| (lo..=hi).contains(&words[row]));
+        if let Some(nulls) = self.nulls() {
+            bits &= nulls.inner();
+        }
+        bits.bit_chunks().iter_padded().collect()
+    }
+
+    /// About the memory that it takes.
+    pub fn byte_len(&self) -> usize {
+        size_of_val(self.words()) + if let Values::Texts(texts) = self { texts.heap().len() } else { 0 }
+    }
+
     /// Just these rows, in this order.
     pub fn take(&self, rows: &[usize]) -> Result<Values, Error> {
         let words = self.words();

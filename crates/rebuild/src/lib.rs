@@ -1,1 +1,184 @@
+//! A slice's values, wherever they are needed: from this peer's disk, from their holder, or rebuilt.
+//!
+//! This is the only crate that moves raw values between peers, so three invariants rest on it:
+//! - no complete record (1): [`sight`] says who may be sent what, and both ends check it;
+//! - no gathering (2): only the asked columns travel, and of a sparse selection only its rows;
+//! - only like replies are decoded (5): each carries a [`scan::Stamp`], which the asker works out too.
+//!
+//! It guards against accidents, and against a peer that remembers all it is sent. It does not guard
+//! against a member that lies. It knows nothing of SQL, nor of why the values are wanted.
 
+mod cache;
+mod decode;
+mod describe;
+mod gather;
+mod lanes;
+mod repair;
+mod ring;
+mod scan;
+mod show;
+mod sight;
+mod slice;
+
+use std::sync::Arc;
+
+use catalog::{Catalog, CatalogError, View};
+use host::Host;
+use layout::{Slot, StripeId, StripeName, Table};
+use net::{Net, PeerId, Request};
+use serde::{Deserialize, Serialize};
+use store::{Fragment, FragmentError, Store};
+use tokio::sync::Semaphore;
+
+pub use scan::Scan;
+pub use sight::{blind, sees};
+pub use slice::SliceData;
+
+/// How many batches a peer rebuilds at once. With the size of a batch, it bounds their memory.
+const BATCHES_AT_ONCE: usize = 6;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum ReadError {
+    /// Ask another member. The fragments are absent, stale or corrupt.
+    #[error("this peer lacks {} stripes", .0.len())]
+    Missing(Vec<StripeId>),
+    #[error("a stripe has only {reachable} reachable fragments of the 10 that it needs")]
+    TooFew { reachable: u8 },
+    #[error("this peer cannot catch up with the catalog")]
+    Behind,
+    #[error("the table has been dropped")]
+    UnknownTable,
+    /// Ask a peer that [`sees`] these families.
+    #[error("this peer may not see those columns of that slice")]
+    Blind,
+    #[error("the columns are too large to bring to one peer")]
+    TooLarge,
+    /// A bug, or damage that the checksums missed. Nothing was decoded from it.
+    #[error("the request or the symbols contradict the catalog or each other")]
+    Inconsistent,
+}
+
+impl From<CatalogError> for ReadError {
+    fn from(_: CatalogError) -> Self {
+        ReadError::Behind
+    }
+}
+
+impl From<layout::Error> for ReadError {
+    fn from(error: layout::Error) -> Self {
+        match error {
+            layout::Error::TooLarge => ReadError::TooLarge,
+            layout::Error::UnknownLabel => ReadError::Behind,
+            _ => ReadError::Inconsistent,
+        }
+    }
+}
+
+type Result<T, E = ReadError> = std::result::Result<T, E>;
+
+/// A member's own fragments of a scan.
+pub struct Local {
+    pub table: Arc<Table>,
+    pub slot: Slot,
+    /// One for each stripe.
+    pub fragments: Vec<Fragment>,
+}
+
+#[derive(Clone)]
+pub struct Reader {
+    host: Host,
+    net: Net,
+    catalog: Catalog,
+    store: Store,
+    cache: Arc<cache::Cache>,
+    masks: Arc<ring::Masks>,
+    batches: Arc<Semaphore>,
+}
+
+/// A scan that this peer has caught up with, and checked against the catalog.
+#[derive(Clone)]
+struct Context {
+    scan: Scan,
+    view: Arc<View>,
+    table: Arc<Table>,
+}
+
+impl Context {
+    fn of_stripes(&self, stripes: impl IntoIterator<Item = usize>) -> Context {
+        let stripes = stripes.into_iter().map(|stripe| self.scan.stripes[stripe]).collect();
+        Context { scan: Scan { stripes, ..self.scan }, view: self.view.clone(), table: self.table.clone() }
+    }
+}
+
+impl Reader {
+    /// Also serves other peers' readers.
+    pub fn start(host: Host, net: Net, catalog: Catalog, store: Store) -> Reader {
+        let batches = Arc::new(Semaphore::new(BATCHES_AT_ONCE));
+        let reader =
+            Reader { host, net, catalog, store, cache: Arc::default(), masks: Arc::default(), batches };
+        reader.serve(Reader::serve_describe);
+        reader.serve(Reader::serve_lanes);
+        reader.serve(Reader::serve_show);
+        reader.serve(Reader::serve_hop);
+        reader.serve(Reader::serve_mask);
+        reader
+    }
+
+    fn serve<R: Request, F>(&self, handler: fn(Reader, PeerId, R) -> F)
+    where
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        let reader = self.clone();
+        self.net.serve(move |from, request| handler(reader.clone(), from, request));
+    }
+
+    /// This member's fragments of all the stripes. `hint` is a peer that has the scan's snapshot.
+    pub async fn local(&self, scan: &Scan, hint: PeerId) -> Result<Local> {
+        let context = self.context(scan, Some(hint)).await?;
+        let (mut fragments, mut missing) = (Vec::with_capacity(scan.stripes.len()), Vec::new());
+        for (name, fragment) in scan.stripes.iter().zip(self.own_fragments(&context)) {
+            match fragment {
+                Some(fragment) => fragments.push(fragment),
+                None => missing.push(name.id),
+            }
+        }
+        match scan.slot_of(self.net.me()) {
+            Some(slot) if missing.is_empty() => Ok(Local { table: context.table, slot, fragments }),
+            _ => Err(ReadError::Missing(missing)),
+        }
+    }
+
+    /// One fragment, after joining to it whatever `view` says has been committed.
+    pub fn fragment(&self, view: &View, name: &StripeName) -> Result<Fragment> {
+        let extended = |error| {
+            let entries = view.stripe(name.id).and_then(|stripe| stripe.entries(0)).ok_or(error)?;
+            self.store.extend(name.id, entries);
+            self.store.fragment(name)
+        };
+        self.store.fragment(name).or_else(extended).map_err(lacking(name))
+    }
+
+    async fn context(&self, scan: &Scan, hint: Option<PeerId>) -> Result<Context> {
+        let view = self.catalog.view_at(scan.snapshot, hint).await?;
+        let table = view.table_by_id(scan.table).ok_or(ReadError::UnknownTable)?.clone();
+        // A group is forgotten once its stripes have moved, but a query that began earlier may still read it.
+        if view.group(scan.group).is_some_and(|group| group.members != scan.members) {
+            return Err(ReadError::Inconsistent);
+        }
+        Ok(Context { scan: scan.clone(), view, table })
+    }
+
+    /// For each stripe, this peer's fragment if it has that of its slot.
+    fn own_fragments<'a>(&'a self, context: &'a Context) -> impl Iterator<Item = Option<Fragment>> + 'a {
+        let slot = context.scan.slot_of(self.net.me());
+        context.scan.stripes.iter().map(move |name| {
+            let slot = slot?;
+            self.fragment(&context.view, name).ok().filter(|fragment| fragment.slot() == slot)
+        })
+    }
+}
+
+fn lacking(name: &StripeName) -> impl Fn(FragmentError) -> ReadError + use<> {
+    let stripe = name.id;
+    move |_| ReadError::Missing(vec![stripe])
+}

@@ -1,0 +1,130 @@
+//! Asks just enough members, and another whenever one fails, lacks something, stalls or lags.
+//!
+//! A call that has been hedged goes on, as a peer that only seemed frozen may yet be the tenth.
+
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream, SelectAll};
+use futures::{FutureExt, StreamExt};
+use layout::{Slot, SlotSet};
+use net::{Health, Meter, Net, PeerId, Request};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::{Reader, Scan};
+
+/// How long a silent member is waited for, when nobody is left to take its place.
+const GRACE: Duration = Duration::from_secs(1);
+/// How long a member that answers pings is waited for. Its disk may hang.
+const LONGEST_CALL: Duration = Duration::from_secs(60);
+
+/// What the asker knows, and where its traffic is counted.
+#[derive(Clone, Default)]
+pub(crate) struct Errand {
+    /// Members that are thought to be out. They are asked last.
+    pub avoid: SlotSet,
+    pub meter: Meter,
+    /// Repair goes behind queries, and keeps out of their cache.
+    pub repair: bool,
+}
+
+impl Errand {
+    pub fn priority(&self) -> host::Priority {
+        if self.repair { host::Priority::Background } else { host::Priority::Normal }
+    }
+}
+
+enum Event<T> {
+    Stalled,
+    Ended(Option<T>),
+}
+
+impl Reader {
+    pub(crate) fn doubts(&self, scan: &Scan, errand: &Errand, slot: Slot) -> bool {
+        let peer = scan.member(slot);
+        peer != self.net.me() && (errand.avoid.contains(slot) || self.net.health(peer) != Health::Up)
+    }
+
+    /// Sends `request` to `slots` in order, `needed` at first. `accept` takes each reply, and says how
+    /// many more are needed. Returns once that is none, or when nobody is left to ask.
+    pub(crate) async fn gather<R: Request + Clone>(
+        &self,
+        scan: &Scan,
+        errand: &Errand,
+        request: &R,
+        mut slots: Vec<Slot>,
+        mut needed: usize,
+        mut accept: impl FnMut(Slot, R::Reply) -> usize,
+    ) {
+        slots.sort_by_cached_key(|&slot| self.doubts(scan, errand, slot));
+        let (mut unasked, mut calls) = (slots.into_iter(), SelectAll::new());
+        let (started, half) = (Instant::now(), needed / 2);
+        let (mut awaited, mut lagging_at) = (SlotSet::EMPTY, None);
+        while needed > 0 {
+            for slot in unasked.by_ref().take(needed.saturating_sub(awaited.len())) {
+                awaited.insert(slot);
+                let events = watched_call(&self.net, scan.member(slot), request.clone(), &errand.meter);
+                calls.push(events.map(move |event| (slot, event)));
+            }
+            tokio::select! {
+                biased;
+                event = calls.next() => {
+                    let Some((slot, event)) = event else { return };
+                    awaited.remove(slot);
+                    if let Event::Ended(Some(reply)) = event {
+                        let before = std::mem::replace(&mut needed, accept(slot, reply));
+                        // A slow disk or link answers pings. It shows only against the other members.
+                        if before > half && needed <= half {
+                            lagging_at = Some(Instant::now() + started.elapsed().max(self.net.patience()));
+                        }
+                    }
+                }
+                () = sleep_until(lagging_at.unwrap_or(started)), if lagging_at.is_some() => {
+                    (awaited, lagging_at) = (SlotSet::EMPTY, None);
+                }
+            }
+        }
+    }
+}
+
+/// Always ends with [`Event::Ended`], and may say before that the peer has stalled.
+fn watched_call<'a, R: Request>(
+    net: &'a Net,
+    peer: PeerId,
+    request: R,
+    meter: &'a Meter,
+) -> BoxStream<'a, Event<R::Reply>> {
+    let call = patient_call(net, peer, request, meter).boxed();
+    let events = stream::unfold(Some((call, true)), move |state| async move {
+        let (mut call, watching) = state?;
+        tokio::select! {
+            biased;
+            reply = &mut call => Some((Event::Ended(reply), None)),
+            () = net.stalled(peer), if watching => Some((Event::Stalled, Some((call, false)))),
+        }
+    });
+    events.boxed()
+}
+
+/// A call that outlasts a short stall, but never hangs.
+pub(crate) async fn patient_call<R: Request>(
+    net: &Net,
+    peer: PeerId,
+    request: R,
+    meter: &Meter,
+) -> Option<R::Reply> {
+    let lost = async {
+        loop {
+            net.stalled(peer).await;
+            sleep(GRACE).await;
+            if net.health(peer) != Health::Up {
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        reply = net.call_metered(peer, request, meter) => reply.ok(),
+        () = lost => None,
+        () = sleep(LONGEST_CALL) => None,
+    }
+}

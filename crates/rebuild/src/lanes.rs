@@ -1,0 +1,132 @@
+//! A member's symbols as it stores them, for a peer that decodes the family or takes over the slot.
+//!
+//! Every member must send the same lines, so each works out the same [`Pick`] from the same directory.
+
+use std::sync::Arc;
+
+use host::Priority;
+use layout::{ColumnId, Directory, Lane, Part, Symbols};
+use net::{PeerId, Request};
+use pack::{Packed, Selection};
+use serde::{Deserialize, Serialize};
+use store::Fragment;
+
+use crate::scan::{ByStripe, Stamp, Stamped, digest_of};
+use crate::{Reader, Scan};
+
+/// Some columns of one stripe.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Want {
+    pub columns: Vec<ColumnId>,
+    /// `None` for every line.
+    pub rows: Option<Selection>,
+}
+
+/// Which of a lane's symbols travel.
+pub(crate) enum Pick {
+    First(usize),
+    Only(Selection),
+}
+
+impl Pick {
+    /// For a column's three lanes, over the first `zones` zones. A string's bytes can be found only
+    /// from the tags before it in its zone, so a column with a heap travels by whole zones.
+    pub fn of(column: ColumnId, directory: &Directory, zones: usize, rows: Option<&Selection>) -> [Pick; 3] {
+        let lanes = Lane::of(column);
+        let len = |lane| directory.span(lane, 0..zones).len();
+        let Some(rows) = rows else { return lanes.map(|lane| Pick::First(len(lane))) };
+        lanes.map(|lane| {
+            if lane.part == Part::Null || !directory.has_heap(column) {
+                return Pick::Only(rows.clone());
+            }
+            let mut symbols = Selection::none(len(lane));
+            let heap = |zone| directory.span(Lane { column, part: Part::High }, zone..zone + 1);
+            for (number, zone) in directory.zones().take(zones).enumerate() {
+                if !heap(number).is_empty() && rows.count_range(zone.lines) > 0 {
+                    symbols.set_range(directory.span(lane, number..number + 1));
+                }
+            }
+            if lane.part == Part::Low {
+                symbols.or(rows);
+            }
+            Pick::Only(symbols)
+        })
+    }
+
+    pub fn count(&self) -> usize {
+        match self {
+            Pick::First(len) => *len,
+            Pick::Only(symbols) => symbols.count(),
+        }
+    }
+
+    /// The picked symbols, side by side.
+    pub fn take(&self, lane: &Packed) -> Packed {
+        let mut symbols = Vec::new();
+        match self {
+            _ if lane.is_zero() => return Packed::default(),
+            Pick::First(len) if *len == lane.len() => return lane.clone(),
+            Pick::First(len) => lane.decode(0..*len, &mut symbols),
+            Pick::Only(picked) => lane.select(picked, &mut symbols),
+        }
+        Packed::encode(&symbols)
+    }
+
+    /// Undoes [`Pick::take`], with zeros for what was left out.
+    pub fn spread(&self, symbols: &[i64]) -> Packed {
+        let Pick::Only(picked) = self else { return Packed::encode(symbols) };
+        let mut lane = vec![0; picked.len()];
+        picked.ones().zip(symbols).for_each(|(place, &symbol)| lane[place] = symbol);
+        Packed::encode(&lane)
+    }
+}
+
+/// The picked symbols of a fragment's column, or `None` if they cannot be read.
+pub(crate) fn picked(fragment: &Fragment, column: ColumnId, rows: Option<&Selection>) -> Option<Symbols> {
+    if rows.is_some_and(|rows| rows.len() != fragment.lines()) {
+        return None;
+    }
+    let symbols = fragment.symbols(column).ok()?;
+    let [low, high, null] = Pick::of(column, &*fragment.directory().ok()?, fragment.zones(), rows);
+    Some(Symbols::new([low.take(&symbols.low), high.take(&symbols.high), null.take(&symbols.null)]))
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Lanes {
+    pub scan: Scan,
+    /// One for each stripe.
+    pub wants: Arc<Vec<Want>>,
+    pub repair: bool,
+}
+
+impl Request for Lanes {
+    /// By stripe, then by column.
+    type Reply = ByStripe<Vec<Symbols>>;
+    const NAME: &'static str = "rebuild.lanes";
+}
+
+impl Reader {
+    pub(crate) async fn serve_lanes(self, from: PeerId, request: Lanes) -> ByStripe<Vec<Symbols>> {
+        let context = self.context(&request.scan, Some(from)).await?;
+        let (diagonal, mine) = (context.table.schema.diagonal(), context.scan.slot_of(self.net.me()));
+        let columns: Vec<_> = request.wants.iter().flat_map(|want| want.columns.iter().copied()).collect();
+        let families = context.families_of(&columns)?;
+        let may_decode = |slot| families.iter().all(|family| diagonal.may_decode(slot, family));
+        context.check_seat(from, |seat| seat.is_some_and(|slot| seat == mine || may_decode(slot)))?;
+
+        let fragments: Vec<_> = self.own_fragments(&context).collect();
+        let priority = if request.repair { Priority::Background } else { Priority::Urgent };
+        let read = move || {
+            let asked = digest_of(&request);
+            let part = |(fragment, want): (Option<Fragment>, &Want)| {
+                let fragment = fragment?;
+                let columns =
+                    want.columns.iter().map(|&column| picked(&fragment, column, want.rows.as_ref()));
+                let stamp = Stamp::of(request.scan.group, asked, &fragment);
+                Some(Stamped::new(stamp, columns.collect::<Option<_>>()?))
+            };
+            fragments.into_iter().zip(request.wants.iter()).map(part).collect()
+        };
+        Ok(self.host.compute(priority, read).await)
+    }
+}

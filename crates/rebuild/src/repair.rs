@@ -1,0 +1,98 @@
+//! All of one slot's fragment, for a peer that is taking the slot over or has lost its copy.
+//!
+//! The newcomer is sent only what the slot may see anyway: a stand-in rebuilds each of its slices for
+//! it, and it decodes only the families whose parity it will hold. The store checks the result against
+//! the digests from when the pieces were written.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use layout::{ColumnId, Lane, Slot, Symbols};
+use store::Whole;
+
+use crate::decode::Order;
+use crate::describe::{Description, Shape};
+use crate::gather::Errand;
+use crate::lanes::{Lanes, Want};
+use crate::scan::{ByStripe, Stamp, digest_of};
+use crate::show::{Show, Shown};
+use crate::{Context, ReadError, Reader, Result, Scan};
+
+const COLUMNS_AT_ONCE: usize = 4;
+
+impl Reader {
+    /// Copies the fragment from the slot's member in `from`, or else rebuilds it. `from` names one closed
+    /// stripe whole, in the group that holds it now. The catalog must have given this peer the slot.
+    pub async fn rebuild_fragment(&self, from: &Scan, slot: Slot) -> Result<Whole> {
+        assert_eq!(from.stripes.len(), 1, "fragments are repaired one at a time");
+        // The others must know of the move before they can allow it.
+        let scan = Scan { snapshot: from.snapshot.max(self.catalog.view().snapshot()), ..from.clone() };
+        let context = self.context(&scan, None).await?;
+        context.check_seat(self.net.me(), |seat| seat == Some(slot))?;
+        let errand = Errand { repair: true, ..Errand::default() };
+        let Some(Description { directory, manifest: Some(manifest) }) =
+            self.describe(&scan, &errand, true).await?.pop()
+        else {
+            return Err(ReadError::Inconsistent);
+        };
+
+        let shape = Shape::Told(Arc::new(directory.clone()));
+        let columns = context
+            .table
+            .schema
+            .ids()
+            .map(|column| self.repair_column(&context, &errand, &shape, slot, column));
+        let columns: Vec<_> = columns.collect();
+        let columns: Vec<Symbols> = stream::iter(columns).buffered(COLUMNS_AT_ONCE).try_collect().await?;
+        let lanes = context.table.schema.ids().zip(columns).flat_map(|(column, symbols)| {
+            Lane::of(column).into_iter().zip([symbols.low, symbols.high, symbols.null])
+        });
+        Ok(Whole { manifest, slot, directory, lanes: lanes.filter(|(_, lane)| !lane.is_zero()).collect() })
+    }
+
+    async fn repair_column(
+        &self,
+        context: &Context,
+        errand: &Errand,
+        shape: &Shape,
+        slot: Slot,
+        column: ColumnId,
+    ) -> Result<Symbols> {
+        let (scan, schema) = (&context.scan, &context.table.schema);
+        let wants = vec![Want { columns: vec![column], rows: None }];
+        if let Some(copy) = self.copy(scan, errand, shape, slot, wants.clone()).await {
+            return Ok(copy);
+        }
+        let errand = &Errand { avoid: [slot].into_iter().collect(), ..errand.clone() };
+        let (family, shapes) = (schema.column(column).family, vec![shape.clone()]);
+        let target = schema.diagonal().position(family, slot);
+        let Some(slice) = target.slice() else {
+            let order = Order { context: context.clone(), family, target, shapes, wants };
+            return self.rebuild(order, errand, false).await?.concat().pop().ok_or(ReadError::Inconsistent);
+        };
+        let (columns, rows, avoid) = (vec![column], Arc::new(vec![None]), errand.avoid);
+        let request = Show { scan: scan.clone(), slice, columns, rows, excepted: false, avoid, repair: true };
+        match self.show(context, errand, request, &shapes).await?.0.into_iter().flatten().next() {
+            Some(Shown::Lanes(symbols)) => Ok(symbols),
+            _ => Err(ReadError::Inconsistent),
+        }
+    }
+
+    async fn copy(
+        &self,
+        scan: &Scan,
+        errand: &Errand,
+        shape: &Shape,
+        slot: Slot,
+        wants: Vec<Want>,
+    ) -> Option<Symbols> {
+        if scan.member(slot) == self.net.me() || self.doubts(scan, errand, slot) {
+            return None;
+        }
+        let request = Lanes { scan: scan.clone(), wants: Arc::new(wants), repair: true };
+        let expected = Stamp::new(scan.group, slot, digest_of(&request), &scan.stripes[0], shape.lines());
+        let reply: ByStripe<_> =
+            crate::gather::patient_call(&self.net, scan.member(slot), request, &errand.meter).await?;
+        reply.ok()?.pop()??.open(|_| expected)?.pop()
+    }
+}

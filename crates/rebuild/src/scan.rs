@@ -1,0 +1,75 @@
+//! What is to be read, and the proof that a reply is of just that (invariant 5).
+
+use catalog::Members;
+use layout::{Digest, GroupId, Slot, Snapshot, StripeName, TableId};
+use net::PeerId;
+use serde::{Deserialize, Serialize};
+
+/// Some stripes of one group, named exactly.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scan {
+    pub table: TableId,
+    pub group: GroupId,
+    pub members: Members,
+    pub stripes: Vec<StripeName>,
+    pub snapshot: Snapshot,
+}
+
+impl Scan {
+    pub fn digest(&self) -> Digest {
+        digest_of(self)
+    }
+
+    pub fn member(&self, slot: Slot) -> PeerId {
+        self.members[usize::from(slot.0)]
+    }
+
+    pub fn slot_of(&self, peer: PeerId) -> Option<Slot> {
+        Slot::all().find(|&slot| self.member(slot) == peer)
+    }
+}
+
+pub(crate) fn digest_of(message: &impl Serialize) -> Digest {
+    Digest::EMPTY.mix_bytes(&postcard::to_stdvec(message).expect("messages are plain data"))
+}
+
+/// Says who read which version of one stripe, for which request.
+///
+/// A member makes it from what its store gave it, and the asker from what the catalog named.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    group: GroupId,
+    slot: Slot,
+    digest: Digest,
+}
+
+impl Stamp {
+    pub fn new(group: GroupId, slot: Slot, request: Digest, name: &StripeName, lines: usize) -> Stamp {
+        let read = [name.id.0, name.appends.into(), name.digest.0, lines as u64];
+        Stamp { group, slot, digest: read.into_iter().fold(request, Digest::mix) }
+    }
+
+    pub fn of(group: GroupId, request: Digest, fragment: &store::Fragment) -> Stamp {
+        Stamp::new(group, fragment.slot(), request, fragment.name(), fragment.lines())
+    }
+}
+
+/// One stripe's part of a reply. The only way to its content is past the stamp.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Stamped<T> {
+    stamp: Stamp,
+    content: T,
+}
+
+impl<T> Stamped<T> {
+    pub fn new(stamp: Stamp, content: T) -> Self {
+        Stamped { stamp, content }
+    }
+
+    pub fn open(self, expected: impl FnOnce(&T) -> Stamp) -> Option<T> {
+        (self.stamp == expected(&self.content)).then_some(self.content)
+    }
+}
+
+/// A reply by stripe. A member leaves out the stripes that it lacks, and serves the others.
+pub(crate) type ByStripe<T> = crate::Result<Vec<Option<Stamped<T>>>>;

@@ -1,0 +1,279 @@
+//! Shows a peer one family of one slice: its holder does, or else a stand-in that rebuilds it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use host::Priority;
+use layout::{ColumnId, Slice, Slot, Symbols, Values};
+use net::{PeerId, Request};
+use pack::Selection;
+use serde::{Deserialize, Serialize};
+
+use crate::decode::Order;
+use crate::describe::Shape;
+use crate::gather::Errand;
+use crate::lanes::{Want, picked};
+use crate::scan::{Stamp, Stamped, digest_of};
+use crate::{Context, ReadError, Reader, Result, Scan};
+
+/// From one line in this many, whole lanes travel as they are stored, and are worth keeping.
+const DENSE: usize = 4;
+
+pub(crate) fn is_dense(rows: &Selection) -> bool {
+    rows.count() * DENSE >= rows.len()
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Show {
+    pub scan: Scan,
+    pub slice: Slice,
+    /// Of one family.
+    pub columns: Vec<ColumnId>,
+    /// One for each stripe: `None` for whole lanes.
+    pub rows: Arc<Vec<Option<Selection>>>,
+    /// The asker's expression names every family: the exception to invariant 1.
+    pub excepted: bool,
+    pub avoid: layout::SlotSet,
+    pub repair: bool,
+}
+
+/// One column of one stripe.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Shown {
+    Lanes(Symbols),
+    /// Just the rows that were asked for.
+    Rows(Values),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Showing {
+    /// By stripe, then by column.
+    stripes: Vec<Option<Stamped<Vec<Shown>>>>,
+    /// What rebuilding them cost.
+    network_bytes: u64,
+}
+
+impl Request for Show {
+    type Reply = Result<Showing>;
+    const NAME: &'static str = "rebuild.show";
+}
+
+impl Reader {
+    /// The columns by stripe, and whether any were rebuilt. `shapes` has one for each stripe.
+    pub(crate) async fn show(
+        &self,
+        context: &Context,
+        errand: &Errand,
+        request: Show,
+        shapes: &[Shape],
+    ) -> Result<(Vec<Vec<Shown>>, bool)> {
+        let (scan, schema) = (&context.scan, &context.table.schema);
+        let (diagonal, family) = (schema.diagonal(), schema.column(request.columns[0]).family);
+        let holder = diagonal.holder(family, request.slice);
+        // Batches are spread over the stand-ins, and one that is asked again finds the same cache.
+        let mut slots = diagonal.parity_slots(family).to_vec();
+        slots.rotate_left((scan.stripes[0].id.0 as usize + usize::from(request.slice.0)) % layout::PARITY);
+        slots.retain(|&slot| diagonal.may_decode(slot, family));
+        slots.sort_by_key(|&slot| scan.member(slot) != self.net.me());
+        let by_ring = slots.is_empty();
+        if !(by_ring && self.doubts(scan, errand, holder)) {
+            slots.insert(0, holder);
+        }
+
+        let asked = digest_of(&request);
+        let mut found: Vec<Option<Vec<Shown>>> = shapes.iter().map(|_| None).collect();
+        let (mut rebuilt, mut failure) = (false, ReadError::TooFew { reachable: 0 });
+        let mut accept = |slot: Slot, reply: Result<Showing>| {
+            let showing = reply.unwrap_or_else(|error| {
+                failure = error;
+                Showing { stripes: Vec::new(), network_bytes: 0 }
+            });
+            errand.meter.add(showing.network_bytes);
+            for (stripe, part) in showing.stripes.into_iter().take(shapes.len()).enumerate() {
+                let expected =
+                    Stamp::new(scan.group, slot, asked, &scan.stripes[stripe], shapes[stripe].lines());
+                let shown = part.and_then(|part| part.open(|_| expected));
+                if found[stripe].is_none() {
+                    found[stripe] = shown.filter(|shown| shown.len() == request.columns.len());
+                    rebuilt |= found[stripe].is_some() && slot != holder;
+                }
+            }
+            // A stand-in that found too few has asked all 14. Another would only find the same.
+            usize::from(
+                found.iter().any(Option::is_none) && !matches!(failure, ReadError::TooFew { reachable: 1.. }),
+            )
+        };
+        let from_members = self.gather(scan, errand, &request, slots, 1, &mut accept);
+        if !by_ring {
+            from_members.await;
+        } else {
+            tokio::select! {
+                biased;
+                () = from_members => {}
+                () = self.net.stalled(scan.member(holder)) => {}
+            }
+        }
+        match found.into_iter().collect() {
+            Some(found) => Ok((found, rebuilt)),
+            None if by_ring => Ok((self.stand_in(context, errand, &request, shapes, true).await?, true)),
+            None => Err(failure),
+        }
+    }
+
+    pub(crate) async fn serve_show(self, from: PeerId, request: Show) -> Result<Showing> {
+        let context = self.context(&request.scan, Some(from)).await?;
+        let (diagonal, families) = (context.table.schema.diagonal(), context.families_of(&request.columns)?);
+        let (Some(family), 1, Some(slot)) =
+            (families.iter().next(), families.len(), context.scan.slot_of(self.net.me()))
+        else {
+            return Err(ReadError::Inconsistent);
+        };
+        if request.rows.len() != request.scan.stripes.len() || usize::from(request.slice.0) >= layout::DATA {
+            return Err(ReadError::Inconsistent);
+        }
+        if !request.excepted {
+            context.check_sight(from, request.slice, families)?;
+        }
+        let (asked, group) = (digest_of(&request), request.scan.group);
+        let errand = Errand { avoid: request.avoid, repair: request.repair, ..Errand::default() };
+
+        let stripes = if slot == diagonal.holder(family, request.slice) {
+            let fragments: Vec<_> = self.own_fragments(&context).collect();
+            let read = move || {
+                let part = |(fragment, rows): (Option<store::Fragment>, &Option<Selection>)| {
+                    let fragment = fragment?;
+                    let shown =
+                        request.columns.iter().map(|&column| read_own(&context, &fragment, column, rows));
+                    Some(Stamped::new(Stamp::of(group, asked, &fragment), shown.collect::<Option<_>>()?))
+                };
+                fragments.into_iter().zip(request.rows.iter()).map(part).collect()
+            };
+            self.host.compute(if errand.repair { Priority::Background } else { Priority::Urgent }, read).await
+        } else if diagonal.may_decode(slot, family) {
+            let shapes: Vec<_> =
+                self.shapes(&context, &errand, |_| true).await?.into_iter().flatten().collect();
+            let stripes = self.stand_in(&context, &errand, &request, &shapes, from == self.net.me()).await?;
+            let stamps = request.scan.stripes.iter().zip(&shapes);
+            let stamps = stamps.map(|(name, shape)| Stamp::new(group, slot, asked, name, shape.lines()));
+            stamps.zip(stripes).map(|(stamp, shown)| Some(Stamped::new(stamp, shown))).collect()
+        } else {
+            return Err(ReadError::Blind);
+        };
+        Ok(Showing { stripes, network_bytes: errand.meter.total() })
+    }
+
+    /// Rebuilds the slice here. For another peer, it is then cut down to the rows that were asked for.
+    async fn stand_in(
+        &self,
+        context: &Context,
+        errand: &Errand,
+        request: &Show,
+        shapes: &[Shape],
+        for_self: bool,
+    ) -> Result<Vec<Vec<Shown>>> {
+        let fits =
+            |(rows, shape): (&Option<Selection>, &Shape)| rows.iter().all(|rows| rows.len() == shape.lines());
+        if !request.rows.iter().zip(shapes).all(fits) {
+            return Err(ReadError::Inconsistent);
+        }
+        let stripes = self.rebuild_slice(context, errand, request, shapes).await?;
+        if for_self || request.rows.iter().all(Option::is_none) {
+            return Ok(stripes
+                .into_iter()
+                .map(|columns| columns.into_iter().map(Shown::Lanes).collect())
+                .collect());
+        }
+        let (table, request, shapes) = (context.table.clone(), request.clone(), shapes.to_vec());
+        let cut = move || {
+            let stripe = |(stripe, columns): (usize, Vec<Symbols>)| {
+                let show = |(symbols, &column)| match &request.rows[stripe] {
+                    None => Ok(Shown::Lanes(symbols)),
+                    Some(rows) => Ok(Shown::Rows(Values::read(
+                        &table,
+                        column,
+                        &symbols,
+                        &*shapes[stripe].directory()?,
+                        rows,
+                    )?)),
+                };
+                columns.into_iter().zip(&request.columns).map(show).collect()
+            };
+            stripes.into_iter().enumerate().map(stripe).collect()
+        };
+        self.host.compute(errand.priority(), cut).await
+    }
+
+    /// By stripe, then by column: from the cache, from another query's rebuild, or rebuilt now.
+    async fn rebuild_slice(
+        &self,
+        context: &Context,
+        errand: &Errand,
+        request: &Show,
+        shapes: &[Shape],
+    ) -> Result<Vec<Vec<Symbols>>> {
+        let target = request.slice.position();
+        let key = |stripe: usize, column: ColumnId| (context.scan.stripes[stripe], target, column);
+        let keys_of = |stripe| request.columns.iter().map(move |&column| (key(stripe, column), stripe));
+        let (mut have, mut claims) = (BTreeMap::new(), BTreeMap::new());
+        let mut lacking: BTreeMap<usize, Vec<ColumnId>> = BTreeMap::new();
+        for (key, stripe) in (0..shapes.len()).flat_map(keys_of).collect::<BTreeMap<_, _>>() {
+            let cached = match self.cache.get(&key) {
+                None if request.rows[stripe].is_none() && !errand.repair => {
+                    self.cache.get_or_claim(key).await.map_err(|claim| claims.insert(key, claim)).ok()
+                }
+                cached => cached,
+            };
+            match cached {
+                Some(symbols) => drop(have.insert(key, symbols)),
+                None => lacking.entry(stripe).or_default().push(key.2),
+            }
+        }
+        if !lacking.is_empty() {
+            let want = |(&stripe, columns): (&usize, &Vec<_>)| Want {
+                columns: columns.clone(),
+                rows: request.rows[stripe].clone(),
+            };
+            let order = Order {
+                context: context.of_stripes(lacking.keys().copied()),
+                family: context.table.schema.column(request.columns[0]).family,
+                target,
+                shapes: lacking.keys().map(|&stripe| shapes[stripe].clone()).collect(),
+                wants: lacking.iter().map(want).collect(),
+            };
+            let rebuilt = self.rebuild(order, errand, request.excepted).await?;
+            for ((stripe, columns), symbols) in lacking.into_iter().zip(rebuilt) {
+                have.extend(columns.into_iter().map(|column| key(stripe, column)).zip(symbols));
+            }
+            claims.into_iter().for_each(|(key, claim)| claim.fulfil(&have[&key]));
+        }
+        Ok((0..shapes.len())
+            .map(|stripe| keys_of(stripe).map(|(key, _)| have[&key].clone()).collect())
+            .collect())
+    }
+
+    /// Rebuilds a position here, in the only way that the table's families allow.
+    pub(crate) async fn rebuild(
+        &self,
+        order: Order,
+        errand: &Errand,
+        excepted: bool,
+    ) -> Result<Vec<Vec<Symbols>>> {
+        // Repair is throttled by its caller, and must not hold a turn while it waits behind queries.
+        let _turn = if errand.repair { None } else { self.batches.acquire().await.ok() };
+        match order.context.table.schema.diagonal().families() {
+            2 => self.ring(order, errand, excepted).await,
+            _ => self.decode(order, errand).await,
+        }
+    }
+}
+
+fn read_own(
+    context: &Context,
+    fragment: &store::Fragment,
+    column: ColumnId,
+    rows: &Option<Selection>,
+) -> Option<Shown> {
+    let Some(rows) = rows else { return picked(fragment, column, None).map(Shown::Lanes) };
+    let (symbols, directory) = (fragment.symbols(column).ok()?, fragment.directory().ok()?);
+    Values::read(&context.table, column, &symbols, &directory, rows).ok().map(Shown::Rows)
+}

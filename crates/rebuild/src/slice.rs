@@ -1,0 +1,238 @@
+//! Brings some columns of one slice within this peer's reach.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use layout::{ColumnId, Directory, Family, Slice, SlotSet, Symbols, Table, Type, Values};
+use net::Meter;
+use pack::Selection;
+
+use crate::describe::Shape;
+use crate::gather::Errand;
+use crate::show::{Show, Shown, is_dense};
+use crate::{BATCHES_AT_ONCE, Context, ReadError, Reader, Result, Scan, lacking};
+
+/// A batch ends at this many stripes, or once it has this many symbols. A stand-in receives ten times those.
+pub(crate) const BATCH_STRIPES: usize = 64;
+const BATCH_SYMBOLS: usize = 1 << 17;
+/// A string's heap is not known before it is read. This is a guess at its symbols.
+const STRING_SYMBOLS: usize = 3;
+/// The most that one call may bring here.
+const MOST_BYTES: usize = 128 << 20;
+
+/// Some columns of one slice. Its methods block, so call them on the compute pool.
+pub struct SliceData {
+    table: Arc<Table>,
+    slice: Slice,
+    shapes: Vec<Option<Shape>>,
+    /// What is not on this peer's disk.
+    fetched: BTreeMap<(usize, ColumnId), Shown>,
+    /// The rows that were asked for, of the stripes of which only those travelled.
+    sparse: BTreeMap<usize, Selection>,
+    rebuilt: bool,
+}
+
+impl Reader {
+    /// Gets `rows` of `columns`, with one selection for each stripe. Members in `avoid` are asked last.
+    pub async fn slice(
+        &self,
+        scan: &Scan,
+        slice: Slice,
+        columns: &[ColumnId],
+        rows: &[Selection],
+        avoid: SlotSet,
+        meter: &Meter,
+    ) -> Result<SliceData> {
+        let context = self.context(scan, None).await?;
+        let (diagonal, families) = (context.table.schema.diagonal(), context.families_of(columns)?);
+        let excepted = families == diagonal.all();
+        if !excepted {
+            context.check_sight(self.net.me(), slice, families)?;
+        }
+        if rows.len() != scan.stripes.len() {
+            return Err(ReadError::Inconsistent);
+        }
+        let errand = Errand { avoid, meter: meter.clone(), repair: false };
+        let shapes = self.shapes(&context, &errand, |stripe| !rows[stripe].is_empty()).await?;
+        let (table, fetched, sparse) = (context.table.clone(), BTreeMap::new(), BTreeMap::new());
+        let mut data = SliceData { table, slice, shapes, fetched, sparse, rebuilt: false };
+
+        let mut batches = Vec::new();
+        for family in families.iter() {
+            batches.extend(data.plan(family, columns, rows, excepted));
+        }
+        let fetches: Vec<_> =
+            batches.iter().map(|batch| data.fetch(self, &context, &errand, batch, excepted)).collect();
+        let mut fetches = stream::iter(fetches).buffer_unordered(BATCHES_AT_ONCE);
+        let (mut fetched, mut rebuilt, mut bytes) = (BTreeMap::new(), false, 0);
+        while let Some(outcome) = fetches.next().await {
+            let (batch, stripes, was_rebuilt) = outcome?;
+            rebuilt |= was_rebuilt;
+            for (&stripe, shown) in batch.stripes.iter().zip(stripes) {
+                bytes += shown.iter().map(byte_len).sum::<usize>();
+                fetched.extend(batch.columns.iter().map(|&column| (stripe, column)).zip(shown));
+            }
+            if bytes > MOST_BYTES {
+                return Err(ReadError::TooLarge);
+            }
+        }
+        drop(fetches);
+        Ok(SliceData { fetched, rebuilt, ..data })
+    }
+}
+
+fn byte_len(shown: &Shown) -> usize {
+    match shown {
+        Shown::Lanes(symbols) => symbols.byte_len(),
+        Shown::Rows(values) => values.byte_len(),
+    }
+}
+
+/// Columns of one family, of stripes that are fetched together.
+struct Batch {
+    columns: Vec<ColumnId>,
+    stripes: Vec<usize>,
+}
+
+impl SliceData {
+    /// Cuts what this peer does not hold of a family into batches, and notes which stripes are sparse.
+    fn plan(
+        &mut self,
+        family: Family,
+        columns: &[ColumnId],
+        rows: &[Selection],
+        excepted: bool,
+    ) -> Vec<Batch> {
+        let schema = &self.table.schema;
+        let columns: Vec<_> =
+            columns.iter().copied().filter(|&id| schema.column(id).family == family).collect();
+        let width = |&id: &ColumnId| if schema.column(id).ty == Type::Varchar { STRING_SYMBOLS } else { 1 };
+        let width: usize = columns.iter().map(width).sum();
+        let (mut batches, mut symbols): (Vec<Batch>, _) = (Vec::new(), 0);
+        for (stripe, rows) in rows.iter().enumerate() {
+            let Some(shape) = &self.shapes[stripe] else { continue };
+            if self.own(stripe, family).is_some() || rows.is_empty() {
+                continue;
+            }
+            let mut lines = shape.lines();
+            // The exception to invariant 1 covers the rows that were asked for, and no others.
+            if excepted || !is_dense(rows) {
+                self.sparse.insert(stripe, Selection::from_words(rows.words().to_vec(), lines));
+                lines = rows.count();
+            }
+            match batches.last_mut() {
+                Some(last) if last.stripes.len() < BATCH_STRIPES && symbols < BATCH_SYMBOLS => {
+                    last.stripes.push(stripe)
+                }
+                _ => {
+                    batches.push(Batch { columns: columns.clone(), stripes: vec![stripe] });
+                    symbols = 0;
+                }
+            }
+            symbols += lines * width;
+        }
+        batches
+    }
+
+    async fn fetch<'b>(
+        &self,
+        reader: &Reader,
+        context: &Context,
+        errand: &Errand,
+        batch: &'b Batch,
+        excepted: bool,
+    ) -> Result<(&'b Batch, Vec<Vec<Shown>>, bool)> {
+        let context = context.of_stripes(batch.stripes.iter().copied());
+        let shapes: Vec<_> = batch.stripes.iter().filter_map(|&stripe| self.shapes[stripe].clone()).collect();
+        let request = Show {
+            scan: context.scan.clone(),
+            slice: self.slice,
+            columns: batch.columns.clone(),
+            rows: Arc::new(batch.stripes.iter().map(|stripe| self.sparse.get(stripe).cloned()).collect()),
+            excepted,
+            avoid: errand.avoid,
+            repair: false,
+        };
+        let (stripes, rebuilt) = reader.show(&context, errand, request, &shapes).await?;
+        Ok((batch, stripes, rebuilt))
+    }
+
+    /// This peer's fragment of the stripe, if it stores this slice of the family.
+    fn own(&self, stripe: usize, family: Family) -> Option<&store::Fragment> {
+        let Some(Shape::Own(fragment)) = &self.shapes[stripe] else { return None };
+        (fragment.slot() == self.table.schema.diagonal().holder(family, self.slice)).then_some(fragment)
+    }
+
+    /// Whether any of it was rebuilt, now or earlier.
+    pub fn rebuilt(&self) -> bool {
+        self.rebuilt
+    }
+
+    /// Of a stripe in which rows were asked for. It may have more zones than were named.
+    pub fn directory(&self, stripe: usize) -> Result<Arc<Directory>> {
+        self.shapes[stripe].as_ref().ok_or(ReadError::Inconsistent)?.directory()
+    }
+
+    /// `rows` must be among those that were asked for.
+    pub fn values(&self, stripe: usize, column: ColumnId, rows: &Selection) -> Result<Values> {
+        match self.fetched.get(&(stripe, column)) {
+            Some(Shown::Rows(values)) => self.among(stripe, values, rows),
+            _ if rows.is_empty() => Ok(Values::read(
+                &self.table,
+                column,
+                &Symbols::default(),
+                &Directory::default(),
+                &Selection::none(0),
+            )?),
+            _ => Ok(Values::read(
+                &self.table,
+                column,
+                &self.symbols(stripe, column)?,
+                &*self.directory(stripe)?,
+                rows,
+            )?),
+        }
+    }
+
+    /// Deselects the rows whose value is NULL or outside `lo..=hi`.
+    pub fn retain_between(
+        &self,
+        stripe: usize,
+        column: ColumnId,
+        lo: i64,
+        hi: i64,
+        rows: &mut Selection,
+    ) -> Result<()> {
+        match self.fetched.get(&(stripe, column)) {
+            Some(Shown::Rows(values)) => rows.narrow(&self.among(stripe, values, rows)?.between(lo, hi)),
+            _ if rows.is_empty() => {}
+            _ => {
+                let (symbols, directory) = (self.symbols(stripe, column)?, self.directory(stripe)?);
+                layout::retain_between(&self.table, column, &symbols, &directory, lo, hi, rows)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn symbols(&self, stripe: usize, column: ColumnId) -> Result<Symbols> {
+        if let Some(Shown::Lanes(symbols)) = self.fetched.get(&(stripe, column)) {
+            return Ok(symbols.clone());
+        }
+        let fragment =
+            self.own(stripe, self.table.schema.column(column).family).ok_or(ReadError::Inconsistent)?;
+        fragment.symbols(column).map_err(lacking(fragment.name()))
+    }
+
+    /// Picks `rows` out of the values of all the rows that were asked for.
+    fn among(&self, stripe: usize, values: &Values, rows: &Selection) -> Result<Values> {
+        let asked = self.sparse.get(&stripe).filter(|asked| asked.count() == values.len());
+        let places = asked.ok_or(ReadError::Inconsistent)?.ones().enumerate();
+        let places: Vec<_> =
+            places.filter(|&(_, line)| rows.contains(line)).map(|(place, _)| place).collect();
+        if places.len() != rows.count() {
+            return Err(ReadError::Inconsistent);
+        }
+        Ok(values.take(&places)?)
+    }
+}
