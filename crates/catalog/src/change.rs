@@ -129,6 +129,7 @@ impl Holdings {
                 table,
                 group,
                 moving_to: None,
+                moves: 0,
                 closed: false,
                 summary: *summary,
                 first: entry.snapshot,
@@ -156,6 +157,7 @@ impl Holdings {
         let to = target.map_or(from, |target| self.groups[&target].members);
         let stripe = self.stripe(id);
         stripe.moving_to = target;
+        stripe.moves += 1;
         stripe.arrived = SlotSet::default();
         for (leaving, coming) in crate::seats(&from).zip(crate::seats(&to)).filter(|(a, b)| a != b) {
             for seat in [leaving, coming] {

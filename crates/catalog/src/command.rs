@@ -40,6 +40,10 @@ pub enum Command {
         peer: PeerId,
         draining: bool,
     },
+    SetFull {
+        peer: PeerId,
+        full: bool,
+    },
     /// Forgets a peer that is in no group.
     Remove {
         peer: PeerId,
@@ -61,6 +65,8 @@ pub enum Command {
         stripe: StripeId,
         group: GroupId,
         peer: PeerId,
+        /// The stripe's count of moves. What arrived for a move that was abandoned may have been deleted since.
+        moves: u32,
     },
 
     /// Gives [`Outcome::Group`]: an open group, as like `group` as may be, whose members are all up and not

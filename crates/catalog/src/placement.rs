@@ -47,6 +47,11 @@ impl View {
         self.target(stripe, without).is_some_and(|target| target != heading)
     }
 
+    /// Whether there are peers enough for [`Command::Succeed`](crate::Command::Succeed).
+    pub fn can_succeed(&self, home: &Group, without: &[PeerId]) -> bool {
+        self.variant(home, without, &[]).is_some()
+    }
+
     fn is_eligible(&self, peer: PeerId) -> bool {
         self.peer(peer).is_some_and(|peer| peer.is_eligible())
     }

@@ -43,14 +43,16 @@ pub struct PeerInfo {
     /// Peers that may fail together have the same domain.
     pub domain: String,
     pub up: bool,
-    /// Takes no new slot and no vote: it is leaving, or its disk is full or failing.
+    /// Takes no new slot and no vote: it is leaving.
     pub draining: bool,
+    /// Likewise, for as long as its disk is full or failing.
+    pub full: bool,
 }
 
 impl PeerInfo {
     /// Whether the peer may be given a new slot or a vote.
     pub fn is_eligible(&self) -> bool {
-        self.up && !self.draining
+        self.up && !self.draining && !self.full
     }
 }
 
@@ -95,6 +97,8 @@ pub struct Stripe {
     pub table: TableId,
     pub group: GroupId,
     pub moving_to: Option<GroupId>,
+    /// How often `moving_to` has been set or cleared.
+    pub moves: u32,
     pub closed: bool,
     pub summary: Summary,
     pub first: Snapshot,

@@ -156,6 +156,10 @@ impl Store {
         self.0.index.lock().stripes.keys().copied().collect()
     }
 
+    pub fn has_any_of(&self, stripe: StripeId) -> bool {
+        self.0.index.lock().stripes.contains_key(&stripe)
+    }
+
     /// Whether the named appends are here, as far as is known without reading them.
     pub fn holds(&self, name: &StripeName) -> bool {
         match self.0.index.lock().stripes.get(&name.id) {

@@ -76,10 +76,10 @@ impl State {
         self.update_group(id, |group| group.floor = group.floor.max(floor))
     }
 
-    pub(super) fn holds(&mut self, id: StripeId, group: GroupId, peer: PeerId) -> Decision {
+    pub(super) fn holds(&mut self, id: StripeId, group: GroupId, peer: PeerId, moves: u32) -> Decision {
         let slot = self.group(group)?.slot_of(peer).ok_or(Refusal::Outdated)?;
         let stripe = self.stripe(id)?;
-        let (source, arriving) = (stripe.group, stripe.moving_to == Some(group));
+        let (source, arriving) = (stripe.group, stripe.moving_to == Some(group) && stripe.moves == moves);
         if !stripe.closed || !(arriving || source == group) {
             return Err(Refusal::Outdated);
         }

@@ -73,7 +73,7 @@ impl State {
             .collect();
         turns.sort_by(|a, b| (a.0 * b.1).cmp(&(b.0 * a.1)));
         for ((id, Applicant { address, domain }), (_, _, cell)) in waiting.into_iter().zip(turns) {
-            let peer = PeerInfo { id, address, cell, domain, up: true, draining: false };
+            let peer = PeerInfo { id, address, cell, domain, up: true, draining: false, full: false };
             self.change_common(CommonChange::Peer(Arc::new(peer)));
         }
         self.common.cells.clone().keys().for_each(|&cell| self.form_homes(cell));

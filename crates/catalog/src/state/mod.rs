@@ -94,11 +94,12 @@ impl State {
             Command::SetDraining { peer, draining } => {
                 self.update_peer(peer, |peer| peer.draining = draining)
             }
+            Command::SetFull { peer, full } => self.update_peer(peer, |peer| peer.full = full),
             Command::Remove { peer } => self.remove_peer(peer),
             Command::Commit(commit) => self.commit(commit),
             Command::CloseStripe { stripe } => self.close_stripe(stripe),
             Command::RaiseFloor { group, floor } => self.raise_floor(group, floor),
-            Command::Holds { stripe, group, peer } => self.holds(stripe, group, peer),
+            Command::Holds { stripe, group, peer, moves } => self.holds(stripe, group, peer, moves),
             Command::Detour { group, without, held } => self.detour(group, &without, &held),
             Command::CloseGroup { group } => self.close_detour(group),
             Command::Succeed { group, without } => self.succeed(group, &without),
