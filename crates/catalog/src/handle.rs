@@ -71,6 +71,10 @@ impl Catalog {
         false
     }
 
+    pub fn voters(&self) -> Vec<PeerId> {
+        Vec::new()
+    }
+
     pub fn leader(&self) -> Option<PeerId> {
         None
     }

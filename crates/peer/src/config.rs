@@ -28,10 +28,23 @@ pub struct Settings {
     pub catalog: catalog::Settings,
     /// How long a peer may be away before its fragments are rebuilt on others.
     pub grace_ms: u64,
+    /// A stripe is closed at this age, however small.
+    pub stripe_age_ms: u64,
+    /// Every fragment is read and checked once in this time.
+    pub scrub_ms: u64,
+    /// A fragment that has moved away is kept until no query has read it for this long.
+    pub linger_ms: u64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { catalog: catalog::Settings::default(), grace_ms: 15 * 60 * 1000 }
+        const MINUTE: u64 = 60_000;
+        Self {
+            catalog: catalog::Settings::default(),
+            grace_ms: 15 * MINUTE,
+            stripe_age_ms: 30 * MINUTE,
+            scrub_ms: 24 * 60 * MINUTE,
+            linger_ms: 5 * MINUTE,
+        }
     }
 }

@@ -5,7 +5,11 @@ mod access;
 mod append;
 mod config;
 mod error;
+mod membership;
 mod metrics;
+mod status;
+mod upkeep;
+mod warden;
 
 use std::io;
 use std::sync::Arc;
@@ -14,12 +18,15 @@ use catalog::{Catalog, View};
 use host::Host;
 use layout::Table;
 use net::Net;
+use rebuild::Reader;
 use store::Store;
 
 pub use access::Role;
 pub use append::Ack;
 pub use config::{Config, Settings};
 pub use error::Error;
+pub use membership::Seats;
+pub use status::Status;
 
 #[derive(Clone)]
 pub struct Peer(Arc<Parts>);
@@ -30,6 +37,7 @@ struct Parts {
     net: Net,
     catalog: Catalog,
     store: Store,
+    reader: Reader,
     writer: append::Writer,
     metrics: metrics::Metrics,
 }
@@ -43,15 +51,20 @@ impl Peer {
         append::serve_pieces(&net, store.clone());
         let catalog = catalog::Config { domain, seeds, settings: settings.catalog };
         let catalog = Catalog::start(catalog, host.clone(), net.clone()).await?;
+        let reader = Reader::start(host.clone(), net.clone(), catalog.clone(), store.clone());
         let peer = Self(Arc::new(Parts {
             config,
             host,
             net,
             catalog,
             store,
+            reader,
             writer: append::Writer::default(),
             metrics: metrics::Metrics::default(),
         }));
+        peer.serve_status();
+        peer.start_upkeep();
+        peer.start_warden();
         Ok(peer)
     }
 

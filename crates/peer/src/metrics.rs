@@ -16,6 +16,7 @@ pub(crate) struct Metrics {
     pub statements: Requests,
     pub rows_appended: Counter,
     pub append_hedges: Counter,
+    pub fragments_repaired: Counter,
 }
 
 pub(crate) struct Requests {
@@ -49,6 +50,7 @@ impl Peer {
         let counters = [
             ("rows_appended", "Rows acknowledged by this peer", metrics.rows_appended.get()),
             ("append_hedges", "Appends sent to a further group", metrics.append_hedges.get()),
+            ("fragments_repaired", "Fragments copied or rebuilt here", metrics.fragments_repaired.get()),
             ("fragments_damaged", "Fragments found damaged here", usage.damaged),
             ("peer_sent_bytes", "Bytes sent to other peers", traffic.bytes_sent),
             ("peer_received_bytes", "Bytes received from other peers", traffic.bytes_received),

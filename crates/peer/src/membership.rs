@@ -1,0 +1,47 @@
+//! Taking a peer out of the cluster. The operator only marks it; its cell's warden and members do the moving.
+
+use catalog::{Command, Outcome};
+use net::PeerId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Peer};
+
+/// What a peer still has a seat in. Once both are 0 it can be switched off at no cost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seats {
+    pub groups: usize,
+    pub stripes: usize,
+}
+
+impl Peer {
+    /// Starts or stops moving a peer's fragments to others. Call it again to see how far it has got.
+    pub async fn drain(&self, peer: PeerId, draining: bool) -> Result<Seats, Error> {
+        let view = self.fresh_view().await?;
+        let unknown = || Error::BadRequest(format!("there is no peer {peer}; check the id"));
+        let info = view.peer(peer).ok_or_else(unknown)?;
+        if info.draining != draining {
+            let others = view.peers_of(info.cell).filter(|other| other.id != peer && !other.draining);
+            if draining && others.count() < layout::WIDTH {
+                return Err(Error::BadRequest(format!(
+                    "{peer}'s cell would have under 14 peers; add one first"
+                )));
+            }
+            self.0.catalog.propose(Command::SetDraining { peer, draining }).await?;
+        }
+        let cell = self.0.catalog.cell_view(info.cell, view.snapshot()).await?;
+        let groups: Vec<_> =
+            cell.groups().filter(|group| group.members.contains(&peer)).map(|group| group.id).collect();
+        let stripes = cell.all_stripes().filter(|stripe| groups.contains(&stripe.group)).count();
+        Ok(Seats { groups: groups.len(), stripes })
+    }
+
+    /// Forgets a peer that has been drained.
+    pub async fn remove(&self, peer: PeerId) -> Result<(), Error> {
+        match self.0.catalog.propose(Command::Remove { peer }).await?.1 {
+            Outcome::Refused(_) => {
+                Err(Error::BadRequest(format!("{peer} still holds fragments; drain it first")))
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! The state of the cluster, found by asking: one peer of each cell asks its cell's peers what they lack.
+//!
+//! The catalog cannot say, since a peer that came back with an old or empty disk looks the same there. Whatever is not
+//! known to be whole now is counted as degraded, because people switch off machines on the word of "0 degraded".
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use catalog::{CellId, View};
+use futures::future::join_all;
+use layout::{PARITY, Snapshot, StripeId};
+use net::{PeerId, Request};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{Error, Peer};
+
+/// How long a peer has to answer, and a peer that asks others.
+const PATIENCE: Duration = Duration::from_secs(1);
+const RELAY_PATIENCE: Duration = Duration::from_millis(2500);
+const RELAYS_TRIED: usize = 2;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Status {
+    pub snapshot: u64,
+    /// The cell of the peer that was asked.
+    pub cell: u32,
+    pub cells: usize,
+    pub groups: usize,
+    pub peers: PeerCounts,
+    pub stripes: StripeCounts,
+    pub catalog: CatalogStatus,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct PeerCounts {
+    pub total: usize,
+    pub up: usize,
+    /// Those that did not answer.
+    pub down: Vec<String>,
+    pub draining: Vec<String>,
+    /// Those whose disks are full or failing.
+    pub full: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StripeCounts {
+    pub total: usize,
+    /// Those that could not survive four more losses. The unreadable ones are among them.
+    pub degraded: usize,
+    pub unreadable: usize,
+    /// Those that not all 14 members have sealed yet.
+    pub unsealed: usize,
+    pub moving: usize,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct CatalogStatus {
+    pub leader: Option<String>,
+    pub voters: Vec<String>,
+    /// Whether it could survive four more losses.
+    pub robust: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct WhatIsLacking(Snapshot);
+
+impl Request for WhatIsLacking {
+    /// `None` from a peer that cannot see the snapshot yet, and so cannot tell.
+    type Reply = Option<BTreeSet<StripeId>>;
+    const NAME: &'static str = "what is lacking";
+}
+
+#[derive(Serialize, Deserialize)]
+struct SurveyCell(Snapshot);
+
+#[derive(Default, Serialize, Deserialize)]
+struct Survey {
+    silent: Vec<PeerId>,
+    groups: usize,
+    stripes: StripeCounts,
+}
+
+impl Request for SurveyCell {
+    type Reply = Option<Survey>;
+    const NAME: &'static str = "survey cell";
+}
+
+impl Peer {
+    pub(crate) fn serve_status(&self) {
+        let peer = self.clone();
+        self.0.net.serve(move |asker, WhatIsLacking(snapshot)| {
+            let peer = peer.clone();
+            async move { peer.view_soon(snapshot, asker).await.map(|view| peer.lacking(&view)) }
+        });
+        let peer = self.clone();
+        self.0.net.serve(move |asker, SurveyCell(snapshot)| {
+            let peer = peer.clone();
+            async move { Some(peer.survey(&*peer.view_soon(snapshot, asker).await?).await) }
+        });
+    }
+
+    async fn view_soon(&self, snapshot: Snapshot, hint: PeerId) -> Option<std::sync::Arc<View>> {
+        timeout(PATIENCE / 2, self.0.catalog.view_at(snapshot, Some(hint))).await.ok()?.ok()
+    }
+
+    fn lacking(&self, view: &View) -> BTreeSet<StripeId> {
+        let seated = |group| self.slot_in(view, group).is_some();
+        view.all_stripes()
+            .filter(|stripe| seated(stripe.group) && !self.holds(stripe))
+            .map(|stripe| stripe.id)
+            .collect()
+    }
+
+    async fn survey(&self, view: &View) -> Survey {
+        let ask = |id| async move {
+            let reply = timeout(PATIENCE, self.0.net.call(id, WhatIsLacking(view.snapshot()))).await;
+            Some((id, reply.ok()?.ok()?))
+        };
+        let peers = || view.peers_of(view.cell()).map(|peer| peer.id);
+        let replies: BTreeMap<_, _> = join_all(peers().map(ask)).await.into_iter().flatten().collect();
+        let silent = peers().filter(|id| !replies.contains_key(id)).collect();
+        let mut stripes = StripeCounts::default();
+        for stripe in view.all_stripes() {
+            let holds =
+                |member| matches!(replies.get(member), Some(Some(lacking)) if !lacking.contains(&stripe.id));
+            let members = view.group(stripe.group).into_iter().flat_map(|group| &group.members);
+            let lost = members.filter(|member| !holds(*member)).count();
+            stripes.total += 1;
+            stripes.degraded += usize::from(lost > 0);
+            stripes.unreadable += usize::from(lost > PARITY);
+            stripes.unsealed += usize::from(!stripe.is_sealed());
+            stripes.moving += usize::from(stripe.moving_to.is_some());
+        }
+        Survey { silent, groups: view.groups().len(), stripes }
+    }
+
+    async fn survey_of(&self, view: &View, cell: CellId) -> Result<Survey, Error> {
+        if cell == view.cell() {
+            return Ok(self.survey(view).await);
+        }
+        // Those that are connected already, or at least thought to be up, come first.
+        let mut relays: Vec<_> = view.peers_of(cell).collect();
+        relays.sort_by_cached_key(|peer| (!peer.up, self.0.net.health(peer.id)));
+        for relay in relays.iter().take(RELAYS_TRIED) {
+            let call = self.0.net.call(relay.id, SurveyCell(view.snapshot()));
+            if let Ok(Ok(Some(survey))) = timeout(RELAY_PATIENCE, call).await {
+                return Ok(survey);
+            }
+        }
+        Ok(self.survey(&*self.0.catalog.cell_view(cell, view.snapshot()).await?).await)
+    }
+
+    /// Without the catalog it still answers, from what it last knew, and counts every stripe as degraded.
+    pub async fn status(&self) -> Result<Status, Error> {
+        let catalog = &self.0.catalog;
+        let fresh = timeout(PATIENCE * 2, self.fresh_view()).await.ok().and_then(Result::ok);
+        let view = fresh.clone().unwrap_or_else(|| catalog.view());
+        let surveys = join_all(view.cells().map(|cell| self.survey_of(&view, cell)));
+        let (surveys, robust) = tokio::join!(surveys, timeout(PATIENCE * 2, catalog.robust()));
+        let robust = fresh.is_some() && robust == Ok(true);
+        let mut all = Survey::default();
+        for survey in surveys {
+            let Survey { silent, groups, stripes } = survey?;
+            all.silent.extend(silent);
+            all.groups += groups;
+            all.stripes.total += stripes.total;
+            all.stripes.degraded += if robust { stripes.degraded } else { stripes.total };
+            all.stripes.unreadable += stripes.unreadable;
+            all.stripes.unsealed += stripes.unsealed;
+            all.stripes.moving += stripes.moving;
+        }
+        if fresh.is_none() && all.stripes.total == 0 {
+            return Err(Error::NoQuorum);
+        }
+        let names = |wanted: fn(&catalog::PeerInfo) -> bool| {
+            view.peers().filter(|peer| wanted(peer)).map(|peer| peer.id.to_string()).collect()
+        };
+        Ok(Status {
+            snapshot: view.snapshot().0,
+            cell: view.cell().0,
+            cells: view.cells().len(),
+            groups: all.groups,
+            peers: PeerCounts {
+                total: view.peers().len(),
+                up: view.peers().len().saturating_sub(all.silent.len()),
+                down: all.silent.iter().map(PeerId::to_string).collect(),
+                draining: names(|peer| peer.draining),
+                full: names(|peer| peer.full),
+            },
+            stripes: all.stripes,
+            catalog: CatalogStatus {
+                leader: catalog.leader().map(|id| id.to_string()),
+                voters: catalog.voters().iter().map(PeerId::to_string).collect(),
+                robust,
+            },
+        })
+    }
+}

@@ -1,0 +1,167 @@
+//! The loop that finds this peer's chores and runs a few at a time, the most endangered stripes first.
+//!
+//! A stripe has one chore at a time. So a fragment is never reported while it is being deleted.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use catalog::View;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use layout::StripeId;
+use tokio::time::{Instant, sleep_until};
+
+use super::chore::Chore;
+use super::perform::ChoreError;
+use super::staged::Abandoned;
+use crate::Peer;
+
+/// Views change with every commit, and are looked at no more often than this.
+const PACE: Duration = Duration::from_millis(100);
+const TICK: Duration = Duration::from_secs(1);
+const FIRST_RETRY: Duration = Duration::from_millis(250);
+const LAST_RETRY: Duration = Duration::from_secs(4);
+
+/// How many chores of a kind may run at once. A rebuild holds ten fragments' symbols in memory.
+fn allowance(chore: Chore) -> (usize, usize) {
+    match chore {
+        Chore::Acquire => (0, 2),
+        Chore::Seal => (1, 2),
+        Chore::Close | Chore::ReportSealed | Chore::ReportArrived | Chore::Discard => (2, 64),
+    }
+}
+
+struct Task {
+    chore: Chore,
+    due: Instant,
+    retry: Duration,
+    running: bool,
+}
+
+type Finished = (StripeId, Result<(), ChoreError>);
+
+pub(super) struct Member {
+    peer: Peer,
+    view: Arc<View>,
+    tasks: BTreeMap<StripeId, Task>,
+    running: FuturesUnordered<BoxFuture<'static, Finished>>,
+}
+
+impl Member {
+    pub fn new(peer: Peer) -> Member {
+        Member { peer, view: Arc::default(), tasks: BTreeMap::new(), running: FuturesUnordered::new() }
+    }
+
+    pub async fn run(mut self) {
+        let (mut views, mut damage) = (self.peer.0.catalog.watch(), self.peer.0.store.damaged());
+        let (mut abandoned, mut tidying) = (Abandoned::default(), FuturesUnordered::new());
+        let (mut looked, mut tick) = (Instant::now(), Instant::now());
+        loop {
+            let new_view = async {
+                sleep_until(looked + PACE).await;
+                views.changed().await
+            };
+            tokio::select! {
+                biased;
+                () = sleep_until(tick) => {
+                    tick = Instant::now() + TICK;
+                    self.follow();
+                    let commands = abandoned.sweep(&self.peer.0.store, &self.view, Instant::now());
+                    if tidying.is_empty() {
+                        tidying.push(self.peer.clone().tidy(commands));
+                    }
+                }
+                Some(()) = tidying.next() => {}
+                Some((stripe, outcome)) = self.running.next() => self.finished(stripe, outcome),
+                Ok(()) = damage.changed() => self.review_store(),
+                Ok(()) = new_view => {
+                    looked = Instant::now();
+                    self.follow();
+                }
+            }
+            self.start_due();
+        }
+    }
+
+    /// Moves to the newest view. This joins every committed piece to its stripe.
+    fn follow(&mut self) {
+        let earlier = std::mem::replace(&mut self.view, self.peer.0.catalog.view());
+        self.view.stripes_changed_since(&earlier).into_iter().for_each(|stripe| self.review(stripe));
+        if earlier.snapshot().0 == 0 {
+            self.review_store();
+        }
+    }
+
+    fn review_store(&mut self) {
+        if self.view.snapshot().0 > 0 {
+            self.peer.0.store.stripes().into_iter().for_each(|stripe| self.review(stripe));
+        }
+    }
+
+    fn review(&mut self, id: StripeId) {
+        let chore = self.peer.chore(&self.view, id);
+        if self.tasks.get(&id).is_some_and(|task| task.running || Some(task.chore) == chore) {
+            return;
+        }
+        self.tasks.remove(&id);
+        if let Some(chore) = chore {
+            let mut due = Instant::now();
+            // A query that was planned before a move may still come for the old copy. None comes for a dropped table.
+            if chore == Chore::Discard && self.view.stripe(id).is_some() {
+                self.peer.0.store.was_read(id);
+                due += self.linger();
+            }
+            self.tasks.insert(id, Task { chore, due, retry: FIRST_RETRY, running: false });
+        }
+    }
+
+    fn linger(&self) -> Duration {
+        Duration::from_millis(self.peer.0.config.settings.linger_ms)
+    }
+
+    fn start_due(&mut self) {
+        let (now, mut busy, mut due) = (Instant::now(), [0; 3], Vec::new());
+        for (&id, task) in &self.tasks {
+            if task.running {
+                busy[allowance(task.chore).0] += 1;
+            } else if task.due <= now {
+                due.push((id, allowance(task.chore)));
+            }
+        }
+        due.retain(|&(_, (kind, most))| busy[kind] < most);
+        due.sort_by_cached_key(|&(id, _)| Reverse(self.members_down(id)));
+        let linger = self.linger();
+        for (id, (kind, most)) in due {
+            let task = self.tasks.get_mut(&id).expect("it was just listed");
+            if task.chore == Chore::Discard
+                && self.view.stripe(id).is_some()
+                && self.peer.0.store.was_read(id)
+            {
+                task.due = now + linger;
+            } else if busy[kind] < most {
+                (busy[kind], task.running) = (busy[kind] + 1, true);
+                let work = self.peer.clone().perform(self.view.clone(), id, task.chore);
+                self.running.push(work.map(move |outcome| (id, outcome)).boxed());
+            }
+        }
+    }
+
+    fn members_down(&self, id: StripeId) -> usize {
+        let group = self.view.stripe(id).and_then(|stripe| self.view.group(stripe.group));
+        group.iter().flat_map(|group| &group.members).filter(|&&member| !self.view.is_up(member)).count()
+    }
+
+    /// If the same chore is still needed it waits, whether it failed or the view has yet to show its effect.
+    fn finished(&mut self, id: StripeId, outcome: Result<(), ChoreError>) {
+        let task = self.tasks.get_mut(&id).expect("a running task stays listed");
+        if let Err(error) = outcome {
+            tracing::debug!(stripe = %id, chore = ?task.chore, %error, "a chore failed, and will be tried again");
+        }
+        (task.running, task.due) = (false, Instant::now() + task.retry);
+        task.retry = LAST_RETRY.min(task.retry * 2);
+        self.review(id);
+    }
+}

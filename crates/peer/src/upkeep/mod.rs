@@ -1,0 +1,43 @@
+//! What every peer does for its own fragments: it seals, repairs, scrubs and deletes them.
+//!
+//! Nobody hands out this work. Each peer compares its disk with its view of the catalog, so no coordinator can be
+//! lost halfway. Deciding where stripes should be is left to the cell's warden.
+
+mod chore;
+mod member;
+#[cfg(test)]
+mod model;
+mod perform;
+mod staged;
+
+use std::time::Duration;
+
+use host::vital;
+use tokio::time::sleep;
+
+use crate::Peer;
+
+impl Peer {
+    pub(crate) fn start_upkeep(&self) {
+        tokio::spawn(vital(member::Member::new(self.clone()).run()));
+        tokio::spawn(vital(self.clone().scrub()));
+    }
+
+    /// Reads every fragment once in each period, so that rot is repaired before four more fragments share it.
+    async fn scrub(self) {
+        let period = Duration::from_millis(self.0.config.settings.scrub_ms);
+        loop {
+            let mut stripes = self.0.store.stripes();
+            let count = stripes.len().max(1);
+            // A random start, or a peer that restarts often would never reach its last fragments.
+            stripes.rotate_left(self.0.host.random() as usize % count);
+            let pause = period / count.max(64) as u32;
+            for stripe in stripes {
+                sleep(pause).await;
+                // The store condemns what is damaged, and that wakes the member.
+                let _ = self.0.store.verify(stripe).await;
+            }
+            sleep(pause * 64usize.saturating_sub(count) as u32).await;
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Finding a stripe's chore from a view and the store, and doing it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use catalog::{CatalogError, Command, Stripe, View};
+use layout::{GroupId, Slot, SlotSet, StripeId};
+use rebuild::Scan;
+use tokio::time::error::Elapsed;
+
+use super::chore::{Chore, Holding, Seat, chore};
+use crate::Peer;
+
+/// Slow helpers are replaced as it goes. This only frees the place of a repair that is stuck all the same.
+const LONGEST_REPAIR: Duration = Duration::from_secs(300);
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum ChoreError {
+    #[error(transparent)]
+    Catalog(#[from] CatalogError),
+    #[error(transparent)]
+    Store(#[from] store::StoreError),
+    #[error(transparent)]
+    Read(#[from] rebuild::ReadError),
+    #[error("the repair took too long")]
+    Stuck(#[from] Elapsed),
+}
+
+impl Peer {
+    /// Whether all of the stripe's appends are here, once its staged pieces have been joined to it.
+    pub(crate) fn holds(&self, stripe: &Stripe) -> bool {
+        let (store, name) = (&self.0.store, stripe.name());
+        store.holds(&name)
+            || stripe.entries(0).is_some_and(|entries| {
+                store.extend(stripe.id, entries);
+                store.holds(&name)
+            })
+    }
+
+    pub(crate) fn slot_in(&self, view: &View, group: GroupId) -> Option<Slot> {
+        view.group(group)?.slot_of(self.0.config.id)
+    }
+
+    pub(super) fn chore(&self, view: &View, id: StripeId) -> Option<Chore> {
+        let store = &self.0.store;
+        let Some(stripe) = view.stripe(id) else { return store.has_any_of(id).then_some(Chore::Discard) };
+        let seat = |group: Option<GroupId>, reported: SlotSet| match group
+            .and_then(|group| self.slot_in(view, group))
+        {
+            None => Seat::None,
+            Some(slot) if reported.contains(slot) => Seat::Reported,
+            Some(_) => Seat::Unreported,
+        };
+        let holding = match self.holds(stripe) {
+            false => Holding::Lacking,
+            true if store.is_sealed(id) => Holding::Sealed,
+            true => Holding::Pieces,
+        };
+        chore(
+            stripe.closed,
+            seat(Some(stripe.group), stripe.sealed),
+            seat(stripe.moving_to, stripe.arrived),
+            holding,
+        )
+        .filter(|&chore| chore != Chore::Discard || store.has_any_of(id))
+    }
+
+    /// `chore` must be what `view` asks for.
+    pub(super) async fn perform(self, view: Arc<View>, id: StripeId, chore: Chore) -> Result<(), ChoreError> {
+        let (catalog, store, peer) = (&self.0.catalog, &self.0.store, self.0.config.id);
+        let stripe = || view.stripe(id).expect("a stripe that is gone can only be discarded");
+        let report =
+            |group| catalog.propose(Command::Holds { stripe: id, group, peer, moves: stripe().moves });
+        match chore {
+            Chore::Close => drop(catalog.propose(Command::CloseStripe { stripe: id }).await?),
+            Chore::Acquire => tokio::time::timeout(LONGEST_REPAIR, self.acquire(&view, stripe())).await??,
+            Chore::Seal => store.seal(&stripe().name()).await?,
+            Chore::ReportSealed => drop(report(stripe().group).await?),
+            Chore::ReportArrived => drop(report(stripe().moving_to.expect("the stripe is moving")).await?),
+            Chore::Discard => {
+                // An old view may know neither the stripe nor this peer's seat in it.
+                let fresh = catalog.view_at(catalog.latest().await?, None).await?;
+                if fresh.peer(peer).is_some() && self.chore(&fresh, id) == Some(Chore::Discard) {
+                    store.remove(id).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies the fragment from the slot's present holder, or else rebuilds it. Either way, the store publishes it
+    /// only if it matches the digest from when it was written.
+    async fn acquire(&self, view: &View, stripe: &Stripe) -> Result<(), ChoreError> {
+        let mut groups = stripe.moving_to.into_iter().chain([stripe.group]);
+        let slot = groups.find_map(|group| self.slot_in(view, group)).expect("only a member acquires");
+        let members = view.group(stripe.group).expect("a group outlives its stripes").members;
+        let (table, group, stripes) = (stripe.table, stripe.group, vec![stripe.name()]);
+        let scan = Scan { table, group, members, stripes, snapshot: view.snapshot() };
+        self.0.store.install(self.0.reader.rebuild_fragment(&scan, slot).await?).await?;
+        self.0.metrics.fragments_repaired.inc();
+        Ok(())
+    }
+
+    /// Frees the log, tells the catalog whether the disk can take more, and proposes `commands`.
+    pub(super) async fn tidy(self, mut commands: Vec<Command>) {
+        if let Err(error) = self.0.store.tidy().await {
+            tracing::debug!(%error, "the log could not be tidied");
+        }
+        let (peer, trouble) = (self.0.config.id, self.0.store.trouble());
+        if self.0.catalog.view().peer(peer).is_some_and(|me| me.full != trouble.is_some()) {
+            tracing::warn!(?trouble, "the disk's condition has changed");
+            commands.push(Command::SetFull { peer, full: trouble.is_some() });
+        }
+        self.propose_all(commands).await;
+    }
+
+    /// For commands that their sender would think of again if they were lost. Returns whether all were decided.
+    pub(crate) async fn propose_all(&self, commands: Vec<Command>) -> bool {
+        let proposals = commands.into_iter().map(|command| self.0.catalog.propose(command));
+        futures::future::join_all(proposals).await.iter().all(Result::is_ok)
+    }
+}

@@ -1,0 +1,107 @@
+//! From roll calls to who is down, and who has been away for too long. No I/O.
+//!
+//! It counts rounds, not time, so a warden that was itself frozen blames nobody for it.
+
+use std::collections::BTreeMap;
+
+use catalog::{Command, PeerInfo, View};
+use net::PeerId;
+
+/// Rounds missed in a row.
+const DOWN_AFTER: u32 = 3;
+
+#[derive(Clone, Copy, Default)]
+struct Record {
+    missed: u32,
+    /// Up one for each round in which the peer is of no use, and down one otherwise. So a peer that keeps crashing or
+    /// freezing uses up its grace too, though it is never away for long.
+    debt: u32,
+}
+
+pub(super) struct Attendance {
+    grace_rounds: u32,
+    records: BTreeMap<PeerId, Record>,
+}
+
+impl Attendance {
+    pub fn new(grace_rounds: u32) -> Attendance {
+        Attendance { grace_rounds: grace_rounds.max(DOWN_AFTER), records: BTreeMap::new() }
+    }
+
+    /// Takes each peer of the cell, and whether it answered. Returns what the catalog should be told, or `None` if
+    /// most of those who are thought to be up were silent: then it is likelier that the warden is cut off.
+    pub fn record<'a>(
+        &mut self,
+        roll: impl Iterator<Item = (&'a PeerInfo, bool)> + Clone,
+    ) -> Option<Vec<Command>> {
+        let answered = roll.clone().filter(|(_, here)| *here).count();
+        if answered * 2 < roll.clone().filter(|(peer, _)| peer.up).count() {
+            return None;
+        }
+        let (earlier, mut commands) = (std::mem::take(&mut self.records), Vec::new());
+        for (peer, here) in roll {
+            let Record { missed, debt } = earlier.get(&peer.id).copied().unwrap_or_default();
+            let missed = if here { 0 } else { missed.saturating_add(1) };
+            let debt =
+                if here && !peer.full { debt.saturating_sub(1) } else { self.grace_rounds.min(debt + 1) };
+            if here != peer.up && (here || missed >= DOWN_AFTER) {
+                tracing::info!(peer = %peer.id, up = here, "a peer of the cell has come or gone");
+                commands.push(Command::SetUp { peer: peer.id, up: here });
+            }
+            self.records.insert(peer.id, Record { missed, debt });
+        }
+        Some(commands)
+    }
+
+    /// The peers whose fragments should go to others.
+    pub fn leaving(&self, view: &View) -> Vec<PeerId> {
+        let peers = view.peers_of(view.cell());
+        peers.filter(|peer| peer.draining || self.has_no_grace(peer.id)).map(|peer| peer.id).collect()
+    }
+
+    fn has_no_grace(&self, peer: PeerId) -> bool {
+        self.records.get(&peer).is_some_and(|record| record.debt >= self.grace_rounds)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Plays rounds in which peers below `silent` do not answer, and applies the commands.
+    fn play(attendance: &mut Attendance, peers: &mut [PeerInfo], silent: &[u32]) {
+        for &silent in silent {
+            let commands = attendance.record(peers.iter().map(|peer| (peer, peer.id.0 >= silent)));
+            for command in commands.unwrap_or_default() {
+                let Command::SetUp { peer, up } = command else { panic!("{command:?}") };
+                peers[peer.0 as usize].up = up;
+            }
+        }
+    }
+
+    fn cell() -> Vec<PeerInfo> {
+        let (address, domain, cell) = Default::default();
+        let first = PeerInfo { id: PeerId(0), address, cell, domain, up: true, draining: false, full: false };
+        (0..28).map(|id| PeerInfo { id: PeerId(id), ..first.clone() }).collect()
+    }
+
+    #[test]
+    fn a_restart_is_noticed_but_only_a_long_or_repeated_absence_ends_the_grace() {
+        let (mut attendance, mut peers) = (Attendance::new(8), cell());
+        play(&mut attendance, &mut peers, &[1, 1]);
+        assert!(peers[0].up);
+        play(&mut attendance, &mut peers, &[1]);
+        assert!(!peers[0].up);
+        play(&mut attendance, &mut peers, &[0, 0, 0]);
+        assert!(peers[0].up && !attendance.has_no_grace(PeerId(0)));
+        play(&mut attendance, &mut peers, &[0, 1, 1].repeat(8));
+        assert!(peers[0].up && attendance.has_no_grace(PeerId(0)));
+    }
+
+    #[test]
+    fn a_warden_that_is_cut_off_blames_nobody() {
+        let (mut attendance, mut peers) = (Attendance::new(8), cell());
+        play(&mut attendance, &mut peers, &[27; 20]);
+        assert!(peers.iter().all(|peer| peer.up && !attendance.has_no_grace(peer.id)));
+    }
+}

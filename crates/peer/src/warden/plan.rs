@@ -1,0 +1,98 @@
+//! Which stripes to close and to move, and which groups to retire. No I/O.
+//!
+//! It remembers only how long things have been as they are. A new warden starts those clocks again, which costs time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use catalog::{Command, Stripe, View};
+use layout::{GroupId, StripeId};
+use net::PeerId;
+use tokio::time::Instant;
+
+/// A stripe of a fair size that has had no append for this long is probably the end of a load.
+const IDLE: Duration = Duration::from_secs(10);
+const FAIR_ROWS: u64 = 10_000;
+/// A detour is kept for this long after its home is whole, as whoever was slow may soon be so again.
+const FOLD_AFTER: Duration = Duration::from_secs(20);
+/// In one round, so that commits are not kept waiting behind a whole peer's stripes.
+const MOST_MOVES: usize = 128;
+
+#[derive(Clone, Copy)]
+struct Growth {
+    opened: Instant,
+    grew: Instant,
+    appends: u32,
+}
+
+pub(super) struct Planner {
+    stripe_age: Duration,
+    open: BTreeMap<StripeId, Growth>,
+    /// Since when each open detour's home has been whole.
+    needless: BTreeMap<GroupId, Instant>,
+}
+
+impl Planner {
+    pub fn new(stripe_age: Duration) -> Planner {
+        Planner { stripe_age, open: BTreeMap::new(), needless: BTreeMap::new() }
+    }
+
+    pub fn plan(&mut self, view: &View, leaving: &[PeerId], now: Instant) -> Vec<Command> {
+        let mut commands = self.retire_groups(view, leaving, now);
+        commands.extend(self.close_stripes(view, now));
+        commands.extend(moves(view, leaving));
+        commands
+    }
+
+    fn close_stripes(&mut self, view: &View, now: Instant) -> Vec<Command> {
+        let (earlier, mut commands) = (std::mem::take(&mut self.open), Vec::new());
+        for &Stripe { id, appends, summary, .. } in view.all_stripes().filter(|stripe| !stripe.closed) {
+            let growth = match earlier.get(&id) {
+                Some(&growth) if growth.appends == appends => growth,
+                growth => Growth { opened: growth.map_or(now, |growth| growth.opened), grew: now, appends },
+            };
+            if now - growth.opened >= self.stripe_age
+                || (now - growth.grew >= IDLE && summary.rows >= FAIR_ROWS)
+            {
+                commands.push(Command::CloseStripe { stripe: id });
+            }
+            self.open.insert(id, growth);
+        }
+        commands
+    }
+
+    fn retire_groups(&mut self, view: &View, leaving: &[PeerId], now: Instant) -> Vec<Command> {
+        let whole: Vec<GroupId> = view.writable(leaving, &[]).map(|group| group.id).collect();
+        let (earlier, mut commands) = (std::mem::take(&mut self.needless), Vec::new());
+        for group in view.groups().filter(|group| group.open) {
+            match (group.parent, group.fits(leaving, &[])) {
+                (None, false) if view.can_succeed(group, leaving) => {
+                    commands.push(Command::Succeed { group: group.id, without: leaving.to_vec() });
+                }
+                (Some(_), false) => commands.push(Command::CloseGroup { group: group.id }),
+                (Some(home), true) if whole.contains(&home) => {
+                    let since = earlier.get(&group.id).copied().unwrap_or(now);
+                    self.needless.insert(group.id, since);
+                    commands.extend(
+                        (now - since >= FOLD_AFTER).then_some(Command::CloseGroup { group: group.id }),
+                    );
+                }
+                _ => {}
+            }
+        }
+        commands
+    }
+}
+
+/// Moves stripes off those who are leaving, the most endangered first, and folds closed groups into their homes.
+fn moves(view: &View, leaving: &[PeerId]) -> Vec<Command> {
+    let unsettled = view.groups().filter(|group| !group.open || !group.fits(leaving, &[]));
+    let down: BTreeMap<GroupId, usize> = unsettled
+        .map(|group| (group.id, group.members.iter().filter(|&&peer| !view.is_up(peer)).count()))
+        .collect();
+    let restless = |stripe: &&Stripe| down.contains_key(&stripe.group) || stripe.moving_to.is_some();
+    let mut stripes: Vec<&Stripe> = view.all_stripes().filter(restless).collect();
+    stripes.sort_by_key(|stripe| std::cmp::Reverse(down.get(&stripe.group)));
+    let wanted = stripes.into_iter().filter(|stripe| view.wants_move(stripe, leaving)).take(MOST_MOVES);
+    wanted.map(|stripe| Command::Move { stripe: stripe.id, without: leaving.to_vec() }).collect()
+}
