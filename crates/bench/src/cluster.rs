@@ -16,7 +16,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use tokio_util::sync::CancellationToken;
 
-use crate::client::Client;
+use crate::client::{Client, Trust};
 use crate::error::{At, Error};
 
 const START_LIMIT: Duration = Duration::from_secs(300);
@@ -27,6 +27,8 @@ const POLL: Duration = Duration::from_millis(20);
 #[derive(Clone, Debug, Deserialize)]
 pub struct Description {
     pub token: String,
+    /// Absent from a cluster that speaks no TLS to clients.
+    pub authority: Option<Trust>,
     pub peers: Vec<Process>,
 }
 
@@ -49,7 +51,11 @@ impl Description {
     }
 
     pub fn client(&self) -> Client {
-        Client::new(self.peers.iter().map(|peer| peer.http.clone()).collect(), &self.token)
+        Client::trusting(
+            self.authority.clone(),
+            self.peers.iter().map(|peer| peer.http.clone()).collect(),
+            &self.token,
+        )
     }
 }
 

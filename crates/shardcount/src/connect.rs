@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::bail;
-use bench::client::Client;
+use anyhow::{Context, bail};
+use bench::client::{Client, Trust};
 use bench::cluster::Description;
 
 #[derive(clap::Args)]
@@ -18,15 +18,24 @@ pub struct Connect {
     /// The token to show [default: the one in cluster.json]
     #[arg(long, env = "SHARDCOUNT_TOKEN", hide_env_values = true)]
     token: Option<String>,
+    /// Speak TLS, and trust this certificate authority [default: the one in cluster.json]
+    #[arg(long, value_name = "PEM", env = "SHARDCOUNT_AUTHORITY")]
+    authority: Option<PathBuf>,
 }
 
 impl Connect {
     /// A client whose first peer is chosen at random.
     pub fn client(&self) -> anyhow::Result<Client> {
         let (mut peers, mut token) = (self.peer.clone(), self.token.clone());
+        let read = |path: &PathBuf| {
+            let trust = || anyhow::Ok(Trust::try_from(std::fs::read_to_string(path)?)?);
+            trust().with_context(|| format!("cannot read {}", path.display()))
+        };
+        let mut authority = self.authority.as_ref().map(read).transpose()?;
         if let Some(path) = &self.cluster {
             let file = if path.is_dir() { path.join("cluster.json") } else { path.clone() };
             let description = Description::read(&file)?;
+            authority = authority.or(description.authority);
             token.get_or_insert(description.token);
             if peers.is_empty() {
                 peers = description.peers.into_iter().map(|peer| peer.http).collect();
@@ -36,6 +45,6 @@ impl Connect {
             bail!("say where the cluster is: --cluster DIR/cluster.json, or --peer HOST:PORT and --token");
         };
         let first = rand::random_range(0..peers.len());
-        Ok(Client::new(peers, &token).at(first))
+        Ok(Client::trusting(authority, peers, &token).at(first))
     }
 }

@@ -9,6 +9,7 @@
 mod replies;
 mod script;
 mod transport;
+mod trust;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use tokio::time::{Instant, sleep};
 pub use replies::{Ack, Answer, Bound, Column, Failure, Stats};
 pub use script::Script;
 use transport::{Request, Transport};
+pub use trust::Trust;
 
 /// How many attempts of one request may run at once.
 const RACING_ATTEMPTS: usize = 3;
@@ -81,8 +83,17 @@ pub struct Client {
 impl Client {
     /// `addresses` are the peers' HTTP addresses, at least one.
     pub fn new(addresses: Vec<String>, token: &str) -> Client {
+        Client::trusting(None, addresses, token)
+    }
+
+    /// With an authority it speaks TLS.
+    pub fn trusting(authority: Option<Trust>, addresses: Vec<String>, token: &str) -> Client {
         assert!(!addresses.is_empty(), "a client needs a peer");
-        Client { transport: Arc::new(Transport::new(addresses, token)), patience: Patience::RELAXED, home: 0 }
+        Client {
+            transport: Arc::new(Transport::new(addresses, token, authority)),
+            patience: Patience::RELAXED,
+            home: 0,
+        }
     }
 
     pub fn peers(&self) -> usize {
@@ -99,7 +110,21 @@ impl Client {
     }
 
     pub async fn status(&self) -> Result<Value, Failure> {
-        self.send(&Request::get("/v1/status")).await.0
+        self.get("/v1/status").await
+    }
+
+    pub async fn get(&self, path: &str) -> Result<Value, Failure> {
+        self.send(&Request::get(path)).await.0
+    }
+
+    /// For what must not be done twice: it asks one peer, once.
+    pub async fn post_once(&self, path: &str, body: &Value) -> Result<Value, Failure> {
+        let once = Patience { silence: self.patience.limit, retry_for: Duration::ZERO, ..self.patience };
+        let (path, body) = (path.to_owned(), body.to_string().into());
+        self.with(once)
+            .send(&Request { method: Method::POST, path, content_type: "application/json", body })
+            .await
+            .0
     }
 
     pub async fn sql(&self, sql: &str) -> Result<Answer, Failure> {

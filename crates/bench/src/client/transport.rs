@@ -9,6 +9,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::Method;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
+use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client as Pool;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
@@ -16,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Failure;
+use super::trust::{Trust, tls_config};
 
 const LARGEST_REPLY: usize = 1 << 30;
 const IDLE_CONNECTIONS: usize = 64;
@@ -43,15 +45,19 @@ struct Peer {
 }
 
 pub struct Transport {
-    pool: Pool<HttpConnector, Full<Bytes>>,
+    pool: Pool<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    scheme: &'static str,
     authorization: String,
     peers: Vec<Peer>,
 }
 
 impl Transport {
-    pub fn new(addresses: Vec<String>, token: &str) -> Transport {
+    pub fn new(addresses: Vec<String>, token: &str, trust: Option<Trust>) -> Transport {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
+        connector.enforce_http(false);
+        let scheme = if trust.is_some() { "https" } else { "http" };
+        let connector = HttpsConnector::from((connector, tls_config(trust)));
         let pool = Pool::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(Duration::from_secs(20))
@@ -61,6 +67,7 @@ impl Transport {
             |address| Peer { address, heard: watch::Sender::new(Instant::now()), pinging: false.into() };
         Transport {
             pool,
+            scheme,
             authorization: format!("Bearer {token}"),
             peers: addresses.into_iter().map(peer).collect(),
         }
@@ -80,7 +87,7 @@ impl Transport {
         };
         let request = hyper::Request::builder()
             .method(&request.method)
-            .uri(format!("http://{}{}", peer.address, request.path))
+            .uri(format!("{}://{}{}", self.scheme, peer.address, request.path))
             .header(AUTHORIZATION, &self.authorization)
             .header(CONTENT_TYPE, request.content_type)
             .body(Full::new(request.body.clone()))
