@@ -8,7 +8,7 @@ use net::PeerId;
 use serde::{Deserialize, Serialize};
 
 use crate::view::{Common, Holdings};
-use crate::{CellId, Group, PeerInfo, Stripe, View};
+use crate::{CellId, Group, PeerInfo, Rechain, Rollup, RollupId, Stripe, View};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
@@ -21,6 +21,8 @@ pub(crate) enum CommonChange {
     Table(Arc<Table>),
     TableDropped(TableId),
     Labels { table: TableId, column: ColumnId, labels: Vec<String> },
+    Rollup(Arc<Rollup>),
+    RollupDropped(RollupId),
     Peer(Arc<PeerInfo>),
     PeerRemoved(PeerId),
     Access(crate::AccessChange),
@@ -42,6 +44,7 @@ pub(crate) enum CellChange {
     Sealed(StripeId, SlotSet),
     Moving(StripeId, Option<GroupId>),
     Arrived(StripeId, SlotSet),
+    Rechained(Rechain),
     TableDropped(TableId),
 }
 
@@ -72,6 +75,8 @@ impl Common {
                     table.labels.admit(*column, label);
                 }
             }
+            CommonChange::Rollup(rollup) => drop(self.rollups.insert(rollup.id, rollup.clone())),
+            CommonChange::RollupDropped(rollup) => drop(self.rollups.remove(rollup)),
             CommonChange::Peer(peer) => {
                 self.cells.entry(peer.cell).or_default().insert(peer.id);
                 self.peers.insert(peer.id, peer.clone());
@@ -106,9 +111,19 @@ impl Holdings {
                 let stripe = self.stripe(stripe);
                 stripe.arrived = slots;
                 if slots.len() == crate::WIDTH {
+                    let (id, left) = (stripe.id, stripe.group);
                     stripe.group = stripe.moving_to.take().expect("fragments arrive only during a move");
                     stripe.sealed = std::mem::take(&mut stripe.arrived);
                     stripe.entries = None;
+                    self.drop_chains_with(id, left);
+                }
+            }
+            CellChange::Rechained(Rechain { group, rollup, keep, ref build, .. }) => {
+                let mut chain = self.chains.remove(&(group, rollup)).unwrap_or_default();
+                chain.truncate(keep);
+                chain.extend(build.clone());
+                if !chain.is_empty() {
+                    self.chains.insert((group, rollup), chain);
                 }
             }
             CellChange::TableDropped(table) => {
@@ -120,6 +135,14 @@ impl Holdings {
 
     fn stripe(&mut self, id: StripeId) -> &mut Stripe {
         Arc::make_mut(&mut self.stripes[&id])
+    }
+
+    fn drop_chains_with(&mut self, stripe: StripeId, group: GroupId) {
+        for (key, chain) in self.chains.clone().range((group, RollupId(0))..=(group, RollupId(u64::MAX))) {
+            if chain.iter().any(|build| build.stripes.contains(&stripe)) {
+                self.chains.remove(key);
+            }
+        }
     }
 
     fn append(&mut self, id: StripeId, table: TableId, group: GroupId, entry: Entry, summary: &Summary) {

@@ -7,6 +7,8 @@ use layout::{AppendId, ColumnId, GroupId, Schema, Slot, Snapshot, StripeId, Summ
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
+use crate::{Rechain, RollupId};
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// Gives [`Outcome::Table`].
@@ -23,6 +25,20 @@ pub enum Command {
         column: ColumnId,
         labels: Vec<String>,
     },
+    CreateRollup {
+        table: TableId,
+        name: String,
+        definition: Vec<u8>,
+    },
+    DropRollup {
+        rollup: RollupId,
+    },
+    /// Stops the building of a rollup that cannot be built, or is not worth it.
+    AbandonRollup {
+        rollup: RollupId,
+        why: String,
+    },
+    Rechain(Rechain),
 
     /// Every peer's catalog sends this by itself. The peer waits for the next `Arrange`.
     Join {
@@ -126,6 +142,8 @@ pub enum Outcome {
 pub enum Refusal {
     #[error("the table exists already")]
     TableExists,
+    #[error("the rollup exists already")]
+    RollupExists,
     #[error("there is no such table")]
     UnknownTable,
     #[error("the producer has committed the later sequence {latest}")]

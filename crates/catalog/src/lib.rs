@@ -6,6 +6,7 @@ mod command;
 mod handle;
 mod placement;
 mod records;
+mod rollups;
 mod settings;
 mod state;
 mod view;
@@ -14,6 +15,7 @@ pub use access::{Access, AccessChange, Fingerprint, Invitation, ROOT_TOKEN, Role
 pub use command::{Command, Commit, Outcome, Refusal};
 pub use handle::{Catalog, CatalogError};
 pub use records::{CellId, Group, Members, PeerInfo, Stripe, seats};
+pub use rollups::{Build, BuildId, Rechain, Rollup, RollupId, SheetSize};
 pub use settings::{Config, Settings};
 pub use view::View;
 

@@ -8,12 +8,13 @@ use layout::{GroupId, Snapshot, StripeId, Table, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
-use crate::{CellId, Group, PeerInfo, Stripe};
+use crate::{Build, CellId, Group, PeerInfo, Rollup, RollupId, Stripe};
 
 /// The part that every peer follows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Common {
     pub tables: OrdMap<TableId, Arc<Table>>,
+    pub rollups: OrdMap<RollupId, Arc<Rollup>>,
     pub peers: OrdMap<PeerId, Arc<PeerInfo>>,
     pub cells: OrdMap<CellId, OrdSet<PeerId>>,
     pub access: crate::Access,
@@ -24,6 +25,7 @@ pub(crate) struct Common {
 pub(crate) struct Holdings {
     pub groups: OrdMap<GroupId, Group>,
     pub stripes: OrdMap<StripeId, Arc<Stripe>>,
+    pub chains: OrdMap<(GroupId, RollupId), Vec<Arc<Build>>>,
 }
 
 /// The default is the empty view at snapshot 0, which a peer has until it has been placed in a cell.

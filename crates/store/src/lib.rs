@@ -8,7 +8,7 @@
 //! under. Damage makes a fragment missing, never wrong. The store knows nothing of other peers or of queries.
 
 mod caches;
-mod envelope;
+pub mod envelope;
 mod fragment;
 mod index;
 mod log;

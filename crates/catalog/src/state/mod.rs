@@ -7,6 +7,7 @@ mod appends;
 mod cells;
 mod groups;
 mod recent;
+mod rollups;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -70,7 +71,11 @@ impl State {
     fn apply_once(&mut self, Proposal { id, born, command }: Proposal) -> Verdict {
         let remembered = matches!(
             command,
-            Command::Commit(_) | Command::CreateTable { .. } | Command::DropTable { .. } | Command::Access(_)
+            Command::Commit(_)
+                | Command::CreateTable { .. }
+                | Command::CreateRollup { .. }
+                | Command::DropTable { .. }
+                | Command::Access(_)
         );
         if remembered && let Some(verdict) = self.recent.recall(id, born) {
             return verdict;
@@ -87,6 +92,10 @@ impl State {
             Command::CreateTable { name, schema } => self.create_table(name, *schema),
             Command::DropTable { table } => self.drop_table(table),
             Command::AdmitLabels { table, column, labels } => self.admit_labels(table, column, labels),
+            Command::CreateRollup { table, name, definition } => self.create_rollup(table, name, definition),
+            Command::DropRollup { rollup } => self.drop_rollups(|other| other.id == rollup),
+            Command::AbandonRollup { rollup, why } => self.abandon_rollup(rollup, why),
+            Command::Rechain(change) => self.rechain(change),
             Command::Join { peer, address, domain } => self.join(peer, Applicant { address, domain }),
             Command::Access(change) => self.change_access(change),
             Command::Arrange => self.arrange(),
@@ -145,6 +154,7 @@ impl State {
 
     fn drop_table(&mut self, table: TableId) -> Decision {
         self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
+        self.drop_rollups(|rollup| rollup.table == table)?;
         self.change_common(CommonChange::TableDropped(table));
         self.filling = self.filling.clone().into_iter().filter(|((_, of), _)| *of != table).collect();
         for (cell, holdings) in self.holdings.clone() {

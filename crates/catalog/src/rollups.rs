@@ -1,0 +1,96 @@
+//! The record of rollups and their builds. The catalog knows which stripes a build covers, and nothing of
+//! what it computes.
+//!
+//! A group's builds of one rollup form a *chain*. No stripe is in two builds of a chain, and every stripe in
+//! it is closed and in that group: when one leaves, the chain is dropped and built again.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use layout::{GroupId, Snapshot, StripeId, Summary, TableId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Stripe, View};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RollupId(pub u64);
+
+/// Random, so that two attempts at a build never share one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BuildId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rollup {
+    pub id: RollupId,
+    pub table: TableId,
+    pub name: String,
+    pub definition: Vec<u8>,
+    /// Why it is no longer built. The builds that it has are still good.
+    pub abandoned: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Build {
+    pub id: BuildId,
+    pub stripes: Vec<StripeId>,
+    /// Of all its stripes together.
+    pub summary: Summary,
+    /// The first snapshot that sees all its rows.
+    pub last: Snapshot,
+    pub sheets: Vec<SheetSize>,
+}
+
+/// What it costs to read a build.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SheetSize {
+    /// The keys that earlier builds lack.
+    pub names: u32,
+    pub lines: u32,
+}
+
+/// Cuts a chain down to `keep` builds and adds one: a new build, a merge, or a fresh start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rechain {
+    pub group: GroupId,
+    pub rollup: RollupId,
+    /// The chain's last build when this was worked out. If that has changed, nothing is done.
+    pub after: Option<BuildId>,
+    pub keep: usize,
+    pub build: Option<Arc<Build>>,
+}
+
+impl View {
+    pub fn rollups(&self) -> impl Iterator<Item = &Rollup> {
+        self.common.rollups.values().map(Arc::as_ref)
+    }
+
+    /// Oldest first.
+    pub fn chain(&self, group: GroupId, rollup: RollupId) -> &[Arc<Build>] {
+        self.holdings.chains.get(&(group, rollup)).map_or(&[], |chain| chain)
+    }
+
+    /// The group's stripes that are ready to be rolled up, and have not been.
+    pub fn unrolled<'a>(
+        &'a self,
+        group: GroupId,
+        rollup: &Rollup,
+    ) -> impl Iterator<Item = &'a Stripe> + use<'a> {
+        let done: BTreeSet<_> =
+            self.chain(group, rollup.id).iter().flat_map(|build| &build.stripes).collect();
+        let wanted = rollup.abandoned.is_none();
+        self.stripes(rollup.table).filter(move |stripe| {
+            wanted
+                && stripe.group == group
+                && stripe.closed
+                && stripe.moving_to.is_none()
+                && !done.contains(&stripe.id)
+        })
+    }
+
+    /// How many of this cell's stripes wait for a rollup, counted once for each.
+    pub fn pending_rollups(&self) -> usize {
+        let of_group =
+            |group| self.rollups().map(|rollup| self.unrolled(group, rollup).count()).sum::<usize>();
+        self.groups().map(|group| of_group(group.id)).sum()
+    }
+}
