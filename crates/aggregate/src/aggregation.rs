@@ -1,6 +1,7 @@
-//! An aggregate query as SQL sees it, and the measures that each of its functions needs.
+//! An aggregate query as SQL sees it.
 
 use arrow::array::ArrayRef;
+use arrow::datatypes::i256;
 use layout::TableId;
 
 use crate::{Error, Expr, Result, ValueType};
@@ -93,6 +94,14 @@ impl Fraction {
             (Ok(digits), Some(one)) if digits <= one => Ok(Self { digits, scale }),
             _ => Err(Error::Invalid("a quantile must be a constant from 0 to 1".into())),
         }
+    }
+
+    /// `max(1, ceil(self * count))`, unless there are no values.
+    pub fn rank(self, count: u64) -> Option<u64> {
+        let (product, one) =
+            (i256::from_parts(self.digits, 0) * i256::from_i128(count.into()), 10i128.pow(self.scale.into()));
+        let rank = (product + i256::from_i128(one - 1)) / i256::from_i128(one);
+        (count > 0).then_some((rank.as_i128() as u64).max(1))
     }
 }
 

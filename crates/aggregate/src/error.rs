@@ -27,6 +27,12 @@ pub enum Error {
     Aborted,
 }
 
+impl From<layout::Error> for Error {
+    fn from(error: layout::Error) -> Self {
+        if error == layout::Error::TooLarge { Self::TooLarge } else { Self::Mismatch }
+    }
+}
+
 impl From<ArrowError> for Error {
     fn from(error: ArrowError) -> Self {
         match error {

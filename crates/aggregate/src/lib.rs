@@ -1,14 +1,33 @@
 //! Jobs, expressions, grouping, mergeable states, and the drivers that need several rounds.
 //!
+//! The root turns an [`Aggregation`] into a [`Job`]. Wherever the rows are, a [`Predicate`] narrows
+//! them, a [`Grouper`] numbers them and [`Accumulator`]s measure them, which makes a [`Partial`].
+//! The root then puts questions to all the partials through a [`Scatter`], until it has the answer.
+//!
 //! It does no I/O, and knows nothing of stripes, slots or peers.
 
 mod aggregation;
+mod batch;
 mod error;
 mod expr;
+mod finish;
+mod group;
 mod job;
+mod partial;
+mod probe;
+mod rounds;
+mod run;
+mod state;
+mod text;
+mod wire;
 mod words;
 
 pub use aggregation::{Aggregate, Aggregation, Bound, BoundKind, Finished, Fraction, Function, Sort, Top};
+pub use batch::{Batch, Input, Predicate};
 pub use error::{Error, Result};
 pub use expr::{Arithmetic, Comparison, Expr, Literal, Node, Op, ValueType, functions};
+pub use group::{Grouper, Keys};
 pub use job::{Between, Job, Kind, Measure};
+pub use partial::Partial;
+pub use rounds::{Ask, Reply, Scatter};
+pub use state::{Accumulator, Counter, States};

@@ -3,13 +3,14 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Int64Array, UInt32Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Float64Type, Time64MicrosecondType, TimestampMicrosecondType,
 };
 
-use crate::{Error, Result, ValueType};
+use crate::expr::comparable;
+use crate::{Error, Result, ValueType, text};
 
 /// A NULL's word is arbitrary.
 #[derive(Clone, Debug, Default)]
@@ -21,6 +22,58 @@ pub(crate) struct Words<'a> {
 impl<'a> Words<'a> {
     pub fn dense(values: impl Into<Cow<'a, [i64]>>) -> Self {
         Self { values: values.into(), nulls: None }
+    }
+
+    pub fn of_options(values: &[Option<i64>]) -> Self {
+        let nulls = values.contains(&None).then(|| values.iter().map(Option::is_some).collect());
+        Self { values: values.iter().map(|value| value.unwrap_or(0)).collect(), nulls }
+    }
+
+    /// From an array of any type. Strings, and numbers that are too wide, are given words by `name`.
+    pub fn naming(array: &ArrayRef, ty: ValueType, name: &mut impl FnMut(&[u8]) -> i64) -> Result<Self> {
+        if ty.fits_word() {
+            return Ok(Self::of_array(array)?.ordered(ty));
+        }
+        let values = match array.as_string_opt::<i32>() {
+            Some(texts) => (0..texts.len()).map(|row| text::word(texts.value(row), name)).collect(),
+            None => {
+                // Zigzag, since names are negative.
+                let word = |&wide: &i128| {
+                    i64::try_from(((wide << 1) ^ (wide >> 127)) as u128)
+                        .unwrap_or_else(|_| name(&sortable(wide)))
+                };
+                wides(array)?.values().iter().map(word).collect()
+            }
+        };
+        Ok(Self { values, nulls: array.nulls().cloned() })
+    }
+
+    /// Turns doubles' bits into words that compare as SQL compares the doubles.
+    pub fn ordered(self, ty: ValueType) -> Self {
+        if ty != ValueType::Double {
+            return self;
+        }
+        let order = |&word: &i64| flip(canonical(double(word)).to_bits() as i64);
+        Self { values: self.values.iter().map(order).collect(), ..self }
+    }
+
+    pub fn take(&self, rows: &[u32]) -> Words<'static> {
+        let valid = |nulls: &NullBuffer| {
+            BooleanBuffer::collect_bool(rows.len(), |i| nulls.is_valid(rows[i] as usize))
+        };
+        let values: &[i64] = &self.values;
+        Words {
+            values: rows.iter().map(|&row| values[row as usize]).collect(),
+            nulls: self
+                .nulls
+                .as_ref()
+                .map(|nulls| valid(nulls).into())
+                .filter(|nulls: &NullBuffer| nulls.null_count() > 0),
+        }
+    }
+
+    pub fn get(&self, row: usize) -> Option<i64> {
+        self.nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)).then(|| self.values[row])
     }
 
     /// From an array in the physical form of a type that fits a word.
@@ -62,6 +115,38 @@ impl<'a> Words<'a> {
 
 pub(crate) fn double(word: i64) -> f64 {
     f64::from_bits(word as u64)
+}
+
+/// Between a double's bits and a word in the same order, either way.
+pub(crate) fn flip(word: i64) -> i64 {
+    word ^ ((word >> 63) & i64::MAX)
+}
+
+/// Wide decimals as they are, and intervals as their lengths.
+pub(crate) fn wides(array: &ArrayRef) -> Result<Decimal128Array> {
+    comparable(array)?.as_primitive_opt().cloned().ok_or(Error::Mismatch)
+}
+
+/// Bytes that compare as the numbers do.
+pub(crate) fn sortable(wide: i128) -> [u8; 16] {
+    (wide ^ i128::MIN).to_be_bytes()
+}
+
+/// The wide number that a word is, or names.
+pub(crate) fn wide(word: i64, named: Option<&[u8]>) -> Result<i128> {
+    Ok(match named {
+        Some(bytes) => i128::from_be_bytes(bytes.try_into().map_err(|_| Error::Mismatch)?) ^ i128::MIN,
+        None => ((word >> 1) ^ -(word & 1)).into(),
+    })
+}
+
+/// Scrambles a word, one to one. Peers must agree on it: they cut pages and fill sketches by it.
+#[inline]
+pub(crate) fn mix(word: u64) -> u64 {
+    let word = word.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let word = (word ^ (word >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let word = (word ^ (word >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    word ^ (word >> 31)
 }
 
 /// SQL knows one zero, and one NaN that is greater than everything else.

@@ -20,12 +20,12 @@ fn by_arrow(array: &dyn Array, to: &DataType, or_null: bool) -> Result<ArrayRef>
 }
 
 /// Brings an array from outside, or a kernel's result, to the physical form of `ty` and its limits.
-pub(super) fn conform(array: &ArrayRef, ty: ValueType) -> Result<ArrayRef> {
+pub(crate) fn conform(array: &ArrayRef, ty: ValueType) -> Result<ArrayRef> {
     within_limits(by_arrow(array, &ty.physical(), false)?, ty, false)
 }
 
 /// From the physical form of `ty` to the one that the outside sees.
-pub(super) fn logical(array: &ArrayRef, ty: ValueType) -> Result<ArrayRef> {
+pub(crate) fn logical(array: &ArrayRef, ty: ValueType) -> Result<ArrayRef> {
     by_arrow(array, &ty.arrow(), false)
 }
 

@@ -212,7 +212,7 @@ impl Frame {
 }
 
 /// The rows where a test is true, and neither false nor NULL.
-fn holds(test: &BooleanArray) -> BooleanBuffer {
+pub(crate) fn holds(test: &BooleanArray) -> BooleanBuffer {
     test.nulls().map_or_else(|| test.values().clone(), |nulls| test.values() & nulls.inner())
 }
 

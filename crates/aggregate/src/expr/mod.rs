@@ -16,11 +16,13 @@ mod width_bucket;
 use layout::{ColumnId, HOUR, Table};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::evaluate::{Frame, Source};
+pub(crate) use self::cast::{comparable, conform, logical};
+pub(crate) use self::evaluate::{Frame, Source, holds};
 pub use self::functions::functions;
+pub(crate) use self::subnet::Subnet;
 pub use self::types::ValueType;
 
-const DAY: i64 = 24 * HOUR;
+pub(crate) const DAY: i64 = 24 * HOUR;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Expr {

@@ -1,0 +1,234 @@
+//! The keys of some groups, by column, in a form that needs no table to understand.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Decimal128Array, IntervalMonthDayNanoArray, StringBuilder};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::IntervalMonthDayNano;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::heap::{Heap, Interner};
+use super::numberer::Numberer;
+use crate::expr::{DAY, conform, logical};
+use crate::words::{Words, flip, mix, wide};
+use crate::{Error, Expr, Result, ValueType, text};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Column {
+    /// Zero for NULL.
+    #[serde(with = "crate::wire")]
+    pub words: Vec<i64>,
+    /// The rows that are NULL, in order.
+    #[serde(with = "crate::wire")]
+    pub nulls: Vec<u32>,
+    pub heap: Heap,
+}
+
+impl Column {
+    pub fn push(&mut self, word: Option<i64>) {
+        if word.is_none() {
+            self.nulls.push(self.words.len() as u32);
+        }
+        self.words.push(word.unwrap_or(0));
+    }
+
+    pub fn view(&self) -> Words<'_> {
+        let nulls = (!self.nulls.is_empty()).then(|| {
+            let mut valid = vec![true; self.words.len()];
+            self.nulls.iter().for_each(|&row| valid[row as usize] = false);
+            NullBuffer::from(valid)
+        });
+        Words { values: Cow::Borrowed(&self.words), nulls }
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.words[..]) + size_of_val(&self.nulls[..]) + self.heap.bytes()
+    }
+
+    /// Takes along only the part of the heap that the rows name.
+    pub fn take(&self, rows: &[u32]) -> Self {
+        let Words { values, nulls } = self.view().take(rows);
+        let nulls = nulls.map_or(Vec::new(), |nulls| (!nulls.inner()).set_indices_u32().collect());
+        let mut taken = Self { words: values.into_owned(), nulls, heap: Heap::default() };
+        if !self.heap.is_empty() {
+            let mut renamed = vec![0; self.heap.len()];
+            for word in &mut taken.words {
+                if let Some(bytes) = self.heap.get(*word) {
+                    let name = &mut renamed[!*word as usize];
+                    if *name == 0 {
+                        *name = taken.heap.push(bytes);
+                    }
+                    *word = *name;
+                }
+            }
+        }
+        taken
+    }
+
+    /// Folds each row's value into its hash.
+    pub fn hash_into(&self, hashes: &mut [u64]) {
+        self.nulls.iter().for_each(|&row| hashes[row as usize] ^= mix(1));
+        let rows = hashes.iter_mut().zip(&self.words);
+        if self.heap.is_empty() {
+            rows.for_each(|(hash, &word)| *hash = mix(*hash ^ word as u64));
+        } else {
+            rows.for_each(|(hash, &word)| {
+                *hash = mix(*hash ^ self.heap.get(word).map_or(word as u64, xxh3_64))
+            });
+        }
+    }
+
+    pub fn to_arrow(&self, ty: ValueType) -> Result<ArrayRef> {
+        let mut words = self.view();
+        let wides =
+            || self.words.iter().map(|&word| wide(word, self.heap.get(word))).collect::<Result<Vec<_>>>();
+        Ok(match ty {
+            ValueType::Varchar => {
+                let mut texts = StringBuilder::with_capacity(self.words.len(), 0);
+                for word in (0..self.words.len()).map(|row| words.get(row)) {
+                    word.map(|word| text::print(word, self.heap.get(word), &mut texts)).transpose()?;
+                    texts.append_option(word.map(|_| ""));
+                }
+                Arc::new(texts.finish())
+            }
+            ValueType::Interval => {
+                let day = i128::from(DAY) * 1000;
+                let span =
+                    |nanos: i128| IntervalMonthDayNano::new(0, (nanos / day) as i32, (nanos % day) as i64);
+                Arc::new(IntervalMonthDayNanoArray::new(
+                    wides()?.into_iter().map(span).collect(),
+                    words.nulls,
+                ))
+            }
+            _ if !ty.fits_word() => {
+                Arc::new(Decimal128Array::new(wides()?.into(), words.nulls).with_data_type(ty.arrow()))
+            }
+            _ => {
+                if ty == ValueType::Double {
+                    words.values = self.words.iter().copied().map(flip).collect();
+                }
+                logical(&words.into_array(ty)?, ty)?
+            }
+        })
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Keys {
+    len: usize,
+    pub(crate) columns: Vec<Column>,
+}
+
+impl Keys {
+    /// The one group of a job with no keys.
+    pub fn none() -> Self {
+        Self { len: 1, columns: Vec::new() }
+    }
+
+    /// Groups rows whose `keys` have been evaluated already, and gives each row's group number.
+    pub fn group(keys: &[Expr], values: &[ArrayRef], rows: usize) -> Result<(Self, Vec<u32>)> {
+        if keys.len() != values.len() || values.iter().any(|array| array.len() != rows) {
+            return Err(Error::Mismatch);
+        }
+        if keys.is_empty() {
+            return Ok((Self::none(), vec![0; rows]));
+        }
+        let (mut union, mut columns, mut numbers) = (Union::new(keys.len()), Vec::new(), Vec::new());
+        for ((key, array), interner) in keys.iter().zip(values).zip(&mut union.interners) {
+            columns.push(Words::naming(&conform(array, key.ty)?, key.ty, &mut |bytes| interner.name(bytes))?);
+        }
+        union.numberer.number(&columns, rows, &mut numbers);
+        Ok((union.finish(), numbers))
+    }
+
+    /// The values of `keys`, one array for each.
+    pub fn to_arrays(&self, keys: &[Expr]) -> Result<Vec<ArrayRef>> {
+        if keys.len() != self.columns.len() {
+            return Err(Error::Mismatch);
+        }
+        self.columns.iter().zip(keys).map(|(column, key)| column.to_arrow(key.ty)).collect()
+    }
+
+    pub(crate) fn new(len: usize, columns: Vec<Column>) -> Self {
+        Self { len, columns }
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.columns.iter().map(Column::bytes).sum()
+    }
+
+    pub(crate) fn take(&self, groups: &[u32]) -> Self {
+        Self::new(groups.len(), self.columns.iter().map(|column| column.take(groups)).collect())
+    }
+
+    /// For each group, a hash of its key that is the same on every peer.
+    pub(crate) fn hashes(&self) -> Vec<u64> {
+        let mut hashes = vec![0; self.len];
+        self.columns.iter().for_each(|column| column.hash_into(&mut hashes));
+        hashes
+    }
+}
+
+/// Numbers the groups of several [`Keys`], so that equal keys get equal numbers.
+pub(crate) struct Union {
+    numberer: Numberer,
+    interners: Vec<Interner>,
+}
+
+impl Union {
+    pub fn new(columns: usize) -> Self {
+        Self {
+            numberer: Numberer::new(columns),
+            interners: (0..columns).map(|_| Interner::default()).collect(),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.numberer.len()
+    }
+
+    pub fn number(&mut self, keys: &Keys) -> Result<Vec<u32>> {
+        let is_sound = |column: &Column| {
+            column.words.len() == keys.len && column.nulls.iter().all(|&row| (row as usize) < keys.len)
+        };
+        let most = if keys.columns.is_empty() { 1 } else { usize::MAX };
+        if keys.columns.len() != self.interners.len() || keys.len > most || !keys.columns.iter().all(is_sound)
+        {
+            return Err(Error::Mismatch);
+        }
+        let mut columns = Vec::new();
+        for (column, interner) in keys.columns.iter().zip(&mut self.interners) {
+            let (mut words, heap) = (column.view(), &column.heap);
+            if !heap.is_empty() {
+                let rename = |entry: usize| heap.get(!(entry as i64)).map(|bytes| interner.name(bytes));
+                let renamed: Vec<i64> =
+                    (0..heap.len()).map(rename).collect::<Option<_>>().ok_or(Error::Mismatch)?;
+                words.values =
+                    column.words.iter().map(|&word| *renamed.get(!word as usize).unwrap_or(&word)).collect();
+            }
+            columns.push(words);
+        }
+        let mut numbers = Vec::new();
+        self.numberer.number(&columns, keys.len, &mut numbers);
+        Ok(numbers)
+    }
+
+    pub fn finish(self) -> Keys {
+        let mut keys = self.numberer.finish();
+        keys.columns
+            .iter_mut()
+            .zip(self.interners)
+            .for_each(|(column, interner)| column.heap = interner.heap);
+        keys
+    }
+}

@@ -1,0 +1,113 @@
+//! Turns rows into group numbers, and remembers each group's key.
+
+mod heap;
+mod index;
+mod keys;
+mod numberer;
+
+use std::sync::Arc;
+
+use layout::Table;
+
+pub(crate) use self::heap::Interner;
+pub use self::keys::Keys;
+pub(crate) use self::keys::{Column, Union};
+pub(crate) use self::numberer::Numberer;
+use crate::batch::{Program, repeat_runs};
+use crate::words::Words;
+use crate::{Batch, Expr, Result, ValueType};
+
+pub struct Grouper {
+    keys: Vec<Key>,
+    numberer: Numberer,
+}
+
+struct Key {
+    program: Program,
+    interner: Interner,
+    /// Buckets of time are few but far apart. Beside other keys they are first numbered alone, so
+    /// that they take only a few bits of the packed word.
+    buckets: Option<Numberer>,
+}
+
+impl Grouper {
+    pub fn new(keys: &[Expr], table: &Arc<Table>) -> Result<Self> {
+        let key = |expr: &Expr| {
+            let buckets = (keys.len() > 1 && expr.ty == ValueType::Timestamp).then(|| Numberer::new(1));
+            Ok(Key { program: Program::new(expr, table)?, interner: Interner::default(), buckets })
+        };
+        Ok(Self { keys: keys.iter().map(key).collect::<Result<_>>()?, numberer: Numberer::new(keys.len()) })
+    }
+
+    /// Appends each row's group number. Numbers are dense, and given in order of first sight.
+    pub fn number(&mut self, batch: &Batch, numbers: &mut Vec<u32>) -> Result<()> {
+        match &mut self.keys[..] {
+            [] => numbers.resize(numbers.len() + batch.rows, 0),
+            [Key { program, interner, .. }] => {
+                number_by(program, interner, &mut self.numberer, batch, numbers)?
+            }
+            keys => {
+                let columns = keys.iter_mut().map(|key| key.words(batch)).collect::<Result<Vec<_>>>()?;
+                self.numberer.number(&columns, batch.rows, numbers);
+            }
+        }
+        Ok(())
+    }
+
+    /// With no keys there is always one group.
+    pub fn len(&self) -> usize {
+        if self.keys.is_empty() { 1 } else { self.numberer.len() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn bytes(&self) -> usize {
+        let of_key = |key: &Key| key.interner.bytes() + key.buckets.as_ref().map_or(0, Numberer::bytes);
+        self.numberer.bytes() + self.keys.iter().map(of_key).sum::<usize>()
+    }
+
+    pub fn finish(self) -> Result<Keys> {
+        if self.keys.is_empty() {
+            return Ok(Keys::none());
+        }
+        let mut keys = self.numberer.finish();
+        for (column, key) in keys.columns.iter_mut().zip(self.keys) {
+            column.heap = key.interner.heap;
+            if let Some(buckets) = key.buckets {
+                let numbers: Vec<u32> = column.words.iter().map(|&number| number as u32).collect();
+                *column = buckets.finish().columns[0].take(&numbers);
+            }
+        }
+        Ok(keys)
+    }
+}
+
+impl Key {
+    fn words<'b>(&mut self, batch: &'b Batch) -> Result<Words<'b>> {
+        let Some(buckets) = &mut self.buckets else {
+            return self.program.words(batch, &mut |bytes| self.interner.name(bytes));
+        };
+        let mut numbers = Vec::new();
+        number_by(&mut self.program, &mut self.interner, buckets, batch, &mut numbers)?;
+        Ok(Words::dense(numbers.into_iter().map(i64::from).collect::<Vec<_>>()))
+    }
+}
+
+fn number_by(
+    program: &mut Program,
+    interner: &mut Interner,
+    numberer: &mut Numberer,
+    batch: &Batch,
+    numbers: &mut Vec<u32>,
+) -> Result<()> {
+    if let Some((words, ends)) = program.runs(batch)? {
+        let mut of_runs = Vec::new();
+        numberer.number(&[words], ends.len(), &mut of_runs);
+        repeat_runs(of_runs, ends, numbers);
+    } else {
+        numberer.number(&[program.words(batch, &mut |bytes| interner.name(bytes))?], batch.rows, numbers);
+    }
+    Ok(())
+}

@@ -1,0 +1,115 @@
+//! Tests of a string column against constants, made on its tags so that no string is printed.
+
+use arrow::array::BooleanArray;
+use arrow::buffer::BooleanBuffer;
+use layout::{ColumnId, Dictionary, Table, TextKey, Values};
+
+use crate::expr::Subnet;
+use crate::text::stored;
+use crate::{Batch, Comparison, Error, Expr, Input, Node, Op, Result};
+
+/// Each constant costs a pass over the tags.
+const MOST_CONSTANTS: usize = 4;
+
+pub(crate) struct Probe {
+    /// Stands for the result in the rest of the expression. No table has so many columns.
+    pub output: ColumnId,
+    column: ColumnId,
+    test: Test,
+}
+
+enum Test {
+    OneOf(Vec<String>),
+    Within(Subnet),
+}
+
+impl Probe {
+    /// Takes such tests out of `expr`.
+    pub fn extract(expr: &mut Expr) -> Vec<Self> {
+        let (mut probes, mut pending) = (Vec::new(), vec![expr]);
+        while let Some(next) = pending.pop() {
+            if probes.len() <= u8::MAX.into()
+                && let Some((column, test)) = Test::of(next)
+            {
+                let output = ColumnId(u16::MAX - probes.len() as u16);
+                probes.push(Self { output, column, test });
+                next.node = Node::Column(output);
+            } else if let Node::Apply(_, operands) = &mut next.node {
+                pending.extend(operands);
+            }
+        }
+        probes
+    }
+
+    pub fn test(&self, batch: &Batch, table: &Table) -> Result<BooleanArray> {
+        let Input::Values(Values::Texts(texts)) = batch.input(self.column)? else {
+            return Err(Error::Mismatch);
+        };
+        let (tags, labels) = (texts.tags(), table.labels.of(self.column));
+        let mut found = vec![0; tags.len().div_ceil(64)];
+        match &self.test {
+            Test::OneOf(constants) => {
+                for constant in constants {
+                    if let TextKey::Tag(wanted) = TextKey::of(constant, labels) {
+                        mark(&mut found, tags, |tag| tag == wanted);
+                    }
+                    if !texts.is_all_tags() {
+                        // Also a label, in rows that were stored before it became one.
+                        let wanted = TextKey::of(constant, &Dictionary::default());
+                        for row in
+                            (0..tags.len()).filter(|&row| tags[row] < 0 && stored(texts, row) == wanted)
+                        {
+                            found[row / 64] |= 1 << (row % 64);
+                        }
+                    }
+                }
+            }
+            Test::Within(subnet) => {
+                for row in 0..tags.len() {
+                    let key = stored(texts, row);
+                    let within = match (key, key.ipv4()) {
+                        (_, Some(address)) => subnet.contains(address.into()),
+                        (TextKey::Ipv6(octets), _) => subnet.contains(octets.into()),
+                        _ => {
+                            let mut text = String::new();
+                            key.write(labels, &mut text)?;
+                            subnet.contains_text(&text)
+                        }
+                    };
+                    found[row / 64] |= u64::from(within) << (row % 64);
+                }
+            }
+        }
+        Ok(BooleanArray::new(BooleanBuffer::new(found.into(), 0, tags.len()), texts.nulls().cloned()))
+    }
+}
+
+impl Test {
+    fn of(expr: &Expr) -> Option<(ColumnId, Self)> {
+        let (Node::Apply(op, _), [subject, constants @ ..]) = (&expr.node, expr.operands()) else {
+            return None;
+        };
+        let column = subject.as_column()?;
+        let constants: Vec<_> =
+            constants.iter().map(|each| each.as_text().map(str::to_owned)).collect::<Option<_>>()?;
+        let test = match op {
+            Op::Compare(Comparison::Equal) | Op::In if (1..=MOST_CONSTANTS).contains(&constants.len()) => {
+                Self::OneOf(constants)
+            }
+            Op::Call(name) if name == Subnet::FUNCTION => Self::Within(constants.first()?.parse().ok()?),
+            _ => return None,
+        };
+        Some((column, test))
+    }
+}
+
+fn mark(bits: &mut [u64], tags: &[i64], test: impl Fn(i64) -> bool) {
+    let word = |tags: &[i64]| {
+        tags.iter().enumerate().fold(0, |word, (bit, &tag)| word | u64::from(test(tag)) << bit)
+    };
+    let (whole, rest) = tags.as_chunks::<64>();
+    bits.iter_mut().zip(whole).for_each(|(bits, tags)| *bits |= word(tags));
+    if let Some(last) = bits.get_mut(whole.len()) {
+        *last |= word(rest);
+    }
+}

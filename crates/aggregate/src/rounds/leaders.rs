@@ -1,0 +1,267 @@
+//! The top groups by a count or a sum, found without sending most keys anywhere.
+//!
+//! Each task names its leading groups and its *slack*: the most that any other of its groups scores,
+//! and at least zero, which is what an absent group scores. For a named group it sends the *excess*
+//! over that slack. Both add up, and over all rows no group can score more than slack plus excess.
+//! This holds for negative values too, and for any cut into tasks. A merger may forget the least
+//! excesses if it adds the greatest of those to the slack.
+//!
+//! The root fetches the likeliest groups exactly, which tells it a score that the winners must
+//! reach, and then every group that still might. If the slack alone reaches that score it asks once
+//! more with a threshold, as TPUT does, and after that gives up. Bounds are rounded upward, so all
+//! groups that tie with the last winner are fetched too, and later sort keys can decide.
+
+use serde::{Deserialize, Serialize};
+
+use super::pages::{indices, light_bytes};
+use super::{Groups, Pager, Question, Reply, Scatter};
+use crate::group::Numberer;
+use crate::state::{Cell, State, merge_cells};
+use crate::words::Words;
+use crate::{Error, Job, Partial, Result};
+
+/// How many groups a task names: at first, for each one wanted, and in the second attempt.
+const LEAST_DEPTH: usize = 1024;
+const DEPTH_PER_WINNER: usize = 16;
+const FULL_DEPTH: usize = 1 << 16;
+/// A merged reply names at most so many times as many.
+const MERGED_DEPTHS: usize = 16;
+const MOST_MERGED: usize = 1 << 19;
+const MOST_CANDIDATES: usize = 1 << 15;
+const CANDIDATE_BYTES: usize = 32 << 20;
+/// A task with no more than this sends it along, and if all do there is no second round.
+const WHOLE_TASK_BYTES: usize = 32 << 10;
+const WHOLE_MERGED_BYTES: usize = 4 << 20;
+/// Far more than scores lose by being doubles.
+const ROUNDING: f64 = 1e-9;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Ranking {
+    /// A count or a sum.
+    pub measure: usize,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+impl Ranking {
+    /// Greater comes first. NaN is for what cannot be bounded: sums that are not finite, and NULL
+    /// if it comes first, since nothing says whether other tasks have values for that group.
+    fn scores(self, partial: &Partial) -> Result<Vec<f64>> {
+        let null = if self.nulls_first { f64::NAN } else { f64::NEG_INFINITY };
+        let sign = if self.descending { 1.0 } else { -1.0 };
+        let score = |sum: f64, count: u64| if count == 0 { null } else { sign * sum };
+        Ok(match partial.states.get(self.measure).ok_or(Error::Mismatch)? {
+            State::Counts(counts) => counts.iter().map(|&count| score(count as f64, 1)).collect(),
+            State::Totals(totals) => {
+                totals.iter().map(|total| score(total.to_double(), total.count)).collect()
+            }
+            State::Exact(sums) => {
+                let finite = |sum: Result<f64>| sum.ok().filter(|sum| sum.is_finite()).unwrap_or(f64::NAN);
+                sums.iter().map(|sum| score(finite(sum.value().divided(1.0, false)), sum.count)).collect()
+            }
+            _ => return Err(Error::Mismatch),
+        })
+    }
+}
+
+/// Asks a task for at most `depth` groups that score more than `threshold`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Leaders {
+    ranking: Ranking,
+    depth: usize,
+    threshold: f64,
+}
+
+/// An upper bound in four bytes.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Excess(f32);
+
+impl Excess {
+    fn at_least(value: f64) -> Self {
+        Self((value as f32).next_up())
+    }
+}
+
+impl Cell for Excess {
+    fn merge(&mut self, other: Self) -> Result<()> {
+        self.0 = (self.0 + other.0).next_up();
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Standings {
+    /// Groups whose hashes collide share an excess, which is still a bound for each.
+    #[serde(with = "crate::wire")]
+    hashes: Vec<i64>,
+    excesses: Vec<Excess>,
+    /// Infinite if some score has no bound.
+    slack: f64,
+    tasks: u64,
+    depth: usize,
+    /// The reply also holds every group's states.
+    pub is_whole: bool,
+}
+
+/// The `n`th greatest, from 0.
+fn nth_greatest(scores: &[f64], n: usize) -> Option<f64> {
+    // The nth of a sample is no greater, and rules out most of the rest in one quick pass.
+    let floor =
+        if scores.len() > 32 * n.max(64) { nth_greatest(&scores[..scores.len() / 8], n) } else { None };
+    let floor = floor.unwrap_or(f64::NEG_INFINITY);
+    let mut rest: Vec<f64> = scores.iter().copied().filter(|&score| score >= floor).collect();
+    (n < rest.len()).then(|| *rest.select_nth_unstable_by(n, |a, b| b.total_cmp(a)).1)
+}
+
+impl Leaders {
+    pub fn answer(self, partial: &Partial, job: &Job) -> Result<Reply> {
+        let scores = self.ranking.scores(partial)?;
+        let (named, slack) = if scores.iter().any(|score| score.is_nan()) {
+            (Vec::new(), f64::INFINITY)
+        } else {
+            let bar = self.threshold.max(nth_greatest(&scores, self.depth).unwrap_or(0.0));
+            let others = scores.iter().map(|&score| if score > bar { 0.0 } else { score });
+            (indices(&scores, |score| score > bar), others.fold(0.0, f64::max))
+        };
+        let standings = Standings {
+            hashes: partial.keys.take(&named).hashes().into_iter().map(|hash| hash as i64).collect(),
+            excesses: named.iter().map(|&group| Excess::at_least(scores[group as usize] - slack)).collect(),
+            slack,
+            tasks: 1,
+            depth: self.depth,
+            is_whole: light_bytes(partial, job) <= WHOLE_TASK_BYTES,
+        };
+        let sent: Vec<u32> = (0..if standings.is_whole { partial.len() as u32 } else { 0 }).collect();
+        let partial = partial.take(&sent, |measure| job.measures[measure].kind.is_light());
+        Ok(Reply { standings: Some(standings), ..partial.into() })
+    }
+}
+
+impl Standings {
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.hashes[..]) + size_of_val(&self.excesses[..])
+    }
+
+    pub fn merge(mut parts: Vec<Self>) -> Result<Option<Self>> {
+        if parts.len() <= 1 {
+            return Ok(parts.pop());
+        }
+        let mut numberer = Numberer::new(1);
+        let mut numbers = vec![Vec::new(); parts.len()];
+        for (part, numbers) in parts.iter().zip(&mut numbers) {
+            numberer.number(&[Words::dense(&part.hashes[..])], part.hashes.len(), numbers);
+        }
+        let hashes = numberer.finish().columns.remove(0).words;
+        Ok(Some(Self {
+            slack: parts.iter().map(|part| part.slack).sum(),
+            tasks: parts.iter().map(|part| part.tasks).sum(),
+            depth: parts[0].depth,
+            is_whole: parts.iter().all(|part| part.is_whole),
+            excesses: merge_cells(
+                parts
+                    .into_iter()
+                    .zip(&numbers)
+                    .map(|(part, numbers)| (part.excesses, &numbers[..]))
+                    .collect(),
+                hashes.len(),
+            )?,
+            hashes,
+        }))
+    }
+
+    fn excesses(&self) -> Vec<f64> {
+        self.excesses.iter().map(|excess| excess.0.into()).collect()
+    }
+
+    /// The named groups whose excess is at least this.
+    fn above(&self, least: f64) -> impl Iterator<Item = u64> {
+        let named = self.hashes.iter().zip(&self.excesses);
+        named.filter(move |(_, excess)| f64::from(excess.0) >= least).map(|(&hash, _)| hash as u64)
+    }
+}
+
+/// Keeps a merged reply small.
+pub(super) fn trim(reply: &mut Reply) {
+    let Some(standings) = &mut reply.standings else { return };
+    if reply.partial.bytes() > WHOLE_MERGED_BYTES {
+        (standings.is_whole, reply.partial) = (false, Partial::default());
+    }
+    let excesses = standings.excesses();
+    if let Some(forgotten) =
+        nth_greatest(&excesses, standings.depth.saturating_mul(MERGED_DEPTHS).min(MOST_MERGED))
+    {
+        let kept = indices(&excesses, |excess| excess > forgotten).into_iter().map(|named| named as usize);
+        (standings.hashes, standings.excesses) = kept
+            .map(|named| (standings.hashes[named], Excess::at_least(excesses[named] - forgotten)))
+            .unzip();
+        standings.slack += forgotten;
+    }
+}
+
+/// The groups that have been fetched exactly.
+struct Candidates<'a> {
+    scatter: &'a dyn Scatter,
+    job: &'a Job,
+    asked: hashbrown::HashSet<u64>,
+    partial: Partial,
+}
+
+impl Candidates<'_> {
+    /// Says whether there was room.
+    async fn fetch(&mut self, hashes: impl Iterator<Item = u64>) -> Result<bool> {
+        let new: Vec<u64> = hashes.filter(|&hash| self.asked.insert(hash)).collect();
+        if new.is_empty() || self.asked.len() > MOST_CANDIDATES {
+            return Ok(new.is_empty());
+        }
+        let groups = Groups::listed(new);
+        let mut pager = Pager::new(self.scatter, self.job, &groups, None);
+        while let Some((page, _)) = pager.next().await? {
+            self.partial = Partial::merge(vec![std::mem::take(&mut self.partial), page])?;
+            if self.partial.bytes() > CANDIDATE_BYTES {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// Some groups, with their light states, that include the first `limit` and all that tie with
+/// them. `None` if the scores are too flat for that.
+pub(crate) async fn leaders(
+    scatter: &dyn Scatter,
+    job: &Job,
+    ranking: Ranking,
+    limit: usize,
+) -> Result<Option<Partial>> {
+    if !(1..=MOST_CANDIDATES / 4).contains(&limit) {
+        return Ok(None);
+    }
+    let mut candidates = Candidates { scatter, job, asked: Default::default(), partial: Partial::default() };
+    let depth = (limit * DEPTH_PER_WINNER).clamp(LEAST_DEPTH, FULL_DEPTH);
+    let mut ask = Leaders { ranking, depth, threshold: 0.0 };
+    loop {
+        let reply = scatter.scatter(job, &Question::Leaders(ask).into()).await?;
+        let Some(standings) = reply.standings.filter(|standings| !standings.is_whole) else {
+            return Ok(Some(reply.partial));
+        };
+        let likely = 2 * limit + 128;
+        let least = nth_greatest(&standings.excesses(), likely).map_or(0.0, f64::next_up);
+        if !standings.slack.is_finite()
+            || !candidates.fetch(standings.above(least)).await?
+            || candidates.partial.is_empty()
+        {
+            return Ok(None);
+        }
+        let scores = ranking.scores(&candidates.partial)?;
+        let bar = nth_greatest(&scores, limit - 1).unwrap_or(0.0) * (1.0 - ROUNDING);
+        if standings.slack < bar {
+            let had_room = candidates.fetch(standings.above(bar - standings.slack)).await?;
+            return Ok(had_room.then_some(candidates.partial));
+        }
+        if ask.depth == FULL_DEPTH || bar <= 0.0 {
+            return Ok(None);
+        }
+        // Half of the bar is left for mergers' slack, and for a finer cut into tasks.
+        ask = Leaders { ranking, depth: FULL_DEPTH, threshold: bar / 2.0 / standings.tasks as f64 };
+    }
+}

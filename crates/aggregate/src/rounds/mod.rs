@@ -1,0 +1,192 @@
+//! Questions that take several rounds, because the whole state would not fit on one peer.
+//!
+//! The rows are cut into tasks, each of which answers an [`Ask`] from its own [`Partial`]. The cut
+//! may differ from one round to the next, so every reply stands by itself: what it says is true of
+//! all rows, and no round relies on what a certain task said before.
+
+mod leaders;
+mod pages;
+mod quantile;
+
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+
+use self::leaders::{Leaders, Standings};
+pub(crate) use self::leaders::{Ranking, leaders};
+use self::pages::{Axis, Hashes};
+pub(crate) use self::pages::{Groups, Pager};
+use self::quantile::Window;
+pub(crate) use self::quantile::{Search, refine};
+use crate::group::Union;
+use crate::state::{State, Tally};
+use crate::{Error, Job, Keys, Kind, Partial, Result};
+
+/// All that the distributed side offers.
+#[async_trait]
+pub trait Scatter: Send + Sync {
+    /// Cuts the job's rows into tasks, takes [`Partial::answer`] of each, and merges the replies.
+    async fn scatter(&self, job: &Job, ask: &Ask) -> Result<Reply>;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Ask {
+    /// The whole partial result.
+    All,
+    Part(Part),
+}
+
+/// A question whose reply is small, whatever the data.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part(Question);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Question {
+    /// The states that are [`Kind::is_light`].
+    Page(Groups),
+    Frequencies {
+        measure: usize,
+        groups: Groups,
+        values: Hashes,
+    },
+    /// In order of their groups' hashes.
+    Histograms {
+        measure: usize,
+        windows: Vec<Window>,
+    },
+    Leaders(Leaders),
+}
+
+impl From<Question> for Ask {
+    fn from(question: Question) -> Self {
+        Self::Part(Part(question))
+    }
+}
+
+impl Ask {
+    /// Whether no other round can follow, so that a task need keep nothing.
+    pub fn is_last(&self) -> bool {
+        matches!(self, Self::All)
+    }
+}
+
+/// The default is the reply of no tasks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Reply {
+    partial: Partial,
+    /// The last hash that it covers, if it was asked for a page.
+    cut: Option<(Axis, u64)>,
+    standings: Option<Standings>,
+}
+
+impl Kind {
+    /// Whether a group's state stays small however many rows it has.
+    pub(crate) fn is_light(self) -> bool {
+        !matches!(self, Self::Frequencies | Self::Ranks)
+    }
+}
+
+impl Partial {
+    pub fn answer(&self, job: &Job, ask: &Ask) -> Result<Reply> {
+        if self.is_empty() {
+            return Ok(Reply::default());
+        }
+        self.check(job)?;
+        let Ask::Part(Part(question)) = ask else { return Ok(self.clone().into()) };
+        match question {
+            Question::Page(groups) => Ok(pages::of_groups(self, job, groups)),
+            Question::Frequencies { measure, groups, values } => {
+                pages::of_values(self, *measure, groups, *values)
+            }
+            Question::Histograms { measure, windows } => {
+                Ok(quantile::histograms(self, *measure, windows)?.into())
+            }
+            Question::Leaders(leaders) => leaders.answer(self, job),
+        }
+    }
+
+    /// A partial of nothing but `tally`, whose groups are ours, with only the keys that it needs.
+    fn only(&self, mut tally: Tally) -> Self {
+        let (mut used, mut places) = (Vec::new(), vec![None; self.len()]);
+        for group in &mut tally.groups {
+            *group = *places[*group as usize].get_or_insert_with(|| {
+                used.push(*group as u32);
+                used.len() as i64 - 1
+            });
+        }
+        Self { keys: self.keys.take(&used), states: vec![State::Tally(tally)] }
+    }
+
+    pub(crate) fn tally(&self, measure: usize) -> Result<&Tally> {
+        if let Some(State::Tally(tally)) = self.states.get(measure) {
+            Ok(tally)
+        } else {
+            Err(Error::Mismatch)
+        }
+    }
+}
+
+impl From<Partial> for Reply {
+    fn from(partial: Partial) -> Self {
+        Self { partial, ..Self::default() }
+    }
+}
+
+impl Reply {
+    /// Replies may be merged in any order and grouping.
+    pub fn merge(replies: Vec<Self>) -> Result<Self> {
+        let cut = replies.iter().filter_map(|reply| reply.cut).min();
+        let (mut partials, standings): (Vec<_>, Vec<_>) =
+            replies.into_iter().map(|reply| (reply.partial, reply.standings)).unzip();
+        let standings = Standings::merge(standings.into_iter().flatten().collect())?;
+        if standings.as_ref().is_some_and(|standings| !standings.is_whole) {
+            partials.clear();
+        }
+        let mut merged = Self { partial: Partial::merge(partials)?, cut, standings };
+        pages::trim(&mut merged)?;
+        leaders::trim(&mut merged);
+        Ok(merged)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.partial.bytes() + self.standings.as_ref().map_or(0, Standings::bytes)
+    }
+
+    /// The answer to [`Ask::All`].
+    pub fn into_partial(self, job: &Job) -> Result<Partial> {
+        let partial = if self.partial.is_empty() { Partial::empty(job) } else { self.partial };
+        partial.check(job).map(|()| partial)
+    }
+}
+
+/// Finds the groups of later replies among those of a page.
+pub(crate) struct Locator {
+    union: Union,
+    len: usize,
+}
+
+impl Locator {
+    pub fn new(keys: &Keys) -> Result<Self> {
+        let mut union = Union::new(keys.columns.len());
+        union.number(keys)?;
+        Ok(Self { union, len: keys.len() })
+    }
+
+    /// The reply's tally, by the page's group numbers. Groups that came along only because their
+    /// hash is that of a wanted one are dropped.
+    pub fn tally(&mut self, reply: Partial) -> Result<Tally> {
+        if reply.is_empty() {
+            return Ok(Tally::default());
+        }
+        let numbers = self.union.number(&reply.keys)?;
+        let Some(State::Tally(mut tally)) = reply.states.into_iter().next() else {
+            return Err(Error::Mismatch);
+        };
+        for group in &mut tally.groups {
+            *group = (*numbers.get(*group as usize).ok_or(Error::Mismatch)?).into();
+        }
+        if self.union.len() > self.len {
+            tally = tally.take(&(0..self.len as u32).collect::<Vec<_>>(), self.union.len());
+        }
+        Ok(tally)
+    }
+}

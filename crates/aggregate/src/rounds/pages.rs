@@ -1,0 +1,201 @@
+//! Passes over ranges of hashes, so that no peer holds every key or every distinct value.
+//!
+//! Nobody need know the size beforehand. Whoever finds a page too large, be it a task or a merger,
+//! cuts it short at some hash and says so; a merged page ends at the earliest cut; and the root goes
+//! on from there.
+
+use futures::future::BoxFuture;
+use futures::stream::{FuturesOrdered, StreamExt};
+use serde::{Deserialize, Serialize};
+
+use super::{Question, Reply, Scatter};
+use crate::state::Tally;
+use crate::{Error, Job, Partial, Result};
+
+/// Roughly the most that a task puts in a page, and that a merged page holds.
+const TASK_BYTES: usize = 1 << 20;
+const MERGED_BYTES: usize = 12 << 20;
+const PAGES_IN_FLIGHT: usize = 3;
+
+/// Ends included.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Hashes {
+    first: u64,
+    last: u64,
+}
+
+impl Hashes {
+    const ALL: Self = Self { first: 0, last: u64::MAX };
+
+    fn contains(self, hash: u64) -> bool {
+        hash.wrapping_sub(self.first) <= self.last.wrapping_sub(self.first)
+    }
+}
+
+/// What is hashed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Axis {
+    Keys,
+    Values,
+}
+
+/// Some groups, by the hashes of their keys. A collision brings along another group, complete.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Groups {
+    range: Hashes,
+    listed: Option<Vec<[u8; 8]>>,
+}
+
+impl Groups {
+    pub const ALL: Self = Self { range: Hashes::ALL, listed: None };
+
+    pub fn listed(hashes: impl IntoIterator<Item = u64>) -> Self {
+        Self { range: Hashes::ALL, listed: Some(hashes.into_iter().map(u64::to_le_bytes).collect()) }
+    }
+
+    fn select(&self, hashes: &[u64]) -> Vec<u32> {
+        let Some(listed) = &self.listed else { return indices(hashes, |hash| self.range.contains(hash)) };
+        // Most groups are not listed, and a sieve tells so without a search.
+        let mut listed: Vec<u64> = listed.iter().copied().map(u64::from_le_bytes).collect();
+        listed.sort_unstable();
+        let mut sieve = vec![false; (listed.len() * 32).next_power_of_two()];
+        let mask = sieve.len() - 1;
+        listed.iter().for_each(|&hash| sieve[hash as usize & mask] = true);
+        let mut groups = indices(hashes, |hash| sieve[hash as usize & mask]);
+        let is_listed = |hash: u64| self.range.contains(hash) && listed.binary_search(&hash).is_ok();
+        groups.retain(|&group| is_listed(hashes[group as usize]));
+        groups
+    }
+}
+
+/// Where `keep` holds. It has no branch to mispredict.
+pub(super) fn indices<T: Copy>(values: &[T], keep: impl Fn(T) -> bool) -> Vec<u32> {
+    let (mut kept, mut len) = (vec![0; values.len()], 0);
+    for (index, &value) in (0..).zip(values) {
+        kept[len] = index;
+        len += usize::from(keep(value));
+    }
+    kept.truncate(len);
+    kept
+}
+
+/// Drops the chosen rows with the greatest hashes until the rest fit, and lowers `last` to match.
+fn shorten(chosen: &mut Vec<u32>, hashes: &[u64], last: &mut u64, bytes_each: usize, room: usize) {
+    let most = (room / bytes_each.max(1)).max(1);
+    if chosen.len() > most {
+        let mut theirs: Vec<u64> = chosen.iter().map(|&row| hashes[row as usize]).collect();
+        *last = *theirs.select_nth_unstable(most - 1).1;
+        chosen.retain(|&row| hashes[row as usize] <= *last);
+    }
+}
+
+fn value_hashes(tally: &Tally, key_hashes: &[u64]) -> Result<Vec<u64>> {
+    let of_group = |&group: &i64| key_hashes.get(group as usize).copied();
+    let mut hashes: Vec<u64> =
+        tally.groups.iter().map(of_group).collect::<Option<_>>().ok_or(Error::Mismatch)?;
+    tally.values.hash_into(&mut hashes);
+    Ok(hashes)
+}
+
+pub(super) fn light_bytes(partial: &Partial, job: &Job) -> usize {
+    let light = partial.states.iter().zip(&job.measures).filter(|(_, measure)| measure.kind.is_light());
+    partial.keys.bytes() + light.map(|(state, _)| state.bytes()).sum::<usize>()
+}
+
+pub(super) fn of_groups(partial: &Partial, job: &Job, groups: &Groups) -> Reply {
+    let (hashes, mut last) = (partial.keys.hashes(), groups.range.last);
+    let mut chosen = groups.select(&hashes);
+    shorten(&mut chosen, &hashes, &mut last, light_bytes(partial, job) / partial.len(), TASK_BYTES);
+    let page = partial.take(&chosen, |measure| job.measures[measure].kind.is_light());
+    Reply { cut: Some((Axis::Keys, last)), ..page.into() }
+}
+
+pub(super) fn of_values(partial: &Partial, measure: usize, groups: &Groups, values: Hashes) -> Result<Reply> {
+    let (tally, key_hashes) = (partial.tally(measure)?, partial.keys.hashes());
+    let (hashes, mut last) = (value_hashes(tally, &key_hashes)?, values.last);
+    let wanted = crate::state::places(&groups.select(&key_hashes), partial.len());
+    let mut chosen = indices(&hashes, |hash| values.contains(hash));
+    chosen.retain(|&entry| wanted[tally.groups[entry as usize] as usize].is_some());
+    shorten(&mut chosen, &hashes, &mut last, tally.bytes() / hashes.len().max(1), TASK_BYTES);
+    Ok(Reply { cut: Some((Axis::Values, last)), ..partial.only(tally.entries(&chosen)).into() })
+}
+
+/// Drops what lies beyond a merged page's cut, which not every task has counted, and cuts it again
+/// if it is too large.
+pub(super) fn trim(reply: &mut Reply) -> Result<()> {
+    let (Some((axis, last)), partial) = (&mut reply.cut, &reply.partial) else { return Ok(()) };
+    let bytes = partial.bytes();
+    if partial.is_empty() || (*last == u64::MAX && bytes <= MERGED_BYTES) {
+        return Ok(());
+    }
+    let hashes = match axis {
+        Axis::Keys => partial.keys.hashes(),
+        Axis::Values => value_hashes(partial.tally(0)?, &partial.keys.hashes())?,
+    };
+    let mut chosen = indices(&hashes, |hash| hash <= *last);
+    shorten(&mut chosen, &hashes, last, bytes / hashes.len().max(1), MERGED_BYTES);
+    if chosen.len() < hashes.len() {
+        reply.partial = match axis {
+            Axis::Keys => partial.take(&chosen, |_| true),
+            Axis::Values => partial.only(partial.tally(0)?.entries(&chosen)),
+        };
+    }
+    Ok(())
+}
+
+/// Asks for one page after another. Each group, or each distinct value of a group, is in just one.
+pub(crate) struct Pager<'a> {
+    scatter: &'a dyn Scatter,
+    job: &'a Job,
+    groups: &'a Groups,
+    /// The measure whose values are paged, or `None` for the groups themselves.
+    measure: Option<usize>,
+    unasked: Vec<Hashes>,
+    /// A guess at the widest range that will not be cut.
+    width: u64,
+    flying: FuturesOrdered<BoxFuture<'a, (Hashes, Result<Reply>)>>,
+}
+
+impl<'a> Pager<'a> {
+    pub fn new(scatter: &'a dyn Scatter, job: &'a Job, groups: &'a Groups, measure: Option<usize>) -> Self {
+        let unasked = vec![if measure.is_some() { Hashes::ALL } else { groups.range }];
+        Self { scatter, job, groups, measure, unasked, width: u64::MAX, flying: FuturesOrdered::new() }
+    }
+
+    /// The next page, and if it is one of groups, which.
+    pub async fn next(&mut self) -> Result<Option<(Partial, Groups)>> {
+        while self.flying.len() < PAGES_IN_FLIGHT
+            && let Some(rest) = self.unasked.pop()
+        {
+            let range = Hashes { last: rest.last.min(rest.first.saturating_add(self.width)), ..rest };
+            self.postpone(rest, range.last);
+            let ask = match self.measure {
+                None => Question::Page(Groups { range, ..self.groups.clone() }),
+                Some(measure) => {
+                    Question::Frequencies { measure, groups: self.groups.clone(), values: range }
+                }
+            };
+            let (scatter, job) = (self.scatter, self.job);
+            self.flying.push_back(Box::pin(async move { (range, scatter.scatter(job, &ask.into()).await) }));
+        }
+        let Some((asked, reply)) = self.flying.next().await else { return Ok(None) };
+        let reply = reply?;
+        let range = Hashes { last: reply.cut.map_or(asked.last, |(_, last)| last), ..asked };
+        if !asked.contains(range.last) {
+            return Err(Error::Mismatch);
+        }
+        self.postpone(asked, range.last);
+        self.width = if range.last < asked.last {
+            (range.last - range.first) / 8 * 7
+        } else {
+            self.width.saturating_add(self.width / 64 + 1)
+        };
+        Ok(Some((reply.partial, Groups { range, ..self.groups.clone() })))
+    }
+
+    fn postpone(&mut self, range: Hashes, after: u64) {
+        if after < range.last {
+            self.unasked.push(Hashes { first: after + 1, ..range });
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Exact quantiles, by asking for finer and finer histograms of the bucket that holds the rank.
+
+use serde::{Deserialize, Serialize};
+
+use super::pages::indices;
+use super::{Locator, Question, Scatter};
+use crate::state::{State, Tallier};
+use crate::{Error, Job, Keys, Partial, Result};
+
+/// The groups in one round share so many buckets, within these limits for each.
+const BUCKETS_IN_ALL: u64 = 1 << 16;
+const FEWEST_BUCKETS: u64 = 16;
+const MOST_BUCKETS: u64 = 2048;
+const MOST_WINDOWS: usize = 8192;
+
+/// Asks for a histogram of one group's values from `lo` to `hi`, in buckets `2^shift` wide.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Window {
+    hash: u64,
+    lo: i64,
+    hi: i64,
+    shift: u32,
+}
+
+/// What is known of a group's quantile: it is the `rank`th of the `count` values from `lo` to `hi`.
+#[derive(Clone, Copy)]
+pub(crate) struct Search {
+    pub rank: u64,
+    pub count: u64,
+    pub lo: i64,
+    pub hi: i64,
+}
+
+impl Search {
+    fn window(self, hash: u64, buckets: u64) -> Window {
+        // Only buckets in use are sent, so the last few values can be told apart at once.
+        let shift = if self.count <= buckets {
+            0
+        } else {
+            64 - (self.hi.abs_diff(self.lo) / buckets).leading_zeros()
+        };
+        Window { hash, lo: self.lo, hi: self.hi, shift }
+    }
+}
+
+pub(super) fn histograms(partial: &Partial, measure: usize, windows: &[Window]) -> Result<Partial> {
+    let Some(State::Ranks(ranks)) = partial.states.get(measure) else { return Err(Error::Mismatch) };
+    let window_of =
+        |hash: u64| windows.binary_search_by_key(&hash, |window| window.hash).map(|found| windows[found]);
+    let closed = Window { hash: 0, lo: 1, hi: 0, shift: 0 };
+    let windows: Vec<Window> =
+        partial.keys.hashes().into_iter().map(|hash| window_of(hash).unwrap_or(closed)).collect();
+    let mut tallier = Tallier::default();
+    for (groups, values) in ranks.batches() {
+        let rows: Vec<u32> = (0..values.len() as u32).collect();
+        let row = |row: u32| {
+            (groups[row as usize] as u32, &windows[groups[row as usize] as usize], values[row as usize])
+        };
+        let inside = indices(&rows, |each| {
+            let (_, window, value) = row(each);
+            (window.lo <= value) & (value <= window.hi)
+        });
+        let bucket = |(group, window, value): (u32, &Window, i64)| {
+            (group, (value.abs_diff(window.lo) >> window.shift) as i64)
+        };
+        let (groups, buckets): (Vec<u32>, Vec<i64>) = inside.into_iter().map(row).map(bucket).unzip();
+        tallier.add(&groups, &buckets);
+    }
+    Ok(partial.only(tallier.finish()))
+}
+
+/// Narrows each group's search to one word.
+pub(crate) async fn refine(
+    scatter: &dyn Scatter,
+    job: &Job,
+    measure: usize,
+    keys: &Keys,
+    mut searches: Vec<Option<Search>>,
+) -> Result<Vec<Option<i64>>> {
+    let (hashes, mut locator) = (keys.hashes(), Locator::new(keys)?);
+    loop {
+        let open = searches.iter().enumerate().filter_map(|(group, search)| Some((group, (*search)?)));
+        let mut open: Vec<_> = open.filter(|(_, search)| search.lo < search.hi).take(MOST_WINDOWS).collect();
+        if open.is_empty() {
+            return Ok(searches.into_iter().map(|search| search.map(|search| search.lo)).collect());
+        }
+        // Of groups whose hashes collide, only one is served in a round.
+        open.sort_by_key(|&(group, _)| hashes[group]);
+        open.dedup_by_key(|&mut (group, _)| hashes[group]);
+        let buckets = (BUCKETS_IN_ALL / open.len() as u64).clamp(FEWEST_BUCKETS, MOST_BUCKETS);
+        let windows: Vec<_> =
+            open.iter().map(|&(group, search)| search.window(hashes[group], buckets)).collect();
+        let ask = Question::Histograms { measure, windows: windows.clone() }.into();
+        let tally = locator.tally(scatter.scatter(job, &ask).await?.partial)?;
+
+        let ranks: Vec<_> = searches.iter().map(|search| search.map(|search| search.rank)).collect();
+        let order: Vec<u64> = tally.values.words.iter().map(|&bucket| bucket as u64).collect();
+        let (found, totals) = (tally.seek(&ranks, &order), tally.totals(keys.len()));
+        for ((group, search), window) in open.into_iter().zip(windows) {
+            let (entry, rank) =
+                found[group].filter(|_| totals[group] == search.count).ok_or(Error::Mismatch)?;
+            let lo = window.lo.wrapping_add_unsigned(order[entry as usize] << window.shift);
+            let hi = window.hi.min(lo.saturating_add_unsigned((1 << window.shift) - 1));
+            searches[group] = Some(Search { rank, count: tally.counts[entry as usize], lo, hi });
+        }
+    }
+}

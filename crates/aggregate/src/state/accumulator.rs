@@ -1,0 +1,221 @@
+//! Folds batches of rows into one measure's states: the inner loops of every scan.
+//!
+//! NULLs are squeezed out first, so that each loop is dense and has one job.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use arrow::array::{Array, AsArray};
+use arrow::buffer::NullBuffer;
+use layout::Table;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::exact::Exact;
+use super::total::Total;
+use super::{Cell, Extreme, State, States, Tallier, log_buckets};
+use crate::batch::Program;
+use crate::expr::Source;
+use crate::words::{Words, double, flip, mix, sortable, span, wides};
+use crate::{Batch, Error, Kind, Measure, Result, ValueType};
+
+pub struct Accumulator {
+    kind: Kind,
+    argument: Option<Program>,
+    state: State,
+    /// Builds the state, if that is a tally.
+    tallier: Tallier,
+}
+
+/// The rows that count, and their groups.
+struct Rows<'a, T: Clone> {
+    values: Cow<'a, [T]>,
+    /// `None` if there is only one group.
+    groups: Option<Cow<'a, [u32]>>,
+}
+
+impl<'a, T: Copy + Default> Rows<'a, T> {
+    fn new(values: &'a [T], nulls: Option<&NullBuffer>, groups: Option<&'a [u32]>) -> Self {
+        Self { values: squeeze(values, nulls), groups: groups.map(|groups| squeeze(groups, nulls)) }
+    }
+
+    #[inline]
+    fn fold<C>(&self, cells: &mut [C], mut add: impl FnMut(&mut C, T)) {
+        match &self.groups {
+            None => self.values.iter().for_each(|&value| add(&mut cells[0], value)),
+            Some(groups) => {
+                groups
+                    .iter()
+                    .zip(&*self.values)
+                    .for_each(|(&group, &value)| add(&mut cells[group as usize], value));
+            }
+        }
+    }
+
+    fn groups(&self) -> Cow<'_, [u32]> {
+        self.groups.as_deref().map_or_else(|| vec![0; self.values.len()].into(), Cow::Borrowed)
+    }
+
+    fn add_exactly(&self, sums: &mut [Exact], add: impl Fn(&mut Exact, T)) {
+        self.fold(sums, |sum, value| {
+            sum.count += 1;
+            add(sum, value);
+        });
+    }
+}
+
+fn squeeze<'a, T: Copy + Default>(values: &'a [T], nulls: Option<&NullBuffer>) -> Cow<'a, [T]> {
+    let Some(nulls) = nulls else { return Cow::Borrowed(values) };
+    let (mut kept, mut len) = (vec![T::default(); values.len() - nulls.null_count()], 0);
+    for (mut bits, values) in nulls.inner().bit_chunks().iter_padded().zip(values.chunks(64)) {
+        let count = bits.count_ones() as usize;
+        for kept in &mut kept[len..len + count] {
+            *kept = values[bits.trailing_zeros() as usize];
+            bits &= bits - 1;
+        }
+        len += count;
+    }
+    kept.into()
+}
+
+impl Accumulator {
+    /// The measure's filter is the caller's business.
+    pub fn new(measure: &Measure, table: &Arc<Table>) -> Result<Self> {
+        let argument = measure.argument.as_ref().map(|argument| Program::new(argument, table)).transpose()?;
+        Ok(Self { kind: measure.kind, argument, state: State::new(measure, 0), tallier: Tallier::default() })
+    }
+
+    /// `numbers` are the rows' groups, all below `groups`. Without them every row is in group 0.
+    pub fn update(&mut self, batch: &Batch, numbers: Option<&[u32]>, groups: usize) -> Result<()> {
+        if numbers.is_some_and(|numbers| numbers.len() != batch.rows) {
+            return Err(Error::Mismatch);
+        }
+        if batch.rows == 0 {
+            return Ok(());
+        }
+        self.state.resize(groups);
+        let numbers = numbers.filter(|_| groups > 1);
+        let Some(argument) = &mut self.argument else {
+            return count(&mut self.state, batch.rows, None, numbers);
+        };
+        let ty = argument.ty();
+        let words = match (self.kind, &mut self.state) {
+            (kind, State::Extremes(extremes)) => {
+                return offer(extremes, argument.evaluate(batch)?, numbers, kind == Kind::Max);
+            }
+            (Kind::Sum | Kind::Squares | Kind::LogBuckets, _) if !ty.fits_word() => {
+                let wides = wides(&argument.evaluate(batch)?.decode()?)?;
+                return self.add_wides(&Rows::new(wides.values(), wides.nulls(), numbers));
+            }
+            (Kind::Frequencies, _) => {
+                argument.words(batch, &mut |bytes| self.tallier.interner.name(bytes))?
+            }
+            _ => argument.words(batch, &mut |bytes| xxh3_64(bytes) as i64)?,
+        };
+        let Words { values, nulls } = &words;
+        if self.kind == Kind::Count {
+            return count(&mut self.state, batch.rows, nulls.as_ref(), numbers);
+        }
+        self.add_words(&Rows::new(values, nulls.as_ref(), numbers), ty == ValueType::Double)
+    }
+
+    fn add_words(&mut self, rows: &Rows<i64>, are_doubles: bool) -> Result<()> {
+        let as_double = |word: i64| double(flip(word));
+        match (self.kind, &mut self.state) {
+            (_, State::Totals(totals)) if rows.groups.is_none() => {
+                totals[0].merge(Total::of(&rows.values))?
+            }
+            (_, State::Totals(totals)) => rows.fold(totals, Total::add),
+            (Kind::Sum, State::Exact(sums)) => {
+                rows.add_exactly(sums, |sum, word| sum.add_double(as_double(word)))
+            }
+            (_, State::Exact(sums)) if are_doubles => {
+                rows.add_exactly(sums, |sum, word| sum.add_double_square(as_double(word)));
+            }
+            (_, State::Exact(sums)) => {
+                rows.add_exactly(sums, |sum, word| sum.add_wide(i128::from(word).pow(2), 0))
+            }
+            (kind, State::Least(least)) if rows.groups.is_none() => {
+                least[0]
+                    .merge(span(&rows.values).map(|(lo, hi)| if kind == Kind::Max { !hi } else { lo }))?;
+            }
+            (kind, State::Least(least)) => {
+                let complement = -i64::from(kind == Kind::Max);
+                rows.fold(least, |least, word| {
+                    *least = Some(least.unwrap_or(i64::MAX).min(word ^ complement))
+                });
+            }
+            (_, State::Sketches(sketches)) => {
+                rows.fold(sketches, |sketch, word| sketch.add(mix(word as u64)))
+            }
+            (_, State::Ranks(ranks)) => ranks.add(&rows.groups(), &rows.values),
+            (Kind::Frequencies, _) => self.tallier.add(&rows.groups(), &rows.values),
+            (Kind::LogBuckets, _) if are_doubles => {
+                self.add_buckets(rows, |word| log_buckets::of_double(as_double(word)))
+            }
+            (Kind::LogBuckets, _) => self.add_buckets(rows, |word| log_buckets::of_integer(word as f64)),
+            _ => return Err(Error::Mismatch),
+        }
+        Ok(())
+    }
+
+    fn add_wides(&mut self, rows: &Rows<i128>) -> Result<()> {
+        match (self.kind, &mut self.state) {
+            (Kind::Sum, State::Exact(sums)) => rows.add_exactly(sums, |sum, wide| sum.add_wide(wide, 0)),
+            (Kind::Squares, State::Exact(sums)) => rows.add_exactly(sums, Exact::add_wide_square),
+            (Kind::LogBuckets, _) => self.add_buckets(rows, |wide| log_buckets::of_integer(wide as f64)),
+            _ => return Err(Error::Mismatch),
+        }
+        Ok(())
+    }
+
+    fn add_buckets<T: Copy + Default>(&mut self, rows: &Rows<T>, bucket: impl Fn(T) -> i64) {
+        self.tallier.add(&rows.groups(), &rows.values.iter().map(|&value| bucket(value)).collect::<Vec<_>>());
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.state.bytes() + self.tallier.bytes()
+    }
+
+    pub fn finish(mut self, groups: usize) -> States {
+        self.state.resize(groups);
+        match &mut self.state {
+            State::Tally(tally) => *tally = self.tallier.finish(),
+            State::Exact(sums) => sums.iter_mut().for_each(Exact::carry),
+            _ => {}
+        }
+        States(self.state)
+    }
+}
+
+fn count(state: &mut State, rows: usize, nulls: Option<&NullBuffer>, groups: Option<&[u32]>) -> Result<()> {
+    let State::Counts(counts) = state else { return Err(Error::Mismatch) };
+    match groups {
+        None => counts[0] += (rows - nulls.map_or(0, NullBuffer::null_count)) as u64,
+        Some(groups) => squeeze(groups, nulls).iter().for_each(|&group| counts[group as usize] += 1),
+    }
+    Ok(())
+}
+
+fn offer(extremes: &mut [Extreme], source: Source, groups: Option<&[u32]>, greatest: bool) -> Result<()> {
+    let (codes, values) = match source {
+        Source::Plain(values) => ((0..values.len() as u32).collect(), values),
+        Source::Coded { codes, dictionary } => (codes.values().clone(), dictionary),
+    };
+    let rows = Rows::new(&codes, None, groups);
+    let is_valid = |code: u32| values.is_valid(code as usize);
+    if let Some(texts) = values.as_string_opt::<i32>() {
+        rows.fold(extremes, |extreme, code| {
+            if is_valid(code) {
+                extreme.offer(texts.value(code as usize).as_bytes(), greatest);
+            }
+        });
+    } else {
+        let wides = wides(&values)?;
+        rows.fold(extremes, |extreme, code| {
+            if is_valid(code) {
+                extreme.offer(&sortable(wides.value(code as usize)), greatest);
+            }
+        });
+    }
+    Ok(())
+}

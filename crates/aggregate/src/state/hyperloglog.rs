@@ -1,0 +1,144 @@
+//! HyperLogLog with 2^14 registers, whose standard error of 0.81% puts 3% at 3.7 deviations.
+//!
+//! Registers alone would break the bound for small counts: two of thirty values share one in 3% of
+//! groups, and one lost value is then 3.3%. So a sketch starts as a set of 26-bit hashes, which is
+//! nearly exact and also smaller. Either way it depends only on the set of values seen.
+
+use hashbrown::HashTable;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::Cell;
+use crate::{Error, Result};
+
+pub(crate) const ERROR: f64 = 0.03;
+pub(crate) const CONFIDENCE: f64 = 0.999;
+
+const BITS: u32 = 14;
+const REGISTERS: usize = 1 << BITS;
+const MARK_BITS: u32 = 26;
+const RANK_BITS: u32 = 32 - MARK_BITS;
+const MOST_MARKS: usize = 1792;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum HyperLogLog {
+    /// A mark is a hash's first bits, then its rank. All that registers would know is in it.
+    Sparse(#[serde(serialize_with = "write_marks", deserialize_with = "read_marks")] HashTable<u32>),
+    Dense(#[serde(with = "crate::wire::bulk")] Vec<u8>),
+}
+
+impl Default for HyperLogLog {
+    fn default() -> Self {
+        Self::Sparse(HashTable::new())
+    }
+}
+
+fn place(&mark: &u32) -> u64 {
+    u64::from(mark).wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ u64::from(mark >> RANK_BITS)
+}
+
+impl HyperLogLog {
+    #[inline]
+    pub fn add(&mut self, hash: u64) {
+        let rank = (hash << BITS | 1 << (BITS - 1)).leading_zeros() + 1;
+        self.mark(((hash >> (64 - MARK_BITS)) as u32) << RANK_BITS | rank);
+    }
+
+    #[inline]
+    fn mark(&mut self, mark: u32) {
+        match self {
+            Self::Dense(registers) => {
+                let register = &mut registers[(mark >> (32 - BITS)) as usize];
+                *register = (*register).max((mark % (1 << RANK_BITS)) as u8);
+            }
+            Self::Sparse(marks) => {
+                marks.entry(place(&mark), |&known| known == mark, place).or_insert(mark);
+                if marks.len() > MOST_MARKS {
+                    self.replace(Self::Dense(vec![0; REGISTERS]));
+                }
+            }
+        }
+    }
+
+    /// Becomes the union of `other` and this sparse sketch.
+    #[cold]
+    fn replace(&mut self, other: Self) {
+        if let Self::Sparse(marks) = std::mem::replace(self, other) {
+            marks.into_iter().for_each(|mark| self.mark(mark));
+        }
+    }
+
+    /// By Ertl's estimator ("New cardinality estimation algorithms for HyperLogLog sketches"), which
+    /// has no bias to correct. With 64-bit hashes its term for full registers never matters.
+    pub fn estimate(&self) -> u64 {
+        let registers = match self {
+            Self::Sparse(marks) => return marks.len() as u64,
+            Self::Dense(registers) => registers,
+        };
+        let mut census = [0u32; 256];
+        registers.iter().for_each(|&rank| census[usize::from(rank)] += 1);
+        let m = REGISTERS as f64;
+        let filled = census[1..].iter().rev().fold(0.0, |sum, &count| (sum + f64::from(count)) / 2.0);
+        let mut power = f64::from(census[0]) / m;
+        let mut empty = power;
+        for doublings in 0..32 {
+            power *= power;
+            empty += power * 2f64.powi(doublings);
+        }
+        (m * m / (2.0 * std::f64::consts::LN_2) / (m * empty + filled)).round() as u64
+    }
+}
+
+impl Cell for HyperLogLog {
+    fn merge(&mut self, other: Self) -> Result<()> {
+        match (&mut *self, other) {
+            (_, Self::Dense(theirs)) if theirs.len() != REGISTERS => return Err(Error::Mismatch),
+            (Self::Dense(ours), Self::Dense(theirs)) => {
+                ours.iter_mut().zip(theirs).for_each(|(ours, theirs)| *ours = theirs.max(*ours));
+            }
+            (_, Self::Sparse(marks)) => marks.into_iter().for_each(|mark| self.mark(mark)),
+            (Self::Sparse(_), dense) => self.replace(dense),
+        }
+        Ok(())
+    }
+
+    fn extra_bytes(&self) -> usize {
+        match self {
+            Self::Sparse(marks) => marks.allocation_size(),
+            Self::Dense(registers) => registers.len(),
+        }
+    }
+}
+
+fn write_marks<S: Serializer>(marks: &HashTable<u32>, to: S) -> Result<S::Ok, S::Error> {
+    to.collect_seq(marks.iter().map(|mark| mark.to_le_bytes()))
+}
+
+fn read_marks<'de, D: Deserializer<'de>>(from: D) -> Result<HashTable<u32>, D::Error> {
+    let marks = Vec::<[u8; 4]>::deserialize(from)?;
+    let mut table = HashTable::with_capacity(marks.len());
+    for mark in marks.into_iter().map(u32::from_le_bytes) {
+        table.insert_unique(place(&mark), mark, place);
+    }
+    Ok(table)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::words::mix;
+
+    #[test]
+    fn the_bound_holds_at_every_size_on_consecutive_values() {
+        const SIZES: [u64; 10] = [1, 20, 33, 66, 500, 1_793, 5_000, 40_000, 80_000, 200_000];
+        let mut misses = [0; SIZES.len()];
+        for trial in 0..2_000 {
+            let (mut sketch, mut seen) = (HyperLogLog::default(), 0);
+            for (size, misses) in SIZES.into_iter().zip(&mut misses) {
+                (seen..size).for_each(|value| sketch.add(mix(trial * 1_000_000 + value)));
+                seen = size;
+                *misses += u32::from(sketch.estimate().abs_diff(size) as f64 > ERROR * size as f64);
+            }
+        }
+        assert!(misses.iter().all(|&misses| misses <= 2), "{misses:?}");
+    }
+}

@@ -1,0 +1,237 @@
+//! One measure's state for each group.
+//!
+//! Every state merges exactly: however the rows are cut into tasks, and in whatever order those are
+//! merged, the answer is the same to the last bit.
+
+mod accumulator;
+mod exact;
+pub(crate) mod hyperloglog;
+mod linear;
+pub(crate) mod log_buckets;
+mod ranks;
+mod tally;
+mod total;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::accumulator::Accumulator;
+pub(crate) use self::exact::Dyadic;
+use self::exact::Exact;
+use self::hyperloglog::HyperLogLog;
+pub use self::linear::Counter;
+use self::ranks::Ranks;
+pub(crate) use self::tally::{Tallier, Tally};
+use self::total::Total;
+use crate::{Error, Kind, Measure, Result, ValueType};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct States(pub(crate) State);
+
+impl States {
+    pub fn counts(counts: Vec<u64>) -> Self {
+        Self(State::Counts(counts))
+    }
+
+    /// For a measure that [`Measure::is_integer_sum`].
+    pub fn sums(totals: Vec<i128>, counts: Vec<u64>) -> Self {
+        assert_eq!(totals.len(), counts.len());
+        Self(State::Totals(
+            totals.into_iter().zip(counts).map(|(sum, count)| Total::new(sum, count)).collect(),
+        ))
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.bytes()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum State {
+    Counts(#[serde(with = "crate::wire")] Vec<u64>),
+    Totals(#[serde(with = "crate::wire")] Vec<Total>),
+    Exact(Vec<Exact>),
+    /// For a maximum, of the words' complements.
+    Least(#[serde(with = "crate::wire")] Vec<Option<i64>>),
+    Extremes(Vec<Extreme>),
+    Sketches(Vec<HyperLogLog>),
+    Tally(Tally),
+    Ranks(Ranks),
+    /// Left out of a reply.
+    Withheld,
+}
+
+/// The state of one group. The default is that of no rows.
+pub(crate) trait Cell: Clone + Default {
+    fn merge(&mut self, other: Self) -> Result<()>;
+
+    fn extra_bytes(&self) -> usize {
+        0
+    }
+}
+
+impl Cell for u64 {
+    fn merge(&mut self, other: Self) -> Result<()> {
+        *self += other;
+        Ok(())
+    }
+}
+
+impl Cell for Option<i64> {
+    fn merge(&mut self, other: Self) -> Result<()> {
+        *self = self.iter().copied().chain(other).min();
+        Ok(())
+    }
+}
+
+/// The least or greatest of some values that fit no word, as bytes that compare like them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Extreme {
+    greatest: bool,
+    pub bytes: Option<Box<[u8]>>,
+}
+
+impl Extreme {
+    fn offer(&mut self, bytes: &[u8], greatest: bool) {
+        if self.bytes.as_deref().is_none_or(|best| if greatest { bytes > best } else { bytes < best }) {
+            *self = Self { greatest, bytes: Some(bytes.into()) };
+        }
+    }
+}
+
+impl Cell for Extreme {
+    fn merge(&mut self, other: Self) -> Result<()> {
+        other.bytes.iter().for_each(|bytes| self.offer(bytes, other.greatest));
+        Ok(())
+    }
+
+    fn extra_bytes(&self) -> usize {
+        self.bytes.as_ref().map_or(0, |bytes| bytes.len())
+    }
+}
+
+/// Runs `$each` on the cells of a state that has one for each group, with `$wrap` as its variant.
+macro_rules! with_cells {
+    ($state:expr, |$cells:pat_param, $wrap:pat_param| $each:expr, $($other:pat => $otherwise:expr),+ $(,)?) => {
+        match $state {
+            State::Counts($cells) => { let $wrap = State::Counts; $each }
+            State::Totals($cells) => { let $wrap = State::Totals; $each }
+            State::Exact($cells) => { let $wrap = State::Exact; $each }
+            State::Least($cells) => { let $wrap = State::Least; $each }
+            State::Extremes($cells) => { let $wrap = State::Extremes; $each }
+            State::Sketches($cells) => { let $wrap = State::Sketches; $each }
+            $($other => $otherwise),+
+        }
+    };
+}
+
+impl State {
+    /// For `groups` groups with no rows.
+    pub fn new(measure: &Measure, groups: usize) -> Self {
+        let fits_word = measure.argument.as_ref().is_none_or(|argument| argument.ty.fits_word());
+        let mut state = match measure.kind {
+            Kind::Count => Self::Counts(Vec::new()),
+            Kind::Sum if measure.is_integer_sum() => Self::Totals(Vec::new()),
+            Kind::Sum | Kind::Squares => Self::Exact(Vec::new()),
+            Kind::Min | Kind::Max if fits_word => Self::Least(Vec::new()),
+            Kind::Min | Kind::Max => Self::Extremes(Vec::new()),
+            Kind::HyperLogLog => Self::Sketches(Vec::new()),
+            Kind::LogBuckets | Kind::Frequencies => Self::Tally(Tally::default()),
+            Kind::Ranks => Self::Ranks(Ranks::default()),
+        };
+        state.resize(groups);
+        state
+    }
+
+    fn resize(&mut self, groups: usize) {
+        with_cells!(self, |cells, _| cells.resize_with(groups, Default::default), _ => ());
+    }
+
+    pub fn fits(&self, groups: usize) -> bool {
+        with_cells!(self, |cells, _| cells.len() == groups, _ => true)
+    }
+
+    pub fn bytes(&self) -> usize {
+        with_cells!(
+            self,
+            |cells, _| size_of_val(&cells[..]) + cells.iter().map(Cell::extra_bytes).sum::<usize>(),
+            Self::Tally(tally) => tally.bytes(),
+            Self::Ranks(ranks) => ranks.bytes(),
+            Self::Withheld => 0,
+        )
+    }
+
+    /// Keeps these of `len` groups. Ranks never leave their task.
+    pub fn take(&self, groups: &[u32], len: usize) -> Self {
+        fn pick<T: Clone>(cells: &[T], groups: &[u32]) -> Vec<T> {
+            groups.iter().map(|&group| cells[group as usize].clone()).collect()
+        }
+        with_cells!(
+            self,
+            |cells, wrap| wrap(pick(cells, groups)),
+            Self::Tally(tally) => Self::Tally(tally.take(groups, len)),
+            Self::Ranks(_) | Self::Withheld => Self::Withheld,
+        )
+    }
+
+    /// Merges states into `len` groups. Each comes with the new numbers of its own.
+    pub fn merge(parts: Vec<(Self, &[u32])>, len: usize) -> Result<Self> {
+        macro_rules! all {
+            ($variant:path) => {
+                parts
+                    .into_iter()
+                    .map(
+                        |(part, numbers)| {
+                            if let $variant(part) = part { Ok((part, numbers)) } else { Err(Error::Mismatch) }
+                        },
+                    )
+                    .collect::<Result<Vec<_>>>()?
+            };
+        }
+        Ok(match parts.first().ok_or(Error::Mismatch)?.0 {
+            Self::Counts(_) => Self::Counts(merge_cells(all!(Self::Counts), len)?),
+            Self::Totals(_) => Self::Totals(merge_cells(all!(Self::Totals), len)?),
+            Self::Exact(_) => Self::Exact(merge_cells(all!(Self::Exact), len)?),
+            Self::Least(_) => Self::Least(merge_cells(all!(Self::Least), len)?),
+            Self::Extremes(_) => Self::Extremes(merge_cells(all!(Self::Extremes), len)?),
+            Self::Sketches(_) => Self::Sketches(merge_cells(all!(Self::Sketches), len)?),
+            Self::Tally(_) => Self::Tally(Tally::merge(all!(Self::Tally))?),
+            Self::Ranks(_) => Self::Ranks(Ranks::merge(all!(Self::Ranks))?),
+            Self::Withheld => Self::Withheld,
+        })
+    }
+
+    /// A group's sum, and how many values went into it.
+    pub fn sum(&self, group: usize) -> Result<(Dyadic, u64)> {
+        match self {
+            Self::Totals(totals) => Ok((totals[group].sum().into(), totals[group].count)),
+            Self::Exact(sums) => Ok((sums[group].value(), sums[group].count)),
+            _ => Err(Error::Mismatch),
+        }
+    }
+}
+
+impl Measure {
+    /// Whether it sums integers or decimals that each fit a word.
+    pub fn is_integer_sum(&self) -> bool {
+        let is_narrow = |ty: ValueType| ty.scale().is_some() && ty.fits_word();
+        self.kind == Kind::Sum && self.argument.as_ref().is_some_and(|argument| is_narrow(argument.ty))
+    }
+}
+
+pub(crate) fn merge_cells<T: Cell>(parts: Vec<(Vec<T>, &[u32])>, len: usize) -> Result<Vec<T>> {
+    let mut merged = vec![T::default(); len];
+    for (cells, numbers) in parts {
+        if cells.len() != numbers.len() {
+            return Err(Error::Mismatch);
+        }
+        cells.into_iter().zip(numbers).try_for_each(|(cell, &number)| merged[number as usize].merge(cell))?;
+    }
+    Ok(merged)
+}
+
+/// For each of `len` groups, its place among those chosen.
+pub(crate) fn places(chosen: &[u32], len: usize) -> Vec<Option<u32>> {
+    let mut places = vec![None; len];
+    (0..).zip(chosen).for_each(|(place, &group)| places[group as usize] = Some(place));
+    places
+}

@@ -1,0 +1,118 @@
+//! How often each value occurs in each group, for all groups in one sparse list.
+
+use serde::{Deserialize, Serialize};
+
+use super::places;
+use crate::group::{Column, Interner, Keys, Numberer, Union};
+use crate::words::Words;
+use crate::{Error, Result};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    #[serde(with = "crate::wire")]
+    pub groups: Vec<i64>,
+    pub values: Column,
+    #[serde(with = "crate::wire")]
+    pub counts: Vec<u64>,
+}
+
+impl Tally {
+    fn new(pairs: Keys, counts: Vec<u64>) -> Self {
+        let [groups, values] = <[Column; 2]>::try_from(pairs.columns).expect("pairs have two columns");
+        Self { groups: groups.words, values, counts }
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.groups[..]) + self.values.bytes() + size_of_val(&self.counts[..])
+    }
+
+    pub fn entries(&self, entries: &[u32]) -> Self {
+        Self {
+            groups: entries.iter().map(|&entry| self.groups[entry as usize]).collect(),
+            values: self.values.take(entries),
+            counts: entries.iter().map(|&entry| self.counts[entry as usize]).collect(),
+        }
+    }
+
+    /// Keeps these of `len` groups, numbered anew.
+    pub fn take(&self, groups: &[u32], len: usize) -> Self {
+        let places = places(groups, len);
+        let kept = (0..).zip(&self.groups).filter(|&(_, &group)| places[group as usize].is_some());
+        let mut taken = self.entries(&kept.map(|(entry, _)| entry).collect::<Vec<_>>());
+        taken.groups.iter_mut().for_each(|group| *group = places[*group as usize].map_or(0, i64::from));
+        taken
+    }
+
+    /// Each part comes with the new numbers of its groups.
+    pub fn merge<'n>(parts: impl IntoIterator<Item = (Self, &'n [u32])>) -> Result<Self> {
+        let (mut union, mut counts) = (Union::new(2), Vec::new());
+        for (mut part, numbers) in parts {
+            for group in &mut part.groups {
+                *group = (*numbers.get(*group as usize).ok_or(Error::Mismatch)?).into();
+            }
+            let groups = Column { words: part.groups, ..Column::default() };
+            let entries = union.number(&Keys::new(part.counts.len(), vec![groups, part.values]))?;
+            counts.resize(union.len(), 0);
+            entries.iter().zip(part.counts).for_each(|(&entry, count)| counts[entry as usize] += count);
+        }
+        Ok(Self::new(union.finish(), counts))
+    }
+
+    /// For each group, the entry that holds its `rank`th value, counting from 1 in the order of
+    /// `key`, and the rank within that entry.
+    pub fn seek(&self, ranks: &[Option<u64>], key: &[impl Ord + Copy]) -> Vec<Option<(u32, u64)>> {
+        let mut order: Vec<_> = (0..self.counts.len()).map(|entry| (key[entry], entry as u32)).collect();
+        order.sort_unstable();
+        let (mut ranks, mut found) = (ranks.to_vec(), vec![None; ranks.len()]);
+        for (_, entry) in order {
+            let (group, count) = (self.groups[entry as usize] as usize, self.counts[entry as usize]);
+            ranks[group] = match ranks[group] {
+                Some(rank) if rank > count => Some(rank - count),
+                reached => {
+                    found[group] = found[group].or(reached.map(|rank| (entry, rank)));
+                    None
+                }
+            };
+        }
+        found
+    }
+
+    /// How many values each of `len` groups has.
+    pub fn totals(&self, len: usize) -> Vec<u64> {
+        let mut totals = vec![0; len];
+        self.groups.iter().zip(&self.counts).for_each(|(&group, count)| totals[group as usize] += count);
+        totals
+    }
+}
+
+pub(crate) struct Tallier {
+    pairs: Numberer,
+    counts: Vec<u64>,
+    pub interner: Interner,
+}
+
+impl Default for Tallier {
+    fn default() -> Self {
+        Self { pairs: Numberer::new(2), counts: Vec::new(), interner: Interner::default() }
+    }
+}
+
+impl Tallier {
+    pub fn add(&mut self, groups: &[u32], values: &[i64]) {
+        let groups: Vec<i64> = groups.iter().map(|&group| group.into()).collect();
+        let mut entries = Vec::new();
+        self.pairs.number(&[Words::dense(groups), Words::dense(values)], values.len(), &mut entries);
+        self.counts.resize(self.pairs.len(), 0);
+        entries.iter().for_each(|&entry| self.counts[entry as usize] += 1);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.pairs.bytes() + size_of_val(&self.counts[..]) + self.interner.bytes()
+    }
+
+    pub fn finish(self) -> Tally {
+        let mut tally = Tally::new(self.pairs.finish(), self.counts);
+        tally.values.heap = self.interner.heap;
+        tally
+    }
+}
