@@ -1,5 +1,6 @@
 //! `WHERE` and `GROUP BY` as a loop, and the states that are more than a sum.
 
+use std::iter::repeat_n;
 use std::marker::PhantomData;
 use std::ops::Range;
 
@@ -87,28 +88,33 @@ where
     }
 }
 
-/// How often each value occurred.
+/// A bag of values: a count for each of the small ones, and a list of the few that are large.
 #[derive(Default)]
-pub struct Tally(Vec<u32>);
+pub struct Tally {
+    counts: Vec<u32>,
+    large: Vec<u32>,
+}
 
 impl Tally {
+    const SMALL: usize = 1 << 17;
+
     pub fn add(&mut self, value: Option<u32>) {
-        let Some(value) = value.map(|value| value as usize) else { return };
-        if value >= self.0.len() {
-            self.0.resize(value + 1, 0);
+        let Some(value) = value else { return };
+        self.counts.resize(Tally::SMALL, 0);
+        match self.counts.get_mut(value as usize) {
+            Some(count) => *count += 1,
+            None => self.large.push(value),
         }
-        self.0[value] += 1;
     }
 
     /// The value at rank `max(1, ceil(percent / 100 * n))`.
-    pub fn quantile(&self, percent: u64) -> Option<i64> {
-        let rank = (self.0.iter().map(|&count| u64::from(count)).sum::<u64>() * percent).div_ceil(100).max(1);
-        let mut seen = 0;
-        let reaches = |&count: &u32| {
-            seen += u64::from(count);
-            seen >= rank
-        };
-        self.0.iter().position(reaches).map(|value| value as i64)
+    pub fn quantile(&self, percent: usize) -> Option<i64> {
+        let mut large = self.large.clone();
+        large.sort_unstable();
+        let small = (0..).zip(&self.counts).flat_map(|(value, &count)| repeat_n(value, count as usize));
+        let mut sorted = small.chain(large);
+        let count = self.counts.iter().map(|&count| count as usize).sum::<usize>() + self.large.len();
+        sorted.nth((count * percent).div_ceil(100).max(1) - 1).map(i64::from)
     }
 }
 

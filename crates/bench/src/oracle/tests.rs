@@ -58,7 +58,7 @@ fn a_lost_or_doubled_append_is_caught_by_every_query() {
     // Snapshots 1 to 3 each bring one append to each table.
     let entry = |table, snapshot: u64| {
         let arrival = week.start + snapshot as i64..week.end;
-        let append = Append { table, switches: Switches::only(like.switch), arrival, rows: 5_000 };
+        let append = Append { table, switches: Switches::only(like.switch), arrival, rows: 20_000 };
         Entry { append, snapshot, csv_bytes: 0 }
     };
     let entries: Vec<Entry> = (1..=3).flat_map(|at| Table::ALL.map(|table| entry(table, at))).collect();
@@ -118,4 +118,15 @@ fn an_approximate_value_must_keep_a_bound_that_is_tight_enough() {
     assert_eq!(judge(1_000, 0.03, 0.9), "wrong");
     assert_eq!(judge(1_035, 0.03, 0.999), "unlucky");
     assert_eq!(judge(1_050, 0.03, 0.999), "wrong");
+}
+
+#[test]
+fn a_quantile_is_the_value_at_its_rank() {
+    let mut tally = fold::Tally::default();
+    assert_eq!(tally.quantile(50), None);
+    [Some(900_000), Some(7), None, Some(200_000), Some(7), Some(9)]
+        .into_iter()
+        .for_each(|value| tally.add(value));
+    let quantiles = [0, 40, 41, 61, 81].map(|percent| tally.quantile(percent).unwrap());
+    assert_eq!(quantiles, [7, 7, 9, 200_000, 900_000]);
 }

@@ -82,7 +82,7 @@ async fn measure(
     };
     let settled_after_seconds = loaded.elapsed().as_secs_f64();
     let loading = Loading { phase, rows: ledger.rows() - rows, usage, settled_after_seconds, storage };
-    eprintln!("{loading}");
+    eprintln!("The {phase} took {:.1} s", loading.usage.seconds);
     Ok(loading)
 }
 

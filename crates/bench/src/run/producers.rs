@@ -51,7 +51,7 @@ async fn switch(stage: Arc<Stage>, id: u16, rate: f64) -> Result<Vec<Sent>, Erro
     let phase = f64::from(id + 1) / f64::from(SWITCHES);
     let mut due = stage.began + PERIOD.mul_f64(phase);
     // Fractions of a row carry over. They start out spread, so that they do not all ripen together.
-    let mut unsent = [(phase * 1e3).fract(); 2];
+    let mut unsent = [(f64::from(id) * std::f64::consts::SQRT_2).fract(); 2];
     let (mut since, mut sent) = (stage.logs_began, Vec::new());
     while stage.wait_until(due).await {
         let now = stage.logs_time(Instant::now()).max(since + 1);
