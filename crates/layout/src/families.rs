@@ -15,12 +15,15 @@ const IDENTIFYING: &[&str] = &[
     "account", "addr", "address", "client", "customer", "email", "imei", "imsi", "ip", "login", "mac",
     "msisdn", "phone", "session", "ssn", "subscriber", "uid", "uri", "url", "user", "username", "uuid",
 ];
+const QUANTITY: &[&str] = &["bytes", "count", "duration", "latency", "ms", "seconds", "size", "total", "us"];
 const PROSE: &[&str] = &["agent", "body", "comment", "description", "detail", "message", "msg", "text"];
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Role {
     Measure,
-    Key,
+    Label,
+    /// A small integer, which may be a key or a measure.
+    Number,
     /// Seldom read beside the measures: prose, and times, for which zones mostly answer.
     Aside,
     Identity,
@@ -36,7 +39,9 @@ fn role(name: &str, ty: Type) -> Role {
         Type::Varchar | Type::Int | Type::BigInt if mentions(IDENTIFYING) => Role::Identity,
         Type::BigInt if mentions(&["id"]) => Role::Identity,
         Type::BigInt | Type::Decimal { .. } | Type::Double => Role::Measure,
-        Type::Boolean | Type::SmallInt | Type::Int | Type::Varchar | Type::Date => Role::Key,
+        Type::SmallInt | Type::Int if mentions(QUANTITY) => Role::Measure,
+        Type::Boolean | Type::Varchar | Type::Date => Role::Label,
+        Type::SmallInt | Type::Int => Role::Number,
     }
 }
 
@@ -50,17 +55,21 @@ pub(crate) fn choose(schema: &Schema) -> Result<Vec<Vec<ColumnId>>, SchemaError>
     private.sort_by_key(role_of);
 
     let most = schema.largest_family();
-    let wanted = private.iter().filter(|id| role_of(id) <= Role::Key).count();
-    let rest = private.split_off(wanted.clamp(1, most.min(private.len() - (count - 1))));
+    let wanted = private.iter().filter(|id| role_of(id) <= Role::Number).count();
+    // Index columns were declared because they are asked about, so room is kept for them.
+    let room = most.saturating_sub(schema.index().len()).min(private.len() - (count - 1));
+    let mut rest = private.split_off(wanted.min(room).max(1));
     let mut families = vec![private];
     families.resize(count, Vec::new());
 
-    // Identities first, so that they part as far as they can.
-    let (identities, others): (Vec<_>, Vec<_>) = rest.iter().partition(|id| role_of(id) == Role::Identity);
-    for id in identities.into_iter().chain(others) {
+    // Identities first, so that they part as far as they can. What the first family had no room for
+    // stays together, once no family is empty.
+    rest.sort_by_key(|id| role_of(id) != Role::Identity);
+    for id in rest {
         let open = (1..count).filter(|&family| families[family].len() < most);
-        let family = open.min_by_key(|&family| families[family].len()).unwrap_or(0);
-        families[family].push(id);
+        let apart = role_of(&id) > Role::Number || families.iter().any(Vec::is_empty);
+        let family = open.min_by_key(|&family| if apart { families[family].len() } else { family });
+        families[family.unwrap_or(0)].push(id);
     }
     for &id in schema.index() {
         families.iter_mut().find(|family| family.len() < most).expect("two halves hold all").push(id);
