@@ -27,6 +27,9 @@ pub const WIDTH: usize = DATA + PARITY;
 /// A data symbol has at most this many bits besides its sign, which leaves parity room in an `i64`.
 pub const DATA_BITS: u32 = 56;
 
+/// Parity has at most this many more bits than its data.
+pub const PARITY_GROWTH: u32 = 7;
+
 /// A Cauchy matrix, scaled to small entries. Stored parity depends on it, so it can never change.
 pub const MATRIX: [[i64; DATA]; PARITY] = [
     [1, 3, 6, 2, 3, 3, 10, 9, 7, 5],

@@ -27,6 +27,11 @@ impl Recipe {
         self.weights[input]
     }
 
+    /// The weighted sum of all ten inputs is the symbol times this.
+    pub fn divisor(&self) -> i64 {
+        self.divisor
+    }
+
     /// Turns the weighted sum of all ten inputs into the symbol.
     pub fn divide(&self, sum: i128) -> Result<i128, Error> {
         let divisor = i128::from(self.divisor);

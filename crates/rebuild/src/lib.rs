@@ -12,6 +12,7 @@ mod cache;
 mod decode;
 mod describe;
 mod gather;
+mod hop;
 mod lanes;
 mod repair;
 mod ring;
@@ -19,6 +20,7 @@ mod scan;
 mod show;
 mod sight;
 mod slice;
+mod stand_in;
 
 use std::sync::Arc;
 

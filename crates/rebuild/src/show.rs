@@ -1,6 +1,5 @@
 //! Shows a peer one family of one slice: its holder does, or else a stand-in that rebuilds it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use host::Priority;
@@ -9,10 +8,9 @@ use net::{PeerId, Request};
 use pack::Selection;
 use serde::{Deserialize, Serialize};
 
-use crate::decode::Order;
 use crate::describe::Shape;
 use crate::gather::Errand;
-use crate::lanes::{Want, picked};
+use crate::lanes::picked;
 use crate::scan::{Stamp, Stamped, digest_of};
 use crate::{Context, ReadError, Reader, Result, Scan};
 
@@ -160,110 +158,6 @@ impl Reader {
             return Err(ReadError::Blind);
         };
         Ok(Showing { stripes, network_bytes: errand.meter.total() })
-    }
-
-    /// Rebuilds the slice here. For another peer, it is then cut down to the rows that were asked for.
-    async fn stand_in(
-        &self,
-        context: &Context,
-        errand: &Errand,
-        request: &Show,
-        shapes: &[Shape],
-        for_self: bool,
-    ) -> Result<Vec<Vec<Shown>>> {
-        let fits =
-            |(rows, shape): (&Option<Selection>, &Shape)| rows.iter().all(|rows| rows.len() == shape.lines());
-        if !request.rows.iter().zip(shapes).all(fits) {
-            return Err(ReadError::Inconsistent);
-        }
-        let stripes = self.rebuild_slice(context, errand, request, shapes).await?;
-        if for_self || request.rows.iter().all(Option::is_none) {
-            return Ok(stripes
-                .into_iter()
-                .map(|columns| columns.into_iter().map(Shown::Lanes).collect())
-                .collect());
-        }
-        let (table, request, shapes) = (context.table.clone(), request.clone(), shapes.to_vec());
-        let cut = move || {
-            let stripe = |(stripe, columns): (usize, Vec<Symbols>)| {
-                let show = |(symbols, &column)| match &request.rows[stripe] {
-                    None => Ok(Shown::Lanes(symbols)),
-                    Some(rows) => Ok(Shown::Rows(Values::read(
-                        &table,
-                        column,
-                        &symbols,
-                        &*shapes[stripe].directory()?,
-                        rows,
-                    )?)),
-                };
-                columns.into_iter().zip(&request.columns).map(show).collect()
-            };
-            stripes.into_iter().enumerate().map(stripe).collect()
-        };
-        self.host.compute(errand.priority(), cut).await
-    }
-
-    /// By stripe, then by column: from the cache, from another query's rebuild, or rebuilt now.
-    async fn rebuild_slice(
-        &self,
-        context: &Context,
-        errand: &Errand,
-        request: &Show,
-        shapes: &[Shape],
-    ) -> Result<Vec<Vec<Symbols>>> {
-        let target = request.slice.position();
-        let key = |stripe: usize, column: ColumnId| (context.scan.stripes[stripe], target, column);
-        let keys_of = |stripe| request.columns.iter().map(move |&column| (key(stripe, column), stripe));
-        let (mut have, mut claims) = (BTreeMap::new(), BTreeMap::new());
-        let mut lacking: BTreeMap<usize, Vec<ColumnId>> = BTreeMap::new();
-        for (key, stripe) in (0..shapes.len()).flat_map(keys_of).collect::<BTreeMap<_, _>>() {
-            let cached = match self.cache.get(&key) {
-                None if request.rows[stripe].is_none() && !errand.repair => {
-                    self.cache.get_or_claim(key).await.map_err(|claim| claims.insert(key, claim)).ok()
-                }
-                cached => cached,
-            };
-            match cached {
-                Some(symbols) => drop(have.insert(key, symbols)),
-                None => lacking.entry(stripe).or_default().push(key.2),
-            }
-        }
-        if !lacking.is_empty() {
-            let want = |(&stripe, columns): (&usize, &Vec<_>)| Want {
-                columns: columns.clone(),
-                rows: request.rows[stripe].clone(),
-            };
-            let order = Order {
-                context: context.of_stripes(lacking.keys().copied()),
-                family: context.table.schema.column(request.columns[0]).family,
-                target,
-                shapes: lacking.keys().map(|&stripe| shapes[stripe].clone()).collect(),
-                wants: lacking.iter().map(want).collect(),
-            };
-            let rebuilt = self.rebuild(order, errand, request.excepted).await?;
-            for ((stripe, columns), symbols) in lacking.into_iter().zip(rebuilt) {
-                have.extend(columns.into_iter().map(|column| key(stripe, column)).zip(symbols));
-            }
-            claims.into_iter().for_each(|(key, claim)| claim.fulfil(&have[&key]));
-        }
-        Ok((0..shapes.len())
-            .map(|stripe| keys_of(stripe).map(|(key, _)| have[&key].clone()).collect())
-            .collect())
-    }
-
-    /// Rebuilds a position here, in the only way that the table's families allow.
-    pub(crate) async fn rebuild(
-        &self,
-        order: Order,
-        errand: &Errand,
-        excepted: bool,
-    ) -> Result<Vec<Vec<Symbols>>> {
-        // Repair is throttled by its caller, and must not hold a turn while it waits behind queries.
-        let _turn = if errand.repair { None } else { self.batches.acquire().await.ok() };
-        match order.context.table.schema.diagonal().families() {
-            2 => self.ring(order, errand, excepted).await,
-            _ => self.decode(order, errand).await,
-        }
     }
 }
 
