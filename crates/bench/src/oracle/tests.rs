@@ -40,7 +40,7 @@ fn perfect(expected: &Expected) -> Answer {
 }
 
 #[test]
-fn a_lost_or_doubled_append_is_caught_by_every_query() {
+fn a_lost_early_or_doubled_append_is_caught() {
     let (world, random) = (World::new(11), &mut Random::seed_from_u64(11));
     let week = world.week();
     let questions = QUERIES.iter().map(|query| Question::draw(query, Span::Week, week.end, &world, random));
@@ -74,8 +74,10 @@ fn a_lost_or_doubled_append_is_caught_by_every_query() {
         assert_eq!(verdict(&same), Verdict::Right, "{name}");
         assert_ne!(verdict(&lost), Verdict::Right, "{name}");
         assert_ne!(verdict(&early), Verdict::Right, "{name}");
-        // Counting rows twice does not change how many distinct values they have.
-        assert_eq!(verdict(&doubled) == Verdict::Right, name == "subscribers_by_app", "{name}");
+        // Counting rows twice changes no distinct count, and need not move a lone quantile.
+        if !["subscribers_by_app", "exact_p95"].contains(&name) {
+            assert_ne!(verdict(&doubled), Verdict::Right, "{name}");
+        }
     }
 }
 
