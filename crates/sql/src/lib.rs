@@ -1,1 +1,28 @@
+//! SQL: parses a statement, cuts each aggregate over a table out of it as an [`aggregate::Aggregation`], and
+//! has DataFusion compute everything above those aggregates.
+//!
+//! A table here is only a schema. No plan that still reads one can run, so raw rows never reach this crate. It
+//! knows nothing of peers, stripes or snapshots either: those are behind [`aggregate::Scatter`].
+//!
+//! A query passes through `syntax`, DataFusion's binder (`context`), `typing`, `cut`, `above` and `run`.
 
+mod above;
+mod bounds;
+mod context;
+mod cut;
+mod describe;
+mod error;
+mod functions;
+mod gather;
+mod output;
+mod planner;
+mod run;
+mod syntax;
+mod top;
+mod typing;
+
+pub use aggregate::{Bound, BoundKind};
+pub use error::SqlError;
+pub use output::{Output, OutputColumn};
+pub use planner::{Planner, Statement, Tables};
+pub use run::Query;

@@ -9,6 +9,7 @@ use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
 use datafusion::logical_expr::{ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF};
 
+use super::div::Div;
 use super::evaluate::Value;
 use super::subnet::InSubnet;
 use super::width_bucket::WidthBucket;
@@ -19,6 +20,7 @@ use crate::{Error, Result};
 static FUNCTIONS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
     let mut all = datafusion::functions::all_default_functions();
     all.extend([ScalarUDF::from(WidthBucket::new()), ScalarUDF::from(InSubnet::new())].map(Arc::new));
+    all.push(Arc::new(Div::new().into()));
     all.sort_by(|a, b| a.name().cmp(b.name()));
     all
 });

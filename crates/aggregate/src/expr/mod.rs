@@ -7,6 +7,7 @@
 mod arithmetic;
 mod cast;
 mod convert;
+mod div;
 mod evaluate;
 mod functions;
 mod subnet;

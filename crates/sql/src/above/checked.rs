@@ -1,0 +1,114 @@
+//! Scalar expressions above the aggregates.
+//!
+//! DataFusion's arithmetic wraps and its casts truncate, so it evaluates no scalar expression of ours. Each is
+//! handed to it as one opaque function, behind which is the evaluator that the peers use.
+
+use arrow::array::new_null_array;
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, Result};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ExprSchemable, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    Volatility,
+};
+use layout::ColumnId;
+
+use crate::SqlError;
+use crate::gather::subquery;
+
+/// Whether the node computes one value from the values of its operands, row by row.
+pub(crate) fn is_scalar_operation(expr: &Expr) -> bool {
+    !matches!(
+        expr,
+        Expr::Alias(_)
+            | Expr::Column(_)
+            | Expr::Literal(..)
+            | Expr::AggregateFunction(_)
+            | Expr::WindowFunction(_)
+            | Expr::GroupingSet(_)
+            | Expr::OuterReferenceColumn(..)
+    ) && subquery(expr).is_none()
+}
+
+pub(super) fn check_operator(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let mut computes = false;
+    plan.apply_expressions(|expr| {
+        computes = computes || expr.exists(|node| Ok(is_scalar_operation(node)))?;
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    if !computes {
+        return Ok(Transformed::no(plan));
+    }
+    let schema = merge_schema(&plan.inputs());
+    let names = NamePreserver::new(&plan);
+    plan.map_expressions(|expr| {
+        let name = names.save(&expr);
+        let checked = expr.transform_down(|node| match node {
+            Expr::ScalarFunction(ref call) if call.name() == "random" => Ok(Transformed::no(node)),
+            _ if is_scalar_operation(&node) => checked(node, &schema).map(Transformed::yes),
+            _ => Ok(Transformed::no(node)),
+        })?;
+        Ok(checked.update_data(|expr| name.restore(expr)))
+    })
+}
+
+/// A call of [`Checked`], whose arguments are the leaves of the expression.
+fn checked(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    let ty = expr.get_type(schema)?;
+    let (mut leaves, mut fields) = (Vec::new(), Vec::new());
+    let body = expr.transform_down(|node| {
+        let is_random = matches!(&node, Expr::ScalarFunction(call) if call.name() == "random");
+        if !is_random && (is_scalar_operation(&node) || matches!(node, Expr::Literal(..) | Expr::Alias(_))) {
+            return Ok(Transformed::no(node));
+        }
+        let name = leaves.len().to_string();
+        fields.push(Field::new(&name, node.get_type(schema)?, true));
+        leaves.push(node);
+        Ok(Transformed::new(Expr::Column(Column::new_unqualified(name)), true, TreeNodeRecursion::Jump))
+    })?;
+    let arguments = DFSchema::try_from(Schema::new(fields))?;
+    let expr =
+        aggregate::Expr::from_logical(&body.data, &arguments, &|leaf| leaf.name.parse().ok().map(ColumnId))
+            .map_err(SqlError::from)?;
+    let signature = match leaves.len() {
+        0 => Signature::nullary(Volatility::Immutable),
+        count => Signature::any(count, Volatility::Immutable),
+    };
+    Ok(ScalarUDF::from(Checked { expr, ty, signature }).call(leaves))
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Checked {
+    expr: aggregate::Expr,
+    /// The type that DataFusion has worked out for the expression.
+    ty: DataType,
+    signature: Signature,
+}
+
+impl ScalarUDFImpl for Checked {
+    fn name(&self) -> &str {
+        "checked"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(self.ty.clone())
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let rows = call.number_rows;
+        if self.ty.is_null() {
+            return Ok(ColumnarValue::Array(new_null_array(&self.ty, rows)));
+        }
+        let leaves = call.args.into_iter().map(|leaf| leaf.into_array(rows)).collect::<Result<Vec<_>>>()?;
+        let values = self.expr.evaluate(&leaves, rows).map_err(SqlError::from)?;
+        let strict = CastOptions { safe: false, ..CastOptions::default() };
+        Ok(ColumnarValue::Array(cast_with_options(&values, &self.ty, &strict)?))
+    }
+}

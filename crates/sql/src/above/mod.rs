@@ -1,0 +1,172 @@
+//! Everything above the aggregates, run by DataFusion on one partition, in bounded memory, with no disk.
+
+mod checked;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use aggregate::Finished;
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::compute::{CastOptions, cast_with_options};
+use async_trait::async_trait;
+use datafusion::catalog::Session;
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::datasource::memory::MemorySourceConfig;
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults, TaskContext};
+use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
+use datafusion::logical_expr::{LogicalPlan, UserDefinedLogicalNode};
+use datafusion::optimizer::{self as logical, Optimizer};
+use datafusion::physical_optimizer::{self as physical, PhysicalOptimizerRule};
+use datafusion::physical_plan::coop::CooperativeExec;
+use datafusion::physical_plan::{ExecutionPlan, execute_stream};
+use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
+use datafusion::prelude::SessionConfig;
+use futures::TryStreamExt;
+
+use crate::SqlError;
+use crate::gather::Leaf;
+pub(crate) use checked::is_scalar_operation;
+
+const MAX_ROWS: usize = 1_000_000;
+/// For the sorts, joins and groups of all the queries of which this peer is the root; and for each answer.
+const MEMORY_BYTES: usize = 128 << 20;
+const BATCH_ROWS: usize = 8192;
+
+pub(crate) struct Above {
+    pub state: SessionState,
+    task: Arc<TaskContext>,
+    logical_rules: Optimizer,
+    physical_rules: Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>>,
+}
+
+impl Above {
+    pub fn new() -> Self {
+        let mut config =
+            SessionConfig::new().with_target_partitions(1).with_create_default_catalog_and_schema(false);
+        let options = config.options_mut();
+        options.sql_parser.parse_float_as_decimal = true;
+        options.sql_parser.map_string_types_to_utf8view = false;
+        options.optimizer.enable_dynamic_filter_pushdown = false;
+        options.execution.planning_concurrency = 1;
+        // It compares nullability too, which our opaque expressions do not track.
+        options.execution.skip_physical_aggregate_schema_check = true;
+        let runtime = RuntimeEnvBuilder::new()
+            .with_memory_limit(MEMORY_BYTES, 1.0)
+            .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled))
+            .build_arc()
+            .expect("a runtime with no disk has nothing that can fail");
+        let state = SessionStateBuilder::new()
+            .with_session_id(String::new())
+            .with_config(config)
+            .with_runtime_env(runtime)
+            .with_expr_planners(SessionStateDefaults::default_expr_planners())
+            .with_scalar_functions(aggregate::functions().to_vec())
+            .with_aggregate_functions(crate::functions::aggregate_functions())
+            .with_window_functions(SessionStateDefaults::default_window_functions())
+            .with_physical_optimizer_rules(Vec::new())
+            .build();
+        // Only the rules without which a plan could not run, or would join by nested loops.
+        let logical_rules = Optimizer::with_rules(vec![
+            Arc::new(logical::rewrite_set_comparison::RewriteSetComparison::new()),
+            Arc::new(logical::replace_distinct_aggregate::ReplaceDistinctWithAggregate::new()),
+            Arc::new(logical::decorrelate_predicate_subquery::DecorrelatePredicateSubquery::new()),
+            Arc::new(logical::scalar_subquery_to_join::ScalarSubqueryToJoin::new()),
+            Arc::new(logical::decorrelate_lateral_join::DecorrelateLateralJoin::new()),
+            Arc::new(logical::extract_equijoin_predicate::ExtractEquijoinPredicate::new()),
+            Arc::new(logical::eliminate_cross_join::EliminateCrossJoin::new()),
+        ]);
+        let physical_rules: Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> = vec![
+            Arc::new(physical::output_requirements::OutputRequirements::new_add_mode()),
+            Arc::new(physical::join_selection::JoinSelection::new()),
+            Arc::new(physical::ensure_requirements::EnsureRequirements::new()),
+            Arc::new(physical::output_requirements::OutputRequirements::new_remove_mode()),
+            Arc::new(physical::sanity_checker::SanityCheckPlan::new()),
+        ];
+        Self { task: state.task_ctx(), state, logical_rules, physical_rules }
+    }
+
+    /// Turns a plan whose tables have been cut out into one that [`Self::execute`] can run.
+    pub fn prepare(&self, mut plan: LogicalPlan) -> Result<LogicalPlan> {
+        if !is_pipeline(&plan) {
+            plan = self.logical_rules.optimize(plan, &self.state, |_, _| {})?;
+        }
+        Ok(plan.transform_up_with_subqueries(checked::check_operator)?.data)
+    }
+
+    pub async fn execute(
+        &self,
+        plan: &LogicalPlan,
+        gathered: BTreeMap<usize, Finished>,
+    ) -> Result<Vec<RecordBatch>, SqlError> {
+        let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(Gathered(gathered))]);
+        let mut operators = planner.create_physical_plan(plan, &self.state).await?;
+        if !is_pipeline(plan) {
+            for rule in &self.physical_rules {
+                operators = rule.optimize(operators, self.state.config_options())?;
+            }
+            // A join can produce rows for minutes without reading any. It must yield, or no timeout could stop it.
+            let yielding = |operator| Ok(Transformed::yes(Arc::new(CooperativeExec::new(operator)) as _));
+            operators = operators.transform_up(yielding)?.data;
+        }
+        let mut stream = execute_stream(operators, self.task.clone())?;
+        let (mut batches, mut rows, mut bytes) = (Vec::new(), 0, 0);
+        while let Some(batch) = stream.try_next().await? {
+            rows += batch.num_rows();
+            for column in batch.columns() {
+                bytes += column.to_data().get_slice_memory_size()?;
+            }
+            if rows > MAX_ROWS || bytes > MEMORY_BYTES {
+                return Err(SqlError::TooLarge(
+                    "the answer has more than a million rows or 128 MiB; add a LIMIT".into(),
+                ));
+            }
+            batches.push(batch);
+        }
+        Ok(batches)
+    }
+}
+
+/// Whether the plan is one straight line of operators that run as they are written, as most are.
+fn is_pipeline(plan: &LogicalPlan) -> bool {
+    use LogicalPlan::{EmptyRelation, Extension, Filter, Limit, Projection, Sort, SubqueryAlias};
+    let walk = plan.apply_with_subqueries(|node| match node {
+        Extension(_) | EmptyRelation(_) | Filter(_) | Limit(_) | Projection(_) | Sort(_)
+        | SubqueryAlias(_) => Ok(TreeNodeRecursion::Continue),
+        _ => Ok(TreeNodeRecursion::Stop),
+    });
+    matches!(walk, Ok(TreeNodeRecursion::Continue))
+}
+
+/// Puts each gather's result where its leaf is.
+struct Gathered(BTreeMap<usize, Finished>);
+
+#[async_trait]
+impl ExtensionPlanner for Gathered {
+    async fn plan_extension(
+        &self,
+        _: &dyn PhysicalPlanner,
+        node: &dyn UserDefinedLogicalNode,
+        _: &[&LogicalPlan],
+        _: &[Arc<dyn ExecutionPlan>],
+        _: &dyn Session,
+        _: &PhysicalPlanningContext,
+    ) -> Result<Option<Arc<dyn ExecutionPlan>>> {
+        let Some(Leaf(gather)) = node.as_any().downcast_ref() else { return Ok(None) };
+        let Finished { rows, ref columns, .. } = self.0[&gather.number];
+        let schema = gather.output.inner();
+        let strict = CastOptions { safe: false, ..CastOptions::default() };
+        let columns = columns
+            .iter()
+            .zip(schema.fields())
+            .map(|(array, field)| cast_with_options(array, field.data_type(), &strict));
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        let all =
+            RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &options)?;
+        let batches =
+            (0..rows).step_by(BATCH_ROWS).map(|start| all.slice(start, BATCH_ROWS.min(rows - start)));
+        Ok(Some(MemorySourceConfig::try_new_exec(&[batches.collect()], schema.clone(), None)?))
+    }
+}

@@ -1,0 +1,196 @@
+//! Cuts every aggregate over a table out of a typed plan, and refuses the plan if a table is left in it.
+//!
+//! That refusal is the guard against gathering raw rows, and it does not depend on recognising a query's shape.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use aggregate::Top;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchemaRef, Result};
+use datafusion::logical_expr::{Distinct, Expr, Extension, LogicalPlan};
+use layout::Table;
+
+use crate::context::Source;
+use crate::gather::{Gather, Leaf, Parts};
+use crate::typing::Budget;
+use crate::{SqlError, top};
+
+pub(crate) fn cut(plan: LogicalPlan, budget: &Budget) -> Result<LogicalPlan> {
+    Cutter { budget, gathers: 0 }.cut(plan, None, false)
+}
+
+/// A table's rows, after any number of projections and filters.
+struct Rows {
+    table: Arc<Table>,
+    input: DFSchemaRef,
+    filter: Vec<Expr>,
+    output: DFSchemaRef,
+    /// Each output column in terms of the table's, unless they are the table's.
+    columns: Option<Vec<Expr>>,
+}
+
+struct Cutter<'a> {
+    budget: &'a Budget,
+    gathers: usize,
+}
+
+/// Whether a plan only projects, filters or sorts the rows of one table.
+fn reads_rows(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::TableScan(_) => true,
+        LogicalPlan::Projection(_)
+        | LogicalPlan::Filter(_)
+        | LogicalPlan::SubqueryAlias(_)
+        | LogicalPlan::Sort(_) => reads_rows(plan.inputs()[0]),
+        _ => false,
+    }
+}
+
+fn raw_rows(how: &str) -> SqlError {
+    SqlError::RawRows(format!("{how} would return raw records; ask for aggregates of them instead"))
+}
+
+impl Cutter<'_> {
+    /// `aggregated` says that an aggregate further up would have hidden any rows that are found here.
+    fn cut(&mut self, plan: LogicalPlan, top: Option<Top>, aggregated: bool) -> Result<LogicalPlan> {
+        if reads_rows(&plan) {
+            return Err(raw_rows("this query").into());
+        }
+        if plan.inputs().into_iter().any(reads_rows) {
+            let what = match &plan {
+                LogicalPlan::Aggregate(node) => {
+                    return self.gather(&node.input, &node.group_expr, &node.aggr_expr, &node.schema, top);
+                }
+                LogicalPlan::Distinct(Distinct::All(input)) => {
+                    let keys: Vec<_> = input.schema().columns().into_iter().map(Expr::Column).collect();
+                    return self.gather(input, &keys, &[], input.schema(), top);
+                }
+                _ if !aggregated => return Err(raw_rows("this query").into()),
+                LogicalPlan::Join(_) => "a join",
+                LogicalPlan::Union(_) => "a UNION",
+                LogicalPlan::Window(_) => "a window function",
+                LogicalPlan::Limit(_) => "a LIMIT",
+                _ => "this operation",
+            };
+            return Err(SqlError::Unsupported(format!(
+                "{what} is not supported on raw rows; aggregate them first"
+            ))
+            .into());
+        }
+        let aggregated = aggregated || matches!(plan, LogicalPlan::Aggregate(_));
+        let top = top::below(&plan, top);
+        let plan = plan.map_subqueries(|subquery| self.cut_subquery(subquery))?.data;
+        Ok(plan.map_children(|input| self.cut(input, top.clone(), aggregated).map(Transformed::yes))?.data)
+    }
+
+    fn cut_subquery(&mut self, subquery: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+        subquery.map_children(|plan| self.cut(plan, None, false).map(Transformed::yes))
+    }
+
+    fn gather(
+        &mut self,
+        input: &LogicalPlan,
+        keys: &[Expr],
+        aggregates: &[Expr],
+        output: &DFSchemaRef,
+        top: Option<Top>,
+    ) -> Result<LogicalPlan> {
+        if keys.iter().any(|key| matches!(key, Expr::GroupingSet(_))) {
+            return Err(SqlError::unsupported("ROLLUP, CUBE or GROUPING SETS over a table's rows").into());
+        }
+        let rows = self.rows(input)?;
+        let (keys, aggregates) = (self.restate_all(keys, &rows)?, self.restate_all(aggregates, &rows)?);
+        if keys.iter().filter_map(whole_column).collect::<BTreeSet<_>>().len() == rows.input.fields().len() {
+            return Err(raw_rows("grouping by every column").into());
+        }
+        let parts = Parts { filter: rows.filter, keys, aggregates }.try_map(|expr| self.cut_inner(expr))?;
+        self.gathers += 1;
+        let top = top.filter(|top| !top.order.is_empty());
+        let gather = Gather {
+            number: self.gathers,
+            table: rows.table,
+            input: rows.input,
+            output: output.clone(),
+            parts,
+            top,
+        };
+        Ok(LogicalPlan::Extension(Extension { node: Arc::new(Leaf(Arc::new(gather))) }))
+    }
+
+    /// Cuts the subqueries of an expression that peers will evaluate.
+    fn cut_inner(&mut self, expr: Expr) -> Result<Expr> {
+        let correlated = || SqlError::unsupported("a correlated subquery over a table's rows").into();
+        let cut = expr.transform_up(|mut node| {
+            let subquery = match &mut node {
+                Expr::ScalarSubquery(subquery) => subquery,
+                Expr::InSubquery(test) => &mut test.subquery,
+                Expr::Exists(test) => &mut test.subquery,
+                Expr::SetComparison(_) => {
+                    return Err(SqlError::unsupported("ANY or ALL over a table's rows").into());
+                }
+                Expr::OuterReferenceColumn(..) => return Err(correlated()),
+                _ => return Ok(Transformed::no(node)),
+            };
+            if !subquery.outer_ref_columns.is_empty() {
+                return Err(correlated());
+            }
+            subquery.subquery = Arc::new(self.cut((*subquery.subquery).clone(), None, false)?);
+            Ok(Transformed::yes(node))
+        })?;
+        Ok(cut.data)
+    }
+
+    fn rows(&self, plan: &LogicalPlan) -> Result<Rows> {
+        if let LogicalPlan::TableScan(scan) = plan {
+            let table = scan.source.downcast_ref::<Source>().expect("every table is a Source").table.clone();
+            let schema = &scan.projected_schema;
+            return Ok(Rows {
+                table,
+                input: schema.clone(),
+                filter: Vec::new(),
+                output: schema.clone(),
+                columns: None,
+            });
+        }
+        let mut rows = self.rows(plan.inputs()[0])?;
+        match plan {
+            LogicalPlan::Filter(filter) => rows.filter.push(self.restate(&filter.predicate, &rows)?),
+            LogicalPlan::Projection(projection) => {
+                rows.columns = Some(self.restate_all(&projection.expr, &rows)?)
+            }
+            LogicalPlan::SubqueryAlias(_) if rows.columns.is_none() => {
+                rows.columns = Some(rows.input.columns().into_iter().map(Expr::Column).collect());
+            }
+            _ => {}
+        }
+        rows.output = plan.schema().clone();
+        Ok(rows)
+    }
+
+    fn restate_all(&self, exprs: &[Expr], rows: &Rows) -> Result<Vec<Expr>> {
+        exprs.iter().map(|expr| self.restate(expr, rows)).collect()
+    }
+
+    /// An expression over `rows`, in terms of the table's own columns.
+    fn restate(&self, expr: &Expr, rows: &Rows) -> Result<Expr> {
+        let expr = expr.clone().unalias();
+        let Some(columns) = &rows.columns else { return Ok(expr) };
+        let restated = expr.transform_up(|node| match &node {
+            Expr::Column(name) => {
+                Ok(Transformed::yes(self.budget.copy(&columns[rows.output.index_of_column(name)?])?))
+            }
+            _ => Ok(Transformed::no(node)),
+        })?;
+        Ok(restated.data)
+    }
+}
+
+/// The column that a key shows in full.
+fn whole_column(key: &Expr) -> Option<&str> {
+    match key {
+        Expr::Column(column) => Some(&column.name),
+        Expr::Cast(cast) if cast.field.data_type().is_string() => whole_column(&cast.expr),
+        _ => None,
+    }
+}

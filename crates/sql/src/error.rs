@@ -1,0 +1,107 @@
+//! Why a statement was refused or failed: one variant for each code that a client can see.
+
+use arrow::error::ArrowError;
+use datafusion::common::{DataFusionError, SchemaError};
+use datafusion::sql::sqlparser::parser::ParserError;
+
+const MAX_MESSAGE_CHARS: usize = 400;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SqlError {
+    /// The statement is wrong, or its arithmetic fails on these rows.
+    #[error("{0}")]
+    BadSql(String),
+    #[error("{0}")]
+    Unsupported(String),
+    #[error("{0}")]
+    RawRows(String),
+    /// Holds the table's name.
+    #[error("there is no table {0}; create it first")]
+    UnknownTable(String),
+    #[error("{0}")]
+    TooLarge(String),
+    /// The [`aggregate::Scatter`] gave up, and knows why.
+    #[error("the query was aborted")]
+    Aborted,
+}
+
+impl SqlError {
+    pub(crate) fn unsupported(what: impl std::fmt::Display) -> Self {
+        Self::Unsupported(brief(&format!("{what} is not supported")))
+    }
+
+    pub(crate) fn too_complex() -> Self {
+        Self::TooLarge("the statement is too deeply nested or too complex; simplify it".into())
+    }
+}
+
+/// DataFusion's messages can quote a whole expression, and end in advice meant for its own developers.
+fn brief(message: &str) -> String {
+    let message = ["\nThis issue was likely", "\n\tCandidate functions", " No function matches"]
+        .iter()
+        .fold(message, |kept, tail| kept.split(tail).next().unwrap_or(kept));
+    let message = message.replace('\n', " ");
+    match message.char_indices().nth(MAX_MESSAGE_CHARS) {
+        Some((end, _)) => format!("{}...", &message[..end]),
+        None => message,
+    }
+}
+
+impl From<ParserError> for SqlError {
+    fn from(error: ParserError) -> Self {
+        match error {
+            ParserError::RecursionLimitExceeded => Self::too_complex(),
+            ParserError::TokenizerError(why) | ParserError::ParserError(why) => Self::BadSql(brief(&why)),
+        }
+    }
+}
+
+impl From<aggregate::Error> for SqlError {
+    fn from(error: aggregate::Error) -> Self {
+        match error {
+            aggregate::Error::Aborted => Self::Aborted,
+            aggregate::Error::TooLarge => Self::TooLarge(error.to_string()),
+            aggregate::Error::Unsupported(_) => Self::Unsupported(brief(&error.to_string())),
+            _ => Self::BadSql(brief(&error.to_string())),
+        }
+    }
+}
+
+impl From<ArrowError> for SqlError {
+    fn from(error: ArrowError) -> Self {
+        DataFusionError::from(error).into()
+    }
+}
+
+impl From<DataFusionError> for SqlError {
+    fn from(error: DataFusionError) -> Self {
+        let root = error.find_root();
+        match root {
+            DataFusionError::External(cause) => cause
+                .downcast_ref::<Self>()
+                .cloned()
+                .unwrap_or_else(|| Self::BadSql(brief(&cause.to_string()))),
+            DataFusionError::NotImplemented(what) => {
+                Self::Unsupported(brief(&format!("not supported: {what}")))
+            }
+            DataFusionError::ResourcesExhausted(_) => Self::TooLarge(
+                "the work above the aggregates needs more memory than a query may use; ask for fewer groups"
+                    .into(),
+            ),
+            DataFusionError::SchemaError(cause, _) => match &**cause {
+                SchemaError::FieldNotFound { field, .. } => {
+                    Self::BadSql(brief(&format!("there is no column {}", field.flat_name())))
+                }
+                other => Self::BadSql(brief(&other.to_string())),
+            },
+            _ => Self::BadSql(brief(&root.message())),
+        }
+    }
+}
+
+/// Carries one of our errors through DataFusion's code, to be unwrapped on the other side.
+impl From<SqlError> for DataFusionError {
+    fn from(error: SqlError) -> Self {
+        Self::External(Box::new(error))
+    }
+}

@@ -1,0 +1,152 @@
+//! Sums, means and variances of aggregated results, in integers that are as wide as they need to be.
+//!
+//! Nothing rounds before the end, so values may cancel, and a sliding window may take them out again.
+
+use aggregate::Function;
+use arrow::array::{ArrayRef, AsArray};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::Accumulator;
+use num_bigint::BigInt;
+use num_traits::{Float, ToPrimitive, Zero};
+
+use crate::SqlError;
+
+/// Every finite double is a whole multiple of 2^-1075.
+const DOUBLE_PLACES: i16 = 1075;
+
+const COUNT: usize = 0;
+const SUM: usize = 1;
+const SQUARES: usize = 2;
+/// These count the infinities of each sign. A NaN counts as one of each.
+const ABOVE: usize = 3;
+const BELOW: usize = 4;
+pub(super) const TOTALS: usize = 5;
+
+#[derive(Debug)]
+pub(super) struct Moments {
+    function: Function,
+    /// The digits after the point, or `None` for doubles.
+    scale: Option<i8>,
+    result: DataType,
+    totals: [BigInt; TOTALS],
+}
+
+impl Moments {
+    pub fn new(function: Function, argument: &DataType, result: DataType) -> Self {
+        let scale = match *argument {
+            DataType::Decimal128(_, scale) => Some(scale),
+            _ => argument.is_integer().then_some(0),
+        };
+        Self { function, scale, result, totals: Default::default() }
+    }
+
+    fn add_all(&mut self, values: &ArrayRef, sign: i8) -> Result<()> {
+        if let Some(scale) = self.scale {
+            let values = cast(values, &DataType::Decimal128(38, scale))?;
+            values
+                .as_primitive::<Decimal128Type>()
+                .iter()
+                .flatten()
+                .for_each(|value| self.add(value.into(), sign));
+            return Ok(());
+        }
+        for value in cast(values, &DataType::Float64)?.as_primitive::<Float64Type>().iter().flatten() {
+            if value.is_finite() {
+                let (mantissa, exponent, positive) = value.integer_decode();
+                self.add((BigInt::from(mantissa) * positive) << (exponent + DOUBLE_PLACES), sign);
+            } else {
+                self.add(BigInt::ZERO, sign);
+                self.totals[ABOVE] += sign * i8::from(value != f64::NEG_INFINITY);
+                self.totals[BELOW] += sign * i8::from(value != f64::INFINITY);
+            }
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, value: BigInt, sign: i8) {
+        self.totals[COUNT] += sign;
+        if !matches!(self.function, Function::Sum | Function::Avg) {
+            self.totals[SQUARES] += &value * &value * sign;
+        }
+        self.totals[SUM] += value * sign;
+    }
+
+    fn double(&self) -> Result<Option<f64>, aggregate::Error> {
+        let [count, sum, squares, above, below] = &self.totals;
+        let is_sample = matches!(self.function, Function::VarSamp | Function::StddevSamp);
+        let freedom = count - u8::from(is_sample);
+        if freedom <= BigInt::ZERO {
+            return Ok(None);
+        }
+        let is_linear = matches!(self.function, Function::Sum | Function::Avg);
+        match (above.is_zero(), below.is_zero()) {
+            (true, true) => {}
+            (false, true) if is_linear => return Ok(Some(f64::INFINITY)),
+            (true, false) if is_linear => return Ok(Some(f64::NEG_INFINITY)),
+            _ => return Ok(Some(f64::NAN)),
+        }
+        let one = match self.scale {
+            Some(scale) => BigInt::from(10).pow(scale.unsigned_abs().into()),
+            None => BigInt::from(1) << DOUBLE_PLACES,
+        };
+        let variance = || (count * squares - sum * sum, count * &freedom * &one * &one);
+        let value = match self.function {
+            Function::Sum => ratio(sum, &one),
+            Function::Avg => ratio(sum, &(count * &one)),
+            Function::VarPop | Function::VarSamp => ratio(&variance().0, &variance().1),
+            _ => ratio(&((variance().0 * variance().1) << 128u8).sqrt(), &(variance().1 << 64u8)),
+        };
+        if value.is_finite() { Ok(Some(value)) } else { Err(aggregate::Error::Overflow) }
+    }
+}
+
+/// A quotient of two integers, either of which may be far beyond a double's range.
+fn ratio(numerator: &BigInt, denominator: &BigInt) -> f64 {
+    let shift = 80 - (numerator.bits() as i64 - denominator.bits() as i64);
+    let quotient =
+        if shift >= 0 { (numerator << shift) / denominator } else { numerator / (denominator << -shift) };
+    // In two steps, since the power of two may itself be out of range.
+    let half = (shift / 2) as i32;
+    quotient.to_f64().unwrap_or(f64::NAN) * 0.5f64.powi(half) * 0.5f64.powi(shift as i32 - half)
+}
+
+impl Accumulator for Moments {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.add_all(&values[0], 1)
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        true
+    }
+
+    fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.add_all(&values[0], -1)
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        let DataType::Decimal128(precision, scale) = self.result else {
+            return Ok(ScalarValue::Float64(self.double().map_err(SqlError::from)?));
+        };
+        let sum = self.totals[SUM].to_i128().filter(|sum| sum.unsigned_abs() < 10u128.pow(precision.into()));
+        let sum = sum.ok_or_else(|| SqlError::from(aggregate::Error::Overflow))?;
+        Ok(ScalarValue::Decimal128((!self.totals[COUNT].is_zero()).then_some(sum), precision, scale))
+    }
+
+    fn size(&self) -> usize {
+        size_of::<Self>() + self.totals.iter().map(|total| total.bits() as usize / 8).sum::<usize>()
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        Ok(self.totals.iter().map(|total| ScalarValue::Binary(Some(total.to_signed_bytes_le()))).collect())
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        for (total, parts) in self.totals.iter_mut().zip(states) {
+            *total +=
+                parts.as_binary::<i32>().iter().flatten().map(BigInt::from_signed_bytes_le).sum::<BigInt>();
+        }
+        Ok(())
+    }
+}

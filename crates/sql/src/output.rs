@@ -1,0 +1,97 @@
+//! An answer, in the few types that clients know.
+
+use std::sync::Arc;
+
+use aggregate::Bound;
+use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::DFSchema;
+
+use crate::SqlError;
+use crate::syntax::shown_name;
+use crate::typing::{HUGEINT, TIMESTAMP};
+
+/// The arrays are only Boolean, Int16, Int32, Int64, Decimal128, Float64, Utf8, Date32 and
+/// Timestamp(Microsecond, None).
+#[derive(Clone, Debug, Default)]
+pub struct Output {
+    pub columns: Vec<OutputColumn>,
+    pub batches: Vec<RecordBatch>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct OutputColumn {
+    pub name: String,
+    /// The type's name in SQL. `HUGEINT` is an integer, held as Decimal128(38, 0).
+    pub ty: String,
+    pub bound: Option<Bound>,
+}
+
+impl Output {
+    /// One column of text, a row for each line: the answer to `EXPLAIN`.
+    pub fn text(name: &str, text: &str) -> Self {
+        let lines: ArrayRef = Arc::new(StringArray::from_iter_values(text.lines()));
+        Self {
+            columns: vec![OutputColumn { name: name.into(), ty: "VARCHAR".into(), bound: None }],
+            batches: vec![RecordBatch::try_from_iter([(name, lines)]).expect("one column has one length")],
+        }
+    }
+
+    pub fn rows(&self) -> usize {
+        self.batches.iter().map(RecordBatch::num_rows).sum()
+    }
+
+    pub(crate) fn new(columns: Vec<OutputColumn>, batches: &[RecordBatch]) -> Result<Self, SqlError> {
+        let Some(first) = batches.first() else { return Ok(Self { columns, batches: Vec::new() }) };
+        let fields = (columns.iter().zip(first.columns()))
+            .map(|(column, array)| Field::new(&column.name, plain(array.data_type()), true));
+        let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+        let strict = CastOptions { safe: false, ..CastOptions::default() };
+        let convert = |batch: &RecordBatch| {
+            let arrays = (batch.columns().iter().zip(schema.fields()))
+                .map(|(array, field)| cast_with_options(array, field.data_type(), &strict));
+            RecordBatch::try_new(schema.clone(), arrays.collect::<Result<_, _>>()?)
+        };
+        Ok(Self { columns, batches: batches.iter().map(convert).collect::<Result<_, _>>()? })
+    }
+}
+
+pub(crate) fn columns(schema: &DFSchema, bounds: Vec<Option<Bound>>) -> Vec<OutputColumn> {
+    (schema.fields().iter().zip(bounds))
+        .map(|(field, bound)| OutputColumn {
+            name: shown_name(field.name()).into(),
+            ty: sql_name(field.data_type()),
+            bound,
+        })
+        .collect()
+}
+
+/// The type in which a value leaves. What SQL here cannot store, such as an interval, leaves as text.
+fn plain(ty: &DataType) -> DataType {
+    use DataType::*;
+    match ty {
+        Boolean | Int16 | Int32 | Int64 | Decimal128(_, 0..) | Date32 => ty.clone(),
+        Int8 | UInt8 => Int16,
+        UInt16 | UInt32 | UInt64 => Int64,
+        Float16 | Float32 | Float64 => Float64,
+        Date64 => Date32,
+        Timestamp(..) => TIMESTAMP,
+        _ => Utf8,
+    }
+}
+
+pub(crate) fn sql_name(ty: &DataType) -> String {
+    match plain(ty) {
+        DataType::Boolean => "BOOLEAN".into(),
+        DataType::Int16 => "SMALLINT".into(),
+        DataType::Int32 => "INT".into(),
+        DataType::Int64 => "BIGINT".into(),
+        HUGEINT => "HUGEINT".into(),
+        DataType::Decimal128(precision, scale) => format!("DECIMAL({precision}, {scale})"),
+        DataType::Float64 => "DOUBLE".into(),
+        DataType::Date32 => "DATE".into(),
+        TIMESTAMP => "TIMESTAMP".into(),
+        _ => "VARCHAR".into(),
+    }
+}

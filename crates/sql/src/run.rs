@@ -1,0 +1,141 @@
+//! Runs a planned query: its gathers through a [`Scatter`], then the rest in memory.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use aggregate::{Aggregation, Finished, Scatter};
+use arrow::array::RecordBatch;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+
+use crate::gather::{Gather, Leaf};
+use crate::typing::fold_all;
+use crate::{Output, OutputColumn, Planner, SqlError, bounds, describe, output};
+
+/// How many aggregates of one query are scattered at a time.
+const AT_ONCE: usize = 4;
+/// The values of a subquery under `IN` travel to every peer.
+const MAX_INLINED_VALUES: usize = 100_000;
+
+#[derive(Clone, Debug)]
+pub struct Query {
+    /// As written, with a leaf for each gather.
+    written: Arc<LogicalPlan>,
+    /// The same, as DataFusion will run it.
+    runnable: Arc<LogicalPlan>,
+}
+
+impl Query {
+    pub(crate) fn new(written: LogicalPlan) -> Result<Self, SqlError> {
+        // Refuse now what can be refused now, before any peer has worked on another part of the query.
+        for gather in Leaf::all_of(&written) {
+            if gather.parts.subqueries().is_empty() {
+                gather.lower(&gather.parts)?;
+            }
+        }
+        let runnable = Arc::new(Planner::shared().above.prepare(written.clone())?);
+        Ok(Self { written: Arc::new(written), runnable })
+    }
+
+    /// The names and types of the answer's columns. Their bounds are known only once it has run.
+    pub fn columns(&self) -> Vec<OutputColumn> {
+        output::columns(self.written.schema(), vec![None; self.written.schema().fields().len()])
+    }
+
+    /// The plan, for people.
+    pub fn describe(&self) -> String {
+        describe::describe(&self.written)
+    }
+
+    /// Dropping the future stops all of the query's work.
+    pub async fn run(&self, scatter: Arc<dyn Scatter>) -> Result<Output, SqlError> {
+        let run = Run { scatter, started: Mutex::default() };
+        let gathered = run.gather_all(&self.written).await?;
+        let bounds = match gathered.values().any(|finished| finished.bounds.iter().any(Option::is_some)) {
+            true => bounds::of_plan(&self.written, &|gather| gathered[&gather.number].bounds.clone()),
+            false => vec![None; self.written.schema().fields().len()],
+        };
+        let batches = Planner::shared().above.execute(&self.runnable, gathered).await?;
+        Output::new(output::columns(self.written.schema(), bounds), &batches)
+    }
+}
+
+type Pending = Shared<BoxFuture<'static, Result<Finished, aggregate::Error>>>;
+
+/// One run of one query.
+struct Run {
+    scatter: Arc<dyn Scatter>,
+    /// A CTE that is read twice is gathered once.
+    started: Mutex<Vec<(Aggregation, Pending)>>,
+}
+
+impl Run {
+    /// The result of each gather that feeds the plan, by its number.
+    fn gather_all(&self, plan: &LogicalPlan) -> BoxFuture<'_, Result<BTreeMap<usize, Finished>, SqlError>> {
+        let each = move |gather: Arc<Gather>| async move { Ok((gather.number, self.gather(&gather).await?)) };
+        stream::iter(Leaf::all_of(plan)).map(each).buffer_unordered(AT_ONCE).try_collect().boxed()
+    }
+
+    async fn gather(&self, gather: &Gather) -> Result<Finished, SqlError> {
+        let mut answers = Vec::new();
+        for plan in gather.parts.subqueries() {
+            let above = &Planner::shared().above;
+            let runnable = above.prepare((*plan).clone())?;
+            let batches = above.execute(&runnable, self.gather_all(&plan).await?).await?;
+            answers.push((plan, batches));
+        }
+        let aggregation = match answers.is_empty() {
+            true => gather.lower(&gather.parts)?,
+            false => gather.lower(&gather.parts.clone().try_map(|expr| inline(expr, &answers))?)?,
+        };
+        Ok(self.start(aggregation).await?)
+    }
+
+    fn start(&self, aggregation: Aggregation) -> Pending {
+        let mut started = self.started.lock().expect("nothing panics under this lock");
+        if let Some((_, pending)) = started.iter().find(|(known, _)| *known == aggregation) {
+            return pending.clone();
+        }
+        let (scatter, asked) = (self.scatter.clone(), aggregation.clone());
+        let pending = async move { asked.run(&*scatter).await }.boxed().shared();
+        started.push((aggregation, pending.clone()));
+        pending
+    }
+}
+
+/// Writes each subquery's answer in its place, where it can become a range like any other constant.
+fn inline(expr: Expr, answers: &[(Arc<LogicalPlan>, Vec<RecordBatch>)]) -> Result<Expr> {
+    let inlined = expr.transform_down(|node| {
+        let Some(plan) = crate::gather::subquery(&node).map(|subquery| subquery.subquery.clone()) else {
+            return Ok(Transformed::no(node));
+        };
+        let (_, batches) =
+            answers.iter().find(|(known, _)| Arc::ptr_eq(known, &plan)).expect("each has been run");
+        let rows: usize = batches.iter().map(RecordBatch::num_rows).sum();
+        let mut values = batches.iter().flat_map(|batch| {
+            (0..batch.num_rows()).map(|row| ScalarValue::try_from_array(batch.column(0), row).map(lit))
+        });
+        Ok(Transformed::yes(match node {
+            Expr::Exists(test) => lit((rows > 0) != test.negated),
+            Expr::InSubquery(test) if rows == 0 => lit(test.negated),
+            Expr::InSubquery(_) if rows > MAX_INLINED_VALUES => {
+                let why =
+                    format!("a subquery under IN gave more than {MAX_INLINED_VALUES} values; narrow it");
+                return Err(SqlError::TooLarge(why).into());
+            }
+            Expr::InSubquery(test) => test.expr.in_list(values.collect::<Result<_>>()?, test.negated),
+            _ if rows > 1 => {
+                return Err(
+                    SqlError::BadSql("a subquery used as a value gave more than one row".into()).into()
+                );
+            }
+            _ => values
+                .next()
+                .unwrap_or_else(|| ScalarValue::try_from(plan.schema().field(0).data_type()).map(lit))?,
+        }))
+    })?;
+    fold_all(inlined.data)
+}

@@ -1,0 +1,157 @@
+//! `CREATE TABLE` and `DROP TABLE`. The grammar is ours, for the sake of `FAMILY` and `INDEX`, and so that a
+//! constraint that we would not enforce is refused instead of ignored.
+
+use datafusion::sql::sqlparser::ast::{DataType, ExactNumberInfo};
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::Token;
+use layout::{Schema, Type};
+
+use super::folded;
+use crate::{SqlError, Statement};
+
+const MAX_NAME_BYTES: usize = 63;
+const CONSTRAINTS: [Keyword; 9] = [
+    Keyword::CHECK,
+    Keyword::COLLATE,
+    Keyword::CONSTRAINT,
+    Keyword::DEFAULT,
+    Keyword::FOREIGN,
+    Keyword::GENERATED,
+    Keyword::PRIMARY,
+    Keyword::REFERENCES,
+    Keyword::UNIQUE,
+];
+
+/// What follows the word `CREATE`.
+pub(super) fn create(parser: &mut Parser) -> Result<Statement, SqlError> {
+    expect_table(parser, "CREATE")?;
+    let if_not_exists = parser.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]);
+    let table = name(parser)?;
+    if parser.peek_keyword(Keyword::AS) {
+        return Err(SqlError::unsupported("CREATE TABLE AS"));
+    }
+    let (mut columns, mut families, mut index) = (Vec::new(), Vec::new(), Vec::new());
+    parser.expect_token(&Token::LParen)?;
+    loop {
+        refuse_constraint(parser)?;
+        if clause(parser, "FAMILY")? {
+            families.push(names(parser)?);
+        } else if clause(parser, "INDEX")? {
+            index.append(&mut names(parser)?);
+        } else {
+            columns.push(column(parser)?);
+        }
+        if !parser.consume_token(&Token::Comma) {
+            break;
+        }
+    }
+    parser.expect_token(&Token::RParen)?;
+    let families = (!families.is_empty()).then_some(families);
+    let schema =
+        Schema::new(columns, families, index).map_err(|error| SqlError::BadSql(error.to_string()))?;
+    Ok(Statement::CreateTable { name: table, schema, if_not_exists })
+}
+
+/// What follows the word `DROP`.
+pub(super) fn drop(parser: &mut Parser) -> Result<Statement, SqlError> {
+    expect_table(parser, "DROP")?;
+    let if_exists = parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);
+    Ok(Statement::DropTable { name: name(parser)?, if_exists })
+}
+
+fn expect_table(parser: &mut Parser, verb: &str) -> Result<(), SqlError> {
+    let token = parser.next_token();
+    match &token.token {
+        Token::Word(word) if word.keyword == Keyword::TABLE => Ok(()),
+        Token::Word(word) if word.keyword != Keyword::NoKeyword => {
+            Err(SqlError::unsupported(format!("{verb} {}", word.value.to_ascii_uppercase())))
+        }
+        _ => Ok(parser.expected("TABLE", token)?),
+    }
+}
+
+/// Consumes `WORD [name]` if a list of columns follows, which tells it from a column `family DECIMAL (5, 2)`.
+fn clause(parser: &mut Parser, word: &str) -> Result<bool, SqlError> {
+    let named = match parser.peek_tokens_ref::<4>().map(|token| &token.token) {
+        [Token::Word(first), ..]
+            if first.quote_style.is_some() || !first.value.eq_ignore_ascii_case(word) =>
+        {
+            return Ok(false);
+        }
+        [Token::Word(_), Token::LParen, _, _] => false,
+        [Token::Word(_), Token::Word(_), Token::LParen, Token::Word(_)] => true,
+        _ => return Ok(false),
+    };
+    parser.advance_token();
+    if named {
+        name(parser)?;
+    }
+    Ok(true)
+}
+
+fn name(parser: &mut Parser) -> Result<String, SqlError> {
+    let name = folded(&parser.parse_identifier()?);
+    if name.is_empty() || name.len() > MAX_NAME_BYTES {
+        return Err(SqlError::BadSql(format!("a name must have 1 to {MAX_NAME_BYTES} bytes")));
+    }
+    Ok(name)
+}
+
+fn names(parser: &mut Parser) -> Result<Vec<String>, SqlError> {
+    parser.expect_token(&Token::LParen)?;
+    let names = parser.parse_comma_separated(Parser::parse_identifier)?;
+    parser.expect_token(&Token::RParen)?;
+    Ok(names.iter().map(folded).collect())
+}
+
+fn column(parser: &mut Parser) -> Result<(String, Type, bool), SqlError> {
+    let name = name(parser)?;
+    let written = parser.parse_data_type()?;
+    let ty = column_type(&written).ok_or_else(|| {
+        SqlError::Unsupported(format!(
+            "the type {written} of {name} is not supported; use BOOLEAN, SMALLINT, INT, BIGINT, \
+             DECIMAL(p, s) of up to 18 digits, DOUBLE, VARCHAR, DATE or TIMESTAMP"
+        ))
+    })?;
+    let nullable =
+        parser.parse_keyword(Keyword::NULL) || !parser.parse_keywords(&[Keyword::NOT, Keyword::NULL]);
+    refuse_constraint(parser)?;
+    Ok((name, ty, nullable))
+}
+
+fn refuse_constraint(parser: &Parser) -> Result<(), SqlError> {
+    match CONSTRAINTS.iter().find(|keyword| parser.peek_keyword(**keyword)) {
+        Some(keyword) => Err(SqlError::unsupported(format!("{keyword:?} in CREATE TABLE"))),
+        None => Ok(()),
+    }
+}
+
+/// The stored type that a written type names, if there is one.
+pub(crate) fn column_type(written: &DataType) -> Option<Type> {
+    Some(match written {
+        DataType::Boolean | DataType::Bool => Type::Boolean,
+        DataType::SmallInt(None) | DataType::Int2(None) => Type::SmallInt,
+        DataType::Int(None) | DataType::Integer(None) | DataType::Int4(None) => Type::Int,
+        DataType::BigInt(None) | DataType::Int8(None) => Type::BigInt,
+        DataType::Decimal(digits) | DataType::Numeric(digits) | DataType::Dec(digits) => {
+            let (precision, scale) = match *digits {
+                ExactNumberInfo::None => return None,
+                ExactNumberInfo::Precision(precision) => (precision, 0),
+                ExactNumberInfo::PrecisionAndScale(precision, scale) => (precision, scale),
+            };
+            let (precision, scale) = (u8::try_from(precision).ok()?, u8::try_from(scale).ok()?);
+            ((1..=18).contains(&precision) && scale <= precision)
+                .then_some(Type::Decimal { precision, scale })?
+        }
+        DataType::Double(ExactNumberInfo::None)
+        | DataType::DoublePrecision
+        | DataType::Float8
+        | DataType::Float(ExactNumberInfo::None) => Type::Double,
+        // A length is accepted, for the sake of existing DDL, and is not enforced.
+        DataType::Varchar(_) | DataType::CharacterVarying(_) | DataType::Text => Type::Varchar,
+        DataType::Date => Type::Date,
+        DataType::Timestamp(None | Some(6), _) => Type::Timestamp,
+        _ => return None,
+    })
+}

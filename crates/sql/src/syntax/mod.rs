@@ -1,0 +1,84 @@
+//! From text to a syntax tree that is safe to hand to DataFusion.
+//!
+//! Only queries, `EXPLAIN`, `CREATE TABLE` and `DROP TABLE` get past this module, so no statement that reads
+//! a file or changes a setting ever reaches a planner.
+
+mod ddl;
+mod depth;
+mod names;
+mod tidy;
+
+use datafusion::sql::sqlparser::ast;
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+
+use crate::{SqlError, Statement};
+pub(crate) use names::shown_name;
+
+const MAX_TEXT_BYTES: usize = 1 << 20;
+
+/// Statements of PostgreSQL's and DataFusion's that we know to be SQL, and do not offer.
+const NOT_OFFERED: &str = "ALTER ANALYZE BEGIN CALL COMMENT COMMIT COPY DEALLOCATE DECLARE DELETE DESCRIBE \
+    EXECUTE GRANT INSERT MERGE PREPARE RESET REVOKE ROLLBACK SET SHOW START TRUNCATE UPDATE USE VACUUM";
+
+pub(crate) enum Parsed {
+    Ddl(Statement),
+    Query(Box<ast::Query>),
+    Explain { analyze: bool, query: Box<ast::Query> },
+}
+
+pub(crate) fn parse(text: &str) -> Result<Parsed, SqlError> {
+    if text.len() > MAX_TEXT_BYTES {
+        return Err(SqlError::TooLarge("the statement is longer than 1 MiB; shorten it".into()));
+    }
+    let dialect = PostgreSqlDialect {};
+    let tokens = Tokenizer::new(&dialect, text).tokenize_with_location().map_err(ParserError::from)?;
+    depth::check(&tokens)?;
+    let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens);
+    let parsed = statement(&mut parser)?;
+    let mut ended = false;
+    while parser.consume_token(&Token::SemiColon) {
+        ended = true;
+    }
+    match parser.peek_token_ref().token {
+        Token::EOF => Ok(parsed),
+        _ if ended => Err(SqlError::BadSql("send one statement at a time".into())),
+        _ => Ok(parser.expected("the end of the statement", parser.peek_token())?),
+    }
+}
+
+fn statement(parser: &mut Parser) -> Result<Parsed, SqlError> {
+    if parser.parse_keyword(Keyword::CREATE) {
+        return ddl::create(parser).map(Parsed::Ddl);
+    }
+    if parser.parse_keyword(Keyword::DROP) {
+        return ddl::drop(parser).map(Parsed::Ddl);
+    }
+    if parser.parse_keyword(Keyword::EXPLAIN) {
+        let analyze = parser.parse_keyword(Keyword::ANALYZE)
+            || parser.consume_tokens(&[Token::LParen, Token::make_keyword("ANALYZE"), Token::RParen]);
+        return Ok(Parsed::Explain { analyze, query: query(parser)? });
+    }
+    query(parser).map(Parsed::Query)
+}
+
+fn query(parser: &mut Parser) -> Result<Box<ast::Query>, SqlError> {
+    if let Token::Word(word) = &parser.peek_token_ref().token
+        && let Some(name) = NOT_OFFERED.split(' ').find(|name| name.eq_ignore_ascii_case(&word.value))
+    {
+        return Err(SqlError::unsupported(name));
+    }
+    let mut query = parser.parse_query()?;
+    tidy::tidy(&mut query)?;
+    Ok(query)
+}
+
+/// An identifier as the catalog knows it: folded to lower case unless it was quoted.
+fn folded(ident: &ast::Ident) -> String {
+    match ident.quote_style {
+        Some(_) => ident.value.clone(),
+        None => ident.value.to_ascii_lowercase(),
+    }
+}

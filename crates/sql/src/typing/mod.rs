@@ -1,0 +1,118 @@
+//! Gives every expression of a plan its type, by PostgreSQL's rules.
+//!
+//! DataFusion's coercion does most of it. Where it would choose differently (`rules`), we first write our own
+//! choice as casts, which it then leaves alone. Constants are folded on the way up (`fold`). DataFusion's own
+//! simplifier is never run, because its arithmetic wraps.
+
+mod fold;
+mod rules;
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection, Union};
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
+
+use crate::SqlError;
+pub(crate) use fold::fold_all;
+
+/// An integer of 38 digits. A decimal with no fraction has at most 37, so the type tells the two apart.
+pub(crate) const HUGEINT: DataType = DataType::Decimal128(38, 0);
+pub(crate) const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
+
+/// A decimal type that cannot be taken for [`HUGEINT`].
+pub(crate) fn decimal(precision: u8, scale: i8) -> DataType {
+    DataType::Decimal128(if scale == 0 { precision.min(37) } else { precision }, scale)
+}
+
+/// Bounds the work of planning. A short text can stand for a huge plan, as when each of thirty CTEs reads the
+/// one before it twice.
+pub(crate) struct Budget(Cell<usize>);
+
+impl Budget {
+    const NODES: usize = 200_000;
+    /// What a relational operator costs, where a node of an expression costs 1.
+    const OPERATOR: usize = 400;
+
+    pub fn new() -> Self {
+        Self(Cell::new(Self::NODES))
+    }
+
+    fn spend(&self, nodes: usize) -> Result<()> {
+        self.0.set(self.0.get().checked_sub(nodes).ok_or_else(SqlError::too_complex)?);
+        Ok(())
+    }
+
+    pub fn copy(&self, expr: &Expr) -> Result<Expr> {
+        expr.apply(|_| self.spend(1).map(|()| TreeNodeRecursion::Continue))?;
+        Ok(expr.clone())
+    }
+}
+
+/// `now` is in microseconds since 1970.
+pub(crate) fn assign_types(plan: LogicalPlan, now: i64, budget: &Budget) -> Result<LogicalPlan> {
+    let enter = |plan| budget.spend(Budget::OPERATOR).map(|()| Transformed::no(plan));
+    let leave = |plan| type_operator(plan, now, budget).map(Transformed::yes);
+    Ok(plan.transform_down_up_with_subqueries(enter, leave)?.data)
+}
+
+fn type_operator(plan: LogicalPlan, now: i64, budget: &Budget) -> Result<LogicalPlan> {
+    let schema = match (&plan, &plan.inputs()[..]) {
+        (LogicalPlan::TableScan(_), _) => return Ok(plan),
+        (LogicalPlan::Union(union), _) => return type_union(union),
+        (_, [input]) => input.schema().clone(),
+        (_, inputs) => Arc::new(merge_schema(inputs)),
+    };
+    let typer = rules::Typer { schema: &schema, now, budget };
+    let names = NamePreserver::new(&plan);
+    let is_filter = matches!(plan, LogicalPlan::Filter(_));
+    let plan = plan.map_expressions(|expr| {
+        let name = names.save(&expr);
+        let mut typed = expr
+            .transform_up(|node| budget.spend(1).and_then(|()| typer.node(node)).map(Transformed::yes))?
+            .data;
+        if is_filter {
+            typed = typed.cast_to(&DataType::Boolean, &schema)?;
+        }
+        Ok(Transformed::yes(name.restore(typed)))
+    })?;
+    match TypeCoercionRewriter::new(&schema).coerce_plan(plan.data)? {
+        limit @ LogicalPlan::Limit(_) => {
+            Ok(limit.map_expressions(|count| fold_all(count).map(Transformed::yes))?.data)
+        }
+        plan => plan.recompute_schema(),
+    }
+}
+
+/// The binder fixed the union's types before we had typed its inputs, so they are chosen again.
+fn type_union(union: &Union) -> Result<LogicalPlan> {
+    let types = (0..union.schema.fields().len()).map(|column| {
+        let types: Vec<_> =
+            union.inputs.iter().map(|input| input.schema().field(column).data_type().clone()).collect();
+        rules::common_type(&types)
+    });
+    let types: Vec<_> = types.collect();
+    let inputs =
+        union.inputs.iter().map(|input| cast_columns(input.clone(), &types)).collect::<Result<_>>()?;
+    TypeCoercionRewriter::coerce_union(Union::try_new_with_loose_types(inputs)?)
+}
+
+fn cast_columns(plan: Arc<LogicalPlan>, types: &[Option<DataType>]) -> Result<Arc<LogicalPlan>> {
+    if types.iter().all(Option::is_none) {
+        return Ok(plan);
+    }
+    let schema: &DFSchema = plan.schema();
+    let columns = schema.columns().into_iter().zip(types).map(|(column, ty)| match ty {
+        Some(ty) => Ok(Expr::Column(column.clone())
+            .cast_to(ty, schema)?
+            .alias_qualified(column.relation, column.name)),
+        None => Ok(Expr::Column(column)),
+    });
+    let columns = columns.collect::<Result<_>>()?;
+    Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(columns, plan)?)))
+}

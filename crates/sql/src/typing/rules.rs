@@ -1,0 +1,231 @@
+//! Where PostgreSQL's typing of one operation differs from DataFusion's.
+
+use std::mem::take;
+
+use arrow::datatypes::{DataType, IntervalUnit};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRewriter};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::{
+    Between, BinaryExpr, Case, Expr, ExprSchemable, Operator, binary_expr, cast, lit,
+};
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
+
+use super::fold::fold;
+use super::{Budget, HUGEINT, TIMESTAMP, cast_columns, decimal};
+use crate::SqlError;
+
+const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+
+pub(super) struct Typer<'a> {
+    pub schema: &'a DFSchema,
+    pub now: i64,
+    pub budget: &'a Budget,
+}
+
+fn is_integer(ty: &DataType) -> bool {
+    ty.is_integer() || *ty == HUGEINT
+}
+
+/// The type in which values of these types meet, where DataFusion would choose another. It would bring a
+/// DOUBLE to a decimal, which rounds, and a string or a date to a timestamp in nanoseconds.
+pub(super) fn common_type(types: &[DataType]) -> Option<DataType> {
+    let all = |test: fn(&DataType) -> bool| types.iter().all(|ty| ty.is_null() || test(ty));
+    if types.contains(&DataType::Float64) && all(|ty| ty.is_numeric() || ty.is_string()) {
+        Some(DataType::Float64)
+    } else if types.contains(&TIMESTAMP)
+        && all(|ty| matches!(*ty, TIMESTAMP | DataType::Date32 | DataType::Utf8))
+    {
+        Some(TIMESTAMP)
+    } else {
+        None
+    }
+}
+
+impl Typer<'_> {
+    /// Types one node, whose operands have been typed.
+    pub fn node(&self, expr: Expr) -> Result<Expr> {
+        match expr {
+            Expr::Literal(value, None) => Ok(lit(literal(value)?)),
+            Expr::Column(_) => self.standardise(expr),
+            Expr::Between(between) => self.between(between),
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) => self.binary(*left, op, *right),
+            Expr::Case(case) => self.case(case),
+            Expr::ScalarFunction(call) => self.call(call),
+            Expr::InList(mut test) => {
+                self.unify([&mut *test.expr].into_iter().chain(&mut test.list).collect())?;
+                self.coerce(Expr::InList(test))
+            }
+            Expr::InSubquery(mut test) => {
+                let found = test.subquery.subquery.schema().field(0).data_type().clone();
+                let ty = common_type(&[self.type_of(&test.expr)?, found]);
+                test.subquery.subquery = cast_columns(test.subquery.subquery, &[ty])?;
+                self.coerce(Expr::InSubquery(test))
+            }
+            // DataFusion would read the number as a count of microseconds.
+            Expr::Cast(cast)
+                if cast.field.data_type().is_temporal() && self.type_of(&cast.expr)?.is_numeric() =>
+            {
+                Err(SqlError::BadSql("a number cannot be cast to a time; use to_timestamp".into()).into())
+            }
+            Expr::Placeholder(parameter) => {
+                Err(SqlError::BadSql(format!("{} has no value", parameter.id)).into())
+            }
+            Expr::ScalarSubquery(_) | Expr::Exists(_) => Ok(expr),
+            other => self.coerce(other),
+        }
+    }
+
+    fn type_of(&self, expr: &Expr) -> Result<DataType> {
+        expr.get_type(self.schema)
+    }
+
+    fn cast(&self, expr: Expr, ty: &DataType) -> Result<Expr> {
+        fold(expr.cast_to(ty, self.schema)?)
+    }
+
+    fn unify(&self, operands: Vec<&mut Expr>) -> Result<()> {
+        let types = operands.iter().map(|operand| self.type_of(operand)).collect::<Result<Vec<_>>>()?;
+        if let Some(ty) = common_type(&types) {
+            for operand in operands {
+                *operand = self.cast(take(operand), &ty)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// DataFusion's coercion, and then the folding of the casts that it added and of the node itself.
+    fn coerce(&self, expr: Expr) -> Result<Expr> {
+        let coerced = TypeCoercionRewriter::new(self.schema).f_up(expr)?.data;
+        fold(coerced.map_children(|operand| fold(operand).map(Transformed::yes))?.data)
+    }
+
+    /// Keeps out the types that only DataFusion has, such as the unsigned result of `rank()`.
+    fn standardise(&self, expr: Expr) -> Result<Expr> {
+        let ty = match self.type_of(&expr)? {
+            DataType::UInt32 | DataType::UInt64 => DataType::Int64,
+            DataType::Float32 => DataType::Float64,
+            DataType::Utf8View | DataType::LargeUtf8 => DataType::Utf8,
+            DataType::Timestamp(..) => TIMESTAMP,
+            DataType::Duration(_) => INTERVAL,
+            _ => return Ok(expr),
+        };
+        self.cast(expr, &ty)
+    }
+
+    fn between(&self, Between { expr, negated, low, high }: Between) -> Result<Expr> {
+        let low = self.binary(self.budget.copy(&expr)?, Operator::GtEq, *low)?;
+        let within = self.binary(low, Operator::And, self.binary(*expr, Operator::LtEq, *high)?)?;
+        if negated { fold(!within) } else { Ok(within) }
+    }
+
+    fn case(&self, mut case: Case) -> Result<Expr> {
+        if let Some(subject) = case.expr.take() {
+            for (when, _) in &mut case.when_then_expr {
+                **when = self.binary(self.budget.copy(&subject)?, Operator::Eq, take(when))?;
+            }
+        }
+        let results = case.when_then_expr.iter_mut().map(|(_, then)| then).chain(&mut case.else_expr);
+        self.unify(results.map(|result| &mut **result).collect())?;
+        self.coerce(Expr::Case(case))
+    }
+
+    fn binary(&self, mut left: Expr, op: Operator, mut right: Expr) -> Result<Expr> {
+        use Operator::*;
+        match op {
+            Plus | Minus | Multiply | Divide | Modulo => return self.arithmetic(left, op, right),
+            StringConcat => {
+                (left, right) = (self.cast(left, &DataType::Utf8)?, self.cast(right, &DataType::Utf8)?)
+            }
+            And | Or => {}
+            _ => self.unify(vec![&mut left, &mut right])?,
+        }
+        self.coerce(binary_expr(left, op, right))
+    }
+
+    fn arithmetic(&self, mut left: Expr, op: Operator, mut right: Expr) -> Result<Expr> {
+        let types = [self.type_of(&left)?, self.type_of(&right)?];
+        let integers = types.iter().all(|ty| is_integer(ty) || ty.is_null());
+        let is_date = |side: usize| types[side] == DataType::Date32;
+        if op == Operator::Divide && integers && types.contains(&HUGEINT) {
+            let div = aggregate::functions().iter().find(|function| function.name() == "div");
+            return self.coerce(div.expect("div is built in").call(vec![left, right]));
+        }
+        if op == Operator::Divide && !integers && types.iter().any(DataType::is_decimal) {
+            // A decimal quotient would have a fixed, and often too small, number of digits.
+            (left, right) = (self.cast(left, &DataType::Float64)?, self.cast(right, &DataType::Float64)?);
+        } else if is_date(0) && types[1] == INTERVAL {
+            left = self.cast(left, &TIMESTAMP)?;
+        } else if is_date(1) && types[0] == INTERVAL {
+            right = self.cast(right, &TIMESTAMP)?;
+        } else if is_date(0) && types[1].is_integer() || is_date(1) && types[0].is_integer() {
+            return self.add_days(left, op, right, is_date(0));
+        } else {
+            self.unify(vec![&mut left, &mut right])?;
+        }
+        let result = self.coerce(binary_expr(left, op, right))?;
+        match self.type_of(&result)? {
+            DataType::Decimal128(_, 0) if integers => self.cast(result, &HUGEINT),
+            HUGEINT => self.cast(result, &decimal(38, 0)),
+            _ => self.standardise(result),
+        }
+    }
+
+    /// A date is a count of days, so it is moved as one.
+    fn add_days(&self, left: Expr, op: Operator, right: Expr, date_first: bool) -> Result<Expr> {
+        if !(op == Operator::Plus || op == Operator::Minus && date_first) {
+            return Err(SqlError::BadSql(format!("there is no operator {op} for a date and a number")).into());
+        }
+        let days = self.coerce(binary_expr(
+            self.cast(left, &DataType::Int32)?,
+            op,
+            self.cast(right, &DataType::Int32)?,
+        ))?;
+        fold(cast(days, DataType::Date32))
+    }
+
+    fn call(&self, mut call: ScalarFunction) -> Result<Expr> {
+        let now = || lit(ScalarValue::TimestampMicrosecond(Some(self.now), None));
+        let function = call.func.clone();
+        match (function.name(), &mut call.args[..]) {
+            ("now", []) => return Ok(now()),
+            ("current_date", []) => return self.cast(now(), &DataType::Date32),
+            ("current_time", _) => return Err(SqlError::unsupported("current_time").into()),
+            ("coalesce" | "nvl" | "greatest" | "least" | "nullif", all) => {
+                self.unify(all.iter_mut().collect())?
+            }
+            ("date_trunc" | "date_bin", [_, times @ ..]) => {
+                for time in times {
+                    if matches!(self.type_of(time)?, DataType::Date32 | DataType::Utf8) {
+                        *time = self.cast(take(time), &TIMESTAMP)?;
+                    }
+                }
+            }
+            // These two fields include their fraction.
+            ("date_part", [Expr::Literal(ScalarValue::Utf8(Some(field)), _), _]) => {
+                let per_unit = match field.to_ascii_lowercase().trim_end_matches('s') {
+                    "second" => Some(1e6),
+                    "millisecond" => Some(1e3),
+                    _ => None,
+                };
+                if let Some(per_unit) = per_unit {
+                    *field = "microsecond".into();
+                    return self.arithmetic(self.call(call)?, Operator::Divide, lit(per_unit));
+                }
+            }
+            _ => {}
+        }
+        self.standardise(self.coerce(Expr::ScalarFunction(call))?)
+    }
+}
+
+fn literal(value: ScalarValue) -> Result<ScalarValue> {
+    Ok(match value {
+        ScalarValue::UInt64(number) => ScalarValue::Decimal128(number.map(i128::from), 38, 0),
+        // `1e6` comes as 1 with a scale of -6.
+        ScalarValue::Decimal128(_, precision, scale @ ..0) => {
+            value.cast_to(&decimal(precision + scale.unsigned_abs(), 0))?
+        }
+        other => other,
+    })
+}
