@@ -1,0 +1,139 @@
+//! What a rollup keeps, and how that falls into sheets.
+
+use aggregate::{Expr, Job, Kind, Measure, Node, Op, ValueType};
+use layout::{FamilySet, HOUR, Table};
+use serde::{Deserialize, Serialize};
+
+pub(crate) const DAY: i64 = 24 * HOUR;
+const VERSION: u8 = 1;
+const MAX_MEASURES: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Definition {
+    /// The width of a time bucket, in microseconds.
+    pub width: i64,
+    /// The keys besides the bucket.
+    pub keys: Vec<Expr>,
+    /// The first counts the rows, so that a group exists even if all its values are NULL.
+    pub measures: Vec<Measure>,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("a rollup takes no WHERE: make the column a key, or give the aggregates a FILTER")]
+    Filtered,
+    #[error(
+        "a rollup keeps only aggregates that add up: count, sum, avg, variances, standard deviations and approx_quantile"
+    )]
+    NotLinear,
+    #[error("a rollup's only key on the time column is date_trunc by 'hour' or 'day'")]
+    TimeKey,
+    #[error("these keys name every family, so a peer could see complete records: leave one family out")]
+    CompleteRecords,
+    #[error("a rollup keeps at most {MAX_MEASURES} measures: declare two")]
+    TooManyMeasures,
+}
+
+/// Where a measure's counters are kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Home {
+    /// A few counters for every key, side by side on sheet 0 from this one on.
+    Dense { first: usize, counters: usize },
+    /// Some of very many counters, as of a histogram. They get a sheet of their own, on which the
+    /// counter's number is one more key.
+    Sparse { sheet: usize },
+}
+
+impl Definition {
+    /// From the job of a `SELECT ... GROUP BY`. With no key on the time, the buckets are hours.
+    pub fn new(job: &Job, table: &Table) -> Result<Definition, Refusal> {
+        if !job.ranges.is_empty() || !job.filters.is_empty() {
+            return Err(Refusal::Filtered);
+        }
+        let time = table.schema.time();
+        let (timed, keys): (Vec<Expr>, Vec<Expr>) =
+            job.keys.iter().cloned().partition(|key| time.is_some_and(|time| key.columns().contains(&time)));
+        let width = match &timed[..] {
+            [] => HOUR,
+            [key] => [HOUR, DAY]
+                .into_iter()
+                .find(|&width| bucket(table, width).as_ref() == Some(key))
+                .ok_or(Refusal::TimeKey)?,
+            _ => return Err(Refusal::TimeKey),
+        };
+        let families: FamilySet =
+            keys.iter().flat_map(Expr::columns).map(|column| table.schema.column(column).family).collect();
+        if families == table.schema.diagonal().all() {
+            return Err(Refusal::CompleteRecords);
+        }
+
+        let mut measures = vec![Measure { kind: Kind::Count, argument: None, filter: None }];
+        for measure in &job.measures {
+            if !measure.kind.is_linear() {
+                return Err(Refusal::NotLinear);
+            }
+            if !measures.contains(measure) {
+                measures.push(measure.clone());
+            }
+        }
+        if measures.len() > MAX_MEASURES {
+            return Err(Refusal::TooManyMeasures);
+        }
+        Ok(Definition { width, keys, measures })
+    }
+
+    /// The job that computes it. Its first key is the bucket, if the table has a time column.
+    pub fn job(&self, table: &Table) -> Job {
+        let keys = bucket(table, self.width).into_iter().chain(self.keys.iter().cloned()).collect();
+        Job::new(table.id, &[], keys, self.measures.clone())
+    }
+
+    /// The whole buckets within a span of time, ends included.
+    pub fn buckets_within(&self, (lo, hi): (i64, i64)) -> Option<(i64, i64)> {
+        let width = i128::from(self.width);
+        let first = (i128::from(lo) + width - 1).div_euclid(width) * width;
+        let last = (i128::from(hi) + 1).div_euclid(width) * width - 1;
+        (first <= last).then_some((first as i64, last as i64))
+    }
+
+    pub fn sheets(&self) -> usize {
+        1 + self.homes().iter().filter(|home| matches!(home, Home::Sparse { .. })).count()
+    }
+
+    pub(crate) fn homes(&self) -> Vec<Home> {
+        let (mut counter, mut sheet) = (0, 0);
+        let home = |measure: &Measure| {
+            let counters = match measure.kind {
+                Kind::Count => 1,
+                Kind::Sum if measure.is_integer_sum() => 2,
+                _ => {
+                    sheet += 1;
+                    return Home::Sparse { sheet };
+                }
+            };
+            counter += counters;
+            Home::Dense { first: counter - counters, counters }
+        };
+        self.measures.iter().map(home).collect()
+    }
+
+    /// The types of a sheet's keys.
+    pub(crate) fn key_types(&self, sheet: usize) -> Vec<ValueType> {
+        self.keys.iter().map(|key| key.ty).chain((sheet > 0).then_some(ValueType::Int)).collect()
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![VERSION]).expect("a definition is plain data")
+    }
+
+    /// `None` for another version's. A peer that cannot read a rollup does without it.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Definition> {
+        postcard::from_bytes(bytes.strip_prefix(&[VERSION])?).ok()
+    }
+}
+
+/// The start of a row's bucket.
+pub(crate) fn bucket(table: &Table, width: i64) -> Option<Expr> {
+    let time = Expr::column(table, table.schema.time()?);
+    Some(Expr { ty: time.ty, node: Node::Apply(Op::Floor { width, origin: 0 }, vec![time]) })
+}

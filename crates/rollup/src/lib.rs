@@ -1,0 +1,45 @@
+//! Rollups: aggregates that are computed once, cut in ten and coded.
+//!
+//! A rollup turns a question that is not linear in the rows, such as a grouped sum or a quantile,
+//! into one that is linear in its own counters. Any ten of fourteen replies then answer it.
+//!
+//! ```text
+//! Definition ─job()─► Partial ─► Cells ─encode─► 14 Sheets ─fold─► 10 Sheets ─decode─► Cells ─Fit─► Partial
+//!            └──────────── a builder ─────────┘  └─ members ─┘     └────────────── a relay ──────────────┘
+//! ```
+//!
+//! It does no I/O, and does not know which stripes a rollup covers.
+
+mod cells;
+mod defaults;
+mod definition;
+mod fit;
+mod names;
+mod sheet;
+
+pub use cells::Cells;
+pub use defaults::defaults;
+pub use definition::{Definition, Refusal};
+pub use fit::Fit;
+pub use names::Names;
+pub use sheet::{Reading, Sheet};
+
+/// The start of a span of time as wide as the rollup's buckets, or `None` for rows with no time.
+pub type Bucket = Option<i64>;
+
+/// Every error means the same to the caller: do without the rollup.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("the rollup has too many keys to be worth keeping")]
+    TooWide,
+    #[error("a counter is too large to code")]
+    Overflow,
+    #[error("the sheets do not belong together")]
+    Unlike,
+    #[error(transparent)]
+    Aggregate(#[from] aggregate::Error),
+    #[error(transparent)]
+    Arrow(#[from] arrow::error::ArrowError),
+}
+
+type Result<T> = std::result::Result<T, Error>;

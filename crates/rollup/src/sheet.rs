@@ -1,0 +1,210 @@
+//! A tenth of a rollup's counters, or their parity: what one member keeps.
+//!
+//! The cut is by keys. Key number `n` is in slice `n % 10`, and a line is one bucket's *block* of
+//! ten keys. Buckets and blocks are the same on all 14, so whatever lines they add up, the sums
+//! are again a codeword. The keys themselves are coded as opaque words: no member can read them.
+
+use std::ops::Range;
+
+use code::{DATA, Decoder, Position};
+use pack::Packed;
+use serde::{Deserialize, Serialize};
+
+use crate::{Bucket, Error, Result};
+
+/// A counter is four balanced limbs of 32 bits. That leaves room to add millions of them, and the
+/// upper limbs are nearly always zero, which costs nothing.
+pub(crate) const LIMBS: usize = 4;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sheet {
+    /// Runs of keys in order of number: each one's length in bytes, and this position's words.
+    pub(crate) names: Vec<(u32, Packed)>,
+    /// In order, each with the line at which it ends.
+    pub(crate) buckets: Vec<(Bucket, u32)>,
+    /// Each line's block, ascending within a bucket.
+    pub(crate) blocks: Packed,
+    /// [`LIMBS`] for each counter.
+    pub(crate) lanes: Vec<Packed>,
+}
+
+/// A linear function of a sheet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reading {
+    pub sheet: usize,
+    /// The counters to keep, or `None` for all.
+    pub counters: Option<Vec<usize>>,
+    /// Whether buckets stay apart.
+    pub by_time: bool,
+}
+
+impl Reading {
+    pub fn whole(sheet: usize) -> Reading {
+        Reading { sheet, counters: None, by_time: true }
+    }
+}
+
+impl Sheet {
+    pub fn lines(&self) -> usize {
+        self.blocks.len()
+    }
+
+    pub fn byte_len(&self) -> usize {
+        let vectors = self.names.iter().map(|(_, words)| words).chain(&self.lanes).chain([&self.blocks]);
+        vectors.map(Packed::byte_len).sum::<usize>() + size_of_val(&self.buckets[..])
+    }
+
+    pub(crate) fn runs(&self) -> impl Iterator<Item = (Bucket, Range<usize>)> {
+        let starts = [0].into_iter().chain(self.buckets.iter().map(|&(_, end)| end as usize));
+        self.buckets.iter().zip(starts).map(|(&(bucket, end), start)| (bucket, start..end as usize))
+    }
+
+    /// Adds up the sheets of consecutive builds, at one position. Of each it takes the buckets that
+    /// start within its span, or all of them; it takes the keys in any case.
+    pub fn fold(sheets: &[(&Sheet, Option<(i64, i64)>)], reading: &Reading) -> Result<Sheet> {
+        let mut sources: Vec<Source> = Vec::new();
+        let mut runs: Vec<(Bucket, usize, Range<usize>)> = Vec::new();
+        for &(sheet, span) in sheets {
+            let within =
+                |bucket: Bucket| span.is_none_or(|(lo, hi)| bucket.is_some_and(|at| lo <= at && at <= hi));
+            let taken: Vec<_> = sheet.runs().filter(|(bucket, _)| within(*bucket)).collect();
+            let (Some((_, first)), Some((_, last))) = (taken.first(), taken.last()) else { continue };
+            let (lines, mut blocks) = (first.start..last.end, Vec::new());
+            sheet.blocks.decode(lines.clone(), &mut blocks);
+            runs.extend(taken.into_iter().map(|(bucket, run)| {
+                (
+                    bucket.filter(|_| reading.by_time),
+                    sources.len(),
+                    run.start - lines.start..run.end - lines.start,
+                )
+            }));
+            sources.push(Source { sheet, lines, targets: blocks });
+        }
+        runs.sort_by_key(|run| run.0);
+        let (buckets, blocks) = aim(&runs, &mut sources);
+
+        let all = sheets.first().map_or(0, |(sheet, _)| sheet.lanes.len());
+        let lanes: Vec<usize> = match &reading.counters {
+            Some(counters) => {
+                counters.iter().flat_map(|counter| counter * LIMBS..(counter + 1) * LIMBS).collect()
+            }
+            None => (0..all).collect(),
+        };
+        Ok(Sheet {
+            names: sheets.iter().flat_map(|(sheet, _)| sheet.names.iter().cloned()).collect(),
+            lanes: lanes.into_iter().map(|lane| add(&sources, lane, blocks.len())).collect::<Result<_>>()?,
+            blocks: Packed::encode(&blocks),
+            buckets,
+        })
+    }
+
+    /// The sheet at `target`, from like sheets at ten other positions.
+    pub fn rebuild(ten: &[(Position, &Sheet); DATA], target: Position) -> Result<Sheet> {
+        let like = Like::new(ten)?;
+        let vector = |pick: &dyn Fn(&Sheet) -> &Packed| Packed::encode(&like.symbols(pick, &[target])[0]);
+        let first = ten[0].1;
+        let name =
+            |(chunk, (bytes, _)): (usize, &(u32, Packed))| (*bytes, vector(&|sheet| &sheet.names[chunk].1));
+        Ok(Sheet {
+            names: first.names.iter().enumerate().map(name).collect(),
+            lanes: (0..first.lanes.len()).map(|lane| vector(&|sheet| &sheet.lanes[lane])).collect(),
+            ..first.clone()
+        })
+    }
+}
+
+/// The lines that a fold takes from one sheet.
+struct Source<'a> {
+    sheet: &'a Sheet,
+    lines: Range<usize>,
+    /// Each line's block at first, and then the line of the result that it is added to.
+    targets: Vec<i64>,
+}
+
+/// Lays out the result's buckets and blocks, and points every source line at its line there.
+fn aim(runs: &[(Bucket, usize, Range<usize>)], sources: &mut [Source]) -> (Vec<(Bucket, u32)>, Vec<i64>) {
+    const UNSEEN: i64 = -1;
+    let widest =
+        sources.iter().flat_map(|source| &source.targets).max().map_or(0, |&block| block as usize + 1);
+    let mut line_of = vec![UNSEEN; widest];
+    let (mut buckets, mut blocks) = (Vec::new(), Vec::new());
+    for together in runs.chunk_by(|a, b| a.0 == b.0) {
+        let start = blocks.len();
+        for (_, source, run) in together {
+            for &block in &sources[*source].targets[run.clone()] {
+                if std::mem::replace(&mut line_of[block as usize], 0) == UNSEEN {
+                    blocks.push(block);
+                }
+            }
+        }
+        blocks[start..].sort_unstable();
+        (start..).zip(&blocks[start..]).for_each(|(line, &block)| line_of[block as usize] = line as i64);
+        for (_, source, run) in together {
+            sources[*source].targets[run.clone()]
+                .iter_mut()
+                .for_each(|target| *target = line_of[*target as usize]);
+        }
+        blocks[start..].iter().for_each(|&block| line_of[block as usize] = UNSEEN);
+        buckets.push((together[0].0, blocks.len() as u32));
+    }
+    (buckets, blocks)
+}
+
+fn add(sources: &[Source], lane: usize, lines: usize) -> Result<Packed> {
+    let (mut sums, mut symbols) = (Vec::new(), Vec::new());
+    for source in sources {
+        let packed = source.sheet.lanes.get(lane).ok_or(Error::Unlike)?;
+        if packed.is_zero() {
+            continue;
+        }
+        sums.resize(lines, 0i64);
+        symbols.clear();
+        packed.decode(source.lines.clone(), &mut symbols);
+        for (&target, &symbol) in source.targets.iter().zip(&symbols) {
+            let sum = &mut sums[target as usize];
+            *sum = sum.checked_add(symbol).ok_or(Error::Overflow)?;
+        }
+    }
+    Ok(if sums.is_empty() { Packed::zeros(lines) } else { Packed::encode(&sums) })
+}
+
+/// Ten sheets that have the same lines.
+pub(crate) struct Like<'a> {
+    ten: &'a [(Position, &'a Sheet); DATA],
+    decoder: Decoder,
+}
+
+impl<'a> Like<'a> {
+    pub fn new(ten: &'a [(Position, &'a Sheet); DATA]) -> Result<Self> {
+        let first = ten[0].1;
+        let chunks = |sheet: &'a Sheet| sheet.names.iter().map(|(bytes, words)| (*bytes, words.len()));
+        let like = |&(_, sheet): &(Position, &'a Sheet)| {
+            (&sheet.buckets, &sheet.blocks, sheet.lanes.len())
+                == (&first.buckets, &first.blocks, first.lanes.len())
+                && chunks(sheet).eq(chunks(first))
+                && sheet.lanes.iter().all(|lane| lane.len() == first.lines())
+        };
+        if !ten.iter().all(like) {
+            return Err(Error::Unlike);
+        }
+        Ok(Like { ten, decoder: Decoder::new(ten.map(|(position, _)| position)) })
+    }
+
+    pub fn is_zero(&self, lane: usize) -> bool {
+        self.ten.iter().all(|(_, sheet)| sheet.lanes[lane].is_zero())
+    }
+
+    /// One of the sheets' vectors, at each of `targets`.
+    pub fn symbols(&self, pick: &dyn Fn(&Sheet) -> &Packed, targets: &[Position]) -> Vec<Vec<i64>> {
+        let inputs = self.ten.map(|(_, sheet)| pick(sheet).to_vec());
+        let at = |&target: &Position| match self.ten.iter().position(|(position, _)| *position == target) {
+            Some(input) => inputs[input].clone(),
+            None => {
+                let mut symbols = Vec::new();
+                self.decoder.rebuild(target, &inputs.each_ref().map(Vec::as_slice), &mut symbols);
+                symbols
+            }
+        };
+        targets.iter().map(at).collect()
+    }
+}
