@@ -1,1 +1,121 @@
+//! Answers a query from fragments, where they sit.
+//!
+//! ```text
+//! root ─► one relay in each cell ─► each group ─┬─► all 14 members: sum; ten decode     coded
+//!                                               └─► a lead for each slice ─► holders    two_phase
+//!                                                                         └► stand-ins  rebuilt
+//! ```
+//!
+//! Every request names committed objects and changes nothing, so any of them may be sent twice,
+//! and dropping the root's future cancels them all. This crate does not know what SQL or an
+//! aggregate means: it moves `aggregate`'s jobs down and its replies up.
 
+mod ballot;
+mod coded;
+mod error;
+mod gathered;
+mod group;
+mod hedge;
+mod kept;
+mod place;
+mod relay;
+mod report;
+mod rollups;
+mod root;
+mod share;
+mod step;
+mod steps;
+mod task;
+
+use std::sync::Arc;
+
+use catalog::Catalog;
+use host::Host;
+use layout::{Snapshot, Table};
+use net::{Net, PeerId};
+use rebuild::{Reader, Scan};
+use serde::{Deserialize, Serialize};
+use sql::Output;
+use tokio::sync::Semaphore;
+
+use crate::error::Failure;
+pub use crate::error::{LostRange, QueryError};
+pub use crate::report::{Report, Route};
+use crate::root::Root;
+
+/// One peer's part in every query: root, relay, lead and member.
+#[derive(Clone)]
+pub struct Engine(Arc<Node>);
+
+/// Ways to steer a query, for tests and measurements. None of them changes its answer.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Options {
+    /// The cheapest route that may be taken. With `Rebuilt`, holders are treated as if they were out.
+    pub route: Option<Route>,
+    pub no_rollups: bool,
+    /// Nobody waits for the answer, so other work goes first.
+    pub background: bool,
+}
+
+impl Options {
+    fn allows(self, route: Route) -> bool {
+        self.route.is_none_or(|cheapest| cheapest <= route)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct QueryId(u64);
+
+struct Node {
+    host: Host,
+    net: Net,
+    catalog: Catalog,
+    reader: Reader,
+    kept: kept::Kept,
+    shelf: rollups::Shelf,
+    impatience: Semaphore,
+}
+
+impl Node {
+    /// The table with all the labels that the scan's rows may use. The asker has them if nobody else does.
+    async fn table(&self, scan: &Scan, asker: PeerId) -> Result<Arc<Table>, Failure> {
+        let view = self.catalog.view_at(scan.snapshot, Some(asker)).await?;
+        view.table_by_id(scan.table).cloned().ok_or(Failure::Dropped)
+    }
+}
+
+impl Engine {
+    pub fn start(host: Host, net: Net, catalog: Catalog, reader: Reader) -> Engine {
+        let impatience = Semaphore::new(hedge::IMPATIENT_HEDGES);
+        let shelf = rollups::Shelf::new(host.clone());
+        let node =
+            Arc::new(Node { shelf, host, net, catalog, reader, kept: kept::Kept::default(), impatience });
+        macro_rules! serve {
+            ($($request:ty),*) => {$(
+                let serving = node.clone();
+                node.net.serve(move |from, request: $request| {
+                    let node = serving.clone();
+                    async move { request.run(&node, from).await }
+                });
+            )*};
+        }
+        serve!(relay::Round, coded::Sum, task::Task, step::Trim, step::Filter, step::Fold);
+        serve!(rollups::Read, rollups::Put, rollups::Merge);
+        tokio::spawn(host::vital(rollups::tend(node.clone())));
+        Engine(node)
+    }
+
+    /// Answers `query` over exactly the appends that `snapshot` contains.
+    pub async fn run(
+        &self,
+        query: sql::Query,
+        snapshot: Snapshot,
+        options: Options,
+    ) -> Result<(Output, Report), QueryError> {
+        let root = Arc::new(Root::new(self.0.clone(), snapshot, options));
+        match query.run(root.clone()).await {
+            Ok(output) => Ok((output, std::mem::take(&mut root.report.lock()))),
+            Err(error) => Err(root.aborted.lock().take().unwrap_or(error.into())),
+        }
+    }
+}

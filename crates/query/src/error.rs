@@ -1,0 +1,106 @@
+//! What can go wrong, for the client and between peers.
+
+use catalog::CatalogError;
+use layout::StripeId;
+use net::NetError;
+use rebuild::ReadError;
+use serde::{Deserialize, Serialize};
+use sql::SqlError;
+
+/// Why a query has no answer.
+#[derive(Debug, thiserror::Error)]
+pub enum QueryError {
+    /// The statement is at fault, or its data is: asking again will not help.
+    #[error(transparent)]
+    Sql(#[from] SqlError),
+    /// Stripes that the query needs have fewer than ten reachable fragments.
+    #[error("{} time ranges cannot be read", .0.len())]
+    Unavailable(Vec<LostRange>),
+    /// The catalog could not be read.
+    #[error(transparent)]
+    Catalog(#[from] CatalogError),
+    /// The data is there, but the peers could not finish the work. Asking again may help.
+    #[error("the peers are too busy to finish this query")]
+    Overloaded,
+}
+
+/// A span of a table's rows that cannot be read.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LostRange {
+    pub table: String,
+    /// In microseconds, ends included. `None` stands for the rows that have no time.
+    pub time: Option<(i64, i64)>,
+    /// The fewest fragments within reach of any stripe in the span.
+    pub reachable: u8,
+}
+
+impl LostRange {
+    /// Joins the ranges that overlap, and puts them in order.
+    pub(crate) fn coalesce(mut ranges: Vec<LostRange>) -> Vec<LostRange> {
+        ranges.sort();
+        ranges.dedup_by(|next, last| {
+            let joined = match (last.time, next.time) {
+                (None, None) => None,
+                (Some((from, to)), Some(more)) if more.0 <= to => Some((from, to.max(more.1))),
+                _ => return false,
+            };
+            (last.time, last.reachable) = (joined, last.reachable.min(next.reachable));
+            true
+        });
+        ranges
+    }
+}
+
+/// Why a peer did not do its part, grouped by what the asker should do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Failure {
+    /// Give up: every peer would find the same overflow, or the same excess of keys.
+    Data(aggregate::Error),
+    /// Give up: the table has been dropped meanwhile.
+    Dropped,
+    /// Ask another peer: this one is alive, but lacks these stripes.
+    Missing(Vec<StripeId>),
+    /// Ask another peer: this one is out of reach, behind, or could not reach others.
+    Unable,
+}
+
+impl Failure {
+    pub(crate) fn is_final(&self) -> bool {
+        matches!(self, Self::Data(_) | Self::Dropped)
+    }
+}
+
+impl From<aggregate::Error> for Failure {
+    fn from(error: aggregate::Error) -> Self {
+        Self::Data(error)
+    }
+}
+
+impl From<ReadError> for Failure {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Missing(stripes) => Self::Missing(stripes),
+            ReadError::UnknownTable => Self::Dropped,
+            ReadError::TooLarge => Self::Data(aggregate::Error::TooLarge),
+            other => unable(other),
+        }
+    }
+}
+
+impl From<NetError> for Failure {
+    fn from(error: NetError) -> Self {
+        unable(error)
+    }
+}
+
+impl From<CatalogError> for Failure {
+    fn from(error: CatalogError) -> Self {
+        unable(error)
+    }
+}
+
+/// The asker does the same whatever the cause, so the cause goes to the log and not over the wire.
+pub(crate) fn unable(cause: impl std::fmt::Display) -> Failure {
+    tracing::debug!(%cause, "a part of a query failed");
+    Failure::Unable
+}

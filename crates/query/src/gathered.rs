@@ -1,0 +1,76 @@
+//! Replies on their way up to the root, merged often enough that their memory stays bounded.
+
+use aggregate::Reply;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use host::Priority;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Failure, LostRange};
+use crate::{Node, Report};
+
+/// Unmerged replies may take this much, or as much as those that are merged already.
+const UNMERGED_BYTES: usize = 16 << 20;
+const MERGED_BYTES: usize = 80 << 20;
+
+/// Replies this small are merged in less time than it takes to wake another thread.
+const INLINE_BYTES: usize = 8 << 10;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Gathered {
+    pub replies: Vec<Reply>,
+    pub report: Report,
+    /// If there are any, the replies are incomplete and must not be used.
+    pub lost: Vec<LostRange>,
+}
+
+impl Gathered {
+    pub fn of(reply: Reply, report: Report) -> Gathered {
+        Gathered { replies: vec![reply], report, lost: Vec::new() }
+    }
+
+    /// Gives up at the first failure, which cancels the other parts.
+    pub async fn all<F>(mut parts: FuturesUnordered<F>, node: &Node) -> Result<Gathered, Failure>
+    where
+        F: Future<Output = Result<Gathered, Failure>>,
+    {
+        let mut gathered = Gathered::default();
+        while let Some(part) = parts.next().await {
+            gathered.add(part?, node).await?;
+        }
+        Ok(gathered)
+    }
+
+    pub async fn add(&mut self, other: Gathered, node: &Node) -> Result<(), Failure> {
+        self.report.add(other.report);
+        self.lost.extend(other.lost);
+        self.replies.extend(other.replies);
+        let merged = self.replies.first().map_or(0, Reply::bytes);
+        if self.bytes() - merged > UNMERGED_BYTES.max(merged) {
+            self.merge(node).await?;
+        }
+        Ok(())
+    }
+
+    /// Leaves at most one reply.
+    pub async fn merge(&mut self, node: &Node) -> Result<(), Failure> {
+        if self.replies.len() > 1 {
+            let small = self.bytes() < INLINE_BYTES;
+            let replies = std::mem::take(&mut self.replies);
+            let merge = move || Reply::merge(replies);
+            self.replies.push(if small {
+                merge()
+            } else {
+                node.host.compute(Priority::Urgent, merge).await
+            }?);
+        }
+        if self.bytes() > MERGED_BYTES {
+            return Err(aggregate::Error::TooLarge.into());
+        }
+        Ok(())
+    }
+
+    fn bytes(&self) -> usize {
+        self.replies.iter().map(Reply::bytes).sum()
+    }
+}

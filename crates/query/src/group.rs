@@ -1,0 +1,235 @@
+//! One attempt at one group's stripes: the cheapest exact route for each part of them.
+
+use std::sync::Arc;
+
+use aggregate::Partial;
+use catalog::{Group, View};
+use futures::stream::FuturesUnordered;
+use layout::{Slice, Slot, SlotSet, StripeName, Summary};
+use net::{Health, Meter, PeerId};
+use rebuild::Scan;
+
+use crate::ballot::{Shortfall, first_ten};
+use crate::coded::{Linear, Sum};
+use crate::error::Failure;
+use crate::gathered::Gathered;
+use crate::hedge::first_of;
+use crate::relay::Relay;
+use crate::report::Decoding;
+use crate::rollups::{Cover, Covered};
+use crate::share::{Cut, Grain, Share, contains};
+use crate::step::Portion;
+use crate::steps::{Needs, Steps};
+use crate::task::Task;
+use crate::{Report, Route, place};
+
+/// About how many rows one task scans. Smaller tasks cost messages and repeat their keys; larger
+/// ones leave cores idle, and lose more work to a stall.
+const TASK_LINES: u64 = 1 << 20;
+
+/// A stripe that the snapshot sees.
+#[derive(Clone)]
+pub(crate) struct Wanted {
+    pub name: StripeName,
+    pub summary: Summary,
+}
+
+pub(crate) enum Setback {
+    /// Fewer than ten members hold all the stripes.
+    Short(Shortfall),
+    Failed(Failure),
+}
+
+impl<T: Into<Failure>> From<T> for Setback {
+    fn from(failure: T) -> Self {
+        Setback::Failed(failure.into())
+    }
+}
+
+pub(crate) struct Attempt<'a> {
+    relay: &'a Relay<'a>,
+    group: &'a Group,
+    linear: Option<Linear>,
+    cover: Option<Cover<'a>>,
+    tries: u32,
+}
+
+impl<'a> Attempt<'a> {
+    pub fn new(
+        relay: &'a Relay<'a>,
+        view: &'a View,
+        group: &'a Group,
+        wanted: &[Wanted],
+        tries: u32,
+    ) -> Self {
+        let round = relay.round;
+        let linear =
+            Linear::of(&round.job, &relay.table.schema).filter(|_| round.options.allows(Route::Coded));
+        // A later try may be at only some of the stripes, or may follow a rollup that failed.
+        let cover = (tries == 0).then(|| Cover::best(relay, view, group, wanted)).flatten();
+        Attempt { relay, group, linear, cover, tries }
+    }
+
+    pub async fn run(self, wanted: &[Wanted]) -> Result<Gathered, Setback> {
+        let stripes: Vec<(&Wanted, Cut)> =
+            wanted.iter().filter_map(|stripe| Some((stripe, self.cut(stripe)?))).collect();
+        // A task that fails for want of members says less than the roll call does, so wait for that.
+        let tasks = async {
+            match self.tasks(&stripes).await {
+                Err(failure) if failure.is_final() => Err(failure.into()),
+                outcome => Ok(outcome),
+            }
+        };
+        let rolled_up = async {
+            match &self.cover {
+                Some(cover) => Ok(cover.read(self.relay, self.group).await?),
+                None => Ok(Gathered::default()),
+            }
+        };
+        let (mut gathered, summed, tasks) = tokio::try_join!(rolled_up, self.sum(&stripes), tasks)?;
+        gathered.add(summed, self.relay.node).await?;
+        gathered.add(tasks?, self.relay.node).await?;
+        Ok(gathered)
+    }
+
+    /// `None` if a rollup answers for all that the job wants of the stripe.
+    fn cut(&self, stripe: &Wanted) -> Option<Cut> {
+        let holed = match self.cover.as_ref().map_or(Covered::Nothing, |cover| cover.of(stripe)) {
+            Covered::All => return None,
+            covered => covered == Covered::Hole,
+        };
+        let window = self.relay.bounds.time.zip(stripe.summary.time);
+        Some(Cut { ragged: holed || window.is_some_and(|(window, time)| !contains(window, time)), holed })
+    }
+
+    fn share(&self, stripes: &[(&Wanted, Cut)]) -> Share {
+        let scan = Scan {
+            table: self.relay.table.id,
+            group: self.group.id,
+            members: self.group.members,
+            stripes: stripes.iter().map(|(stripe, _)| stripe.name).collect(),
+            snapshot: self.relay.round.snapshot,
+        };
+        Share {
+            scan,
+            cuts: stripes.iter().map(|(_, cut)| *cut).collect(),
+            bounds: self.relay.bounds.clone(),
+            hole: self.cover.as_ref().and_then(|cover| cover.hole),
+            coded: self.linear.as_ref().map(|linear| linear.grain),
+        }
+    }
+
+    /// The coded route, or the roll call if the job is not linear.
+    async fn sum(&self, stripes: &[(&Wanted, Cut)]) -> Result<Gathered, Setback> {
+        let Relay { node, round, table, .. } = self.relay;
+        if stripes.is_empty() {
+            return Ok(Gathered::default());
+        }
+        let (question, meter) =
+            (Sum::new(self.share(stripes), &round.job, self.linear.as_ref()), Meter::default());
+        let votes = first_ten(node, self.group.id, &self.group.members, &question, &meter).await;
+        let votes = votes.map_err(Setback::Short)?;
+        let mut report = Report::default();
+        report.network_bytes = meter.total();
+        if self.linear.is_none() {
+            return Ok(Gathered { report, ..Gathered::default() });
+        }
+        let (partial, rows): (Partial, _) = question.decode(&votes, &round.job, table)?;
+        let families = question.lanes.iter().map(|lane| table.schema.column(lane.column).family);
+        let parity: SlotSet =
+            families.flat_map(|family| table.schema.diagonal().parity_slots(family)).collect();
+        report.count(Route::Coded, rows);
+        report.note(Decoding {
+            group: self.group.id,
+            rollup: None,
+            stripes: stripes.len(),
+            decoded: votes.decoded(),
+            parity: votes.decoded().iter().filter(|&slot| parity.contains(slot)).collect(),
+            checked: votes.checked(),
+        });
+        Ok(Gathered::of(partial.answer(&round.job, &round.ask)?, report))
+    }
+
+    /// About how many of a stripe's lines are left to the tasks. Zero only if none can be.
+    fn lines_left(&self, stripe: &Wanted, cut: Cut) -> u64 {
+        let lines = stripe.summary.lines;
+        let edges = if cut.ragged { lines / 16 + 1 } else { 0 };
+        match &self.linear {
+            Some(linear) if linear.grain == Grain::Hour && !stripe.summary.hourly => lines,
+            Some(_) if self.relay.bounds.index.is_empty() => edges,
+            _ if cut.holed => edges,
+            _ => lines,
+        }
+    }
+
+    /// Cuts the stripes into parts of about the same size, and runs a task for each slice of each.
+    async fn tasks(&self, stripes: &[(&Wanted, Cut)]) -> Result<Gathered, Failure> {
+        let Relay { node, round, table, .. } = self.relay;
+        let steps =
+            [false, true].map(|hourly| Steps::new(&round.job, Needs { schema: &table.schema, hourly }));
+        let by_hour = Needs { schema: &table.schema, hourly: true }.spares_time(&round.job);
+        let tasks = FuturesUnordered::new();
+        for hourly in [false, true] {
+            let left = |&(stripe, cut): &(&Wanted, Cut)| self.lines_left(stripe, cut);
+            let alike =
+                |stripe: &&(&Wanted, Cut)| (by_hour && stripe.0.summary.hourly) == hourly && left(stripe) > 0;
+            let stripes: Vec<_> = stripes.iter().filter(alike).copied().collect();
+            for (spread, part) in even_parts(&stripes, left).enumerate() {
+                let share = Arc::new(self.share(part));
+                for slice in Slice::all() {
+                    let portion = Portion {
+                        share: share.clone(),
+                        slice,
+                        hourly,
+                        avoid: self.out(),
+                        options: round.options,
+                    };
+                    tasks.push(self.task(portion, &steps[usize::from(hourly)], spread + self.tries as usize));
+                }
+            }
+        }
+        Gathered::all(tasks, node).await
+    }
+
+    /// The members that this relay knows to be out, which saves every lead finding out for itself.
+    fn out(&self) -> SlotSet {
+        let net = &self.relay.node.net;
+        let members = Slot::all().zip(self.group.members);
+        members
+            .filter(|&(_, peer)| self.tries == 0 && net.health(peer) != Health::Up)
+            .map(|(slot, _)| slot)
+            .collect()
+    }
+
+    async fn task(&self, portion: Portion, steps: &Steps, spread: usize) -> Result<Gathered, Failure> {
+        let Relay { node, round, table, .. } = self.relay;
+        let meter = Meter::default();
+        let leads = place::candidates(node, table, &portion, steps.anchor, spread);
+        let ask = |lead, out: &[PeerId]| {
+            let portion = portion.without(out);
+            let task =
+                Task { query: round.query, job: round.job.clone(), ask: round.ask.clone(), portion, spread };
+            let call = node.net.call_metered(lead, task, &meter);
+            async { call.await? }
+        };
+        let done = first_of(node, leads, ask).await?;
+        let mut report = Report::default();
+        report.count(if done.effort.rebuilt { Route::Rebuilt } else { Route::TwoPhase }, done.effort.rows);
+        report.network_bytes = done.effort.network_bytes + meter.total();
+        report.tasks = 1;
+        Ok(Gathered::of(done.value, report))
+    }
+}
+
+/// Runs of `items` whose weights are about equal, and about [`TASK_LINES`] at most.
+fn even_parts<T>(items: &[T], weight: impl Fn(&T) -> u64) -> impl Iterator<Item = &[T]> {
+    let total: u64 = items.iter().map(&weight).sum();
+    let each = total.div_ceil(total.div_ceil(TASK_LINES).max(1));
+    let mut filled = 0;
+    items.split_inclusive(move |item| {
+        filled += weight(item);
+        let full = filled >= each;
+        filled %= each;
+        full
+    })
+}

@@ -1,0 +1,52 @@
+//! Where a step may run, best place first.
+//!
+//! A step runs only at a peer that is blind to none of its families (invariant 1). The holder comes
+//! first, then the family's parity slots, which can stand in for it.
+
+use layout::{Family, FamilySet, Slot, Table};
+use net::{Health, PeerId};
+
+use crate::Node;
+use crate::step::Portion;
+
+/// An expression over all families but one has too few places in its group to survive any four
+/// losses, so this many peers from outside the group may stand in.
+const OUTSIDERS: usize = 5;
+
+/// `spread` varies the choice among equals, so that rebuilding falls on all the survivors.
+pub(crate) fn candidates(
+    node: &Node,
+    table: &Table,
+    portion: &Portion,
+    families: FamilySet,
+    spread: usize,
+) -> Vec<PeerId> {
+    let (scan, slice, diagonal) = (&portion.share.scan, portion.slice, table.schema.diagonal());
+    let avoid = portion.avoid_for(table, families);
+    let excepted = families == diagonal.all();
+    let cost = |slot, family: Family| match () {
+        () if diagonal.holder(family, slice) == slot => 0,
+        () if diagonal.may_decode(slot, family) => 2,
+        () => 3,
+    };
+    let mut slots: Vec<((bool, u8), Slot)> = Slot::all()
+        .filter(|&slot| excepted || diagonal.sees(slot, slice).contains_all(families))
+        .map(|slot| ((avoid.contains(slot), families.iter().map(|family| cost(slot, family)).sum()), slot))
+        .collect();
+    slots.sort_unstable();
+    for equals in slots.chunk_by_mut(|a, b| a.0 == b.0) {
+        equals.rotate_left((spread + usize::from(slice.0)) % equals.len());
+    }
+    let mut peers: Vec<PeerId> = slots.iter().map(|(_, slot)| scan.members[usize::from(slot.0)]).collect();
+
+    if families.len() > 1 && !excepted {
+        let view = node.catalog.view();
+        let fit = |peer: &PeerId| {
+            !scan.members.contains(peer)
+                && node.net.health(*peer) == Health::Up
+                && rebuild::sees(table, scan, *peer, slice).contains_all(families)
+        };
+        peers.extend(crate::relay::peers_of(&view, view.cell()).filter(fit).take(OUTSIDERS));
+    }
+    peers
+}

@@ -1,0 +1,223 @@
+//! Extending, merging and mending one group's chain of one rollup.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use aggregate::Ask;
+use catalog::{Build, BuildId, Command, Group, Rechain, Rollup, SheetSize, Stripe, View};
+use code::{DATA, PARITY};
+use futures::future::join_all;
+use host::Priority;
+use layout::{Slot, Summary};
+use net::{Meter, Request};
+use rollup::{Cells, Definition, Names, Sheet};
+
+use super::cover::{NO_TIME, codeword, decode, position};
+use super::shelf::Leaf;
+use super::{Merge, Put, Read};
+use crate::ballot::{Votes, first_ten};
+use crate::error::{Failure, unable};
+use crate::group::Wanted;
+use crate::relay::{Relay, Round};
+use crate::{Node, Options, QueryId};
+
+/// The most rows in one new build, which bounds the builder's memory.
+const BUILD_ROWS: u64 = 2_000_000;
+/// The most lines in a merged build, which bounds a member's.
+const MERGED_LINES: u32 = 100_000;
+/// Builds are merged this many at a time, or more.
+const MERGED_BUILDS: usize = 4;
+/// A member that has stalled for this long is left to mend its sheets later.
+const PATIENCE: Duration = Duration::from_millis(200);
+
+pub(super) struct Chain<'a> {
+    pub node: &'a Node,
+    pub view: &'a View,
+    pub group: &'a Group,
+    pub rollup: &'a Rollup,
+}
+
+impl Chain<'_> {
+    pub fn builds(&self) -> &[Arc<Build>] {
+        self.view.chain(self.group.id, self.rollup.id)
+    }
+
+    /// Takes one step towards a chain that covers every stripe in few builds.
+    pub async fn advance(&self) -> Result<(), Failure> {
+        let keep = merge_from(self.builds());
+        if keep < self.builds().len() {
+            return self.merge(keep).await;
+        }
+        let mut rows = 0;
+        let fits = |stripe: &&Stripe| {
+            rows += stripe.summary.rows;
+            rows - stripe.summary.rows < BUILD_ROWS
+        };
+        let stripes: Vec<&Stripe> = self.view.unrolled(self.group.id, self.rollup).take_while(fits).collect();
+        if stripes.is_empty() {
+            return Ok(());
+        }
+        match self.extend(&stripes).await {
+            Err(Failure::Data(why)) => {
+                tracing::info!(rollup = self.rollup.name, %why, "abandoning a rollup");
+                self.propose(Command::AbandonRollup { rollup: self.rollup.id, why: why.to_string() }).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn extend(&self, stripes: &[&Stripe]) -> Result<(), Failure> {
+        let definition = Definition::from_bytes(&self.rollup.definition).ok_or(Failure::Unable)?;
+        let table = self.view.table_by_id(self.rollup.table).ok_or(Failure::Dropped)?;
+        let round = Round {
+            query: QueryId(self.node.host.random()),
+            snapshot: self.view.snapshot(),
+            options: Options { no_rollups: true, background: true, route: None },
+            job: Arc::new(definition.job(table)),
+            ask: Arc::new(Ask::All),
+        };
+        let known = match self.builds() {
+            [] => None,
+            builds => Some(self.read(Read::all_sheets(self.group.id, builds, Some(NO_TIME))).await?),
+        };
+        let wanted =
+            stripes.iter().map(|stripe| Wanted { name: stripe.name(), summary: stripe.summary }).collect();
+        let relay = Relay::new(self.node, &round, self.view, table);
+        let mut gathered = relay.ask(self.view, vec![(self.group.id, wanted)], 0).await?;
+        gathered.merge(self.node).await?;
+        let reply = gathered.replies.pop().filter(|_| gathered.lost.is_empty()).ok_or(Failure::Unable)?;
+
+        let job = round.job.clone();
+        let encode = move || {
+            let known = match known {
+                Some(votes) => decode(&votes)?.into_iter().map(|cells| cells.names).collect(),
+                None => vec![Names::default(); definition.sheets()],
+            };
+            let unfit = |error: rollup::Error| Failure::Data(aggregate::Error::Invalid(error.to_string()));
+            let sheets = Cells::of(&definition, reply.into_partial(&job)?, &job, &known).map_err(unfit)?;
+            let coded = sheets.iter().map(Cells::encode).collect::<Result<Vec<_>, _>>().map_err(unfit)?;
+            Ok::<_, Failure>((
+                sheets.iter().map(|cells| cells.names.count() as u32).collect::<Vec<_>>(),
+                coded,
+            ))
+        };
+        let (names, coded) = self.node.host.compute(Priority::Background, encode).await?;
+
+        let id = BuildId(self.node.host.random());
+        let put = |slot: Slot| {
+            let sheets = coded.iter().map(|sheet| sheet[usize::from(position(slot).0)].clone()).collect();
+            Put(Leaf { build: id, group: self.group.id, slot, sheets })
+        };
+        let lines = self.tell_members(put).await?;
+        let build = Build {
+            id,
+            stripes: stripes.iter().map(|stripe| stripe.id).collect(),
+            summary: total(stripes.iter().map(|stripe| stripe.summary)),
+            last: stripes.iter().map(|stripe| stripe.last).max().unwrap_or_default(),
+            sheets: names.into_iter().zip(lines).map(|(names, lines)| SheetSize { names, lines }).collect(),
+        };
+        self.rechain(self.builds().len(), Some(build)).await
+    }
+
+    async fn merge(&self, keep: usize) -> Result<(), Failure> {
+        let parts = &self.builds()[keep..];
+        let merge = Merge {
+            parts: Read::all_sheets(self.group.id, parts, None),
+            into: BuildId(self.node.host.random()),
+        };
+        let lines = self.tell_members(|_| merge.clone()).await?;
+        let names = |sheet: usize| parts.iter().map(|part| part.sheets[sheet].names).sum();
+        let build = Build {
+            id: merge.into,
+            stripes: parts.iter().flat_map(|part| part.stripes.iter().copied()).collect(),
+            summary: total(parts.iter().map(|part| part.summary)),
+            last: parts.iter().map(|part| part.last).max().unwrap_or_default(),
+            sheets: (0..).zip(lines).map(|(sheet, lines)| SheetSize { names: names(sheet), lines }).collect(),
+        };
+        self.rechain(keep, Some(build)).await
+    }
+
+    /// Rebuilds this member's sheets of a build from ten others'.
+    pub async fn mend(&self, build: &Arc<Build>, slot: Slot) -> Result<(), Failure> {
+        let votes = self.read(Read::all_sheets(self.group.id, std::slice::from_ref(build), None)).await?;
+        let count = build.sheets.len();
+        let rebuild = move || {
+            let sheet = |sheet| {
+                let ten = *codeword(&votes, sheet).first_chunk().ok_or(Failure::Unable)?;
+                Sheet::rebuild(&ten, position(slot)).map_err(unable)
+            };
+            (0..count).map(sheet).collect::<Result<_, _>>()
+        };
+        let sheets = self.node.host.compute(Priority::Background, rebuild).await?;
+        self.node.shelf.put(Leaf { build: build.id, group: self.group.id, slot, sheets }).await
+    }
+
+    /// Starts the chain afresh if five members have lost what is asked for.
+    async fn read(&self, read: Read) -> Result<Votes<Vec<Sheet>>, Failure> {
+        match first_ten(self.node, self.group.id, &self.group.members, &read, &Meter::default()).await {
+            Ok(votes) => Ok(votes),
+            Err(shortfall) if shortfall.lacking > PARITY => {
+                self.rechain(0, None).await.and(Err(Failure::Unable))
+            }
+            Err(_) => Err(Failure::Unable),
+        }
+    }
+
+    /// Has every member that answers keep its sheets. Returns their numbers of lines if ten did.
+    async fn tell_members<R>(&self, request: impl Fn(Slot) -> R) -> Result<Vec<u32>, Failure>
+    where
+        R: Request<Reply = Result<Vec<u32>, Failure>>,
+    {
+        let net = &self.node.net;
+        let tell = |(peer, slot)| {
+            let call = net.call(peer, request(slot));
+            async move {
+                tokio::select! {
+                    reply = call => reply.ok()?.ok(),
+                    () = async { tokio::time::sleep(PATIENCE).await; net.stalled(peer).await } => None,
+                }
+            }
+        };
+        let replies = join_all(catalog::seats(&self.group.members).map(tell)).await;
+        replies.into_iter().flatten().nth(DATA - 1).ok_or(Failure::Unable)
+    }
+
+    async fn rechain(&self, keep: usize, build: Option<Build>) -> Result<(), Failure> {
+        let (group, rollup, after) =
+            (self.group.id, self.rollup.id, self.builds().last().map(|build| build.id));
+        self.propose(Command::Rechain(Rechain { group, rollup, after, keep, build: build.map(Arc::new) }))
+            .await
+    }
+
+    /// A refusal means that another builder came first, which is as good.
+    async fn propose(&self, command: Command) -> Result<(), Failure> {
+        let (snapshot, _) = self.node.catalog.propose(command).await?;
+        self.node.catalog.view_at(snapshot, None).await?;
+        Ok(())
+    }
+}
+
+fn total(summaries: impl Iterator<Item = Summary>) -> Summary {
+    let merge = |mut total: Summary, more: Summary| {
+        total.merge(&more);
+        total
+    };
+    summaries.reduce(merge).expect("a build has stripes")
+}
+
+/// Where the builds that should be merged begin. Each is no larger than all after it together, so a
+/// chain's length, and how often a row is merged, grow with the logarithm of its rows.
+fn merge_from(chain: &[Arc<Build>]) -> usize {
+    let (mut rows, mut lines, mut from) = (0, 0, chain.len());
+    for (place, build) in chain.iter().enumerate().rev() {
+        lines += build.sheets.iter().map(|sheet| sheet.lines).sum::<u32>();
+        if lines > MERGED_LINES {
+            break;
+        }
+        if build.summary.rows <= rows && chain.len() - place >= MERGED_BUILDS {
+            from = place;
+        }
+        rows += build.summary.rows;
+    }
+    from
+}

@@ -1,0 +1,175 @@
+//! Choosing a rollup for one group's stripes, and reading it.
+//!
+//! A build is read whole if the window holds all its rows, and otherwise in the *hole*: the whole
+//! buckets within the window. The stripes answer for the rest.
+
+use std::sync::Arc;
+
+use catalog::{Build, BuildId, Group, RollupId, View};
+use host::Priority;
+use layout::{Position, Slot, StripeId, Table};
+use net::Meter;
+use rollup::{Cells, Definition, Fit, Sheet};
+
+use super::Read;
+use crate::ballot::{Votes, first_ten};
+use crate::error::{Failure, unable};
+use crate::gathered::Gathered;
+use crate::group::Wanted;
+use crate::relay::{Relay, Round};
+use crate::report::Decoding;
+use crate::share::{Span, contains, overlaps};
+use crate::{Report, Route};
+
+/// One relay decodes a cell in about the time that a group's members scan this many rows.
+const ROWS_FOR_A_CELL: u64 = 50;
+/// This many cells take less time than the messages of a scan, however few its rows.
+const FREE_CELLS: u64 = 20_000;
+
+const ALL_TIME: Span = (i64::MIN, i64::MAX);
+pub(super) const NO_TIME: Span = (0, -1);
+
+/// A rollup that can serve the job exactly.
+pub(crate) struct Candidate {
+    id: RollupId,
+    name: String,
+    definition: Arc<Definition>,
+    fit: Arc<Fit>,
+}
+
+impl Candidate {
+    pub fn all(view: &View, table: &Table, round: &Round) -> Vec<Candidate> {
+        let allowed = !round.options.no_rollups && round.options.allows(Route::Coded);
+        let rollups = view.rollups().filter(|rollup| allowed && rollup.table == table.id);
+        let candidate = |rollup: &catalog::Rollup| {
+            let definition = Arc::new(Definition::from_bytes(&rollup.definition)?);
+            let fit = Arc::new(Fit::new(&definition, &round.job, table)?);
+            Some(Candidate { id: rollup.id, name: rollup.name.clone(), definition, fit })
+        };
+        rollups.filter_map(candidate).collect()
+    }
+}
+
+/// How much of what the job wants of a stripe a rollup answers for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Covered {
+    Nothing,
+    Hole,
+    All,
+}
+
+pub(crate) struct Cover<'a> {
+    candidate: &'a Candidate,
+    pub hole: Option<Span>,
+    builds: Vec<(BuildId, Option<Span>)>,
+    /// By id, each with the span that is read of its build.
+    stripes: Vec<(StripeId, Option<Span>)>,
+    cells: u64,
+}
+
+impl<'a> Cover<'a> {
+    /// The rollup that saves the most work, if any saves some.
+    pub fn best(relay: &'a Relay, view: &View, group: &Group, wanted: &[Wanted]) -> Option<Cover<'a>> {
+        let covers = relay
+            .rollups
+            .iter()
+            .map(|candidate| Cover::new(relay, candidate, view.chain(group.id, candidate.id)));
+        let worth = covers.filter_map(|cover| {
+            let rows: u64 = wanted.iter().map(|stripe| cover.rows_of(stripe)).sum();
+            let saved = (rows + FREE_CELLS * ROWS_FOR_A_CELL).checked_sub(cover.cells * ROWS_FOR_A_CELL)?;
+            (rows > 0).then_some((saved, cover))
+        });
+        worth.max_by_key(|(saved, _)| *saved).map(|(_, cover)| cover)
+    }
+
+    fn new(relay: &Relay, candidate: &'a Candidate, chain: &[Arc<Build>]) -> Cover<'a> {
+        let window = relay.bounds.time;
+        let hole = window.and_then(|window| candidate.definition.buckets_within(window));
+        let mut cover = Cover { candidate, hole, builds: Vec::new(), stripes: Vec::new(), cells: 0 };
+        // A build's keys are numbered on from those before it, so only a prefix can be read.
+        for build in chain.iter().take_while(|build| build.last <= relay.round.snapshot) {
+            let span = window.map(|window| match build.summary.time {
+                Some(time) if contains(window, time) => ALL_TIME,
+                _ => hole.unwrap_or(NO_TIME),
+            });
+            cover.builds.push((build.id, span));
+            cover.stripes.extend(build.stripes.iter().map(|&stripe| (stripe, span)));
+            for reading in candidate.fit.readings() {
+                let size = build.sheets[reading.sheet];
+                let apart = if reading.by_time { u64::from(size.lines) * code::DATA as u64 } else { 0 };
+                cover.cells += u64::from(size.names) + share_of(apart, build.summary.time, span);
+            }
+        }
+        cover.stripes.sort_unstable();
+        cover
+    }
+
+    fn span_of(&self, stripe: &Wanted) -> Option<Span> {
+        let found = self.stripes.binary_search_by_key(&stripe.name.id, |(id, _)| *id);
+        found.map_or(Some(NO_TIME), |place| self.stripes[place].1)
+    }
+
+    pub fn of(&self, stripe: &Wanted) -> Covered {
+        match (self.span_of(stripe), stripe.summary.time) {
+            (None, _) => Covered::All,
+            (Some(span), Some(time)) if contains(span, time) => Covered::All,
+            (Some(span), Some(time)) if overlaps(span, time) => Covered::Hole,
+            _ => Covered::Nothing,
+        }
+    }
+
+    fn rows_of(&self, stripe: &Wanted) -> u64 {
+        share_of(stripe.summary.rows, stripe.summary.time, self.span_of(stripe))
+    }
+
+    pub async fn read(&self, relay: &Relay<'_>, group: &Group) -> Result<Gathered, Failure> {
+        let (fit, round, meter) = (self.candidate.fit.clone(), relay.round.clone(), Meter::default());
+        let read = Read { group: group.id, builds: self.builds.clone(), readings: fit.readings().to_vec() };
+        let votes = first_ten(relay.node, group.id, &group.members, &read, &meter).await;
+        let votes = votes.map_err(|_| unable("too few members have the rollup"))?;
+
+        let mut report = Report::default();
+        report.network_bytes = meter.total();
+        report.note(Decoding {
+            group: group.id,
+            rollup: Some(self.candidate.name.clone()),
+            stripes: self.stripes.len(),
+            decoded: votes.decoded(),
+            parity: votes.decoded().iter().filter(|&slot| position(slot).slice().is_none()).collect(),
+            checked: votes.checked(),
+        });
+        let answer = move || {
+            let (partial, rows) = fit.partial(&decode(&votes)?).map_err(unable)?;
+            Ok::<_, Failure>((partial.answer(&round.job, &round.ask)?, rows))
+        };
+        let (reply, rows) = relay.node.host.compute(Priority::Urgent, answer).await?;
+        report.count(Route::Coded, rows);
+        Ok(Gathered::of(reply, report))
+    }
+}
+
+/// How much of `amount` falls within `span`, if it is spread evenly over `time`. Zero only if none can.
+fn share_of(amount: u64, time: Option<Span>, span: Option<Span>) -> u64 {
+    match (time, span) {
+        (_, None) => amount,
+        (Some(time), Some(span)) if overlaps(time, span) => {
+            let length = |(lo, hi): Span| hi.abs_diff(lo) as f64 + 1.0;
+            (amount as f64 * length((time.0.max(span.0), time.1.min(span.1))) / length(time)).ceil() as u64
+        }
+        _ => 0,
+    }
+}
+
+/// Sheets have no families, so they are not rotated.
+pub(super) fn position(slot: Slot) -> Position {
+    Position(slot.0)
+}
+
+/// The replies to one reading, with their positions.
+pub(super) fn codeword(votes: &Votes<Vec<Sheet>>, reading: usize) -> Vec<(Position, &Sheet)> {
+    votes.0.iter().filter_map(|(slot, sheets)| Some((position(*slot), sheets.get(reading)?))).collect()
+}
+
+pub(super) fn decode(votes: &Votes<Vec<Sheet>>) -> Result<Vec<Cells>, Failure> {
+    (0..votes.0[0].1.len()).map(|reading| Cells::decode(&codeword(votes, reading)).map_err(unable)).collect()
+}

@@ -1,0 +1,14 @@
+//! Rollups at work: built in the background, kept by the members, and read in place of stripes.
+//!
+//! All of it is derived data (invariant 7). Nothing here is synced, and whatever fails leaves the
+//! stripes to answer. What keeps answers right is that a reader names builds from the catalog, and
+//! that a build's id is never used for other contents.
+
+mod build;
+mod cover;
+mod shelf;
+mod tend;
+
+pub(crate) use cover::{Candidate, Cover, Covered};
+pub(crate) use shelf::{Merge, Put, Read, Shelf};
+pub(crate) use tend::tend;

@@ -1,0 +1,203 @@
+//! A member's sheets: a file for each build, and what others may ask of them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use catalog::BuildId;
+use host::{Host, Priority};
+use layout::{GroupId, Slot};
+use net::{PeerId, Request};
+use parking_lot::Mutex;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use rollup::{Reading, Sheet};
+use serde::{Deserialize, Serialize};
+use store::envelope;
+
+use crate::Node;
+use crate::ballot::{Question, Vote, digest_of};
+use crate::error::{Failure, unable};
+use crate::share::Span;
+
+const DIRECTORY: &str = "rollups";
+const CACHE_BYTES: u64 = 16 << 20;
+
+/// One slot of one build.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Leaf {
+    pub build: BuildId,
+    pub group: GroupId,
+    pub slot: Slot,
+    pub sheets: Vec<Sheet>,
+}
+
+#[derive(Clone)]
+struct BySize;
+
+impl Weighter<BuildId, Arc<Leaf>> for BySize {
+    fn weight(&self, _: &BuildId, leaf: &Arc<Leaf>) -> u64 {
+        leaf.sheets.iter().map(|sheet| sheet.byte_len() as u64).sum::<u64>() + 512
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Shelf {
+    host: Host,
+    held: Arc<Mutex<BTreeSet<BuildId>>>,
+    cache: Arc<Cache<BuildId, Arc<Leaf>, BySize>>,
+}
+
+fn file_name(build: BuildId) -> String {
+    format!("{DIRECTORY}/{:016x}", build.0)
+}
+
+impl Shelf {
+    pub fn new(host: Host) -> Shelf {
+        let mut options = quick_cache::OptionsBuilder::new();
+        let options = options.shards(1).estimated_items_capacity(64).weight_capacity(CACHE_BYTES).build();
+        let cache = Cache::with_options(
+            options.expect("the options are constants"),
+            BySize,
+            <_>::default(),
+            <_>::default(),
+        );
+        Shelf { host, held: Arc::default(), cache: Arc::new(cache) }
+    }
+
+    /// Finds the files from before a restart.
+    pub async fn recover(&self) {
+        let disk = self.host.disk().clone();
+        let names = self.host.blocking(move || disk.list(DIRECTORY)).await.unwrap_or_default();
+        self.held
+            .lock()
+            .extend(names.iter().filter_map(|name| u64::from_str_radix(name, 16).ok()).map(BuildId));
+    }
+
+    pub fn held(&self) -> BTreeSet<BuildId> {
+        self.held.lock().clone()
+    }
+
+    pub async fn put(&self, leaf: Leaf) -> Result<(), Failure> {
+        let shelf = self.clone();
+        let put = move || {
+            // Listed first, so that a file that was half written is removed in the end.
+            shelf.held.lock().insert(leaf.build);
+            shelf.host.disk().create(&file_name(leaf.build))?.write_at(&envelope::wrap(&leaf), 0)
+        };
+        self.host.blocking(put).await.map_err(unable)
+    }
+
+    pub async fn remove(&self, build: BuildId) {
+        let shelf = self.clone();
+        self.host.blocking(move || shelf.forget(build)).await;
+    }
+
+    fn forget(&self, build: BuildId) {
+        self.held.lock().remove(&build);
+        self.cache.remove(&build);
+        // A file that cannot be removed now is found again at the next start.
+        let _ = self.host.disk().remove(&file_name(build));
+    }
+
+    /// Blocks. A damaged file is forgotten, so that it is mended.
+    fn get(&self, build: BuildId) -> Option<Arc<Leaf>> {
+        let read = || {
+            let file = self.host.disk().open(&file_name(build)).ok()?;
+            let len = envelope::measure(&*file, 0, file.len().ok()?)?;
+            envelope::open::<Leaf>(&*file, 0, len).ok().filter(|leaf| leaf.build == build).map(Arc::new)
+        };
+        self.cache.get_or_insert_with(&build, || read().ok_or(())).inspect_err(|()| self.forget(build)).ok()
+    }
+
+    async fn read(&self, read: Read, priority: Priority) -> Result<(Slot, Vec<Sheet>), Failure> {
+        let shelf = self.clone();
+        let fold = move || {
+            let leaves: Option<Vec<_>> = read.builds.iter().map(|(build, _)| shelf.get(*build)).collect();
+            let leaves = leaves.ok_or(Failure::Missing(Vec::new()))?;
+            let slot = leaves.first().ok_or(Failure::Unable)?.slot;
+            if leaves.iter().any(|leaf| (leaf.group, leaf.slot) != (read.group, slot)) {
+                return Err(unable("the builds are of different slots"));
+            }
+            let fold = |reading: &Reading| {
+                let sheets = leaves
+                    .iter()
+                    .zip(&read.builds)
+                    .map(|(leaf, (_, span))| Some((leaf.sheets.get(reading.sheet)?, *span)));
+                Sheet::fold(&sheets.collect::<Option<Vec<_>>>().ok_or(Failure::Unable)?, reading)
+                    .map_err(unable)
+            };
+            Ok((slot, read.readings.iter().map(fold).collect::<Result<_, _>>()?))
+        };
+        self.host.compute(priority, fold).await
+    }
+}
+
+/// Adds up some buckets of consecutive builds.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Read {
+    pub group: GroupId,
+    /// Each with the span of buckets to take, or `None` for all.
+    pub builds: Vec<(BuildId, Option<Span>)>,
+    pub readings: Vec<Reading>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Put(pub Leaf);
+
+/// Keeps the result of a read as a build. Merging is linear, so each member does it alone.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Merge {
+    pub parts: Read,
+    pub into: BuildId,
+}
+
+impl Request for Read {
+    type Reply = Result<Vote<Vec<Sheet>>, Failure>;
+    const NAME: &'static str = "rollup.read";
+}
+
+impl Question for Read {
+    const DISPENSABLE: bool = true;
+}
+
+impl Request for Put {
+    /// Each sheet's lines.
+    type Reply = Result<Vec<u32>, Failure>;
+    const NAME: &'static str = "rollup.put";
+}
+
+impl Request for Merge {
+    type Reply = <Put as Request>::Reply;
+    const NAME: &'static str = "rollup.merge";
+}
+
+impl Read {
+    /// Every sheet of `builds`, each cut to `span`.
+    pub fn all_sheets(group: GroupId, builds: &[Arc<catalog::Build>], span: Option<Span>) -> Read {
+        let sheets = builds.first().map_or(0, |build| build.sheets.len());
+        let builds = builds.iter().map(|build| (build.id, span)).collect();
+        Read { group, builds, readings: (0..sheets).map(Reading::whole).collect() }
+    }
+
+    pub async fn run(self, node: &Node, _: PeerId) -> <Self as Request>::Reply {
+        let (group, digest) = (self.group, digest_of(&self));
+        let (slot, body) = node.shelf.read(self, Priority::Urgent).await?;
+        Ok(Vote { group, slot, digest, body })
+    }
+}
+
+impl Put {
+    pub async fn run(self, node: &Node, _: PeerId) -> <Self as Request>::Reply {
+        let lines = self.0.sheets.iter().map(|sheet| sheet.lines() as u32).collect();
+        node.shelf.put(self.0).await?;
+        Ok(lines)
+    }
+}
+
+impl Merge {
+    pub async fn run(self, node: &Node, from: PeerId) -> <Self as Request>::Reply {
+        let group = self.parts.group;
+        let (slot, sheets) = node.shelf.read(self.parts, Priority::Background).await?;
+        Put(Leaf { build: self.into, group, slot, sheets }).run(node, from).await
+    }
+}

@@ -1,0 +1,110 @@
+//! The peer that a client asked. It puts each round of a query to one relay in every cell.
+
+use std::sync::Arc;
+
+use aggregate::{Ask, Job, Reply, Scatter};
+use catalog::{CellId, View};
+use futures::stream::FuturesUnordered;
+use layout::Snapshot;
+use net::{Meter, PeerId};
+use parking_lot::Mutex;
+use sql::SqlError;
+
+use crate::error::{Failure, LostRange, QueryError};
+use crate::gathered::Gathered;
+use crate::hedge::first_of;
+use crate::relay::{Round, peers_of};
+use crate::{Node, Options, QueryId, Report};
+
+/// How many of a cell's peers are tried as its relay, before the root does that job itself.
+const RELAYS: usize = 4;
+
+pub(crate) struct Root {
+    node: Arc<Node>,
+    query: QueryId,
+    snapshot: Snapshot,
+    options: Options,
+    /// The catalog when the query began, which still has a table that is dropped meanwhile.
+    tables: Arc<View>,
+    pub report: Mutex<Report>,
+    /// Why a round was aborted. The planner's errors have no room for it.
+    pub aborted: Mutex<Option<QueryError>>,
+}
+
+impl Root {
+    pub fn new(node: Arc<Node>, snapshot: Snapshot, options: Options) -> Root {
+        let query = QueryId(node.host.random());
+        Root {
+            tables: node.catalog.view(),
+            node,
+            query,
+            snapshot,
+            options,
+            report: Mutex::default(),
+            aborted: Mutex::default(),
+        }
+    }
+
+    async fn round(&self, job: &Job, ask: &Ask) -> Result<Gathered, Failure> {
+        let (job, ask) = (Arc::new(job.clone()), Arc::new(ask.clone()));
+        let round = Round { query: self.query, snapshot: self.snapshot, options: self.options, job, ask };
+        let view = self.node.catalog.view_at(self.snapshot, None).await?;
+        let cells: FuturesUnordered<_> =
+            view.cells().map(|cell| self.ask_cell(&view, cell, &round)).collect();
+        let mut gathered = Gathered::all(cells, &self.node).await?;
+        gathered.merge(&self.node).await?;
+        Ok(gathered)
+    }
+
+    async fn ask_cell(&self, view: &Arc<View>, cell: CellId, round: &Round) -> Result<Gathered, Failure> {
+        let node = &*self.node;
+        if cell == view.cell() {
+            return round.relay(node, view).await;
+        }
+        // Each root keeps to its own few relays, so that connections do not grow with the queries.
+        let mut relays: Vec<PeerId> = peers_of(view, cell).collect();
+        let first = node.net.me().0 as usize % relays.len().max(1);
+        relays.rotate_left(first);
+        relays.truncate(RELAYS);
+        relays.push(node.net.me());
+
+        let meter = Meter::default();
+        let ask = async |relay| match relay == node.net.me() {
+            true => round.relay(node, &node.catalog.cell_view(cell, self.snapshot).await?).await,
+            false => node.net.call_metered(relay, round.clone(), &meter).await?,
+        };
+        let mut gathered = first_of(node, relays, |relay, _| ask(relay)).await?;
+        gathered.report.network_bytes += meter.total();
+        Ok(gathered)
+    }
+
+    fn table_name(&self, job: &Job) -> String {
+        self.tables.table_by_id(job.table).map(|table| table.name.clone()).unwrap_or_default()
+    }
+
+    fn abort(&self, why: QueryError) -> aggregate::Error {
+        self.aborted.lock().get_or_insert(why);
+        aggregate::Error::Aborted
+    }
+}
+
+#[async_trait::async_trait]
+impl Scatter for Root {
+    async fn scatter(&self, job: &Job, ask: &Ask) -> aggregate::Result<Reply> {
+        let Gathered { mut replies, report, lost } =
+            self.round(job, ask).await.map_err(|failure| match failure {
+                Failure::Data(error) => error,
+                Failure::Dropped => self.abort(SqlError::UnknownTable(self.table_name(job)).into()),
+                Failure::Missing(_) | Failure::Unable => self.abort(QueryError::Overloaded),
+            })?;
+        if !lost.is_empty() {
+            return Err(self.abort(QueryError::Unavailable(LostRange::coalesce(lost))));
+        }
+        let mut whole = self.report.lock();
+        // Every round asks much the same peers.
+        let peers_asked = whole.peers_asked.max(report.peers_asked);
+        whole.add(report);
+        (whole.peers_asked, whole.rounds) = (peers_asked, whole.rounds + 1);
+        Ok(replies.pop().unwrap_or_default())
+    }
+}

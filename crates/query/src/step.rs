@@ -1,0 +1,327 @@
+//! One step of a task, done where its columns are.
+//!
+//! What arrives is a bitmap and group numbers, and what leaves is a bitmap or aggregates. The keys
+//! that the numbers stand for stay with the lead.
+
+use std::sync::Arc;
+
+use aggregate::{Accumulator, Batch, Expr, Input, Measure, Predicate, States};
+use host::Priority;
+use layout::{ColumnId, Directory, FamilySet, Slice, Slot, SlotSet, Table};
+use net::{Meter, PeerId, Request};
+use pack::{Packed, Selection};
+use rebuild::SliceData;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Failure, unable};
+use crate::share::{Reach, Share, hour_of};
+use crate::steps::{Needs, Test};
+use crate::{Node, Options, Route};
+
+/// The most memory that one step's keys or states may take.
+const STEP_BYTES: usize = 96 << 20;
+
+/// Steps over fewer rows than this go ahead of the others, so that scans do not hold up dashboards.
+const SMALL_STEP: usize = 100_000;
+
+/// The selected lines of each stripe of a share.
+pub(crate) type Rows = Arc<Vec<Selection>>;
+
+pub(crate) fn count(rows: &[Selection]) -> usize {
+    rows.iter().map(Selection::count).sum()
+}
+
+/// One slice of a share.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Portion {
+    pub share: Arc<Share>,
+    pub slice: Slice,
+    /// See [`Needs::hourly`].
+    pub hourly: bool,
+    /// Members that are known to be out.
+    pub avoid: SlotSet,
+    pub options: Options,
+}
+
+/// A step's result, and what it cost.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Done<T> {
+    pub value: T,
+    pub effort: Effort,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Effort {
+    /// The rows that the directories could not rule out. Only a task's first step counts them.
+    pub rows: u64,
+    pub network_bytes: u64,
+    pub rebuilt: bool,
+}
+
+impl Effort {
+    pub fn add(&mut self, other: Effort) {
+        self.rows += other.rows;
+        self.network_bytes += other.network_bytes;
+        self.rebuilt |= other.rebuilt;
+    }
+}
+
+/// Finds the rows at the window's edges whose times put them outside the share.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Trim(pub Portion);
+
+/// Narrows `rows`, or all of the portion's, to those that pass a test.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Filter {
+    pub portion: Portion,
+    pub rows: Option<Rows>,
+    pub test: Test,
+}
+
+/// Aggregates `rows` under their group numbers.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Fold {
+    pub portion: Portion,
+    pub rows: Rows,
+    /// By stripe, one for each selected row. `None` if there are no keys.
+    pub numbers: Option<Arc<Vec<Packed>>>,
+    pub groups: usize,
+    pub measures: Vec<Measure>,
+}
+
+impl Request for Trim {
+    type Reply = Result<Done<Vec<Selection>>, Failure>;
+    const NAME: &'static str = "query.trim";
+}
+
+impl Request for Filter {
+    type Reply = Result<Done<Vec<Selection>>, Failure>;
+    const NAME: &'static str = "query.filter";
+}
+
+impl Request for Fold {
+    type Reply = Result<Done<Vec<States>>, Failure>;
+    const NAME: &'static str = "query.fold";
+}
+
+impl Portion {
+    pub fn needs<'a>(&self, table: &'a Table) -> Needs<'a> {
+        Needs { schema: &table.schema, hourly: self.hourly }
+    }
+
+    /// The same portion, for a peer that is asked because `out` did not answer.
+    pub fn without(&self, out: &[PeerId]) -> Portion {
+        let slots = Slot::all().zip(self.share.scan.members).filter(|(_, peer)| out.contains(peer));
+        Portion { avoid: self.avoid.union(slots.map(|(slot, _)| slot).collect()), ..self.clone() }
+    }
+
+    /// The members that a step over `families` should do without, if it can.
+    pub fn avoid_for(&self, table: &Table, families: FamilySet) -> SlotSet {
+        let holders = families.iter().map(|family| table.schema.diagonal().holder(family, self.slice));
+        self.avoid.union(holders.filter(|_| !self.options.allows(Route::TwoPhase)).collect())
+    }
+
+    /// The lines that this member's directories put in the portion.
+    async fn derive(&self, node: &Node, asker: PeerId, edges: bool) -> Result<Vec<Selection>, Failure> {
+        let local = node.reader.local(&self.share.scan, asker).await?;
+        let (share, slice) = (self.share.clone(), self.slice);
+        let derive = move || {
+            let lines = |(stripe, fragment): (usize, &store::Fragment)| {
+                if edges && !share.cuts[stripe].ragged {
+                    return Ok(Selection::none(fragment.lines()));
+                }
+                let directory = fragment.directory().map_err(unable)?;
+                let wanted = |reach| if edges { reach == Reach::Edge } else { reach != Reach::Coded };
+                Ok(share.lines(stripe, &directory, fragment.zones(), slice, wanted))
+            };
+            local.fragments.iter().enumerate().map(lines).collect()
+        };
+        node.host.compute(Priority::Urgent, derive).await
+    }
+
+    /// Gets `columns` of `rows` within this peer's reach, and does `work` on them on the compute pool.
+    pub async fn with_columns<T: Send + 'static>(
+        &self,
+        node: &Node,
+        table: Arc<Table>,
+        columns: Vec<ColumnId>,
+        rows: Rows,
+        work: impl FnOnce(&Source, Rows) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<Done<T>, Failure> {
+        let meter = Meter::default();
+        let avoid = self.avoid_for(&table, self.needs(&table).families_of(columns.iter().copied()));
+        let data = node.reader.slice(&self.share.scan, self.slice, &columns, &rows, avoid, &meter).await?;
+        let effort = Effort { rows: 0, network_bytes: meter.total(), rebuilt: data.rebuilt() };
+        let priority = match count(&rows) {
+            _ if self.options.background => Priority::Background,
+            ..SMALL_STEP => Priority::Urgent,
+            _ => Priority::Normal,
+        };
+        let source = Source { table, columns, data };
+        let value = node.host.compute(priority, move || work(&source, rows)).await?;
+        Ok(Done { value, effort })
+    }
+}
+
+/// Some columns of one slice.
+pub(crate) struct Source {
+    pub table: Arc<Table>,
+    columns: Vec<ColumnId>,
+    data: SliceData,
+}
+
+impl Source {
+    /// What `expressions` need to see of some rows of a stripe.
+    pub fn batch<'e>(
+        &self,
+        stripe: usize,
+        rows: &Selection,
+        expressions: impl IntoIterator<Item = &'e Expr>,
+    ) -> Result<Batch, Failure> {
+        let mut wanted: Vec<ColumnId> = expressions.into_iter().flat_map(Expr::columns).collect();
+        wanted.sort_unstable();
+        wanted.dedup();
+        let input = |column| match self.columns.contains(&column) {
+            true => Ok((column, Input::Values(self.data.values(stripe, column, rows)?))),
+            false => Ok((column, hours(&*self.data.directory(stripe)?, rows))),
+        };
+        Ok(Batch {
+            rows: rows.count(),
+            columns: wanted.into_iter().map(input).collect::<Result<_, Failure>>()?,
+        })
+    }
+}
+
+/// The time column as the directory knows it: the hour of each selected row's zone.
+fn hours(directory: &Directory, rows: &Selection) -> Input {
+    let (mut values, mut ends) = (Vec::new(), Vec::new());
+    let mut seen = 0;
+    for zone in directory.zones().take_while(|zone| zone.lines.end <= rows.len()) {
+        let selected = rows.count_range(zone.lines) as u32;
+        if selected == 0 {
+            continue;
+        }
+        seen += selected;
+        let hour = zone.time.map(|(lo, _)| hour_of(lo));
+        if values.last() == Some(&hour) {
+            ends.pop();
+        } else {
+            values.push(hour);
+        }
+        ends.push(seen);
+    }
+    Input::Runs { values, ends }
+}
+
+pub(crate) fn within_memory(bytes: usize) -> Result<(), Failure> {
+    if bytes > STEP_BYTES {
+        return Err(aggregate::Error::TooLarge.into());
+    }
+    Ok(())
+}
+
+impl Trim {
+    pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
+        let Trim(portion) = self;
+        let table = node.table(&portion.share.scan, asker).await?;
+        let (Some(time), Some(window)) = (table.schema.time(), portion.share.bounds.time) else {
+            return Err(unable("there is no window to trim to"));
+        };
+        let edges = portion.derive(node, asker, true).await?;
+        let share = portion.share.clone();
+        let trim = move |source: &Source, edges: Rows| {
+            let mut rejected = Arc::unwrap_or_clone(edges);
+            for (stripe, lines) in rejected.iter_mut().enumerate().filter(|(_, lines)| !lines.is_empty()) {
+                let mut kept = lines.clone();
+                source.data.retain_between(stripe, time, window.0, window.1, &mut kept)?;
+                if let Some(hole) = share.hole_in(stripe) {
+                    let mut rolled_up = kept.clone();
+                    source.data.retain_between(stripe, time, hole.0, hole.1, &mut rolled_up)?;
+                    kept.and_not(&rolled_up);
+                }
+                lines.and_not(&kept);
+            }
+            Ok(rejected)
+        };
+        portion.with_columns(node, table, vec![time], Arc::new(edges), trim).await
+    }
+}
+
+impl Filter {
+    pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
+        let Filter { portion, rows, test } = self;
+        let (rows, derived) = match rows {
+            Some(rows) => (rows, 0),
+            None => {
+                let rows = portion.derive(node, asker, false).await?;
+                let derived = count(&rows) as u64;
+                (Arc::new(rows), derived)
+            }
+        };
+        if test.ranges.is_empty() && test.filters.is_empty() {
+            let effort = Effort { rows: derived, ..Effort::default() };
+            return Ok(Done { value: Arc::unwrap_or_clone(rows), effort });
+        }
+        let table = node.table(&portion.share.scan, asker).await?;
+        let mut columns = portion.needs(&table).columns(&test.filters);
+        columns.extend(test.ranges.iter().map(|range| range.column));
+        columns.sort_unstable();
+        columns.dedup();
+        let filter = move |source: &Source, rows: Rows| {
+            let compile = |filter| Predicate::new(filter, &source.table);
+            let mut predicates = test.filters.iter().map(compile).collect::<Result<Vec<_>, _>>()?;
+            let mut rows = Arc::unwrap_or_clone(rows);
+            for (stripe, lines) in rows.iter_mut().enumerate() {
+                for range in &test.ranges {
+                    if !lines.is_empty() {
+                        source.data.retain_between(stripe, range.column, range.lo, range.hi, lines)?;
+                    }
+                }
+                for (filter, predicate) in test.filters.iter().zip(&mut predicates) {
+                    if !lines.is_empty() {
+                        lines.narrow(&predicate.test(&source.batch(stripe, lines, [filter])?)?);
+                    }
+                }
+            }
+            Ok(rows)
+        };
+        let mut done = portion.with_columns(node, table, columns, rows, filter).await?;
+        done.effort.rows = derived;
+        Ok(done)
+    }
+}
+
+impl Fold {
+    pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
+        let Fold { portion, rows, numbers, groups, measures } = self;
+        let table = node.table(&portion.share.scan, asker).await?;
+        let columns = portion.needs(&table).columns(arguments(&measures));
+        let fold = move |source: &Source, rows: Rows| {
+            let mut accumulators = accumulators(&measures, &source.table)?;
+            let (mut wide, mut narrow) = (Vec::new(), Vec::new());
+            for (stripe, lines) in rows.iter().enumerate().filter(|(_, lines)| !lines.is_empty()) {
+                let batch = source.batch(stripe, lines, arguments(&measures))?;
+                if let Some(numbers) = &numbers {
+                    wide.clear();
+                    numbers[stripe].decode(0..batch.rows, &mut wide);
+                    narrow.clear();
+                    narrow.extend(wide.iter().map(|&number| number as u32));
+                }
+                for accumulator in &mut accumulators {
+                    accumulator.update(&batch, numbers.is_some().then_some(&narrow), groups)?;
+                }
+                within_memory(accumulators.iter().map(Accumulator::bytes).sum())?;
+            }
+            Ok(accumulators.into_iter().map(|accumulator| accumulator.finish(groups)).collect())
+        };
+        portion.with_columns(node, table, columns, rows, fold).await
+    }
+}
+
+pub(crate) fn arguments(measures: &[Measure]) -> impl Iterator<Item = &Expr> {
+    measures.iter().filter_map(|measure| measure.argument.as_ref())
+}
+
+pub(crate) fn accumulators(measures: &[Measure], table: &Arc<Table>) -> Result<Vec<Accumulator>, Failure> {
+    Ok(measures.iter().map(|measure| Accumulator::new(measure, table)).collect::<Result<_, _>>()?)
+}

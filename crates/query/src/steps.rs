@@ -1,0 +1,130 @@
+//! A job cut into steps by family: which columns each needs, and in what order they run.
+//!
+//! It is a pure function of the job and the schema, so the relay and the lead both work it out
+//! rather than send it.
+
+use aggregate::{Between, Expr, Job, Measure};
+use layout::{ColumnId, FamilySet, Schema};
+use serde::{Deserialize, Serialize};
+
+/// Tells which stored columns an expression reads.
+#[derive(Clone, Copy)]
+pub(crate) struct Needs<'a> {
+    pub schema: &'a Schema,
+    /// Whether every zone lies within one hour. The directory then stands in for the time column
+    /// wherever only the hour matters, and every member has the directory.
+    pub hourly: bool,
+}
+
+impl Needs<'_> {
+    pub fn columns<'e>(self, expressions: impl IntoIterator<Item = &'e Expr>) -> Vec<ColumnId> {
+        let mut columns = Vec::new();
+        for expression in expressions {
+            let free = self.schema.time().filter(|&time| self.hourly && expression.needs_only_hour_of(time));
+            columns.extend(expression.columns().into_iter().filter(|&column| Some(column) != free));
+        }
+        columns.sort_unstable();
+        columns.dedup();
+        columns
+    }
+
+    /// Whether the directory spares any of the job's expressions the time column.
+    pub fn spares_time(self, job: &Job) -> bool {
+        let measured = job.measures.iter().flat_map(|measure| measure.argument.iter().chain(&measure.filter));
+        let mut expressions = job.keys.iter().chain(&job.filters).chain(measured);
+        let exact = Needs { hourly: false, ..self };
+        expressions.any(|expression| self.columns([expression]) != exact.columns([expression]))
+    }
+
+    pub fn families_of(self, columns: impl IntoIterator<Item = ColumnId>) -> FamilySet {
+        columns.into_iter().map(|column| self.schema.column(column).family).collect()
+    }
+
+    pub fn families<'e>(self, expressions: impl IntoIterator<Item = &'e Expr>) -> FamilySet {
+        self.families_of(self.columns(expressions))
+    }
+}
+
+/// Conjuncts that are tested in one place.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Test {
+    pub families: FamilySet,
+    pub ranges: Vec<Between>,
+    pub filters: Vec<Expr>,
+}
+
+/// Measures that are taken in one place, of the same rows.
+#[derive(Debug)]
+pub(crate) struct Tally {
+    pub families: FamilySet,
+    pub only: Option<Expr>,
+    /// Their places in the job.
+    pub places: Vec<usize>,
+    pub measures: Vec<Measure>,
+}
+
+pub(crate) struct Steps {
+    /// Tests that are safe on any row, most selective first, as far as one can guess.
+    pub safe: Vec<Test>,
+    /// Tests that may fail, such as by dividing by zero. They run last and in the order written.
+    pub risky: Vec<Test>,
+    pub tallies: Vec<Tally>,
+    /// What the lead should hold: the keys, or failing that something else that it can do itself.
+    pub anchor: FamilySet,
+}
+
+impl Test {
+    pub fn of(filter: &Expr, needs: Needs) -> Self {
+        Self { families: needs.families([filter]), ranges: Vec::new(), filters: vec![filter.clone()] }
+    }
+}
+
+impl Steps {
+    pub fn new(job: &Job, needs: Needs) -> Self {
+        let (mut safe, mut risky) = (Vec::new(), Vec::new());
+        for range in job.ranges.iter().filter(|range| Some(range.column) != needs.schema.time()) {
+            test_for(&mut safe, needs.families_of([range.column])).ranges.push(*range);
+        }
+        for filter in &job.filters {
+            match filter.can_fail() {
+                true => risky.push(Test::of(filter, needs)),
+                false => test_for(&mut safe, needs.families([filter])).filters.push(filter.clone()),
+            }
+        }
+
+        let mut tallies: Vec<Tally> = Vec::new();
+        for (place, measure) in job.measures.iter().enumerate() {
+            let families = needs.families(&measure.argument);
+            let alike = |tally: &Tally| tally.families == families && tally.only == measure.filter;
+            let tally = tallies.iter().position(alike).unwrap_or_else(|| {
+                let only = measure.filter.clone();
+                tallies.push(Tally { families, only, places: Vec::new(), measures: Vec::new() });
+                tallies.len() - 1
+            });
+            tallies[tally].places.push(place);
+            tallies[tally].measures.push(measure.clone());
+        }
+
+        let others = tallies.iter().map(|tally| tally.families).chain(safe.iter().map(|test| test.families));
+        let anchor = Some(needs.families(&job.keys))
+            .filter(|keys| !keys.is_empty())
+            .or_else(|| others.into_iter().find(|families| families.len() == 1))
+            .unwrap_or_default();
+
+        // The first test is sent no bitmap, so a remote one goes before the lead's own.
+        for test in &mut safe {
+            test.ranges.sort_by_key(|range| range.hi.abs_diff(range.lo));
+        }
+        let exact = |test: &Test| test.ranges.first().is_some_and(|range| range.lo == range.hi);
+        safe.sort_by_key(|test| (test.families.len() > 1, !exact(test), anchor.contains_all(test.families)));
+        Self { safe, risky, tallies, anchor }
+    }
+}
+
+fn test_for(tests: &mut Vec<Test>, families: FamilySet) -> &mut Test {
+    let place = tests.iter().position(|test| test.families == families).unwrap_or_else(|| {
+        tests.push(Test { families, ..Test::default() });
+        tests.len() - 1
+    });
+    &mut tests[place]
+}

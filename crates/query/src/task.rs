@@ -1,0 +1,246 @@
+//! The two-phase route: one slice of a share, led by the holder of the keys.
+//!
+//! The lead has the filters' holders narrow a bitmap, numbers the groups of the rows that are left,
+//! and has the measures' holders aggregate under those numbers. Every step is a call that can be
+//! made again elsewhere, so a stalled holder costs one step and not the task.
+
+use std::sync::Arc;
+
+use aggregate::{Accumulator, Ask, Grouper, Job, Keys, Measure, Partial, Reply, States};
+use futures::future::try_join_all;
+use host::Priority;
+use layout::{Digest, FamilySet, Table};
+use net::{Health, Meter, PeerId, Request};
+use pack::{Packed, Selection};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::ballot::digest_of;
+use crate::error::{Failure, unable};
+use crate::hedge::first_of;
+use crate::step::{self, Done, Effort, Filter, Fold, Portion, Rows, Source, Trim};
+use crate::steps::{Steps, Tally, Test};
+use crate::{Node, QueryId, place};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Task {
+    pub query: QueryId,
+    pub job: Arc<Job>,
+    pub ask: Arc<Ask>,
+    pub portion: Portion,
+    /// See [`place::candidates`].
+    pub spread: usize,
+}
+
+impl Request for Task {
+    type Reply = Result<Done<Reply>, Failure>;
+    const NAME: &'static str = "query.task";
+}
+
+impl Task {
+    pub async fn run(self, node: &Node, relay: PeerId) -> <Self as Request>::Reply {
+        let name = self.name();
+        let Done { value: partial, effort } = match node.kept.take(name) {
+            Some(partial) => Done { value: partial, effort: Effort::default() },
+            None => {
+                let table = node.table(&self.portion.share.scan, relay).await?;
+                let lead = Lead { node, task: &self, table, effort: Mutex::default() };
+                let value = lead.partial().await?;
+                Done { value, effort: lead.effort.into_inner() }
+            }
+        };
+        let (job, ask) = (self.job.clone(), self.ask.clone());
+        let answer = move || (partial.answer(&job, &ask), partial);
+        let (reply, partial) = node.host.compute(Priority::Urgent, answer).await;
+        if !self.ask.is_last() {
+            node.kept.put(name, partial);
+        }
+        Ok(Done { value: reply?, effort })
+    }
+
+    /// Tells this task from all others, in whichever round it is asked.
+    fn name(&self) -> Digest {
+        digest_of(&(self.query, &self.job, &self.portion.share, self.portion.slice))
+    }
+}
+
+struct Lead<'a> {
+    node: &'a Node,
+    task: &'a Task,
+    table: Arc<Table>,
+    effort: Mutex<Effort>,
+}
+
+/// What the lead makes of the selected rows by itself.
+struct Numbered {
+    keys: Keys,
+    groups: usize,
+    numbers: Option<Arc<Vec<Packed>>>,
+    states: Vec<States>,
+}
+
+impl Lead<'_> {
+    async fn partial(&self) -> Result<Partial, Failure> {
+        let job = &self.task.job;
+        let steps = Steps::new(job, self.task.portion.needs(&self.table));
+        let rows = self.select(&steps).await?;
+        if step::count(&rows) == 0 {
+            return Ok(Partial::default());
+        }
+
+        let (near, far): (Vec<&Tally>, Vec<&Tally>) =
+            steps.tallies.iter().partition(|tally| tally.only.is_none() && self.is_best_for(tally.families));
+        let measures = near.iter().flat_map(|tally| tally.measures.clone()).collect();
+        let numbered = self.number(rows.clone(), measures, !far.is_empty()).await?;
+        let folded = try_join_all(far.iter().map(|tally| self.fold(tally, &rows, &numbered))).await?;
+
+        let places = near.iter().chain(&far).flat_map(|tally| &tally.places);
+        let mut states: Vec<_> =
+            places.zip(numbered.states.into_iter().chain(folded.into_iter().flatten())).collect();
+        states.sort_by_key(|(place, _)| *place);
+        Ok(Partial::new(numbered.keys, states.into_iter().map(|(_, states)| states).collect()))
+    }
+
+    /// The rows that pass the job's whole filter.
+    async fn select(&self, steps: &Steps) -> Result<Rows, Failure> {
+        let safe = async {
+            // Only a member has the directories, and a test over several families may go outside.
+            let first = steps.safe.first().filter(|test| test.families.len() <= 1);
+            let mut rows = self.filter(None, first.unwrap_or(&Test::default())).await?;
+            for test in &steps.safe[usize::from(first.is_some())..] {
+                rows = self.filter(Some(rows), test).await?;
+            }
+            Ok(rows)
+        };
+        let (mut rows, rejected) = tokio::try_join!(safe, self.trim())?;
+        for (lines, rejected) in Arc::make_mut(&mut rows).iter_mut().zip(&rejected) {
+            lines.and_not(rejected);
+        }
+        for test in &steps.risky {
+            rows = self.filter(Some(rows), test).await?;
+        }
+        Ok(rows)
+    }
+
+    async fn trim(&self) -> Result<Vec<Selection>, Failure> {
+        if !self.task.portion.share.cuts.iter().any(|cut| cut.ragged) {
+            return Ok(Vec::new());
+        }
+        self.call(self.task.portion.needs(&self.table).families_of(self.table.schema.time()), Trim).await
+    }
+
+    async fn filter(&self, rows: Option<Rows>, test: &Test) -> Result<Rows, Failure> {
+        if let Some(rows) = rows.as_ref().filter(|rows| step::count(rows) == 0) {
+            return Ok(rows.clone());
+        }
+        let request = |portion| Filter { portion, rows: rows.clone(), test: test.clone() };
+        Ok(Arc::new(self.call(test.families, request).await?))
+    }
+
+    /// Numbers the rows' groups, and takes `measures` in the same pass.
+    async fn number(&self, rows: Rows, measures: Vec<Measure>, send: bool) -> Result<Numbered, Failure> {
+        let job = self.task.job.clone();
+        let portion = &self.task.portion;
+        let columns = portion.needs(&self.table).columns(job.keys.iter().chain(step::arguments(&measures)));
+        let number = move |source: &Source, rows: Rows| {
+            let keyed = !job.keys.is_empty();
+            let mut grouper = Grouper::new(&job.keys, &source.table)?;
+            let mut accumulators = step::accumulators(&measures, &source.table)?;
+            let mut packed = vec![Packed::default(); rows.len()];
+            let (mut numbers, mut wide) = (Vec::new(), Vec::new());
+            for (stripe, lines) in rows.iter().enumerate().filter(|(_, lines)| !lines.is_empty()) {
+                let batch = source.batch(stripe, lines, job.keys.iter().chain(step::arguments(&measures)))?;
+                if keyed {
+                    numbers.clear();
+                    grouper.number(&batch, &mut numbers)?;
+                }
+                for accumulator in &mut accumulators {
+                    accumulator.update(&batch, keyed.then_some(&numbers), grouper.len())?;
+                }
+                if keyed && send {
+                    wide.clear();
+                    wide.extend(numbers.iter().map(|&number| i64::from(number)));
+                    packed[stripe] = Packed::encode(&wide);
+                }
+                step::within_memory(
+                    grouper.bytes() + accumulators.iter().map(Accumulator::bytes).sum::<usize>(),
+                )?;
+            }
+            let groups = grouper.len();
+            let states = accumulators.into_iter().map(|accumulator| accumulator.finish(groups)).collect();
+            Ok(Numbered { keys: grouper.finish()?, groups, numbers: keyed.then(|| Arc::new(packed)), states })
+        };
+        let done = portion.with_columns(self.node, self.table.clone(), columns, rows, number).await?;
+        self.effort.lock().add(done.effort);
+        Ok(done.value)
+    }
+
+    async fn fold(&self, tally: &Tally, rows: &Rows, numbered: &Numbered) -> Result<Vec<States>, Failure> {
+        let (mut rows, mut numbers) = (rows.clone(), numbered.numbers.clone());
+        if let Some(only) = &tally.only {
+            let test = Test::of(only, self.task.portion.needs(&self.table));
+            let passed = self.filter(Some(rows.clone()), &test).await?;
+            let all = std::mem::replace(&mut rows, passed.clone());
+            if let Some(of_all) = numbers {
+                let narrow = move || Arc::new(numbers_of(&passed, &all, &of_all));
+                numbers = Some(self.node.host.compute(Priority::Normal, narrow).await);
+            }
+        }
+        let (groups, measures) = (numbered.groups, &tally.measures);
+        let request = |portion| Fold {
+            portion,
+            rows: rows.clone(),
+            numbers: numbers.clone(),
+            groups,
+            measures: measures.clone(),
+        };
+        let states = self.call(tally.families, request).await?;
+        if states.len() == measures.len() {
+            Ok(states)
+        } else {
+            Err(unable("a fold returned other measures"))
+        }
+    }
+
+    fn candidates(&self, families: FamilySet) -> Vec<PeerId> {
+        let Task { portion, spread, .. } = self.task;
+        let mut peers = place::candidates(self.node, &self.table, portion, families, *spread);
+        if families.is_empty() {
+            peers.sort_by_key(|&peer| peer != self.node.net.me());
+        }
+        peers
+    }
+
+    fn is_best_for(&self, families: FamilySet) -> bool {
+        let best =
+            self.candidates(families).into_iter().find(|&peer| self.node.net.health(peer) == Health::Up);
+        best == Some(self.node.net.me())
+    }
+
+    /// Runs a step at the best place for `families` that answers.
+    async fn call<R, T>(&self, families: FamilySet, request: impl Fn(Portion) -> R) -> Result<T, Failure>
+    where
+        R: Request<Reply = Result<Done<T>, Failure>>,
+    {
+        let meter = Meter::default();
+        let ask = |peer, out: &[PeerId]| {
+            let call = self.node.net.call_metered(peer, request(self.task.portion.without(out)), &meter);
+            async { call.await? }
+        };
+        let done = first_of(self.node, self.candidates(families), ask).await?;
+        let mut effort = self.effort.lock();
+        effort.add(done.effort);
+        effort.network_bytes += meter.total();
+        Ok(done.value)
+    }
+}
+
+/// The group numbers of `some` rows, from those of `all`.
+fn numbers_of(some: &[Selection], all: &[Selection], numbers: &[Packed]) -> Vec<Packed> {
+    let stripes = some.iter().zip(all).zip(numbers);
+    let narrow = |((some, all), numbers): ((&Selection, &Selection), &Packed)| {
+        let kept = all.ones().zip(numbers.to_vec()).filter(|(line, _)| some.contains(*line));
+        Packed::encode(&kept.map(|(_, number)| number).collect::<Vec<_>>())
+    };
+    stripes.map(narrow).collect()
+}
