@@ -1,6 +1,8 @@
 //! What a client can be told: one variant for each code of the interface.
 
 use catalog::CatalogError;
+use query::{LostRange, QueryError};
+use sql::SqlError;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Error {
@@ -31,6 +33,10 @@ pub enum Error {
     Overloaded,
     #[error("14 peers could not be reached and this attempt will never be visible; send it again")]
     TooFewPeers,
+    #[error(
+        "some rows have fewer than 10 fragments within reach; bring peers back, or ask about other times"
+    )]
+    RangeUnavailable(Vec<LostRange>),
     #[error("the catalog cannot be reached and a change may or may not have been made; send it again")]
     NoQuorum,
     #[error("the time ran out and a change may or may not have been made; send it again, or allow more time")]
@@ -53,6 +59,7 @@ impl Error {
             Self::TooLarge(_) => "too_large",
             Self::Overloaded => "overloaded",
             Self::TooFewPeers => "too_few_peers",
+            Self::RangeUnavailable(_) => "range_unavailable",
             Self::NoQuorum => "no_quorum",
             Self::Timeout => "timeout",
         }
@@ -64,6 +71,30 @@ impl From<CatalogError> for Error {
         match error {
             CatalogError::NoQuorum => Self::NoQuorum,
             CatalogError::Overloaded => Self::Overloaded,
+        }
+    }
+}
+
+impl From<SqlError> for Error {
+    fn from(error: SqlError) -> Self {
+        match error {
+            SqlError::BadSql(why) => Self::BadSql(why),
+            SqlError::Unsupported(why) => Self::Unsupported(why),
+            SqlError::RawRows(why) => Self::RawRows(why),
+            SqlError::UnknownTable(name) => Self::UnknownTable(name),
+            SqlError::TooLarge(why) => Self::TooLarge(why),
+            SqlError::Aborted => Self::Overloaded,
+        }
+    }
+}
+
+impl From<QueryError> for Error {
+    fn from(error: QueryError) -> Self {
+        match error {
+            QueryError::Sql(error) => error.into(),
+            QueryError::Unavailable(ranges) => Self::RangeUnavailable(ranges),
+            QueryError::Catalog(error) => error.into(),
+            QueryError::Overloaded => Self::Overloaded,
         }
     }
 }

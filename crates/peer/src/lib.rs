@@ -7,6 +7,7 @@ mod config;
 mod error;
 mod membership;
 mod metrics;
+mod statement;
 mod status;
 mod upkeep;
 mod warden;
@@ -18,14 +19,18 @@ use catalog::{Catalog, View};
 use host::Host;
 use layout::Table;
 use net::Net;
+use query::Engine;
 use rebuild::Reader;
 use store::Store;
+use tokio::sync::Semaphore;
 
 pub use access::Role;
 pub use append::Ack;
 pub use config::{Config, Settings};
 pub use error::Error;
 pub use membership::Seats;
+pub use query::{LostRange, Route};
+pub use statement::{Answer, Options, Stats};
 pub use status::Status;
 
 #[derive(Clone)]
@@ -38,7 +43,9 @@ struct Parts {
     catalog: Catalog,
     store: Store,
     reader: Reader,
+    engine: Engine,
     writer: append::Writer,
+    statements: Semaphore,
     metrics: metrics::Metrics,
 }
 
@@ -52,6 +59,7 @@ impl Peer {
         let catalog = catalog::Config { domain, seeds, settings: settings.catalog };
         let catalog = Catalog::start(catalog, host.clone(), net.clone()).await?;
         let reader = Reader::start(host.clone(), net.clone(), catalog.clone(), store.clone());
+        let engine = Engine::start(host.clone(), net.clone(), catalog.clone(), reader.clone());
         let peer = Self(Arc::new(Parts {
             config,
             host,
@@ -59,7 +67,9 @@ impl Peer {
             catalog,
             store,
             reader,
+            engine,
             writer: append::Writer::default(),
+            statements: Semaphore::new(statement::MAX_RUNNING),
             metrics: metrics::Metrics::default(),
         }));
         peer.serve_status();

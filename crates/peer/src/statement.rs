@@ -1,0 +1,174 @@
+//! One SQL statement, from its text to its answer.
+//!
+//! The snapshot is read from the catalog after the statement has arrived, so it covers everything that any
+//! client was told before. Planning overlaps that read, and is done again if it saw a table that has changed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use catalog::{Command, Outcome, Refusal, View};
+use host::Priority;
+use layout::{Schema, Snapshot, Table};
+use parking_lot::Mutex;
+use query::Report;
+use sql::{Output, Planner, SqlError, Statement};
+use tokio::time::{Instant, timeout};
+
+use crate::{Error, Peer, Role};
+
+/// Statements that one peer is the root of at a time.
+pub(crate) const MAX_RUNNING: usize = 256;
+
+/// How a statement is to be answered.
+pub struct Options {
+    /// Answer at exactly this snapshot, and not at the latest.
+    pub snapshot: Option<Snapshot>,
+    pub timeout: Duration,
+    pub routing: query::Options,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { snapshot: None, timeout: Duration::from_secs(30), routing: query::Options::default() }
+    }
+}
+
+#[derive(Debug)]
+pub struct Answer {
+    pub snapshot: Snapshot,
+    /// For DDL, which has no output, its tag: `CREATE TABLE`, say.
+    pub command: Option<&'static str>,
+    pub output: Output,
+    pub stats: Stats,
+}
+
+#[derive(Debug, Default)]
+pub struct Stats {
+    pub elapsed: Duration,
+    pub routes: Vec<&'static str>,
+    pub rows_by_route: Vec<(&'static str, u64)>,
+    pub peers_asked: u64,
+    pub network_bytes: u64,
+}
+
+impl Answer {
+    fn done(snapshot: Snapshot, command: &'static str) -> Self {
+        Self { snapshot, command: Some(command), output: Output::default(), stats: Stats::default() }
+    }
+
+    fn rows(snapshot: Snapshot, output: Output, report: &Report) -> Self {
+        let stats = Stats {
+            elapsed: Duration::ZERO,
+            routes: report.routes().into_iter().map(|route| route.name()).collect(),
+            rows_by_route: report
+                .routes()
+                .into_iter()
+                .map(|route| (route.name(), report.rows(route)))
+                .collect(),
+            peers_asked: report.peers_asked,
+            network_bytes: report.network_bytes,
+        };
+        Self { snapshot, command: None, output, stats }
+    }
+}
+
+/// A statement, and what the planner was told about each name that it asked for.
+struct Planned {
+    statement: Result<Statement, SqlError>,
+    tables: Vec<(String, Option<Arc<Table>>)>,
+}
+
+impl Planned {
+    fn holds_in(&self, view: &View) -> bool {
+        let id = |table: &Arc<Table>| table.id;
+        self.tables.iter().all(|(name, table)| view.table(name).map(id) == table.as_ref().map(id))
+    }
+}
+
+impl Peer {
+    /// Dropping the future stops the query on every peer.
+    pub async fn sql(&self, role: Role, text: &str, options: Options) -> Result<Answer, Error> {
+        let start = Instant::now();
+        let answer = timeout(options.timeout, self.answer(role, text.into(), options))
+            .await
+            .unwrap_or(Err(Error::Timeout));
+        self.0.metrics.statements.record(&answer, start.elapsed());
+        answer.map(|answer| Answer { stats: Stats { elapsed: start.elapsed(), ..answer.stats }, ..answer })
+    }
+
+    async fn answer(&self, role: Role, text: Arc<str>, options: Options) -> Result<Answer, Error> {
+        let Options { snapshot: at, routing, .. } = options;
+        role.require(Role::Read)?;
+        let _running = self.0.statements.try_acquire().map_err(|_| Error::Overloaded)?;
+        let planning = self.plan(text.clone(), self.0.catalog.view());
+        let latest = self.0.catalog.latest().await?;
+        let view = self.0.catalog.view_at(latest, None).await?;
+        let mut planned = planning.await;
+        if !planned.holds_in(&view) {
+            planned = self.plan(text, view.clone()).await;
+        }
+        let (statement, snapshot) = (planned.statement?, at.unwrap_or(latest));
+        if snapshot > latest {
+            return Err(Error::UnknownSnapshot { asked: snapshot.0, latest: latest.0 });
+        }
+        match statement {
+            Statement::Query(query) => {
+                let (output, report) = self.0.engine.run(query, snapshot, routing).await?;
+                Ok(Answer::rows(snapshot, output, &report))
+            }
+            Statement::Explain { analyze, query } => {
+                let (mut text, mut report) = (query.describe(), Report::default());
+                if analyze {
+                    report = self.0.engine.run(query, snapshot, routing).await?.1;
+                    text = format!("{}\n{report}", text.trim_end());
+                }
+                Ok(Answer::rows(snapshot, Output::text("plan", &text), &report))
+            }
+            _ if role != Role::Admin => Err(Error::Forbidden),
+            _ if at.is_some() => {
+                Err(Error::BadRequest("only a query can name a snapshot; leave it out".into()))
+            }
+            Statement::CreateTable { name, schema, if_not_exists } => {
+                Ok(Answer::done(self.create_table(name, schema, if_not_exists).await?, "CREATE TABLE"))
+            }
+            Statement::DropTable { name, if_exists } => {
+                let dropped = match view.table(&name) {
+                    Some(table) => self.0.catalog.propose(Command::DropTable { table: table.id }).await?,
+                    None => (latest, Outcome::Refused(Refusal::UnknownTable)),
+                };
+                match dropped {
+                    (_, Outcome::Refused(_)) if !if_exists => Err(Error::UnknownTable(name)),
+                    (snapshot, _) => Ok(Answer::done(snapshot, "DROP TABLE")),
+                }
+            }
+        }
+    }
+
+    /// On the compute pool, whose stacks are large, and where a slow plan holds up no ping.
+    fn plan(&self, text: Arc<str>, view: Arc<View>) -> impl Future<Output = Planned> + use<> {
+        let now = self.0.host.wall_clock();
+        self.0.host.compute(Priority::Urgent, move || {
+            let tables = Mutex::new(Vec::new());
+            let find = |name: &str| {
+                let table = view.table(name).cloned();
+                tables.lock().push((name.to_owned(), table.clone()));
+                table
+            };
+            Planned { statement: Planner::shared().plan(&text, &find, now), tables: tables.into_inner() }
+        })
+    }
+
+    async fn create_table(
+        &self,
+        name: String,
+        schema: Schema,
+        if_not_exists: bool,
+    ) -> Result<Snapshot, Error> {
+        let command = Command::CreateTable { name: name.clone(), schema: Box::new(schema) };
+        match self.0.catalog.propose(command).await? {
+            (snapshot, Outcome::Refused(Refusal::TableExists)) if if_not_exists => Ok(snapshot),
+            (_, Outcome::Refused(refusal)) => Err(Error::BadSql(format!("cannot create {name}: {refusal}"))),
+            (snapshot, _) => Ok(snapshot),
+        }
+    }
+}
