@@ -1,17 +1,26 @@
-//! The catalog as the rest of a peer sees it. For now it is not replicated: each peer has its own state.
+//! The catalog as the rest of a peer sees it.
 
+use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use host::Host;
 use layout::Snapshot;
 use net::{Net, PeerId};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::command::Proposal;
-use crate::state::State;
-use crate::{CellId, Command, Config, Outcome, View};
+use crate::node::{Node, within};
+use crate::propose::Outbox;
+use crate::roster::Roster;
+use crate::voter::Seat;
+use crate::{CellId, Command, Config, Outcome, OverruleError, Overruled, VOTERS, View};
+
+/// A read needs no leader, so it does not wait for an election.
+const READ_LIMIT: Duration = Duration::from_millis(2500);
+/// Long enough for two elections.
+const PROPOSAL_LIMIT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum CatalogError {
@@ -24,58 +33,119 @@ pub enum CatalogError {
 }
 
 #[derive(Clone)]
-pub struct Catalog(Arc<(Host, Mutex<State>, watch::Sender<Arc<View>>)>);
+pub struct Catalog(Arc<Node>);
 
 impl Catalog {
-    pub async fn start(config: Config, host: Host, _net: Net) -> std::io::Result<Catalog> {
-        Ok(Catalog(Arc::new((host, Mutex::new(State::new(config.settings)), watch::Sender::default()))))
+    /// Returns before the cluster has been reached. The peer then joins it, and `net` learns the address of
+    /// every peer in the view.
+    pub async fn start(config: Config, host: Host, net: Net) -> io::Result<Catalog> {
+        if config.seeds.first().is_none_or(|&(first, _)| first == net.me() && config.seeds.len() < VOTERS) {
+            return Err(io::Error::other(format!("a peer needs a seed, and the first seed needs {VOTERS}")));
+        }
+        config.seeds.iter().for_each(|(seed, address)| net.learn(*seed, address));
+        let disk = host.disk().clone();
+        let roster = host.blocking(move || Roster::load(&*disk)).await?;
+        let ((outbox, proposals), (seat, orders)) = (Outbox::new(), Seat::new());
+        let node = Arc::new(Node {
+            config,
+            host,
+            net,
+            roster: watch::Sender::default(),
+            informant: watch::Sender::default(),
+            feed: Default::default(),
+            outbox,
+            seat,
+            stop: Default::default(),
+        });
+        roster.into_iter().for_each(|roster| node.hear(Arc::new(roster)));
+        node.start_seat(orders).await?;
+        node.start_feed();
+        node.start_outbox(proposals);
+        node.start_joining();
+        node.serve(Node::exchange);
+        node.spawn(node.clone().keep_roster());
+        Ok(Catalog(node))
     }
 
+    /// Ends its tasks, as the death of the process would.
+    pub fn shutdown(&self) {
+        self.0.stop.cancel();
+    }
+
+    /// At least every snapshot that anyone was given before the call. It needs a majority of the voters, but
+    /// no leader.
     pub async fn latest(&self) -> Result<Snapshot, CatalogError> {
-        Ok(self.view().snapshot)
+        within(READ_LIMIT, async {
+            self.0.caught_up().await;
+            Snapshot(self.0.read_mark().await.index)
+        })
+        .await
     }
 
+    /// What this peer knows now, which is the empty view until it has been placed in a cell.
     pub fn view(&self) -> Arc<View> {
-        self.0.2.borrow().clone()
+        self.0.feed.view()
     }
 
     pub fn watch(&self) -> watch::Receiver<Arc<View>> {
-        self.0.2.subscribe()
+        self.0.feed.watch()
     }
 
-    pub async fn view_at(
-        &self,
-        snapshot: Snapshot,
-        _hint: Option<PeerId>,
-    ) -> Result<Arc<View>, CatalogError> {
-        Some(self.view()).filter(|view| view.snapshot >= snapshot).ok_or(CatalogError::NoQuorum)
+    /// Waits, for as long as it takes, for the first view that has this peer in it.
+    pub async fn placed(&self) -> Arc<View> {
+        self.0.feed.reaches(Snapshot(1)).await
     }
 
-    pub async fn cell_view(&self, cell: CellId, _snapshot: Snapshot) -> Result<Arc<View>, CatalogError> {
-        Ok(Arc::new(self.0.1.lock().view(cell)))
+    /// A view at least as new as `snapshot`, which must have been given out. `hint` is a peer that has one.
+    pub async fn view_at(&self, snapshot: Snapshot, hint: Option<PeerId>) -> Result<Arc<View>, CatalogError> {
+        let (view, snapshot) = (self.view(), snapshot.max(Snapshot(1)));
+        if view.snapshot >= snapshot {
+            return Ok(view);
+        }
+        within(READ_LIMIT, self.0.catch_up(snapshot, hint)).await
     }
 
+    /// The view of any cell, at least as new as `snapshot`. Another cell's is fetched whole from a voter.
+    pub async fn cell_view(&self, cell: CellId, snapshot: Snapshot) -> Result<Arc<View>, CatalogError> {
+        let own = self.view_at(snapshot, None).await?;
+        if own.cell == cell {
+            return Ok(own);
+        }
+        within(READ_LIMIT, self.0.fetch_view(cell, snapshot)).await?.ok_or(CatalogError::NoQuorum)
+    }
+
+    /// On return, [`Catalog::latest`] on any peer covers the snapshot. This peer's view may not yet.
     pub async fn propose(&self, command: Command) -> Result<(Snapshot, Outcome), CatalogError> {
-        let mut state = self.0.1.lock();
-        let born = state.snapshot;
-        let verdict =
-            state.apply(Snapshot(born.0 + 1), vec![Proposal { id: self.0.0.random(), born, command }])[0];
-        let mut view = View::clone(&self.view());
-        state.take_changes().iter().for_each(|change| view.apply(change));
-        view.snapshot = state.snapshot;
-        self.0.2.send_replace(Arc::new(view));
-        Ok((state.snapshot, verdict.ok_or(CatalogError::NoQuorum)?))
+        let (id, born) = match &command {
+            Command::Commit(commit) => (commit.append.0, commit.born),
+            _ => (self.0.host.random(), self.view_at(Snapshot(1), None).await?.snapshot),
+        };
+        let reply = self.0.outbox.send(Proposal { id, born, command })?;
+        match within(PROPOSAL_LIMIT, reply).await? {
+            Ok((snapshot, Some(outcome))) => Ok((snapshot, outcome)),
+            _ => Err(CatalogError::NoQuorum),
+        }
     }
 
+    /// Whether the catalog would survive 4 more losses: all 9 voters answer, and have caught up.
     pub async fn robust(&self) -> bool {
-        false
+        self.0.all_voters_ready().await
     }
 
-    pub fn voters(&self) -> Vec<PeerId> {
-        Vec::new()
-    }
-
+    /// The leader as this peer last knew it.
     pub fn leader(&self) -> Option<PeerId> {
-        None
+        self.0.leader()
+    }
+
+    /// The voters as this peer last knew them.
+    pub fn voters(&self) -> Vec<PeerId> {
+        self.0.roster().map(|roster| roster.voters.clone()).unwrap_or_default()
+    }
+
+    /// The operator's word that the voters who do not answer are gone for good. The catalog restarts on this
+    /// peer from the best log among those who do. Commits that only the others had are lost, and those peers
+    /// must not come back with their disks.
+    pub async fn overrule(&self) -> Result<Overruled, OverruleError> {
+        self.0.overrule().await
     }
 }

@@ -1,15 +1,30 @@
 //! The catalog: the cluster's replicated record of tables, peers, groups and stripes.
+//!
+//! - `state` decides commands, purely, and says what changed. `placement` chooses who gets which slot.
+//! - `voter` runs that state machine under Raft on 9 of the peers, and brings back those who restart.
+//! - `feed` carries the changes to every peer, which keeps a [`View`] of its own cell.
+//! - `propose` carries commands to the leader in batches, and `latest` reads the snapshot without it.
+//!
+//! No row passes through here, and nothing here knows what a fragment holds.
 
 mod access;
 mod change;
 mod command;
+mod feed;
+mod files;
 mod handle;
+mod join;
+mod latest;
+mod node;
 mod placement;
+mod propose;
 mod records;
 mod rollups;
+mod roster;
 mod settings;
 mod state;
 mod view;
+mod voter;
 
 pub use access::{Access, AccessChange, Fingerprint, Invitation, ROOT_TOKEN, Role};
 pub use command::{Command, Commit, Outcome, Refusal};
@@ -18,6 +33,10 @@ pub use records::{CellId, Group, Members, PeerInfo, Stripe, seats};
 pub use rollups::{Build, BuildId, Rechain, Rollup, RollupId, SheetSize};
 pub use settings::{Config, Settings};
 pub use view::View;
+pub use voter::{OverruleError, Overruled};
 
 /// The slots of a group.
 const WIDTH: usize = 14;
+
+/// A majority of these survives any 4 losses.
+const VOTERS: usize = 9;

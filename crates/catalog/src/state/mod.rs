@@ -9,7 +9,7 @@ mod groups;
 mod recent;
 mod rollups;
 #[cfg(test)]
-pub(crate) mod tests;
+mod tests;
 
 use std::sync::Arc;
 
@@ -23,6 +23,7 @@ use self::cells::Applicant;
 use self::recent::Recent;
 use crate::change::{CellChange, Change, CommonChange};
 use crate::command::{Proposal, Verdict};
+use crate::roster::ClusterId;
 use crate::view::{Common, Holdings};
 use crate::{AccessChange, CellId, Command, Outcome, Refusal, Settings, View};
 
@@ -30,6 +31,7 @@ type Decision = Result<Outcome, Refusal>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct State {
+    pub cluster: ClusterId,
     pub snapshot: Snapshot,
     pub settings: Settings,
     pub common: Common,
@@ -48,8 +50,15 @@ pub(crate) struct State {
 }
 
 impl State {
-    pub fn new(settings: Settings) -> State {
-        State { settings, ..State::default() }
+    pub fn new(cluster: ClusterId, settings: Settings) -> State {
+        State { cluster, settings, ..State::default() }
+    }
+
+    /// Passes over the snapshots and ids that a lost end of the log may have given out.
+    pub fn skip(&mut self, gap: u64) {
+        self.snapshot.0 += gap;
+        self.serial += gap;
+        self.recent.forget_up_to(self.snapshot);
     }
 
     pub fn view(&self, cell: CellId) -> View {

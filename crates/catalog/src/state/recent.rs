@@ -35,7 +35,11 @@ impl Recent {
             && let Some((oldest, snapshot)) = self.order.pop_front()
         {
             self.outcomes.remove(&oldest);
-            self.horizon = snapshot;
+            self.forget_up_to(snapshot);
         }
+    }
+
+    pub fn forget_up_to(&mut self, snapshot: Snapshot) {
+        self.horizon = self.horizon.max(snapshot);
     }
 }

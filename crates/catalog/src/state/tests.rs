@@ -1,1 +1,230 @@
+use std::collections::{BTreeMap, BTreeSet};
 
+use layout::{AppendId, Digest, Summary, Type};
+use proptest::prelude::*;
+
+use super::*;
+use crate::{Commit, Group, Stripe, seats};
+
+/// A state machine, and the view of cell 0 as a peer would have it from the changes alone.
+struct Script {
+    state: State,
+    followed: View,
+    table: TableId,
+    ids: u64,
+}
+
+impl Script {
+    fn new(peers: u32, domains: u32, settings: Settings) -> Script {
+        let state = State::new(ClusterId(1), settings);
+        let mut script = Script { state, followed: View::default(), table: TableId(0), ids: 0 };
+        script.join(0..peers, |peer| peer * domains / peers);
+        let columns = ["a", "b"].map(|name| (name.to_owned(), Type::Int, true));
+        let schema = Box::new(Schema::new(columns.to_vec(), None, Vec::new()).unwrap());
+        let Outcome::Table(table) = script.run(Command::CreateTable { name: "t".into(), schema }) else { panic!() };
+        Script { table, ..script }
+    }
+
+    fn small(peers: u32) -> Script {
+        Script::new(peers, peers, Settings { stripe_rows: 100, ..Settings::default() })
+    }
+
+    fn join(&mut self, peers: std::ops::Range<u32>, domain: impl Fn(u32) -> u32) {
+        for peer in peers {
+            self.run(Command::Join { peer: PeerId(peer), address: String::new(), domain: domain(peer).to_string() });
+        }
+        self.run(Command::Arrange);
+    }
+
+    fn deliver(&mut self, proposal: Proposal) -> Verdict {
+        let verdict = self.state.apply(Snapshot(self.state.snapshot.0 + 1), vec![proposal])[0];
+        let changes = self.state.take_changes();
+        changes.iter().filter(|change| change.concerns(CellId(0))).for_each(|change| self.followed.apply(change));
+        self.followed.snapshot = self.state.snapshot;
+        verdict
+    }
+
+    fn proposal(&mut self, command: Command) -> Proposal {
+        self.ids += 1;
+        Proposal { id: self.ids, born: self.state.snapshot, command }
+    }
+
+    fn run(&mut self, command: Command) -> Outcome {
+        let proposal = self.proposal(command);
+        self.deliver(proposal).unwrap()
+    }
+
+    fn commit(&self, group: GroupId, rows: u64, sequence: Option<u64>) -> Command {
+        let summary = Summary { rows, lines: rows, time: None, untimed: true, hourly: true };
+        let (append, born, producer) = (AppendId(self.ids), self.state.snapshot, sequence.map(|n| ("p".into(), n)));
+        Command::Commit(Commit { table: self.table, group, append, born, summary, producer })
+    }
+
+    fn append(&mut self, group: GroupId, rows: u64, sequence: Option<u64>) -> Outcome {
+        self.run(self.commit(group, rows, sequence))
+    }
+
+    fn home(&self) -> Group {
+        self.followed.groups().find(|group| group.parent.is_none()).unwrap().clone()
+    }
+
+    fn stripe(&self) -> Stripe {
+        self.followed.all_stripes().last().unwrap().clone()
+    }
+
+    fn rows(&self) -> u64 {
+        self.followed.all_stripes().map(|stripe| stripe.summary.rows).sum()
+    }
+
+    fn report(&mut self, stripe: StripeId, group: GroupId, slots: std::ops::Range<usize>) {
+        for &peer in &self.followed.group(group).unwrap().members.clone()[slots] {
+            self.run(Command::Holds { stripe, group, peer });
+        }
+    }
+}
+
+#[test]
+fn a_fleet_is_dealt_into_even_cells_and_groups_across_machines() {
+    let mut script = Script::new(1400, 40, Settings::default());
+    script.join(1400..1700, |peer| 100 + peer % 20);
+    script.join(1700..1705, |_| 200);
+    assert_eq!(script.followed.cells().len(), 12);
+    for cell in script.followed.cells() {
+        let view = script.state.view(cell);
+        assert!((140..=143).contains(&view.peers_of(cell).count()));
+        let mut load = BTreeMap::<PeerId, u32>::new();
+        for group in view.groups() {
+            let domains: BTreeSet<_> = group.members.iter().map(|&id| &view.peer(id).unwrap().domain).collect();
+            assert_eq!(domains.len(), 14);
+            group.members.iter().for_each(|&peer| *load.entry(peer).or_default() += 1);
+        }
+        assert!(view.peers_of(cell).all(|peer| (1..=3).contains(&load[&peer.id])));
+    }
+}
+
+#[test]
+fn no_cell_is_too_small_for_a_group() {
+    for peers in 14..70 {
+        let mut script = Script::new(peers, peers, Settings { cell_size: 14, ..Settings::default() });
+        script.join(peers..peers + 15, |peer| peer);
+        assert!(script.followed.cells().all(|cell| script.state.view(cell).groups().len() >= 2), "{peers} peers");
+    }
+}
+
+#[test]
+fn a_producer_gets_its_first_reply_again() {
+    let mut script = Script::small(28);
+    let group = script.home().id;
+    let first = script.append(group, 5, Some(7));
+    assert_eq!(script.append(GroupId(999), 6, Some(7)), first);
+    assert_eq!(script.append(group, 5, Some(6)), Outcome::Refused(Refusal::StaleSequence { latest: 7 }));
+    assert_eq!(script.append(GroupId(999), 1, Some(9)), Outcome::Refused(Refusal::GroupClosed));
+    assert!(matches!(script.append(group, 1, Some(9)), Outcome::Committed { rows: 1, .. }));
+    assert_eq!(script.rows(), 6);
+}
+
+#[test]
+fn a_commit_delivered_again_is_never_added_twice_nor_called_refused() {
+    let mut script = Script::small(28);
+    let group = script.home().id;
+    let (commit, late) = (script.commit(group, 5, None), script.commit(group, 5, None));
+    let commit = script.proposal(commit);
+    let first = script.deliver(commit.clone());
+    script.run(Command::RaiseFloor { group, floor: script.state.snapshot });
+    assert_eq!(script.deliver(commit.clone()), first);
+    assert_eq!(script.run(late), Outcome::Refused(Refusal::GroupClosed));
+    for _ in 0..recent::CAPACITY {
+        script.append(group, 0, None);
+    }
+    assert_eq!(script.deliver(commit), None);
+    assert_eq!(script.rows(), 5);
+}
+
+#[test]
+fn a_stripe_is_named_exactly_at_every_snapshot_until_it_is_sealed() {
+    let mut script = Script::small(28);
+    let (group, before) = (script.home().id, script.state.snapshot);
+    for _ in 0..2 {
+        let commits = (0..2).map(|_| script.proposal(script.commit(group, 25, None))).collect();
+        script.state.apply(Snapshot(script.state.snapshot.0 + 2), commits);
+    }
+    script.run(Command::Arrange);
+    let stripe = script.stripe();
+    let two = stripe.entries(0).unwrap().take(2).fold(Digest::EMPTY, Digest::then);
+    let name_at = |offset| stripe.name_at(Snapshot(before.0 + offset)).map(|name| (name.appends, name.digest));
+    assert_eq!([1, 2, 3, 4].map(name_at), [None, Some((2, two)), Some((2, two)), Some((4, stripe.digest))]);
+
+    assert!(stripe.closed);
+    script.report(stripe.id, group, 0..13);
+    assert!(!script.stripe().is_sealed());
+    script.report(stripe.id, group, 12..14);
+    assert_eq!(script.stripe().name_at(Snapshot(before.0 + 2)), Some(stripe.name()));
+}
+
+#[test]
+fn a_detour_is_reused_then_folded_back_and_dropped() {
+    let mut script = Script::small(15);
+    let (home, groups) = (script.home(), script.followed.groups().len());
+    let everywhere = |peer: &&PeerId| script.followed.groups().all(|group| group.members.contains(peer));
+    let slow = *home.members.iter().find(everywhere).unwrap();
+    let ask = Command::Detour { group: home.id, without: vec![slow], held: seats(&home.members).collect() };
+    let Outcome::Group(detour) = script.run(ask.clone()) else { panic!() };
+    assert_eq!(script.run(ask), Outcome::Group(detour));
+    let members = script.followed.group(detour).unwrap().members;
+    assert!(home.members.iter().zip(members).all(|(&old, new)| (old == new) != (old == slow)));
+
+    script.append(detour, 5, None);
+    script.run(Command::CloseGroup { group: detour });
+    let stripe = script.stripe();
+    assert!(stripe.closed && script.followed.wants_move(&stripe, &[]));
+    assert_eq!(script.run(Command::Move { stripe: stripe.id, without: Vec::new() }), Outcome::Group(home.id));
+    script.report(stripe.id, home.id, 0..13);
+    assert_eq!(script.stripe().group, detour);
+    script.report(stripe.id, home.id, 13..14);
+    assert_eq!((script.stripe().group, script.followed.groups().len()), (home.id, groups));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    /// Peers fail, appends take detours, and moves start, end or are abandoned, in any order.
+    #[test]
+    fn churn_never_gives_a_second_slot_and_groups_stay_few(
+        peers in 16u32..40,
+        steps in prop::collection::vec((0..5, any::<u32>(), any::<usize>()), 300),
+    ) {
+        let mut script = Script::small(peers);
+        let homes = script.followed.groups().len();
+        let mut slots = BTreeMap::new();
+        for (kind, peer, pick) in steps {
+            let (view, without) = (script.followed.clone(), vec![PeerId(peer % peers)]);
+            let group = view.groups().nth(pick % view.groups().len()).unwrap().id;
+            match (kind, view.all_stripes().nth(pick % view.all_stripes().len().max(1))) {
+                (0, _) => if let Outcome::Group(group) = script.run(Command::Detour { group, without, held: Vec::new() }) {
+                    script.append(group, 60, None);
+                },
+                (1, _) => _ = script.run(Command::CloseGroup { group }),
+                (2, Some(stripe)) => _ = script.run(Command::Move { stripe: stripe.id, without }),
+                (3, Some(stripe)) => _ = script.run(Command::Move { stripe: stripe.id, without: Vec::new() }),
+                (_, Some(&Stripe { id, moving_to: Some(target), .. })) => script.report(id, target, 0..14),
+                _ => {}
+            }
+            let view = &script.followed;
+            for stripe in view.all_stripes() {
+                for group in stripe.moving_to.into_iter().chain([stripe.group]) {
+                    for (peer, slot) in seats(&view.group(group).unwrap().members) {
+                        prop_assert_eq!(*slots.entry((stripe.id, peer)).or_insert(slot), slot);
+                    }
+                }
+            }
+            let used = |id| view.all_stripes().any(|stripe| stripe.group == id || stripe.moving_to == Some(id));
+            prop_assert!(view.groups().all(|group| group.open || used(group.id)));
+            prop_assert!(view.groups().all(|group| group.members.iter().collect::<BTreeSet<_>>().len() == 14));
+            prop_assert_eq!(view.groups().filter(|group| group.parent.is_none()).count(), homes);
+        }
+        let encode = crate::files::encode;
+        prop_assert_eq!(encode(&script.followed), encode(&script.state.view(CellId(0))));
+        script.run(Command::DropTable { table: script.table });
+        prop_assert!(script.followed.all_stripes().len() == 0 && script.followed.groups().all(|group| group.open));
+    }
+}

@@ -1,0 +1,48 @@
+//! The latest changes, kept for those who follow.
+
+use std::collections::VecDeque;
+
+use layout::Snapshot;
+use serde::{Deserialize, Serialize};
+
+use crate::change::Change;
+use crate::{CellId, View};
+
+/// What brings a view up to date.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Update {
+    /// Every change of one cell after `since`, up to and with `to`.
+    Changes { since: Snapshot, to: Snapshot, changes: Vec<(Snapshot, Change)> },
+    Whole(View),
+}
+
+#[derive(Default)]
+pub(crate) struct History {
+    /// Every change after this is here.
+    base: Snapshot,
+    changes: VecDeque<(Snapshot, Change)>,
+}
+
+impl History {
+    pub fn after(base: Snapshot) -> History {
+        History { base, changes: VecDeque::new() }
+    }
+
+    pub fn push(&mut self, snapshot: Snapshot, change: Change, capacity: usize) {
+        if self.changes.len() >= capacity
+            && let Some((forgotten, _)) = self.changes.pop_front()
+        {
+            self.base = forgotten;
+        }
+        self.changes.push_back((snapshot, change));
+    }
+
+    /// `None` if the asker has no view yet, or one so old that it needs a whole one.
+    pub fn update(&self, cell: CellId, since: Snapshot, to: Snapshot) -> Option<Update> {
+        (since >= self.base && since.0 > 0).then(|| {
+            let first = self.changes.partition_point(|&(snapshot, _)| snapshot <= since);
+            let changes = self.changes.range(first..).filter(|(_, change)| change.concerns(cell));
+            Update::Changes { since, to, changes: changes.cloned().collect() }
+        })
+    }
+}

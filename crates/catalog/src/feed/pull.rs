@@ -1,0 +1,115 @@
+//! Asking for changes, and answering: a voter from its state, for any cell, and any peer from its view.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use layout::Snapshot;
+use net::{PeerId, Request};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::{LONG_POLL, Update};
+use crate::node::Node;
+use crate::{CellId, View};
+
+/// How long a query waits for one peer's changes before it asks another too.
+const HEDGE: Duration = Duration::from_millis(10);
+/// A voter hears of a commit well within this, unless the leader has stalled.
+const NOTICE_OVERDUE: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Pull {
+    pub cell: CellId,
+    /// What the asker has.
+    pub since: Snapshot,
+    /// What it waits for.
+    pub until: Snapshot,
+    /// Whether `until` is known to be committed, and somebody needs it.
+    pub urgent: bool,
+}
+
+impl Request for Pull {
+    type Reply = Update;
+    const NAME: &'static str = "catalog.pull";
+}
+
+impl Node {
+    /// Takes for ever if nobody has the snapshot.
+    pub async fn catch_up(&self, until: Snapshot, hint: Option<PeerId>) -> Arc<View> {
+        self.feed.doubted.notify_waiters();
+        let pull = async {
+            let cell = self.feed.cell().await;
+            loop {
+                let view = self.feed.view();
+                let hint = hint.filter(|&id| id != self.me() && view.peer(id).is_some_and(|it| it.cell == cell));
+                let sources = || {
+                    let own = self.voter().map(|_| self.me());
+                    own.into_iter().chain(hint).chain(self.voters_by_health()).collect()
+                };
+                let pull = Pull { cell, since: view.snapshot, until, urgent: true };
+                self.feed.absorb(self.hedged(sources, HEDGE, pull).await, &self.net);
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            view = self.feed.reaches(until) => view,
+            never = pull => never,
+        }
+    }
+
+    pub async fn fetch_view(&self, cell: CellId, until: Snapshot) -> Option<Arc<View>> {
+        let pull = Pull { cell, since: Snapshot(0), until, urgent: true };
+        match self.hedged(|| self.voters_by_health(), 20 * HEDGE, pull).await {
+            Update::Whole(view) => Some(Arc::new(view)),
+            Update::Changes { .. } => None,
+        }
+    }
+
+    pub(super) async fn answer_pull(self: Arc<Self>, _: PeerId, pull: Pull) -> Option<Update> {
+        let Pull { cell, since, until, urgent } = pull;
+        let voter = self.voter();
+        let update = async {
+            match &voter {
+                Some(voter) => Some(voter.replica.reaches(until).await.update(cell, since)),
+                None => self.update_from_view(cell, since, until).await,
+            }
+        };
+        let hurry = async {
+            if let Some(voter) = voter.as_ref().filter(|_| urgent) {
+                sleep(NOTICE_OVERDUE).await;
+                voter.learn_of_commit(self.read_mark().await).await;
+            }
+            std::future::pending().await
+        };
+        let waited = timeout(LONG_POLL, async {
+            tokio::select! {
+                biased;
+                update = update => update,
+                never = hurry => never,
+            }
+        });
+        if let Ok(update) = waited.await {
+            return update;
+        }
+        // "Nothing new" is said only by one who would know.
+        let informed = match &voter {
+            Some(voter) => voter.is_in_touch(),
+            None => self.feed.confirmed.lock().is_some_and(|when| when.elapsed() < LONG_POLL * 3 / 2),
+        };
+        (informed && !urgent).then(|| Update::Changes { since, to: since, changes: Vec::new() })
+    }
+
+    async fn update_from_view(&self, cell: CellId, since: Snapshot, until: Snapshot) -> Option<Update> {
+        // A voter that is still rejoining would hold its followers for nothing.
+        let feeds = |place: &crate::join::Place| place.feeders.iter().any(|&(feeder, _)| feeder == self.me());
+        let expected = self.feed.place.borrow().as_ref().map_or(!self.is_member(), feeds);
+        if self.feed.view().snapshot.0 == 0 && !expected || self.feed.cell().await != cell {
+            return None;
+        }
+        self.feed.reaches(until).await;
+        let history = self.feed.history.lock();
+        let view = self.feed.view();
+        Some(history.update(cell, since, view.snapshot).unwrap_or_else(|| Update::Whole(View::clone(&view))))
+    }
+}

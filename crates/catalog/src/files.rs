@@ -1,0 +1,70 @@
+//! The catalog's files: a header with the version, then records, each with its length and checksum.
+//!
+//! Reading stops at the first damaged record. A torn write and bit rot therefore both look like an older
+//! file, which is safe because no voter trusts its own disk to be new (see `voter::rejoin`).
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use host::{Disk, File};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
+
+const DIRECTORY: &str = "catalog";
+const VERSION: u32 = 1;
+/// Far above the state of 9,000 peers and 300,000 stripes.
+pub(crate) const MOST_BYTES: u64 = 1 << 31;
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("the catalog's types can all be encoded")
+}
+
+pub(crate) fn push_record(bytes: &mut Vec<u8>, value: &impl Serialize) {
+    let payload = encode(value);
+    bytes.extend(u32::try_from(payload.len()).expect("a record is under 4 GiB").to_le_bytes());
+    bytes.extend(xxh3_64(&payload).to_le_bytes());
+    bytes.extend(payload);
+}
+
+fn next_record<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (checksum, rest) = rest.split_first_chunk()?;
+    let (payload, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    *bytes = rest;
+    (xxh3_64(payload) == u64::from_le_bytes(*checksum)).then(|| postcard::from_bytes(payload).ok())?
+}
+
+/// The sound records at the start of a file. A missing file has none.
+pub(crate) fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Vec<T>> {
+    let file = match disk.open(&format!("{DIRECTORY}/{name}")) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        opened => opened?,
+    };
+    let mut bytes = vec![0; file.len()?.min(MOST_BYTES) as usize];
+    file.read_at(&mut bytes, 0)?;
+    let mut rest = bytes.as_slice();
+    match next_record::<u32>(&mut rest) {
+        Some(VERSION) => Ok(std::iter::from_fn(|| next_record(&mut rest)).collect()),
+        Some(other) => Err(io::Error::other(format!("{DIRECTORY}/{name} has the unknown version {other}"))),
+        None => Ok(Vec::new()),
+    }
+}
+
+/// Replaces a file, atomically and durably, and leaves it open.
+pub(crate) fn replace<T: Serialize>(
+    disk: &dyn Disk,
+    name: &str,
+    records: impl IntoIterator<Item = T>,
+) -> io::Result<Arc<dyn File>> {
+    let mut bytes = Vec::new();
+    push_record(&mut bytes, &VERSION);
+    records.into_iter().for_each(|record| push_record(&mut bytes, &record));
+    let draft = format!("{DIRECTORY}/{name}.new");
+    let file = disk.create(&draft)?;
+    file.write_at(&bytes, 0)?;
+    file.sync()?;
+    disk.rename(&draft, &format!("{DIRECTORY}/{name}"))?;
+    disk.sync_dir(DIRECTORY)?;
+    Ok(file)
+}

@@ -1,0 +1,198 @@
+//! The way of a proposal to the leader: batched on its own peer, then by one of its cell's feeders, then by
+//! the leader. So the leader hears from a few peers of each cell, however many there are.
+//!
+//! A batch is sent again whenever its fate is unknown, for as long as anyone waits for it. That is safe
+//! because the state machine knows a second delivery.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use layout::Snapshot;
+use net::{PeerId, Request};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::sleep;
+
+use crate::CatalogError;
+use crate::command::{Proposal, Verdict};
+use crate::node::{Node, RETRY, within};
+
+const MOST_WAITING: usize = 16_384;
+pub(crate) const MOST_IN_BATCH: usize = 1024;
+const BATCHES_IN_FLIGHT: usize = 3;
+/// A leader or feeder that is alive but cut off from the rest keeps a batch no longer than this.
+const HOLD_LIMIT: Duration = Duration::from_secs(2);
+
+pub(crate) type Receipt = (Snapshot, Verdict);
+
+pub(crate) struct Pending {
+    pub proposal: Proposal,
+    pub reply: oneshot::Sender<Receipt>,
+}
+
+/// A bounded queue of proposals that are waiting to be batched.
+pub(crate) struct Queue(mpsc::Sender<Pending>);
+
+impl Queue {
+    pub fn new() -> (Queue, mpsc::Receiver<Pending>) {
+        let (sender, receiver) = mpsc::channel(MOST_WAITING);
+        (Queue(sender), receiver)
+    }
+
+    fn send(&self, proposal: Proposal) -> Result<oneshot::Receiver<Receipt>, CatalogError> {
+        let (reply, receipt) = oneshot::channel();
+        self.0.try_send(Pending { proposal, reply }).map_err(|_| CatalogError::Overloaded)?;
+        Ok(receipt)
+    }
+
+    pub async fn send_all(&self, proposals: Vec<Proposal>) -> Option<Vec<Receipt>> {
+        let receipts: Result<Vec<_>, _> = proposals.into_iter().map(|proposal| self.send(proposal)).collect();
+        within(HOLD_LIMIT, try_join_all(receipts.ok()?)).await.ok()?.ok()
+    }
+}
+
+pub(crate) struct Outbox {
+    own: Queue,
+    /// Other peers' proposals. These go straight to the leader, so none can go round in a circle.
+    relayed: Queue,
+    leader: Mutex<Option<PeerId>>,
+}
+
+impl Outbox {
+    pub fn new() -> (Outbox, [mpsc::Receiver<Pending>; 2]) {
+        let ((own, own_waiting), (relayed, relayed_waiting)) = (Queue::new(), Queue::new());
+        (Outbox { own, relayed, leader: Mutex::default() }, [own_waiting, relayed_waiting])
+    }
+
+    pub fn send(&self, proposal: Proposal) -> Result<oneshot::Receiver<Receipt>, CatalogError> {
+        self.own.send(proposal)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Submit {
+    proposals: Vec<Proposal>,
+    /// Whether the receiver should pass them on. Otherwise it was taken for the leader.
+    relay: bool,
+}
+
+impl Request for Submit {
+    /// With the leader, for those who never call it themselves.
+    type Reply = (Vec<Receipt>, Option<PeerId>);
+    const NAME: &'static str = "catalog.submit";
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct WhoLeads;
+
+impl Request for WhoLeads {
+    type Reply = PeerId;
+    const NAME: &'static str = "catalog.who_leads";
+}
+
+impl Node {
+    pub fn start_outbox(self: &Arc<Self>, [own, relayed]: [mpsc::Receiver<Pending>; 2]) {
+        self.serve(|node, _, WhoLeads| async move { node.voter()?.leader() });
+        self.serve(|node, _, Submit { proposals, relay }| async move {
+            let receipts = match relay {
+                true => node.outbox.relayed.send_all(proposals).await?,
+                false => node.voter().filter(|voter| voter.leads())?.inbox.send_all(proposals).await?,
+            };
+            Some((receipts, node.leader()))
+        });
+        self.spawn(self.clone().batch(own, true));
+        self.spawn(self.clone().batch(relayed, false));
+    }
+
+    pub fn leader(&self) -> Option<PeerId> {
+        self.voter().and_then(|voter| voter.leader()).or(*self.outbox.leader.lock())
+    }
+
+    async fn batch(self: Arc<Self>, mut waiting: mpsc::Receiver<Pending>, may_relay: bool) {
+        let turns = Arc::new(Semaphore::new(BATCHES_IN_FLIGHT));
+        while let Ok(turn) = turns.clone().acquire_owned().await {
+            let (node, mut batch) = (self.clone(), Vec::new());
+            if waiting.recv_many(&mut batch, MOST_IN_BATCH).await == 0 {
+                return;
+            }
+            self.spawn(async move {
+                node.deliver(batch, may_relay).await;
+                drop(turn);
+            });
+        }
+    }
+
+    async fn deliver(&self, mut batch: Vec<Pending>, may_relay: bool) {
+        let mut relay = may_relay.then(|| self.relay()).flatten();
+        loop {
+            batch.retain(|pending| !pending.reply.is_closed());
+            if batch.is_empty() {
+                return;
+            }
+            let proposals = batch.iter().map(|pending| pending.proposal.clone()).collect();
+            let receipts = match relay {
+                Some(relay) => self.submit_through(relay, proposals).await,
+                None => self.submit_to_leader(proposals).await,
+            };
+            if let Some(receipts) = receipts.filter(|receipts| receipts.len() == batch.len()) {
+                return batch.into_iter().zip(receipts).for_each(|(it, receipt)| _ = it.reply.send(receipt));
+            }
+            let failed = relay;
+            relay = failed.and_then(|_| self.relay()).filter(|&next| Some(next) != failed);
+        }
+    }
+
+    /// A healthy peer to batch for this one, unless this one should go to the leader itself.
+    fn relay(&self) -> Option<PeerId> {
+        self.feeders().into_iter().find(|&feeder| self.is_healthy(feeder))
+    }
+
+    async fn submit_through(&self, relay: PeerId, proposals: Vec<Proposal>) -> Option<Vec<Receipt>> {
+        let (receipts, leader) = tokio::select! {
+            biased;
+            reply = self.call(relay, Submit { proposals, relay: true }) => reply?,
+            () = self.net.stalled(relay) => return None,
+        };
+        *self.outbox.leader.lock() = leader;
+        Some(receipts)
+    }
+
+    async fn submit_to_leader(&self, proposals: Vec<Proposal>) -> Option<Vec<Receipt>> {
+        // A voter that has lost touch with the rest would name the same leader for ever.
+        let known = *self.outbox.leader.lock();
+        let leader = match known {
+            Some(leader) => leader,
+            None => within(HOLD_LIMIT, self.who_leads()).await.ok()?,
+        };
+        *self.outbox.leader.lock() = Some(leader);
+        tokio::select! {
+            biased;
+            reply = self.call(leader, Submit { proposals, relay: false }) => match reply {
+                Some((receipts, _)) => return Some(receipts),
+                None => {
+                    self.outbox.leader.lock().take_if(|known| *known == leader);
+                    sleep(RETRY).await;
+                }
+            },
+            successor = self.successor_of(leader) => *self.outbox.leader.lock() = Some(successor),
+        }
+        None
+    }
+
+    async fn who_leads(&self) -> PeerId {
+        self.hedged(|| self.voters_by_health(), RETRY, WhoLeads).await
+    }
+
+    /// Resolves if `leader` stalls and a voter names another.
+    async fn successor_of(&self, leader: PeerId) -> PeerId {
+        loop {
+            self.net.stalled(leader).await;
+            match self.who_leads().await {
+                named if named == leader => sleep(2 * RETRY).await,
+                successor => return successor,
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Who the voters are, as every peer knows it and keeps it on disk.
+//!
+//! A roster is a committed membership, so the one with the higher index is always the newer. It rides on
+//! every call between catalogs (see `node`).
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use host::Disk;
+use net::PeerId;
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+use crate::node::Node;
+
+const FILE: &str = "roster";
+
+/// Drawn at the founding, so that two clusters with the same peers and certificates never mix.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ClusterId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Roster {
+    pub cluster: ClusterId,
+    /// Where in the log this membership was made.
+    pub index: u64,
+    pub voters: Vec<PeerId>,
+    /// The addresses of the voters, and of the learners who are about to become voters.
+    pub members: BTreeMap<PeerId, String>,
+}
+
+impl Roster {
+    pub fn load(disk: &dyn Disk) -> io::Result<Option<Roster>> {
+        Ok(files::read(disk, FILE)?.pop())
+    }
+}
+
+impl Node {
+    pub fn roster(&self) -> Option<Arc<Roster>> {
+        self.roster.borrow().clone()
+    }
+
+    pub async fn known_roster(&self) -> Arc<Roster> {
+        let mut roster = self.roster.subscribe();
+        let known = roster.wait_for(Option::is_some).await.ok().and_then(|known| known.clone());
+        known.expect("the node owns the sender")
+    }
+
+    /// Takes `roster` if it is news.
+    pub fn hear(&self, roster: Arc<Roster>) {
+        self.roster.send_if_modified(|known| {
+            if known.as_ref().is_some_and(|known| known.cluster != roster.cluster || known.index >= roster.index) {
+                return false;
+            }
+            roster.members.iter().for_each(|(&peer, address)| self.net.learn(peer, address));
+            *known = Some(roster);
+            true
+        });
+    }
+
+    /// The roster on disk is what tells a wiped founder, and voters with old disks, that they are behind.
+    pub async fn keep_roster(self: Arc<Self>) {
+        let mut roster = self.roster.subscribe();
+        loop {
+            let (latest, disk) = (roster.borrow_and_update().clone(), self.host.disk().clone());
+            if let Some(latest) = latest
+                && let Err(error) = self.host.blocking(move || files::replace(&*disk, FILE, [latest])).await
+            {
+                tracing::warn!(%error, "cannot save the list of voters");
+            }
+            let _ = roster.changed().await;
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! All that a voter stores, as one value: to load from disk, and to copy from another voter.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use host::{Disk, Priority};
+use layout::Snapshot;
+use net::{PeerId, Request};
+use openraft::{BasicNode, EntryPayload};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::survey::Ledger;
+use super::{Entry, LogId, Membership, Vote, log};
+use crate::command::Verdict;
+use crate::files;
+use crate::node::{Node, within};
+use crate::roster::Roster;
+use crate::state::State;
+
+const FILE: &str = "checkpoint";
+const CHUNK_BYTES: usize = 4 << 20;
+const CHUNK_LIMIT: Duration = Duration::from_secs(10);
+const MOST_PARCELS: usize = 12;
+
+/// The state as of one entry. Raft calls this a snapshot, a word that has another meaning here.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    pub last: LogId,
+    pub membership: Membership,
+    pub state: State,
+}
+
+impl Checkpoint {
+    /// The start of a log that `voters` will continue.
+    pub fn first(last: LogId, voters: BTreeMap<PeerId, String>, state: State) -> Checkpoint {
+        let nodes: BTreeMap<_, _> = voters.into_iter().map(|(id, addr)| (id.0, BasicNode { addr })).collect();
+        Checkpoint { last, membership: Membership::new(Some(last), nodes.into()), state }
+    }
+
+    pub fn apply(&mut self, entry: Entry) -> io::Result<Vec<Verdict>> {
+        assert_eq!(entry.log_id.index, self.last.index + 1, "entries are applied in order");
+        let mut proposals = Vec::new();
+        match entry.payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Normal(batch) => proposals = postcard::from_bytes(&batch.0).map_err(io::Error::other)?,
+            EntryPayload::Membership(members) => self.membership = Membership::new(Some(entry.log_id), members),
+        }
+        self.last = entry.log_id;
+        Ok(self.state.apply(Snapshot(entry.log_id.index), proposals))
+    }
+
+    pub fn roster(&self) -> Arc<Roster> {
+        Arc::new(Roster {
+            cluster: self.state.cluster,
+            index: self.membership.log_id().map_or(0, |id| id.index),
+            voters: self.membership.voter_ids().map(PeerId).collect(),
+            members: self.membership.nodes().map(|(&id, node)| (PeerId(id), node.addr.clone())).collect(),
+        })
+    }
+
+    /// Returns the size of the file.
+    pub fn save(&self, disk: &dyn Disk) -> io::Result<u64> {
+        files::replace(disk, FILE, [self])?.len()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Image {
+    pub vote: Vote,
+    pub checkpoint: Checkpoint,
+    /// Those after the checkpoint, with no gap.
+    pub entries: Vec<Entry>,
+}
+
+impl Image {
+    /// Keeps the entries that continue the checkpoint.
+    pub fn new(vote: Option<Vote>, checkpoint: Checkpoint, mut entries: Vec<Entry>) -> Image {
+        let last = checkpoint.last;
+        let diverges = entries.iter().any(|entry| entry.log_id.index == last.index && entry.log_id != last);
+        entries.retain(|entry| entry.log_id.index > last.index);
+        if diverges || entries.first().is_some_and(|it| it.log_id.index != last.index + 1 || it.log_id < last) {
+            entries.clear();
+        }
+        let newest = entries.last().map_or(last, |entry| entry.log_id).leader_id;
+        let implied = Vote::new(newest.term, newest.node_id);
+        Image { vote: vote.filter(|vote| *vote >= implied).unwrap_or(implied), checkpoint, entries }
+    }
+
+    pub fn load(disk: &dyn Disk) -> io::Result<Option<Image>> {
+        let Some(checkpoint) = files::read(disk, FILE)?.pop() else { return Ok(None) };
+        let (vote, entries) = log::load(disk)?;
+        Ok(Some(Image::new(vote, checkpoint, entries)))
+    }
+
+    pub fn last(&self) -> LogId {
+        self.entries.last().map_or(self.checkpoint.last, |entry| entry.log_id)
+    }
+
+    pub fn ledger(&self) -> Ledger {
+        let latest = self.entries.iter().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(members) => Some(members),
+            _ => None,
+        });
+        Ledger::new(self.vote, self.last(), latest.unwrap_or(self.checkpoint.membership.membership()))
+    }
+}
+
+/// Asks for a piece of a peer's image. Offset 0 makes a new copy, which the other offsets continue.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Fetch {
+    parcel: u64,
+    offset: u64,
+}
+
+impl Request for Fetch {
+    /// The piece, and whether it is the last.
+    type Reply = (Bytes, bool);
+    const NAME: &'static str = "catalog.fetch";
+}
+
+/// Encoded images that are being fetched, one for each peer at most.
+#[derive(Default)]
+pub(super) struct Parcels(Mutex<BTreeMap<PeerId, (u64, Bytes)>>);
+
+impl Node {
+    pub(super) async fn own_image(&self) -> io::Result<Option<Image>> {
+        if let Some(voter) = self.voter() {
+            return Ok(Some(voter.image()));
+        }
+        let disk = self.host.disk().clone();
+        let _not_rewritten = self.seat.files.lock().await;
+        self.host.blocking(move || Image::load(&*disk)).await
+    }
+
+    pub(super) async fn answer_fetch(self: Arc<Self>, from: PeerId, fetch: Fetch) -> Option<(Bytes, bool)> {
+        let (parcel, bytes) = if fetch.offset == 0 {
+            let image = self.own_image().await.ok()??;
+            (fetch.parcel, self.host.compute(Priority::Urgent, move || files::encode(&image).into()).await)
+        } else {
+            self.seat.parcels.0.lock().remove(&from).filter(|&(parcel, _)| parcel == fetch.parcel)?
+        };
+        let rest = bytes.slice(bytes.len().min(fetch.offset as usize)..);
+        if rest.len() <= CHUNK_BYTES {
+            return Some((rest, true));
+        }
+        let mut parcels = self.seat.parcels.0.lock();
+        if parcels.len() >= MOST_PARCELS {
+            parcels.pop_first();
+        }
+        parcels.insert(from, (parcel, bytes));
+        Some((rest.slice(..CHUNK_BYTES), false))
+    }
+
+    pub(super) async fn fetch_image(&self, from: PeerId) -> Option<Image> {
+        let (parcel, mut bytes) = (self.host.random(), Vec::new());
+        while (bytes.len() as u64) < files::MOST_BYTES {
+            let call = within(CHUNK_LIMIT, self.call(from, Fetch { parcel, offset: bytes.len() as u64 }));
+            let (piece, last) = tokio::select! {
+                reply = call => reply.ok()??,
+                () = self.stays_stalled(from) => return None,
+            };
+            bytes.extend(piece);
+            if last {
+                return self.host.compute(Priority::Urgent, move || postcard::from_bytes(&bytes).ok()).await;
+            }
+        }
+        None
+    }
+}
+
+impl super::Voter {
+    pub(super) fn image(&self) -> Image {
+        // In this order: a purge in between leaves the checkpoint newer, not a gap.
+        let (vote, entries) = self.log.contents();
+        Image::new(Some(vote), self.replica.checkpoint(), entries)
+    }
+}

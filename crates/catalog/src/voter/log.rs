@@ -1,0 +1,261 @@
+//! Raft's log: whole in memory, since checkpoints keep it short, and in one file that is only appended to.
+//!
+//! A single task writes, in order, with one sync for all that has queued up. A purge rewrites the file.
+
+use std::collections::VecDeque;
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::sync::Arc;
+
+use host::{Disk, File, Host};
+use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
+use openraft::entry::RaftEntry;
+use openraft::type_config::TypeConfigExt;
+use openraft::type_config::alias::MembershipOf;
+use openraft::{EntryPayload, RaftLogReader};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{OwnedMutexGuard, mpsc, oneshot};
+
+use super::image::Image;
+use super::{Entry, LogId, Types, Vote};
+use crate::files;
+use crate::node::Node;
+
+const FILE: &str = "log";
+const MOST_QUEUED: usize = 256;
+
+#[derive(Serialize, Deserialize)]
+enum Record {
+    Vote(Vote),
+    Entry(Entry),
+    /// Drops the entries from this index on.
+    Truncate(u64),
+}
+
+pub(super) fn load(disk: &dyn Disk) -> io::Result<(Option<Vote>, Vec<Entry>)> {
+    let (mut vote, mut entries) = (None, Vec::<Entry>::new());
+    for record in files::read(disk, FILE)? {
+        match record {
+            Record::Vote(newer) => vote = Some(newer),
+            Record::Truncate(index) => entries.retain(|entry| entry.log_id.index < index),
+            Record::Entry(entry) if entries.last().is_none_or(|it| it.log_id.index + 1 == entry.log_id.index) => {
+                entries.push(entry);
+            }
+            Record::Entry(_) => break,
+        }
+    }
+    Ok((vote, entries))
+}
+
+struct Contents {
+    vote: Vote,
+    purged: LogId,
+    entries: VecDeque<Entry>,
+    /// The indexes of the membership entries among them.
+    memberships: Vec<u64>,
+    /// The size of all entries since the start.
+    written: u64,
+}
+
+impl Contents {
+    fn push(&mut self, entry: Entry) {
+        assert_eq!(entry.log_id.index, self.last().index + 1, "the log has no gaps");
+        self.written += 64;
+        match &entry.payload {
+            EntryPayload::Membership(_) => self.memberships.push(entry.log_id.index),
+            EntryPayload::Normal(batch) => self.written += batch.0.len() as u64,
+            EntryPayload::Blank => {}
+        }
+        self.entries.push_back(entry);
+    }
+
+    fn last(&self) -> LogId {
+        self.entries.back().map_or(self.purged, |entry| entry.log_id)
+    }
+
+    /// How many of the entries are below `index`.
+    fn below(&self, index: u64) -> usize {
+        self.entries.partition_point(|entry| entry.log_id.index < index)
+    }
+
+    fn records(&self) -> Vec<Record> {
+        [Record::Vote(self.vote)].into_iter().chain(self.entries.iter().cloned().map(Record::Entry)).collect()
+    }
+}
+
+struct Write {
+    records: Vec<Record>,
+    /// Whether these replace the whole file.
+    afresh: bool,
+    done: IOFlushed<Types>,
+}
+
+#[derive(Clone)]
+pub(super) struct Log {
+    contents: Arc<Mutex<Contents>>,
+    writes: mpsc::Sender<Write>,
+    /// Ends the writer, which other clones would keep alive.
+    close: Arc<Mutex<Option<oneshot::Sender<()>>>>,
+}
+
+impl Log {
+    /// Makes the disk hold `image`. The checkpoint goes first: should the power fail in between, the old log
+    /// still continues it, or else was behind it.
+    pub async fn create(node: &Node, image: &Image) -> io::Result<Log> {
+        let (vote, purged) = (image.vote, image.checkpoint.last);
+        let mut contents = Contents { vote, purged, entries: VecDeque::new(), memberships: Vec::new(), written: 0 };
+        image.entries.iter().for_each(|entry| contents.push(entry.clone()));
+        let files = node.seat.files.clone().lock_owned().await;
+        let (disk, checkpoint, records) = (node.host.disk().clone(), image.checkpoint.clone(), contents.records());
+        let create = move || checkpoint.save(&*disk).and_then(|_| files::replace(&*disk, FILE, records));
+        let file = node.host.blocking(create).await?;
+        let ((writes, queued), (close, closed)) = (mpsc::channel(MOST_QUEUED), oneshot::channel());
+        node.spawn(write_all(node.host.clone(), file, queued, closed, files));
+        Ok(Log { contents: Arc::new(Mutex::new(contents)), writes, close: Arc::new(Mutex::new(Some(close))) })
+    }
+
+    pub fn close(&self) {
+        self.close.lock().take();
+    }
+
+    pub fn contents(&self) -> (Vote, Vec<Entry>) {
+        let contents = self.contents.lock();
+        (contents.vote, contents.entries.iter().cloned().collect())
+    }
+
+    pub fn has(&self, id: LogId) -> bool {
+        let contents = self.contents.lock();
+        contents.entries.get(contents.below(id.index)).is_some_and(|entry| entry.log_id == id)
+    }
+
+    pub fn last_membership_index(&self) -> Option<u64> {
+        self.contents.lock().memberships.last().copied()
+    }
+
+    pub fn last_membership(&self) -> Option<MembershipOf<Types>> {
+        let contents = self.contents.lock();
+        contents.entries[contents.below(*contents.memberships.last()?)].get_membership()
+    }
+
+    pub fn position(&self) -> (Vote, LogId) {
+        let contents = self.contents.lock();
+        (contents.vote, contents.last())
+    }
+
+    pub fn bytes_written(&self) -> u64 {
+        self.contents.lock().written
+    }
+
+    async fn write(&self, records: Vec<Record>, afresh: bool, done: IOFlushed<Types>) -> io::Result<()> {
+        self.writes.send(Write { records, afresh, done }).await.map_err(|_| io::Error::other("the log is closed"))
+    }
+}
+
+/// Ends at the first error, after which the file's contents are unknown.
+async fn write_all(
+    host: Host,
+    mut file: Arc<dyn File>,
+    mut queued: mpsc::Receiver<Write>,
+    mut closed: oneshot::Receiver<()>,
+    _files: OwnedMutexGuard<()>,
+) {
+    loop {
+        let mut writes = Vec::new();
+        tokio::select! {
+            biased;
+            _ = &mut closed => return,
+            _ = queued.recv_many(&mut writes, MOST_QUEUED) => {}
+        }
+        let fresh = writes.iter().rposition(|write| write.afresh);
+        let records: Vec<_> = writes[fresh.unwrap_or(0)..].iter_mut().flat_map(|it| it.records.drain(..)).collect();
+        let (disk, old) = (host.disk().clone(), file.clone());
+        let written = host.blocking(move || {
+            if fresh.is_some() {
+                return files::replace(&*disk, FILE, records);
+            }
+            let mut bytes = Vec::new();
+            records.iter().for_each(|record| files::push_record(&mut bytes, record));
+            old.write_at(&bytes, old.len()?)?;
+            old.sync().map(|()| old)
+        });
+        let written = written.await;
+        for write in writes {
+            write.done.io_completed(written.as_ref().map(drop).map_err(|it| io::Error::other(it.to_string())));
+        }
+        let Ok(written) = written else { return };
+        file = written;
+    }
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let contents = self.contents.lock();
+        let first = match range.start_bound() {
+            std::ops::Bound::Included(&index) => contents.below(index),
+            std::ops::Bound::Excluded(&index) => contents.below(index + 1),
+            std::ops::Bound::Unbounded => 0,
+        };
+        Ok(contents.entries.range(first..).take_while(|entry| range.contains(&entry.log_id.index)).cloned().collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(Some(self.contents.lock().vote))
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Log;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let contents = self.contents.lock();
+        Ok(LogState { last_purged_log_id: Some(contents.purged), last_log_id: Some(contents.last()) })
+    }
+
+    async fn get_log_reader(&mut self) -> Log {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.contents.lock().vote = *vote;
+        let (done, saved) = Types::oneshot();
+        self.write(vec![Record::Vote(*vote)], false, IOFlushed::signal(done)).await?;
+        saved.await.map_err(io::Error::other)?
+    }
+
+    async fn append<I>(&mut self, entries: I, done: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let entries = entries.into_iter().inspect(|entry| self.contents.lock().push(entry.clone()));
+        let records = entries.map(Record::Entry).collect();
+        self.write(records, false, done).await
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        let first = last.map_or(0, |last| last.index + 1);
+        {
+            let mut contents = self.contents.lock();
+            let kept = contents.below(first);
+            contents.entries.truncate(kept);
+            contents.memberships.retain(|&index| index < first);
+        }
+        self.write(vec![Record::Truncate(first)], false, IOFlushed::noop()).await
+    }
+
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        let records = {
+            let mut contents = self.contents.lock();
+            let gone = contents.below(last.index + 1);
+            contents.entries.drain(..gone);
+            contents.memberships.retain(|&index| index > last.index);
+            contents.purged = last;
+            contents.records()
+        };
+        self.write(records, true, IOFlushed::noop()).await
+    }
+}

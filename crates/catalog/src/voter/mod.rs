@@ -1,0 +1,211 @@
+//! A peer's part in Raft, which is openraft's. Ours are the storage, the transport, the choice of voters,
+//! and the rule that keeps a voter that has lost its memory from breaking Raft's assumptions (`rejoin`).
+
+mod image;
+mod log;
+#[cfg(test)]
+mod model;
+mod overrule;
+mod rejoin;
+mod replica;
+mod seat;
+mod steward;
+mod survey;
+mod transport;
+
+use std::fmt;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use layout::Snapshot;
+use net::PeerId;
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::AppendEntriesRequest;
+use openraft::type_config::alias;
+use openraft::{Instant, SnapshotPolicy};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, mpsc};
+use tokio_util::sync::CancellationToken;
+
+use self::image::Image;
+use self::log::Log;
+pub use self::overrule::{OverruleError, Overruled};
+use self::replica::{Machine, Replica};
+pub(crate) use self::seat::Seat;
+use self::transport::Transport;
+use crate::command::{Proposal, Verdict};
+use crate::node::{Node, within};
+use crate::propose::{MOST_IN_BATCH, Pending, Queue};
+use crate::{VOTERS, files};
+
+openraft::declare_raft_types!(pub(crate) Types: D = Batch, R = Vec<Verdict>, NodeId = u32);
+
+pub(crate) type LogId = alias::LogIdOf<Types>;
+type Vote = alias::VoteOf<Types>;
+type Entry = alias::EntryOf<Types>;
+type Membership = alias::StoredMembershipOf<Types>;
+type Raft = openraft::Raft<Types, Machine>;
+
+const HEARTBEAT_MS: u64 = 200;
+/// openraft waits for a lease and then for a timeout, so an election starts after twice this much silence.
+const ELECTION_MS: std::ops::Range<u64> = 550..850;
+/// The least time between entries in a cluster of one cell. Each entry reaches every peer.
+const PACE: Duration = Duration::from_millis(5);
+const ENTRIES_IN_FLIGHT: usize = 8;
+const WRITE_LIMIT: Duration = Duration::from_secs(2);
+
+/// The proposals of one entry, encoded once for the log and all followers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Batch(Bytes);
+
+impl Batch {
+    fn of(proposals: &[Proposal]) -> Batch {
+        Batch(files::encode(&proposals).into())
+    }
+}
+
+impl fmt::Display for Batch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} bytes of proposals", self.0.len())
+    }
+}
+
+/// A running member of the Raft group: a voter, or a learner about to become one.
+pub(crate) struct Voter {
+    pub replica: Arc<Replica>,
+    /// Proposals that wait for the next entry, if this is the leader.
+    pub inbox: Queue,
+    me: PeerId,
+    raft: Raft,
+    log: Log,
+    machine: Machine,
+    /// The highest mark that it has been told (see `latest`). `None` until it knows that it has missed none.
+    told: Mutex<Option<LogId>>,
+    stop: CancellationToken,
+}
+
+impl Voter {
+    /// `image` must be one that `rejoin` allows.
+    async fn start(node: &Arc<Node>, image: Image) -> io::Result<Arc<Voter>> {
+        let stop = node.stop.child_token();
+        let log = Log::create(node, &image).await?;
+        let replica = Replica::new(image.checkpoint);
+        let machine = Machine::new(node.clone(), replica.clone());
+        // The timeout is drawn here, once, because openraft's own randomness cannot be replayed.
+        let timeout = ELECTION_MS.start + node.host.random() % (ELECTION_MS.end - ELECTION_MS.start);
+        let config = openraft::Config {
+            heartbeat_interval: HEARTBEAT_MS,
+            election_timeout_min: timeout,
+            election_timeout_max: timeout + 1,
+            // A voter that wakes from a pause must not depose a leader that the rest are content with.
+            enable_pre_vote: Some(true),
+            enable_leader_restore: Some(false),
+            allow_log_reversion: Some(true),
+            snapshot_policy: SnapshotPolicy::Never,
+            max_in_snapshot_log_to_keep: 512,
+            max_payload_entries: 64,
+            install_snapshot_timeout: 60_000,
+            backoff: Some("20ms 40ms ...200ms".into()),
+            ..Default::default()
+        };
+        let config = Arc::new(config.validate().map_err(io::Error::other)?);
+        let raft = Raft::new(node.me().0, config, Transport(node.clone()), log.clone(), machine.clone()).await;
+        let (raft, (inbox, waiting)) = (raft.map_err(io::Error::other)?, Queue::new());
+        let voter = Arc::new(Voter { replica, inbox, me: node.me(), raft, log, machine, told: Mutex::default(), stop });
+        voter.spawn(voter.clone().batch(node.clone(), waiting));
+        voter.spawn(voter.clone().tend(node.clone()));
+        let ending = voter.clone();
+        tokio::spawn(async move {
+            ending.stop.cancelled().await;
+            ending.end().await;
+        });
+        Ok(voter)
+    }
+
+    /// Returns once it has left its files alone.
+    async fn end(&self) {
+        self.stop.cancel();
+        let _ = self.raft.shutdown().await;
+        self.machine.quiet().await;
+        self.log.close();
+    }
+
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(host::vital(self.stop.clone().run_until_cancelled_owned(task)));
+    }
+
+    pub fn leader(&self) -> Option<PeerId> {
+        self.raft.server_metrics().borrow_watched().current_leader.map(PeerId)
+    }
+
+    pub fn leads(&self) -> bool {
+        self.raft.is_leader()
+    }
+
+    /// Whether it has lately heard from a leader, or as one from a majority.
+    pub fn is_in_touch(&self) -> bool {
+        let metrics = self.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let heard = metrics.last_quorum_acked.into_iter().chain(metrics.last_leader_contact);
+        heard.into_iter().any(|when| when.elapsed() < Duration::from_millis(2 * ELECTION_MS.end))
+    }
+
+    /// `None` if this voter's word does not count for that roster.
+    pub fn raise_mark(&self, roster: u64, at_least: Option<LogId>) -> Option<LogId> {
+        let mut told = self.told.lock();
+        let (applied, settled) = self.replica.progress();
+        let mark = told.as_mut()?;
+        *mark = (*mark).max(applied).max(at_least.unwrap_or(applied));
+        (settled == Some(roster) && self.log.last_membership_index() <= Some(roster)).then_some(*mark)
+    }
+
+    /// Passes on the leader's notice that `mark` is committed, for a leader that froze before it could.
+    pub async fn learn_of_commit(&self, mark: LogId) {
+        let leader = mark.leader_id;
+        if leader.node_id != self.me.0 && self.replica.progress().0 < mark && self.log.has(mark) {
+            let vote = Vote::new_committed(leader.term, leader.node_id);
+            let (prev_log_id, leader_commit) = (Some(mark), Some(mark));
+            let notice = AppendEntriesRequest { vote, prev_log_id, entries: Vec::new(), leader_commit };
+            let _ = self.raft.append_entries(notice).await;
+        }
+    }
+
+    /// Commits a new entry, if this is the leader of a majority.
+    async fn write(&self, proposals: &[Proposal]) -> Option<(LogId, Vec<Verdict>)> {
+        let written = within(WRITE_LIMIT, self.raft.client_write(Batch::of(proposals))).await.ok()?.ok()?;
+        Some((written.log_id, written.data))
+    }
+
+    async fn batch(self: Arc<Self>, node: Arc<Node>, mut waiting: mpsc::Receiver<Pending>) {
+        let turns = Arc::new(Semaphore::new(ENTRIES_IN_FLIGHT));
+        while let Ok(turn) = turns.clone().acquire_owned().await {
+            let (voter, node, mut batch) = (self.clone(), node.clone(), Vec::new());
+            waiting.recv_many(&mut batch, 2 * MOST_IN_BATCH).await;
+            let full = batch.len() == 2 * MOST_IN_BATCH;
+            self.spawn(async move {
+                voter.commit(&node, batch).await;
+                drop(turn);
+            });
+            if !full {
+                let cells = self.replica.read(|state| state.common.cells.len());
+                tokio::time::sleep(PACE * cells.isqrt().max(1) as u32).await;
+            }
+        }
+    }
+
+    async fn commit(&self, node: &Node, batch: Vec<Pending>) -> Option<()> {
+        // After an overrule there are fewer voters for a moment, and a commit would not survive 4 losses.
+        node.roster().filter(|roster| roster.voters.len() >= VOTERS)?;
+        let wanted = batch.into_iter().filter(|pending| !pending.reply.is_closed());
+        let (proposals, replies): (Vec<_>, Vec<_>) = wanted.map(|it| (it.proposal, it.reply)).unzip();
+        let (mark, verdicts) = self.write(&proposals).await?;
+        within(WRITE_LIMIT, node.spread_mark(mark)).await.ok()?;
+        for (reply, verdict) in replies.into_iter().zip(verdicts) {
+            let _ = reply.send((Snapshot(mark.index), verdict));
+        }
+        Some(())
+    }
+}

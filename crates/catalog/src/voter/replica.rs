@@ -1,0 +1,163 @@
+//! A voter's copy of the state, as Raft applies the log to it and as the feed reads it.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use futures::{Stream, TryStreamExt};
+use layout::Snapshot;
+use openraft::RaftSnapshotBuilder;
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::image::Checkpoint;
+use super::{LogId, Membership, Types};
+use crate::feed::{History, Update};
+use crate::node::Node;
+use crate::state::State;
+use crate::{CellId, View};
+
+/// Some 15 s of all cells' commits at Larchmont's rate.
+const HISTORY: usize = 1 << 15;
+
+pub(crate) struct Replica {
+    applied: Mutex<(Checkpoint, History)>,
+    snapshot: watch::Sender<Snapshot>,
+    /// The size of the last checkpoint saved.
+    pub(super) saved_bytes: AtomicU64,
+}
+
+impl Replica {
+    pub(super) fn new(checkpoint: Checkpoint) -> Arc<Replica> {
+        let snapshot = checkpoint.state.snapshot;
+        Arc::new(Replica {
+            applied: Mutex::new((checkpoint, History::after(snapshot))),
+            snapshot: watch::Sender::new(snapshot),
+            saved_bytes: AtomicU64::new(0),
+        })
+    }
+
+    pub async fn reaches(&self, snapshot: Snapshot) -> &Replica {
+        let _ = self.snapshot.subscribe().wait_for(|&applied| applied >= snapshot).await;
+        self
+    }
+
+    pub fn view(&self, cell: CellId) -> View {
+        self.read(|state| state.view(cell))
+    }
+
+    pub fn update(&self, cell: CellId, since: Snapshot) -> Update {
+        let (Checkpoint { state, .. }, history) = &*self.applied.lock();
+        history.update(cell, since, state.snapshot).unwrap_or_else(|| Update::Whole(state.view(cell)))
+    }
+
+    pub(super) fn read<T>(&self, read: impl FnOnce(&State) -> T) -> T {
+        read(&self.applied.lock().0.state)
+    }
+
+    pub(super) fn checkpoint(&self) -> Checkpoint {
+        self.applied.lock().0.clone()
+    }
+
+    /// The last entry applied, and the index of the membership unless that is half-way through a change.
+    pub(super) fn progress(&self) -> (LogId, Option<u64>) {
+        let (Checkpoint { last, membership, .. }, _) = &*self.applied.lock();
+        (*last, membership.log_id().filter(|_| membership.get_joint_config().len() == 1).map(|id| id.index))
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Machine {
+    node: Arc<Node>,
+    replica: Arc<Replica>,
+    /// What the disk holds. Locked while it is replaced.
+    saved: Arc<tokio::sync::Mutex<Checkpoint>>,
+}
+
+impl Machine {
+    pub(super) fn new(node: Arc<Node>, replica: Arc<Replica>) -> Machine {
+        let checkpoint = replica.checkpoint();
+        node.hear(checkpoint.roster());
+        Machine { node, replica, saved: Arc::new(checkpoint.into()) }
+    }
+
+    async fn save(&self, checkpoint: Checkpoint) -> io::Result<()> {
+        let mut saved = self.saved.lock().await;
+        if checkpoint.last > saved.last {
+            let (disk, copy) = (self.node.host.disk().clone(), checkpoint.clone());
+            let bytes = self.node.host.blocking(move || copy.save(&*disk)).await?;
+            self.replica.saved_bytes.store(bytes, Relaxed);
+            *saved = checkpoint;
+        }
+        Ok(())
+    }
+
+    /// Waits until no checkpoint is being written.
+    pub(super) async fn quiet(&self) {
+        drop(self.saved.lock().await);
+    }
+}
+
+pub(super) fn for_raft(checkpoint: Checkpoint) -> SnapshotOf<Types, Checkpoint> {
+    let (last_log_id, last_membership) = (Some(checkpoint.last), checkpoint.membership.clone());
+    openraft::storage::Snapshot { meta: SnapshotMetaOf::<Types> { last_log_id, last_membership }, snapshot: checkpoint }
+}
+
+impl RaftSnapshotBuilder<Types> for Machine {
+    type SnapshotData = Checkpoint;
+
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Checkpoint>> {
+        let checkpoint = self.replica.checkpoint();
+        self.save(checkpoint.clone()).await?;
+        Ok(for_raft(checkpoint))
+    }
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Checkpoint;
+    type SnapshotBuilder = Machine;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, Membership)> {
+        let Checkpoint { last, membership, .. } = self.replica.checkpoint();
+        Ok((Some(last), membership))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let (checkpoint, history) = &mut *self.replica.applied.lock();
+            let verdicts = checkpoint.apply(entry)?;
+            let snapshot = checkpoint.state.snapshot;
+            checkpoint.state.take_changes().into_iter().for_each(|it| history.push(snapshot, it, HISTORY));
+            if *checkpoint.membership.log_id() == Some(checkpoint.last) {
+                self.node.hear(checkpoint.roster());
+            }
+            self.replica.snapshot.send_replace(snapshot);
+            if let Some(responder) = responder {
+                responder.send(verdicts);
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Machine {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, _: &SnapshotMetaOf<Types>, checkpoint: Checkpoint) -> io::Result<()> {
+        self.save(checkpoint.clone()).await?;
+        self.node.hear(checkpoint.roster());
+        let snapshot = checkpoint.state.snapshot;
+        *self.replica.applied.lock() = (checkpoint, History::after(snapshot));
+        self.replica.snapshot.send_replace(snapshot);
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Checkpoint>>> {
+        Ok(Some(for_raft(self.saved.lock().await.clone())))
+    }
+}

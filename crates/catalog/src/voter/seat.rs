@@ -1,0 +1,186 @@
+//! Taking a seat in Raft when the roster names this peer, and leaving it when the roster no longer does.
+//!
+//! A peer that has left keeps its files: after a blackout they help to show that somebody's disk is old.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::impls::leader_id_adv::LeaderId;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep};
+
+use super::image::{Checkpoint, Image, Parcels};
+use super::rejoin::Permit;
+use super::survey::{Ledger, Survey};
+use super::{LogId, Voter, transport};
+use crate::node::{Node, RETRY};
+use crate::roster::ClusterId;
+use crate::state::State;
+use crate::{Settings, VOTERS};
+
+const WARN_EVERY: Duration = Duration::from_secs(10);
+const AFTER_DISK_ERROR: Duration = Duration::from_secs(2);
+
+pub(crate) struct Seat {
+    pub voter: watch::Sender<Option<Arc<Voter>>>,
+    /// Whether it runs Raft and its marks count.
+    ready: watch::Sender<bool>,
+    /// How far the log on disk goes, while Raft is not running.
+    pub(super) stored: Mutex<Option<Ledger>>,
+    /// Held by whoever writes the log, or reads it from disk.
+    pub(super) files: Arc<tokio::sync::Mutex<()>>,
+    pub(super) parcels: Parcels,
+    /// The founder and the operator start Raft from an image of their own making.
+    pub(super) orders: mpsc::Sender<Image>,
+}
+
+impl Seat {
+    pub fn new() -> (Seat, mpsc::Receiver<Image>) {
+        let (orders, received) = mpsc::channel(1);
+        let (voter, ready, stored, files, parcels) = Default::default();
+        (Seat { voter, ready, stored, files, parcels, orders }, received)
+    }
+}
+
+impl Node {
+    pub async fn start_seat(self: &Arc<Self>, orders: mpsc::Receiver<Image>) -> io::Result<()> {
+        if let Some(image) = self.own_image().await? {
+            self.hear(image.checkpoint.roster());
+            *self.seat.stored.lock() = Some(image.ledger());
+        }
+        let node = self.clone();
+        self.net.serve(move |_, Survey| std::future::ready(node.standing()));
+        self.serve(Node::answer_fetch);
+        self.serve(Node::answer_barrier);
+        transport::serve(self);
+        self.spawn(self.clone().keep_seat(orders));
+        Ok(())
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.roster().is_some_and(|roster| roster.members.contains_key(&self.me()))
+    }
+
+    /// A returning voter answers no client until it votes again. So whoever sees it answer may take another
+    /// peer down. One that stays out, say for a failing disk, is replaced and then answers.
+    pub async fn caught_up(&self) {
+        let (mut rosters, mut ready) = (self.roster.subscribe(), self.seat.ready.subscribe());
+        while self.known_roster().await.voters.contains(&self.me()) && !*ready.borrow_and_update() {
+            tokio::select! {
+                _ = rosters.changed() => {}
+                _ = ready.changed() => {}
+            }
+        }
+    }
+
+    /// Founds the cluster if every seed says that it knows of none. A founder whose disk was emptied hears
+    /// of the cluster from any seed that kept its own, and founds nothing while one of them is silent.
+    pub async fn found_if_none(&self) {
+        let heard = self.survey(self.seeds()).await;
+        if !self.seeds().all(|seed| heard.get(&seed).is_some_and(|standing| standing.roster.is_none())) {
+            return;
+        }
+        let mut seen = BTreeMap::<&str, usize>::new();
+        let mut seeds: Vec<_> = self.config.seeds.iter().collect();
+        seeds.sort_by_cached_key(|(seed, _)| *seen.entry(&heard[seed].domain).and_modify(|n| *n += 1).or_default());
+        let voters = seeds.into_iter().take(VOTERS).cloned().collect();
+        let expected_peers = self.config.settings.expected_peers.max(heard.len() as u32);
+        let state = State::new(ClusterId(self.host.random()), Settings { expected_peers, ..self.config.settings });
+        let last = LogId::new(LeaderId { term: 0, node_id: self.me().0 }, 0);
+        tracing::info!(?voters, "founding the cluster");
+        if self.seat.orders.send(Image::new(None, Checkpoint::first(last, voters, state), Vec::new())).await.is_ok() {
+            self.known_roster().await;
+        }
+    }
+
+    async fn keep_seat(self: Arc<Self>, mut orders: mpsc::Receiver<Image>) {
+        let mut ordered = None;
+        loop {
+            let permit = match ordered.take() {
+                Some(image) => Permit { image, barrier: None },
+                None => tokio::select! {
+                    permit = self.await_permit() => permit,
+                    Some(image) = orders.recv() => Permit { image, barrier: None },
+                },
+            };
+            let voter = match Voter::start(&self, permit.image.clone()).await {
+                Ok(voter) => voter,
+                Err(error) => {
+                    tracing::error!(%error, "cannot store the catalog's log");
+                    ordered = self.roster().is_none().then_some(permit.image);
+                    sleep(AFTER_DISK_ERROR).await;
+                    continue;
+                }
+            };
+            tracing::info!(last = %permit.image.last(), through_leader = permit.barrier.is_some(), "running Raft");
+            drop(permit.image);
+            self.seat.voter.send_replace(Some(voter.clone()));
+            tokio::select! {
+                () = self.sit(&voter, permit.barrier) => {}
+                image = orders.recv() => ordered = image,
+            }
+            voter.end().await;
+            *self.seat.stored.lock() = Some(voter.image().ledger());
+            self.seat.ready.send_replace(false);
+            self.seat.voter.send_replace(None);
+        }
+    }
+
+    async fn await_permit(&self) -> Permit {
+        let (mut rosters, mut warned, mut pause) = (self.roster.subscribe(), Instant::now(), RETRY / 2);
+        loop {
+            while !self.is_member() {
+                let _ = rosters.changed().await;
+                (warned, pause) = (Instant::now(), RETRY / 2);
+            }
+            match self.rejoin().await {
+                Ok(Some(permit)) => return permit,
+                Ok(None) => {}
+                Err(doubt) if warned.elapsed() > WARN_EVERY => {
+                    warned = Instant::now();
+                    tracing::warn!("the catalog has no leader, and {doubt}; if that is for good, run `shardcount recover`");
+                }
+                Err(_) => self.look_for_voters().await,
+            }
+            sleep(pause).await;
+            pause = (pause * 3 / 2).min(4 * RETRY);
+        }
+    }
+
+    /// Returns once the seat is lost.
+    async fn sit(&self, voter: &Voter, barrier: Option<LogId>) {
+        let mut rosters = self.roster.subscribe();
+        let mut metrics = voter.raft.metrics();
+        let get_ready = async {
+            *voter.told.lock() = Some(match barrier {
+                Some(barrier) => barrier,
+                None => self.await_barrier(voter).await,
+            });
+            self.seat.ready.send_replace(true);
+            std::future::pending().await
+        };
+        let failed = async {
+            while metrics.borrow_watched().running_state.is_ok() && metrics.changed().await.is_ok() {}
+        };
+        tokio::select! {
+            _ = rosters.wait_for(|it| it.as_ref().is_some_and(|it| !it.members.contains_key(&self.me()))) => {}
+            () = failed => tracing::error!(state = ?voter.raft.metrics().borrow_watched().running_state, "Raft stopped"),
+            () = get_ready => {}
+        }
+    }
+
+    async fn await_barrier(&self, voter: &Voter) -> LogId {
+        loop {
+            if let Some(leader) = voter.leader()
+                && let Some(barrier) = self.barrier(leader).await
+            {
+                return barrier;
+            }
+            sleep(RETRY).await;
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Asking peers what they remember, and what may be concluded from that when there is no leader.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use net::{PeerId, Request};
+use openraft::type_config::alias::MembershipOf;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::{LogId, Types, Vote, Voter};
+use crate::node::{Node, within};
+use crate::roster::Roster;
+
+const SURVEY_LIMIT: Duration = Duration::from_secs(2);
+/// Longer than a busy machine keeps a peer waiting, as a rule.
+const STALL_GRACE: Duration = Duration::from_millis(250);
+
+/// The one request that is answered outside any cluster.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Survey;
+
+impl Request for Survey {
+    type Reply = Standing;
+    const NAME: &'static str = "catalog.survey";
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub domain: String,
+    /// `None` if it knows of no cluster.
+    pub roster: Option<Arc<Roster>>,
+    pub ledger: Option<Ledger>,
+    pub leads: bool,
+}
+
+/// How far a peer's log goes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    pub vote: Vote,
+    pub last: LogId,
+    /// The voters by the log's last membership, committed or not: two sets during a change.
+    pub voters: Vec<BTreeSet<PeerId>>,
+}
+
+impl Ledger {
+    pub(super) fn new(vote: Vote, last: LogId, membership: &MembershipOf<Types>) -> Ledger {
+        let voters = membership.get_joint_config().iter().map(|set| set.iter().copied().map(PeerId).collect());
+        Ledger { vote, last, voters: voters.collect() }
+    }
+}
+
+pub(crate) type Heard = BTreeMap<PeerId, Standing>;
+
+/// Why the best log heard of may lack a committed entry.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum Doubt {
+    #[error("no peer that answers has a log")]
+    NoLog,
+    #[error("the best log is older than a known list of voters")]
+    Outdated,
+    #[error("voter {0} does not answer, and may be the only one to know of a commit")]
+    Silent(PeerId),
+    #[error("a majority of the voters have lost their logs")]
+    Emptied,
+}
+
+/// The peer with the most advanced log, that log, and the highest vote that anyone has cast.
+pub(super) fn best(heard: &Heard) -> Option<(PeerId, &Ledger, Vote)> {
+    let ledgers = || heard.iter().filter_map(|(&peer, standing)| Some((peer, standing.ledger.as_ref()?)));
+    let (peer, ledger) = ledgers().max_by_key(|(_, ledger)| ledger.last)?;
+    let vote = ledgers().map(|(_, ledger)| ledger.vote).max_by_key(|vote| (vote.leader_id, vote.committed))?;
+    Some((peer, ledger, vote))
+}
+
+/// [`best`], if it is sure to hold every committed entry.
+///
+/// A committed entry was on 5 of 9 disks, and 4 of those may have gone back without a trace. The fifth may be
+/// any voter's, so all must answer. If the voters have changed since the best log, that change was itself such
+/// an entry.
+pub(super) fn surely_best(heard: &Heard) -> Result<(PeerId, &Ledger, Vote), Doubt> {
+    let (peer, ledger, vote) = best(heard).ok_or(Doubt::NoLog)?;
+    if heard.values().flat_map(|standing| &standing.roster).any(|roster| roster.index > ledger.last.index) {
+        return Err(Doubt::Outdated);
+    }
+    for voters in &ledger.voters {
+        if let Some(&silent) = voters.iter().find(|voter| !heard.contains_key(voter)) {
+            return Err(Doubt::Silent(silent));
+        }
+        let empty = voters.iter().filter(|voter| heard[voter].ledger.is_none()).count();
+        // At the founding only the founder has a log, and nothing has been committed.
+        if empty > (voters.len() - 1) / 2 && ledger.last.index > 0 {
+            return Err(Doubt::Emptied);
+        }
+    }
+    Ok((peer, ledger, vote))
+}
+
+impl Voter {
+    fn ledger(&self) -> Ledger {
+        let (vote, last) = self.log.position();
+        Ledger::new(vote, last, self.log.last_membership().as_ref().unwrap_or(self.replica.checkpoint().membership.membership()))
+    }
+}
+
+impl Node {
+    pub(super) fn standing(&self) -> Standing {
+        let voter = self.voter();
+        Standing {
+            domain: self.config.domain.clone(),
+            roster: self.roster(),
+            leads: voter.as_ref().is_some_and(|voter| voter.leads()),
+            ledger: voter.map(|voter| voter.ledger()).or_else(|| self.seat.stored.lock().clone()),
+        }
+    }
+
+    /// Asks all at once, and takes any newer roster. Peers of another cluster count as silent.
+    pub async fn survey(&self, peers: impl IntoIterator<Item = PeerId>) -> Heard {
+        let ask = |peer| async move {
+            let standing = tokio::select! {
+                reply = within(SURVEY_LIMIT, self.net.call(peer, Survey)) => reply.ok()?.ok()?,
+                () = self.stays_stalled(peer) => return None,
+            };
+            standing.roster.iter().for_each(|roster| self.hear(roster.clone()));
+            let ours = self.roster().map(|roster| roster.cluster);
+            standing.roster.as_ref().is_none_or(|theirs| Some(theirs.cluster) == ours).then_some((peer, standing))
+        };
+        let peers: BTreeSet<PeerId> = peers.into_iter().collect();
+        join_all(peers.into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    /// Resolves once `peer` is frozen rather than slow, for calls that are costly to start again.
+    pub(super) async fn stays_stalled(&self, peer: PeerId) {
+        loop {
+            self.net.stalled(peer).await;
+            sleep(STALL_GRACE).await;
+            if !self.is_healthy(peer) {
+                return;
+            }
+        }
+    }
+}
