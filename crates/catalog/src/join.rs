@@ -87,7 +87,9 @@ impl Node {
     async fn announce(&self) -> bool {
         let (address, domain) = (self.net.address().to_owned(), self.config.domain.clone());
         let command = Command::Join { peer: self.me(), address, domain };
-        let Ok(receipt) = self.outbox.send(Proposal { id: 0, born: Snapshot(0), command }) else { return false };
+        let Ok(receipt) = self.outbox.send(Proposal { id: 0, born: Snapshot(0), command }) else {
+            return false;
+        };
         let locate = async {
             let informed = || [self.by_health(self.seeds()), self.voters_by_health()].concat();
             let place = self.hedged(informed, Duration::from_secs(1), Locate).await;

@@ -50,7 +50,10 @@ impl Node {
     /// Takes `roster` if it is news.
     pub fn hear(&self, roster: Arc<Roster>) {
         self.roster.send_if_modified(|known| {
-            if known.as_ref().is_some_and(|known| known.cluster != roster.cluster || known.index >= roster.index) {
+            if known
+                .as_ref()
+                .is_some_and(|known| known.cluster != roster.cluster || known.index >= roster.index)
+            {
                 return false;
             }
             roster.members.iter().for_each(|(&peer, address)| self.net.learn(peer, address));

@@ -1,6 +1,7 @@
 //! The latest changes, kept for those who follow.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use layout::Snapshot;
 use serde::{Deserialize, Serialize};
@@ -12,8 +13,12 @@ use crate::{CellId, View};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Update {
     /// Every change of one cell after `since`, up to and with `to`.
-    Changes { since: Snapshot, to: Snapshot, changes: Vec<(Snapshot, Change)> },
-    Whole(View),
+    Changes {
+        since: Snapshot,
+        to: Snapshot,
+        changes: Vec<(Snapshot, Change)>,
+    },
+    Whole(Arc<View>),
 }
 
 #[derive(Default)]

@@ -88,18 +88,19 @@ impl Feed {
             }
             Update::Changes { since, to, changes } if since <= old.snapshot && old.snapshot < to => {
                 let mut view = View { snapshot: to, ..View::clone(&old) };
-                for (snapshot, change) in changes.into_iter().filter(|&(snapshot, _)| snapshot > old.snapshot) {
+                for (snapshot, change) in changes.into_iter().filter(|&(snapshot, _)| snapshot > old.snapshot)
+                {
                     if let Change::Common(CommonChange::Peer(peer)) = &change {
                         net.learn(peer.id, &peer.address);
                     }
                     view.apply(&change);
                     history.push(snapshot, change, HISTORY);
                 }
-                view
+                Arc::new(view)
             }
             _ => return,
         };
-        self.view.send_replace(Arc::new(view));
+        self.view.send_replace(view);
     }
 }
 

@@ -41,7 +41,8 @@ impl Node {
             let cell = self.feed.cell().await;
             loop {
                 let view = self.feed.view();
-                let hint = hint.filter(|&id| id != self.me() && view.peer(id).is_some_and(|it| it.cell == cell));
+                let hint =
+                    hint.filter(|&id| id != self.me() && view.peer(id).is_some_and(|it| it.cell == cell));
                 let sources = || {
                     let own = self.voter().map(|_| self.me());
                     own.into_iter().chain(hint).chain(self.voters_by_health()).collect()
@@ -61,7 +62,7 @@ impl Node {
     pub async fn fetch_view(&self, cell: CellId, until: Snapshot) -> Option<Arc<View>> {
         let pull = Pull { cell, since: Snapshot(0), until, urgent: true };
         match self.hedged(|| self.voters_by_health(), 20 * HEDGE, pull).await {
-            Update::Whole(view) => Some(Arc::new(view)),
+            Update::Whole(view) => Some(view),
             Update::Changes { .. } => None,
         }
     }
@@ -110,6 +111,6 @@ impl Node {
         self.feed.reaches(until).await;
         let history = self.feed.history.lock();
         let view = self.feed.view();
-        Some(history.update(cell, since, view.snapshot).unwrap_or_else(|| Update::Whole(View::clone(&view))))
+        Some(history.update(cell, since, view.snapshot).unwrap_or(Update::Whole(view)))
     }
 }

@@ -74,7 +74,8 @@ impl Reads {
         let mark = world.marks[voter].as_mut()?;
         *mark = (*mark).max(at_least.unwrap_or(0));
         let stage = world.stages[voter];
-        let overlooked = stage == Stage::Logged && operation.roster == 0 && self.0 == Some(Bug::AnswersDuringChange);
+        let overlooked =
+            stage == Stage::Logged && operation.roster == 0 && self.0 == Some(Bug::AnswersDuringChange);
         if stage != [Stage::Before, Stage::Applied][operation.roster] && !overlooked {
             return Some(());
         }
@@ -96,13 +97,24 @@ impl Model for Reads {
 
     fn init_states(&self) -> Vec<World> {
         let (marks, stages, operations) = ([Some(0); 4], [Stage::Before; 4], [None, None]);
-        vec![World { committed: 0, change: None, marks, stages, operations, restarted: false, given: 0, stale: false }]
+        vec![World {
+            committed: 0,
+            change: None,
+            marks,
+            stages,
+            operations,
+            restarted: false,
+            given: 0,
+            stale: false,
+        }]
     }
 
     fn actions(&self, _: &World, actions: &mut Vec<Action>) {
         actions.push(Action::CommitChange);
         for voter in 0..4 {
-            actions.extend([Action::Apply, Action::Restart, Action::PassBarrier, Action::LogChange].map(|it| it(voter)));
+            actions.extend(
+                [Action::Apply, Action::Restart, Action::PassBarrier, Action::LogChange].map(|it| it(voter)),
+            );
             let kinds = [(0, false), (1, false), (1, true)];
             actions.extend(kinds.map(|(client, write_back)| Action::Exchange { client, voter, write_back }));
         }
@@ -114,9 +126,12 @@ impl Model for Reads {
         match action {
             Action::Begin { client, roster } if roster == 0 || world.change.is_some() => {
                 let at_least = if client == 0 { Some(world.commit()?) } else { None };
-                world.operations[client] = Some(Operation { roster, at_least, floor: world.given, tally: Tally::new(3) });
+                world.operations[client] =
+                    Some(Operation { roster, at_least, floor: world.given, tally: Tally::new(3) });
             }
-            Action::Exchange { client, voter, write_back } => self.exchange(&mut world, client, voter, write_back)?,
+            Action::Exchange { client, voter, write_back } => {
+                self.exchange(&mut world, client, voter, write_back)?
+            }
             Action::Apply(voter) => {
                 world.marks[voter] = world.marks[voter].and(Some(world.committed));
                 if world.change.is_some() {
@@ -127,10 +142,16 @@ impl Model for Reads {
                 world.restarted = true;
                 world.marks[voter] = (self.0 == Some(Bug::AnswersAfterRestart)).then_some(0);
             }
-            Action::PassBarrier(voter) if world.marks[voter].is_none() => world.marks[voter] = Some(world.commit()?),
-            Action::LogChange(voter) if world.stages[voter] == Stage::Before => world.stages[voter] = Stage::Logged,
+            Action::PassBarrier(voter) if world.marks[voter].is_none() => {
+                world.marks[voter] = Some(world.commit()?)
+            }
+            Action::LogChange(voter) if world.stages[voter] == Stage::Before => {
+                world.stages[voter] = Stage::Logged
+            }
             Action::CommitChange if world.change.is_none() => {
-                let logged = |voters: &[usize; 3]| voters.iter().filter(|&&it| world.stages[it] != Stage::Before).count();
+                let logged = |voters: &[usize; 3]| {
+                    voters.iter().filter(|&&it| world.stages[it] != Stage::Before).count()
+                };
                 ROSTERS.iter().all(|voters| logged(voters) >= 2).then_some(())?;
                 world.change = Some(world.commit()?);
             }
@@ -142,7 +163,9 @@ impl Model for Reads {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always("fresh", |_, world| !world.stale),
-            Property::<Self>::sometimes("goes on", |_, it| it.restarted && it.change.is_some_and(|at| it.given > at)),
+            Property::<Self>::sometimes("goes on", |_, it| {
+                it.restarted && it.change.is_some_and(|at| it.given > at)
+            }),
         ]
     }
 }

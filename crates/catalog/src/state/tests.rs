@@ -21,7 +21,9 @@ impl Script {
         script.join(0..peers, |peer| peer * domains / peers);
         let columns = ["a", "b"].map(|name| (name.to_owned(), Type::Int, true));
         let schema = Box::new(Schema::new(columns.to_vec(), None, Vec::new()).unwrap());
-        let Outcome::Table(table) = script.run(Command::CreateTable { name: "t".into(), schema }) else { panic!() };
+        let Outcome::Table(table) = script.run(Command::CreateTable { name: "t".into(), schema }) else {
+            panic!()
+        };
         Script { table, ..script }
     }
 
@@ -31,7 +33,11 @@ impl Script {
 
     fn join(&mut self, peers: std::ops::Range<u32>, domain: impl Fn(u32) -> u32) {
         for peer in peers {
-            self.run(Command::Join { peer: PeerId(peer), address: String::new(), domain: domain(peer).to_string() });
+            self.run(Command::Join {
+                peer: PeerId(peer),
+                address: String::new(),
+                domain: domain(peer).to_string(),
+            });
         }
         self.run(Command::Arrange);
     }
@@ -39,7 +45,10 @@ impl Script {
     fn deliver(&mut self, proposal: Proposal) -> Verdict {
         let verdict = self.state.apply(Snapshot(self.state.snapshot.0 + 1), vec![proposal])[0];
         let changes = self.state.take_changes();
-        changes.iter().filter(|change| change.concerns(CellId(0))).for_each(|change| self.followed.apply(change));
+        changes
+            .iter()
+            .filter(|change| change.concerns(CellId(0)))
+            .for_each(|change| self.followed.apply(change));
         self.followed.snapshot = self.state.snapshot;
         verdict
     }
@@ -56,7 +65,8 @@ impl Script {
 
     fn commit(&self, group: GroupId, rows: u64, sequence: Option<u64>) -> Command {
         let summary = Summary { rows, lines: rows, time: None, untimed: true, hourly: true };
-        let (append, born, producer) = (AppendId(self.ids), self.state.snapshot, sequence.map(|n| ("p".into(), n)));
+        let (append, born, producer) =
+            (AppendId(self.ids), self.state.snapshot, sequence.map(|n| ("p".into(), n)));
         Command::Commit(Commit { table: self.table, group, append, born, summary, producer })
     }
 
@@ -78,7 +88,8 @@ impl Script {
 
     fn report(&mut self, stripe: StripeId, group: GroupId, slots: std::ops::Range<usize>) {
         for &peer in &self.followed.group(group).unwrap().members.clone()[slots] {
-            self.run(Command::Holds { stripe, group, peer });
+            let moves = self.followed.stripe(stripe).unwrap().moves;
+            self.run(Command::Holds { stripe, group, peer, moves });
         }
     }
 }
@@ -94,7 +105,8 @@ fn a_fleet_is_dealt_into_even_cells_and_groups_across_machines() {
         assert!((140..=143).contains(&view.peers_of(cell).count()));
         let mut load = BTreeMap::<PeerId, u32>::new();
         for group in view.groups() {
-            let domains: BTreeSet<_> = group.members.iter().map(|&id| &view.peer(id).unwrap().domain).collect();
+            let domains: BTreeSet<_> =
+                group.members.iter().map(|&id| &view.peer(id).unwrap().domain).collect();
             assert_eq!(domains.len(), 14);
             group.members.iter().for_each(|&peer| *load.entry(peer).or_default() += 1);
         }
@@ -107,7 +119,10 @@ fn no_cell_is_too_small_for_a_group() {
     for peers in 14..70 {
         let mut script = Script::new(peers, peers, Settings { cell_size: 14, ..Settings::default() });
         script.join(peers..peers + 15, |peer| peer);
-        assert!(script.followed.cells().all(|cell| script.state.view(cell).groups().len() >= 2), "{peers} peers");
+        assert!(
+            script.followed.cells().all(|cell| script.state.view(cell).groups().len() >= 2),
+            "{peers} peers"
+        );
     }
 }
 
@@ -151,7 +166,8 @@ fn a_stripe_is_named_exactly_at_every_snapshot_until_it_is_sealed() {
     script.run(Command::Arrange);
     let stripe = script.stripe();
     let two = stripe.entries(0).unwrap().take(2).fold(Digest::EMPTY, Digest::then);
-    let name_at = |offset| stripe.name_at(Snapshot(before.0 + offset)).map(|name| (name.appends, name.digest));
+    let name_at =
+        |offset| stripe.name_at(Snapshot(before.0 + offset)).map(|name| (name.appends, name.digest));
     assert_eq!([1, 2, 3, 4].map(name_at), [None, Some((2, two)), Some((2, two)), Some((4, stripe.digest))]);
 
     assert!(stripe.closed);

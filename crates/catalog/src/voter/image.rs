@@ -46,8 +46,12 @@ impl Checkpoint {
         let mut proposals = Vec::new();
         match entry.payload {
             EntryPayload::Blank => {}
-            EntryPayload::Normal(batch) => proposals = postcard::from_bytes(&batch.0).map_err(io::Error::other)?,
-            EntryPayload::Membership(members) => self.membership = Membership::new(Some(entry.log_id), members),
+            EntryPayload::Normal(batch) => {
+                proposals = postcard::from_bytes(&batch.0).map_err(io::Error::other)?
+            }
+            EntryPayload::Membership(members) => {
+                self.membership = Membership::new(Some(entry.log_id), members)
+            }
         }
         self.last = entry.log_id;
         Ok(self.state.apply(Snapshot(entry.log_id.index), proposals))
@@ -82,7 +86,8 @@ impl Image {
         let last = checkpoint.last;
         let diverges = entries.iter().any(|entry| entry.log_id.index == last.index && entry.log_id != last);
         entries.retain(|entry| entry.log_id.index > last.index);
-        if diverges || entries.first().is_some_and(|it| it.log_id.index != last.index + 1 || it.log_id < last) {
+        if diverges || entries.first().is_some_and(|it| it.log_id.index != last.index + 1 || it.log_id < last)
+        {
             entries.clear();
         }
         let newest = entries.last().map_or(last, |entry| entry.log_id).leader_id;

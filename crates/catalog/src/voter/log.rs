@@ -9,8 +9,8 @@ use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use host::{Disk, File, Host};
-use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
 use openraft::entry::RaftEntry;
+use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
 use openraft::type_config::alias::MembershipOf;
 use openraft::{EntryPayload, RaftLogReader};
@@ -40,7 +40,9 @@ pub(super) fn load(disk: &dyn Disk) -> io::Result<(Option<Vote>, Vec<Entry>)> {
         match record {
             Record::Vote(newer) => vote = Some(newer),
             Record::Truncate(index) => entries.retain(|entry| entry.log_id.index < index),
-            Record::Entry(entry) if entries.last().is_none_or(|it| it.log_id.index + 1 == entry.log_id.index) => {
+            Record::Entry(entry)
+                if entries.last().is_none_or(|it| it.log_id.index + 1 == entry.log_id.index) =>
+            {
                 entries.push(entry);
             }
             Record::Entry(_) => break,
@@ -105,10 +107,12 @@ impl Log {
     /// still continues it, or else was behind it.
     pub async fn create(node: &Node, image: &Image) -> io::Result<Log> {
         let (vote, purged) = (image.vote, image.checkpoint.last);
-        let mut contents = Contents { vote, purged, entries: VecDeque::new(), memberships: Vec::new(), written: 0 };
+        let mut contents =
+            Contents { vote, purged, entries: VecDeque::new(), memberships: Vec::new(), written: 0 };
         image.entries.iter().for_each(|entry| contents.push(entry.clone()));
         let files = node.seat.files.clone().lock_owned().await;
-        let (disk, checkpoint, records) = (node.host.disk().clone(), image.checkpoint.clone(), contents.records());
+        let (disk, checkpoint, records) =
+            (node.host.disk().clone(), image.checkpoint.clone(), contents.records());
         let create = move || checkpoint.save(&*disk).and_then(|_| files::replace(&*disk, FILE, records));
         let file = node.host.blocking(create).await?;
         let ((writes, queued), (close, closed)) = (mpsc::channel(MOST_QUEUED), oneshot::channel());
@@ -149,7 +153,10 @@ impl Log {
     }
 
     async fn write(&self, records: Vec<Record>, afresh: bool, done: IOFlushed<Types>) -> io::Result<()> {
-        self.writes.send(Write { records, afresh, done }).await.map_err(|_| io::Error::other("the log is closed"))
+        self.writes
+            .send(Write { records, afresh, done })
+            .await
+            .map_err(|_| io::Error::other("the log is closed"))
     }
 }
 
@@ -169,7 +176,8 @@ async fn write_all(
             _ = queued.recv_many(&mut writes, MOST_QUEUED) => {}
         }
         let fresh = writes.iter().rposition(|write| write.afresh);
-        let records: Vec<_> = writes[fresh.unwrap_or(0)..].iter_mut().flat_map(|it| it.records.drain(..)).collect();
+        let records: Vec<_> =
+            writes[fresh.unwrap_or(0)..].iter_mut().flat_map(|it| it.records.drain(..)).collect();
         let (disk, old) = (host.disk().clone(), file.clone());
         let written = host.blocking(move || {
             if fresh.is_some() {
@@ -182,7 +190,9 @@ async fn write_all(
         });
         let written = written.await;
         for write in writes {
-            write.done.io_completed(written.as_ref().map(drop).map_err(|it| io::Error::other(it.to_string())));
+            write
+                .done
+                .io_completed(written.as_ref().map(drop).map_err(|it| io::Error::other(it.to_string())));
         }
         let Ok(written) = written else { return };
         file = written;
@@ -200,7 +210,12 @@ impl RaftLogReader<Types> for Log {
             std::ops::Bound::Excluded(&index) => contents.below(index + 1),
             std::ops::Bound::Unbounded => 0,
         };
-        Ok(contents.entries.range(first..).take_while(|entry| range.contains(&entry.log_id.index)).cloned().collect())
+        Ok(contents
+            .entries
+            .range(first..)
+            .take_while(|entry| range.contains(&entry.log_id.index))
+            .cloned()
+            .collect())
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

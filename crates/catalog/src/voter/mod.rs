@@ -112,9 +112,19 @@ impl Voter {
             ..Default::default()
         };
         let config = Arc::new(config.validate().map_err(io::Error::other)?);
-        let raft = Raft::new(node.me().0, config, Transport(node.clone()), log.clone(), machine.clone()).await;
+        let raft =
+            Raft::new(node.me().0, config, Transport(node.clone()), log.clone(), machine.clone()).await;
         let (raft, (inbox, waiting)) = (raft.map_err(io::Error::other)?, Queue::new());
-        let voter = Arc::new(Voter { replica, inbox, me: node.me(), raft, log, machine, told: Mutex::default(), stop });
+        let voter = Arc::new(Voter {
+            replica,
+            inbox,
+            me: node.me(),
+            raft,
+            log,
+            machine,
+            told: Mutex::default(),
+            stop,
+        });
         voter.spawn(voter.clone().batch(node.clone(), waiting));
         voter.spawn(voter.clone().tend(node.clone()));
         let ending = voter.clone();

@@ -128,15 +128,24 @@ impl Rejoining {
             }
             Role::AwaitingBarrier { leader, barrier: (ballot, length) } => {
                 let passed = world.committed.get(length - 1) == Some(&ballot);
-                (passed || self.bug == Some(Bug::SkipsBarrier)).then_some((leader, (ballot, length), (0, 0)))?
+                (passed || self.bug == Some(Bug::SkipsBarrier)).then_some((
+                    leader,
+                    (ballot, length),
+                    (0, 0),
+                ))?
             }
             _ => return None,
         };
-        let Peer { vote, log, .. } = Some(world.peers[source].clone()).filter(|it| last(&it.log) >= at_least)?;
+        let Peer { vote, log, .. } =
+            Some(world.peers[source].clone()).filter(|it| last(&it.log) >= at_least)?;
         let vote = if self.bug == Some(Bug::ForgetsVote) { last(&log).0 } else { vote.max(promised) };
         world.peers[peer] = Peer { vote, log, role: Role::Follower, ..world.peers[peer] };
         // The limit on losses holds over the whole of a survey, not only at each instant.
-        if world.peers.iter().all(|it| !matches!(it.role, Role::Surveying { heard, .. } if heard.count_ones() > 1)) {
+        if world
+            .peers
+            .iter()
+            .all(|it| !matches!(it.role, Role::Surveying { heard, .. } if heard.count_ones() > 1))
+        {
             world.peers.iter_mut().filter(|it| it.runs()).for_each(|it| it.impaired = false);
         }
         Some(())
@@ -171,7 +180,9 @@ impl Model for Rejoining {
         for (index, peer) in world.peers.iter().enumerate() {
             actions.extend([Action::Campaign(index), Action::Copy(index), Action::Restart(index, None)]);
             actions.extend((0..=peer.log.len()).map(|length| Action::Restart(index, Some(length))));
-            actions.extend((0..self.voters).flat_map(|to| [Action::Call(index, to), Action::AskBarrier(index, to)]));
+            actions.extend(
+                (0..self.voters).flat_map(|to| [Action::Call(index, to), Action::AskBarrier(index, to)]),
+            );
         }
     }
 
@@ -179,12 +190,15 @@ impl Model for Rejoining {
         let mut world = world.clone();
         match action {
             Action::Campaign(index) => {
-                let peer = Some(&mut world.peers[index]).filter(|peer| peer.runs() && peer.vote.0 < self.terms)?;
-                (peer.vote, peer.role) = ((peer.vote.0 + 1, index as u8), Role::Candidate { backers: 1 << index });
+                let peer =
+                    Some(&mut world.peers[index]).filter(|peer| peer.runs() && peer.vote.0 < self.terms)?;
+                (peer.vote, peer.role) =
+                    ((peer.vote.0 + 1, index as u8), Role::Candidate { backers: 1 << index });
             }
             Action::Call(from, to) => self.call(&mut world, from, to)?,
             Action::AskBarrier(peer, leader) => {
-                (!world.peers[peer].runs() && matches!(world.peers[leader].role, Role::Leader { .. })).then_some(())?;
+                (!world.peers[peer].runs() && matches!(world.peers[leader].role, Role::Leader { .. }))
+                    .then_some(())?;
                 let barrier = self.append(&mut world.peers[leader])?;
                 world.peers[peer].role = Role::AwaitingBarrier { leader, barrier };
             }
@@ -198,7 +212,9 @@ impl Model for Rejoining {
         vec![
             Property::<Self>::always("commits stay", |_, world| !world.overwritten),
             Property::<Self>::sometimes("all come back", |model, world| {
-                world.restarts == model.restarts && world.committed.len() > 1 && world.peers.iter().all(Peer::runs)
+                world.restarts == model.restarts
+                    && world.committed.len() > 1
+                    && world.peers.iter().all(Peer::runs)
             }),
         ]
     }
@@ -216,13 +232,19 @@ fn three_voters_never_lose_a_commit() {
 #[test]
 fn five_voters_never_lose_a_commit_on_random_walks() {
     let model = Rejoining { voters: 5, terms: 4, entries: 6, restarts: 6, bug: None };
-    model.checker().target_state_count(1_000_000).spawn_simulation(1, UniformChooser).join().assert_properties();
+    model
+        .checker()
+        .target_state_count(1_000_000)
+        .spawn_simulation(1, UniformChooser)
+        .join()
+        .assert_properties();
 }
 
 #[test]
 fn the_model_catches_each_planted_bug() {
     for bug in [Bug::JustResumes, Bug::SurveysOnlyMajority, Bug::SkipsBarrier, Bug::ForgetsVote] {
-        let checker = Rejoining { bug: Some(bug), ..SMALL }.checker().finish_when(HasDiscoveries::AnyFailures);
+        let checker =
+            Rejoining { bug: Some(bug), ..SMALL }.checker().finish_when(HasDiscoveries::AnyFailures);
         assert!(checker.spawn_bfs().join().discovery("commits stay").is_some(), "{bug:?} went unnoticed");
     }
 }

@@ -48,10 +48,15 @@ impl Node {
         self.roster().ok_or(OverruleError::NoLog)?;
         let heard = self.survey_members(self.seeds()).await;
         let (source, ledger, vote) = best(&heard).ok_or(OverruleError::NoLog)?;
-        let silent = ledger.voters.iter().flatten().filter(|voter| !heard.contains_key(voter)).copied().collect();
-        let Image { mut checkpoint, entries, .. } = self.fetch_image(source).await.ok_or(OverruleError::NoLog)?;
+        let silent =
+            ledger.voters.iter().flatten().filter(|voter| !heard.contains_key(voter)).copied().collect();
+        let Image { mut checkpoint, entries, .. } =
+            self.fetch_image(source).await.ok_or(OverruleError::NoLog)?;
         let replayed = self.host.compute(Priority::Urgent, move || {
-            entries.into_iter().try_for_each(|entry| checkpoint.apply(entry).map(drop)).map(|()| checkpoint.state)
+            entries
+                .into_iter()
+                .try_for_each(|entry| checkpoint.apply(entry).map(drop))
+                .map(|()| checkpoint.state)
         });
         let mut state = replayed.await.map_err(|_| OverruleError::NoLog)?;
         let kept = state.snapshot;
@@ -59,7 +64,8 @@ impl Node {
         // An earlier overrule may have been lost too, and its roster must not outrank this one.
         let known = self.roster().map_or(0, |roster| roster.index);
         state.skip(GAP + known.saturating_sub(kept.0));
-        let last = LogId::new(LeaderId { term: vote.leader_id.term + GAP, node_id: self.me().0 }, state.snapshot.0);
+        let last =
+            LogId::new(LeaderId { term: vote.leader_id.term + GAP, node_id: self.me().0 }, state.snapshot.0);
         let alone = [(self.me(), self.net.address().to_owned())].into();
         tracing::warn!(%source, %kept, ?silent, "restarting the catalog on the operator's word");
         let image = Image::new(None, Checkpoint::first(last, alone, state), Vec::new());

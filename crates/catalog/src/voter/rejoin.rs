@@ -54,7 +54,8 @@ impl Node {
         let members = self.known_roster().await.members.clone().into_keys();
         let asked: Vec<PeerId> = members.chain(others).chain([self.me()]).collect();
         let mut heard = self.survey(asked.clone()).await;
-        let named = heard.values().flat_map(|it| &it.ledger).flat_map(|ledger| ledger.voters.iter().flatten());
+        let named =
+            heard.values().flat_map(|it| &it.ledger).flat_map(|ledger| ledger.voters.iter().flatten());
         let unasked: Vec<PeerId> = named.filter(|peer| !asked.contains(peer)).copied().collect();
         heard.extend(self.survey(unasked).await);
         heard
@@ -64,7 +65,8 @@ impl Node {
     pub(super) async fn rejoin(&self) -> Result<Option<Permit>, Doubt> {
         let heard = self.survey_members([]).await;
         let leaders = heard.iter().filter(|(_, standing)| standing.leads);
-        if let Some((&leader, _)) = leaders.max_by_key(|(_, it)| it.ledger.as_ref().map(|it| it.vote.leader_id))
+        if let Some((&leader, _)) =
+            leaders.max_by_key(|(_, it)| it.ledger.as_ref().map(|it| it.vote.leader_id))
             && let Some(barrier) = self.barrier(leader).await
         {
             let image = self.copy(leader, barrier, None).await;

@@ -50,7 +50,9 @@ impl Replica {
 
     pub fn update(&self, cell: CellId, since: Snapshot) -> Update {
         let (Checkpoint { state, .. }, history) = &*self.applied.lock();
-        history.update(cell, since, state.snapshot).unwrap_or_else(|| Update::Whole(state.view(cell)))
+        history
+            .update(cell, since, state.snapshot)
+            .unwrap_or_else(|| Update::Whole(Arc::new(state.view(cell))))
     }
 
     pub(super) fn read<T>(&self, read: impl FnOnce(&State) -> T) -> T {
@@ -102,7 +104,10 @@ impl Machine {
 
 pub(super) fn for_raft(checkpoint: Checkpoint) -> SnapshotOf<Types, Checkpoint> {
     let (last_log_id, last_membership) = (Some(checkpoint.last), checkpoint.membership.clone());
-    openraft::storage::Snapshot { meta: SnapshotMetaOf::<Types> { last_log_id, last_membership }, snapshot: checkpoint }
+    openraft::storage::Snapshot {
+        meta: SnapshotMetaOf::<Types> { last_log_id, last_membership },
+        snapshot: checkpoint,
+    }
 }
 
 impl RaftSnapshotBuilder<Types> for Machine {
@@ -148,7 +153,11 @@ impl RaftStateMachine<Types> for Machine {
         self.clone()
     }
 
-    async fn install_snapshot(&mut self, _: &SnapshotMetaOf<Types>, checkpoint: Checkpoint) -> io::Result<()> {
+    async fn install_snapshot(
+        &mut self,
+        _: &SnapshotMetaOf<Types>,
+        checkpoint: Checkpoint,
+    ) -> io::Result<()> {
         self.save(checkpoint.clone()).await?;
         self.node.hear(checkpoint.roster());
         let snapshot = checkpoint.state.snapshot;

@@ -86,13 +86,22 @@ impl Node {
         }
         let mut seen = BTreeMap::<&str, usize>::new();
         let mut seeds: Vec<_> = self.config.seeds.iter().collect();
-        seeds.sort_by_cached_key(|(seed, _)| *seen.entry(&heard[seed].domain).and_modify(|n| *n += 1).or_default());
+        seeds.sort_by_cached_key(|(seed, _)| {
+            *seen.entry(&heard[seed].domain).and_modify(|n| *n += 1).or_default()
+        });
         let voters = seeds.into_iter().take(VOTERS).cloned().collect();
         let expected_peers = self.config.settings.expected_peers.max(heard.len() as u32);
-        let state = State::new(ClusterId(self.host.random()), Settings { expected_peers, ..self.config.settings });
+        let state =
+            State::new(ClusterId(self.host.random()), Settings { expected_peers, ..self.config.settings });
         let last = LogId::new(LeaderId { term: 0, node_id: self.me().0 }, 0);
         tracing::info!(?voters, "founding the cluster");
-        if self.seat.orders.send(Image::new(None, Checkpoint::first(last, voters, state), Vec::new())).await.is_ok() {
+        if self
+            .seat
+            .orders
+            .send(Image::new(None, Checkpoint::first(last, voters, state), Vec::new()))
+            .await
+            .is_ok()
+        {
             self.known_roster().await;
         }
     }
@@ -142,7 +151,9 @@ impl Node {
                 Ok(None) => {}
                 Err(doubt) if warned.elapsed() > WARN_EVERY => {
                     warned = Instant::now();
-                    tracing::warn!("the catalog has no leader, and {doubt}; if that is for good, run `shardcount recover`");
+                    tracing::warn!(
+                        "the catalog has no leader, and {doubt}; if that is for good, run `shardcount recover`"
+                    );
                 }
                 Err(_) => self.look_for_voters().await,
             }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use layout::Snapshot;
 use net::PeerId;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{BasicNode, ChangeMembers};
+use openraft::{BasicNode, ChangeMembers, Instant as _};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -69,14 +69,17 @@ impl Situation<'_> {
     }
 
     fn is_unfit(&self, peer: PeerId) -> bool {
-        self.members[&peer].silent_for > self.grace || self.common.peers.get(&peer).is_none_or(|it| it.draining)
+        self.members[&peer].silent_for > self.grace
+            || self.common.peers.get(&peer).is_none_or(|it| it.draining || it.full)
     }
 
     fn next_step(&self, reachable: impl Fn(PeerId) -> bool) -> Option<Step> {
         let short = self.voters().count() < VOTERS;
-        let unfit = self.voters().filter(|&it| self.is_unfit(it)).max_by_key(|it| self.members[it].silent_for);
+        let unfit =
+            self.voters().filter(|&it| self.is_unfit(it)).max_by_key(|it| self.members[it].silent_for);
         let others = || self.voters().filter(|&voter| voter != self.leader);
-        let crowded = others().max_by_key(|&it| self.neighbours(it, None)).filter(|&it| self.neighbours(it, None) > 0);
+        let crowded =
+            others().max_by_key(|&it| self.neighbours(it, None)).filter(|&it| self.neighbours(it, None) > 0);
         let leaving = unfit.or(crowded).filter(|_| !short);
         let helps = |peer| {
             let spreads = |leaving| self.neighbours(peer, Some(leaving)) < self.neighbours(leaving, None);
@@ -91,18 +94,25 @@ impl Situation<'_> {
                 .then_some(Step::Promote { learner, instead_of: leaving });
         }
         if leaving == Some(self.leader)
-            && let Some(heir) = others().find(|&it| !self.is_unfit(it) && self.members[&it].silent_for < PRESENT)
+            && let Some(heir) =
+                others().find(|&it| !self.is_unfit(it) && self.members[&it].silent_for < PRESENT)
         {
             return Some(Step::HandOver(heir));
         }
         if !short && leaving.is_none() {
             return None;
         }
-        let candidates = self.common.peers.values().filter(|it| !it.draining && !self.members.contains_key(&it.id));
+        let candidates = self
+            .common
+            .peers
+            .values()
+            .filter(|it| !it.draining && !it.full && !self.members.contains_key(&it.id));
         // While voters are short nobody can be marked up, so the mark is only a preference then.
         let candidates = candidates.filter(|it| (it.up || short) && helps(it.id) && reachable(it.id));
         let lot = |peer: PeerId| xxh3_64_with_seed(&peer.0.to_le_bytes(), self.lot);
-        candidates.min_by_key(|it| (!it.up, self.neighbours(it.id, leaving), lot(it.id))).map(|it| Step::Enlist(it.id))
+        candidates
+            .min_by_key(|it| (!it.up, self.neighbours(it.id, leaving), lot(it.id)))
+            .map(|it| Step::Enlist(it.id))
     }
 }
 
@@ -137,8 +147,9 @@ impl Voter {
     }
 
     async fn place_newcomers(&self, term: &mut Term) {
-        let (waiting, placed, expected) =
-            self.replica.read(|it| (it.waiting.len(), it.common.peers.len(), it.settings.expected_peers as usize));
+        let (waiting, placed, expected) = self
+            .replica
+            .read(|it| (it.waiting.len(), it.common.peers.len(), it.settings.expected_peers as usize));
         let now = Instant::now();
         let (counted, first, last) = term.waiting.take().unwrap_or((waiting, now, now));
         let last = if counted == waiting { last } else { now };
@@ -166,7 +177,8 @@ impl Voter {
         let members = ids.into_iter().map(|peer| {
             let expected = term.expected.entry(peer).or_insert_with(Instant::now).elapsed();
             let heard = heartbeats.get(&peer.0).copied().flatten().map(|when| when.elapsed());
-            let silent_for = if peer == self.me { Duration::ZERO } else { heard.unwrap_or(expected).min(expected) };
+            let silent_for =
+                if peer == self.me { Duration::ZERO } else { heard.unwrap_or(expected).min(expected) };
             let caught_up = matched.get(&peer.0).copied().flatten() >= *metrics.membership_config.log_id();
             (peer, Member { votes: voters.contains(&peer.0), silent_for, caught_up })
         });
@@ -175,8 +187,13 @@ impl Voter {
             return None;
         }
         let grace = Duration::from_millis(settings.voter_grace_ms);
-        let situation =
-            Situation { leader: self.me, members: members.collect(), common: &common, grace, lot: node.host.random() };
+        let situation = Situation {
+            leader: self.me,
+            members: members.collect(),
+            common: &common,
+            grace,
+            lot: node.host.random(),
+        };
         let step = situation.next_step(|peer| node.is_healthy(peer))?;
         tracing::info!(?step, "changing the catalog's voters");
         let change = match step {

@@ -47,7 +47,8 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     pub(super) fn new(vote: Vote, last: LogId, membership: &MembershipOf<Types>) -> Ledger {
-        let voters = membership.get_joint_config().iter().map(|set| set.iter().copied().map(PeerId).collect());
+        let voters =
+            membership.get_joint_config().iter().map(|set| set.iter().copied().map(PeerId).collect());
         Ledger { vote, last, voters: voters.collect() }
     }
 }
@@ -71,7 +72,8 @@ pub(super) enum Doubt {
 pub(super) fn best(heard: &Heard) -> Option<(PeerId, &Ledger, Vote)> {
     let ledgers = || heard.iter().filter_map(|(&peer, standing)| Some((peer, standing.ledger.as_ref()?)));
     let (peer, ledger) = ledgers().max_by_key(|(_, ledger)| ledger.last)?;
-    let vote = ledgers().map(|(_, ledger)| ledger.vote).max_by_key(|vote| (vote.leader_id, vote.committed))?;
+    let vote =
+        ledgers().map(|(_, ledger)| ledger.vote).max_by_key(|vote| (vote.leader_id, vote.committed))?;
     Some((peer, ledger, vote))
 }
 
@@ -101,7 +103,11 @@ pub(super) fn surely_best(heard: &Heard) -> Result<(PeerId, &Ledger, Vote), Doub
 impl Voter {
     fn ledger(&self) -> Ledger {
         let (vote, last) = self.log.position();
-        Ledger::new(vote, last, self.log.last_membership().as_ref().unwrap_or(self.replica.checkpoint().membership.membership()))
+        Ledger::new(
+            vote,
+            last,
+            self.log.last_membership().as_ref().unwrap_or(self.replica.checkpoint().membership.membership()),
+        )
     }
 }
 
@@ -125,7 +131,11 @@ impl Node {
             };
             standing.roster.iter().for_each(|roster| self.hear(roster.clone()));
             let ours = self.roster().map(|roster| roster.cluster);
-            standing.roster.as_ref().is_none_or(|theirs| Some(theirs.cluster) == ours).then_some((peer, standing))
+            standing
+                .roster
+                .as_ref()
+                .is_none_or(|theirs| Some(theirs.cluster) == ours)
+                .then_some((peer, standing))
         };
         let peers: BTreeSet<PeerId> = peers.into_iter().collect();
         join_all(peers.into_iter().map(ask)).await.into_iter().flatten().collect()

@@ -7,8 +7,8 @@ use net::{PeerId, Request};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse,
-    VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::image::Checkpoint;
 use super::replica::for_raft;
-use super::{Types, Vote};
+use super::{LogId, Types, Vote};
 use crate::node::{Node, within};
 
 const MESSAGE_LIMIT: Duration = Duration::from_secs(3);
@@ -35,7 +35,7 @@ macro_rules! messages {
 }
 
 messages! {
-    Append(AppendEntriesRequest<Types>) -> AppendResult<Types> = "raft.append";
+    Append(AppendEntriesRequest<Types>) -> Result<Option<LogId>, StreamAppendError<Types>> = "raft.append";
     Canvass(VoteRequest<Types>) -> VoteResponse<Types> = "raft.pre_vote";
     Elect(VoteRequest<Types>) -> VoteResponse<Types> = "raft.vote";
     HandOver(TransferLeaderRequest<Types>) -> TransferLeaderResponse<Types> = "raft.transfer";
@@ -43,10 +43,14 @@ messages! {
 }
 
 pub(super) fn serve(node: &Arc<Node>) {
-    node.serve(|node, _, Append(it)| async move { node.voter()?.raft.append_entries(it).await.ok() });
+    node.serve(|node, _, Append(it)| async move {
+        Some(node.voter()?.raft.append_entries(it).await.ok()?.map_err(Into::into))
+    });
     node.serve(|node, _, Canvass(it)| async move { node.voter()?.raft.pre_vote(it).await.ok() });
     node.serve(|node, _, Elect(it)| async move { node.voter()?.raft.vote(it).await.ok() });
-    node.serve(|node, _, HandOver(it)| async move { node.voter()?.raft.handle_transfer_leader(it).await.ok() });
+    node.serve(
+        |node, _, HandOver(it)| async move { node.voter()?.raft.handle_transfer_leader(it).await.ok() },
+    );
     // The follower fetches the checkpoint, in pieces, as a returning voter does.
     node.serve(|node, leader, Install(vote)| async move {
         let voter = node.voter()?;
@@ -83,8 +87,12 @@ type Sent<T> = Result<T, RPCError<Types>>;
 impl RaftNetworkV2<Types> for Line {
     type SnapshotData = Checkpoint;
 
-    async fn append_entries(&mut self, it: AppendEntriesRequest<Types>, _: RPCOption) -> Sent<AppendResult<Types>> {
-        Ok(self.send(MESSAGE_LIMIT, Append(it)).await?)
+    async fn append_entries(
+        &mut self,
+        it: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Sent<AppendResult<Types>> {
+        Ok(self.send(MESSAGE_LIMIT, Append(it)).await?.map_err(Into::into))
     }
 
     async fn pre_vote(&mut self, it: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {

@@ -1,0 +1,175 @@
+//! The replicated catalog under the faults that it promises to survive, and those it promises to refuse.
+
+mod common;
+
+use std::fs;
+
+use common::{Cluster, SEEDS, eventually};
+use futures::future::join_all;
+use shardcount_catalog::{CatalogError, Command, OverruleError, Settings};
+
+const PEERS: u32 = 16;
+
+async fn cluster() -> Cluster {
+    Cluster::start(PEERS, Settings { voter_grace_ms: 600_000, ..Settings::default() }).await
+}
+
+/// Appends, sending again through an election. An attempt in doubt may add a row too.
+async fn append(cluster: &Cluster) -> layout::Snapshot {
+    eventually(async || cluster.bystander().append(cluster.table).await.ok()).await
+}
+
+async fn rows(cluster: &Cluster) -> u64 {
+    eventually(async || cluster.bystander().count().await.ok()).await.1
+}
+
+fn wipe(cluster: &Cluster, ids: &[u32]) {
+    ids.iter().for_each(|&id| fs::remove_dir_all(cluster.directory(id)).unwrap());
+}
+
+fn files(cluster: &Cluster, id: u32) -> Vec<(std::path::PathBuf, Vec<u8>)> {
+    let paths = fs::read_dir(cluster.directory(id).join("catalog")).unwrap().map(|file| file.unwrap().path());
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+#[tokio::test]
+async fn every_peer_of_every_cell_reads_what_any_was_told() {
+    let cluster = Cluster::start(72, Settings { cell_size: 24, ..Settings::default() }).await;
+    assert_eq!(cluster.peer(0).catalog.view().cells().len(), 3);
+    let round = |id: u32| {
+        let (writer, reader, table) = (cluster.peer(id), cluster.peer((id * 7 + 1) % 72), cluster.table);
+        async move {
+            let acknowledged = eventually(async || writer.append(table).await.ok()).await;
+            assert!(eventually(async || reader.count().await.ok()).await.0 >= acknowledged);
+        }
+    };
+    join_all((0..72).map(round)).await;
+    let root = cluster.bystander();
+    let total = root.run(|catalog| async move {
+        let (latest, mut rows) = (catalog.latest().await.unwrap(), 0);
+        for cell in catalog.view().cells() {
+            let view = catalog.cell_view(cell, latest).await.unwrap();
+            rows += view.all_stripes().map(|stripe| stripe.summary.rows).sum::<u64>();
+        }
+        rows
+    });
+    assert_eq!(total.await, 72);
+}
+
+#[tokio::test]
+async fn reads_need_no_leader_and_appends_outlive_it() {
+    let mut cluster = cluster().await;
+    let voters = cluster.voters().await;
+    let acknowledged = append(&cluster).await;
+    cluster.freeze(voters[..4].to_vec());
+    let (snapshot, count) = cluster.bystander().count().await.unwrap();
+    assert!(snapshot >= acknowledged && count == 1);
+    assert!(append(&cluster).await > acknowledged);
+
+    cluster.freeze([voters[4]]);
+    assert_eq!(cluster.bystander().count().await, Err(CatalogError::NoQuorum));
+    cluster.thaw();
+    assert!(eventually(async || cluster.peer(voters[0]).count().await.ok()).await.1 >= 2);
+}
+
+#[tokio::test]
+async fn a_commit_on_five_disks_survives_four_of_them_going_back() {
+    let mut cluster = cluster().await;
+    let voters = cluster.voters().await;
+    let (forgetful, witness, laggards) = (voters[..4].to_vec(), voters[4], voters[5..].to_vec());
+    cluster.kill(laggards.clone());
+    let old: Vec<_> = forgetful.iter().flat_map(|&id| files(&cluster, id)).collect();
+    append(&cluster).await;
+    cluster.kill(forgetful.iter().copied().chain([witness]));
+    old.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+
+    // Eight of nine agree that nothing happened, and must not act on it.
+    cluster.launch(forgetful.into_iter().chain(laggards));
+    assert_eq!(cluster.bystander().count().await, Err(CatalogError::NoQuorum));
+    assert_eq!(cluster.bystander().propose(Command::Arrange).await, Err(CatalogError::NoQuorum));
+
+    cluster.revive([witness]).await;
+    assert_eq!(rows(&cluster).await, 1);
+}
+
+#[tokio::test]
+async fn a_blackout_with_empty_and_rotten_disks_founds_no_second_cluster() {
+    let mut cluster = cluster().await;
+    append(&cluster).await;
+    cluster.kill(0..PEERS);
+    wipe(&cluster, &[0, 1]);
+    for (path, mut bytes) in [2, 3].into_iter().flat_map(|id| files(&cluster, id)) {
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 4;
+        fs::write(path, bytes).unwrap();
+    }
+    cluster.launch(0..4);
+    assert_eq!(cluster.peer(0).count().await, Err(CatalogError::NoQuorum));
+    cluster.revive(4..PEERS).await;
+    cluster.robust().await;
+    assert_eq!(cluster.peer(0).count().await.unwrap().1, 1);
+}
+
+#[tokio::test]
+async fn lost_voters_are_replaced_until_none_of_the_first_is_left() {
+    let mut cluster =
+        Cluster::start(SEEDS + 8, Settings { voter_grace_ms: 1000, ..Settings::default() }).await;
+    let first = cluster.voters().await;
+    for lost in first.chunks(4) {
+        append(&cluster).await;
+        cluster.kill(lost.to_vec());
+        let catalog = cluster.bystander().catalog;
+        eventually(async || catalog.voters().iter().all(|voter| !lost.contains(&voter.0)).then_some(()))
+            .await;
+        cluster.robust().await;
+    }
+    cluster.revive(first.clone()).await;
+    assert!(cluster.peer(first[0]).count().await.unwrap().1 >= 3);
+}
+
+#[tokio::test]
+async fn a_draining_leader_hands_over_and_leaves() {
+    let cluster = cluster().await;
+    let peer = net::PeerId(cluster.voters().await[0]);
+    cluster.bystander().propose(Command::SetDraining { peer, draining: true }).await.unwrap();
+    eventually(async || (!cluster.bystander().catalog.voters().contains(&peer)).then_some(())).await;
+    cluster.robust().await;
+}
+
+#[tokio::test]
+async fn a_voter_that_slept_through_checkpoints_gets_one() {
+    let mut cluster = cluster().await;
+    let sleeper = cluster.voters().await[8];
+    cluster.freeze([sleeper]);
+    let peer = cluster.bystander();
+    for _ in 0..700 {
+        let without = vec![net::PeerId(u32::MAX); 1000];
+        let _ = peer.propose(Command::Succeed { group: layout::GroupId(0), without }).await;
+    }
+    append(&cluster).await;
+    cluster.thaw();
+    let others = cluster.voters().await.into_iter().filter(|&voter| voter != sleeper);
+    cluster.kill(others.skip(4).collect::<Vec<_>>());
+    append(&cluster).await;
+    assert!(eventually(async || cluster.peer(sleeper).count().await.ok()).await.1 >= 2);
+}
+
+#[tokio::test]
+async fn five_lost_voters_need_an_operator() {
+    let mut cluster = Cluster::start(PEERS, Settings { voter_grace_ms: 1000, ..Settings::default() }).await;
+    let overrule =
+        async |peer: common::Peer| peer.run(|catalog| async move { catalog.overrule().await }).await;
+    assert_eq!(overrule(cluster.bystander()).await.unwrap_err(), OverruleError::NotNeeded);
+    let acknowledged = append(&cluster).await;
+    let voters = cluster.voters().await;
+    let lost = voters[4..].to_vec();
+    cluster.kill(0..PEERS);
+    wipe(&cluster, &lost);
+    cluster.launch(0..PEERS);
+    assert_eq!(cluster.bystander().count().await, Err(CatalogError::NoQuorum));
+
+    assert!(overrule(cluster.bystander()).await.unwrap().kept >= acknowledged);
+    cluster.robust().await;
+    assert!(append(&cluster).await > acknowledged);
+    assert!(eventually(async || cluster.peer(lost[0]).count().await.ok()).await.1 >= 2);
+}
