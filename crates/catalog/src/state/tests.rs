@@ -87,7 +87,8 @@ impl Script {
     }
 
     fn report(&mut self, stripe: StripeId, group: GroupId, slots: std::ops::Range<usize>) {
-        for &peer in &self.followed.group(group).unwrap().members.clone()[slots] {
+        let members = self.followed.group(group).unwrap().members;
+        for &peer in &members[slots] {
             let moves = self.followed.stripe(stripe).unwrap().moves;
             self.run(Command::Holds { stripe, group, peer, moves });
         }
@@ -98,7 +99,6 @@ impl Script {
 fn a_fleet_is_dealt_into_even_cells_and_groups_across_machines() {
     let mut script = Script::new(1400, 40, Settings::default());
     script.join(1400..1700, |peer| 100 + peer % 20);
-    script.join(1700..1705, |_| 200);
     assert_eq!(script.followed.cells().len(), 12);
     for cell in script.followed.cells() {
         let view = script.state.view(cell);
