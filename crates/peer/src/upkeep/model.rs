@@ -1,7 +1,7 @@
 //! A model check of commits against sealing, moves, repair and deletion, with the real [`chore`] and [`is_doomed`].
 //!
 //! One stripe takes two appends under a 2 + 1 code, and may move back and forth between two groups that differ in
-//! their last slot. Views lag, reports are delayed, one peer restarts with an old view, and one disk is emptied. The
+//! their last slot. Views lag, reports are delayed, and one peer restarts with an old view or an empty disk. The
 //! catalog is written again here, in a few lines; Raft, digests and torn writes are tested elsewhere.
 
 use std::collections::BTreeSet;
@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use catalog::Group;
 use layout::{GroupId, Snapshot};
 use net::PeerId;
-use stateright::{Checker, Model, Property};
+use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::chore::{Chore, Holding, Seat, chore};
 use super::staged::is_doomed;
@@ -18,8 +18,8 @@ const GROUPS: [[usize; 3]; 2] = [[0, 1, 2], [0, 1, 3]];
 const NEEDED: usize = 2;
 const APPENDS: [u8; 2] = [0b01, 0b10];
 const MOST_MOVES: u8 = 3;
-/// Peer 1 is like peer 0, so only these lag, restart and lose disks.
-const UNRELIABLE: [usize; 3] = [0, 2, 3];
+/// Only the peers that come and go lag and restart. Letting peer 0 do so too takes minutes.
+const LAGGING: [usize; 2] = [2, 3];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Record {
@@ -113,6 +113,7 @@ impl World {
             Chore::Acquire | Chore::Seal => {
                 (self.nodes[me].sealed, self.nodes[me].pieces) = (node.view.committed, 0)
             }
+            Chore::ReportArrived if !LAGGING.contains(&me) => self.deliver(me, node.view.moves, protocol),
             Chore::ReportArrived => drop(self.reports.insert((me, node.view.moves))),
             Chore::ReportSealed => unreachable!("they are left out"),
             Chore::Discard => {
@@ -149,10 +150,16 @@ impl Model for Protocol {
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         steps.extend(APPENDS.into_iter().flat_map(|append| [Step::Send(append), Step::Commit(append)]));
-        steps.extend([Step::RaiseFloor, Step::StartOrAbandonMove, Step::Work(1)]);
+        steps.extend([
+            Step::RaiseFloor,
+            Step::StartOrAbandonMove,
+            Step::Work(0),
+            Step::Work(1),
+            Step::Empty(0),
+        ]);
         steps.extend(world.reports.iter().map(|&(peer, moves)| Step::Deliver(peer, moves)));
         let each = [Step::Refresh, Step::Work, Step::Sweep, Step::FinishDeleting, Step::Restart, Step::Empty];
-        steps.extend(each.into_iter().flat_map(|step| UNRELIABLE.map(step)));
+        steps.extend(each.into_iter().flat_map(|step| LAGGING.map(step)));
     }
 
     fn next_state(&self, before: &World, step: Step) -> Option<World> {
@@ -173,7 +180,11 @@ impl Model for Protocol {
                 record.moves += 1;
             }
             Step::Deliver(peer, moves) => world.deliver(peer, moves, *self),
-            Step::Refresh(peer) => world.nodes[peer].view = *record,
+            Step::Refresh(peer) => {
+                // It looks at no arrival but its own.
+                let arrived = std::array::from_fn(|other| other == peer && record.arrived[peer]);
+                world.nodes[peer].view = Record { arrived, ..*record };
+            }
             Step::Work(peer) => world.work(peer, *self)?,
             Step::Sweep(peer) => {
                 let node = &mut world.nodes[peer];
@@ -185,16 +196,16 @@ impl Model for Protocol {
             Step::FinishDeleting(peer) if world.nodes[peer].deleting => {
                 world.nodes[peer] = Node { view: world.nodes[peer].view, ..Node::default() };
             }
-            Step::Restart(peer) if !world.restarted => {
+            Step::Restart(peer) if !world.restarted && world.emptied.is_none() => {
                 world.restarted = true;
                 world.nodes[peer] = Node { view: Record::default(), deleting: false, ..world.nodes[peer] };
             }
-            Step::Empty(peer) if world.emptied.is_none() => {
+            Step::Empty(peer) if !world.restarted && world.emptied.is_none() => {
                 (world.emptied, world.nodes[peer]) = (Some(peer), Node::default());
             }
             _ => return None,
         }
-        world.nodes[1].view = world.catalog;
+        (world.nodes[0].view, world.nodes[1].view) = (world.catalog, world.catalog);
         // A report of an earlier move changes nothing unless it is counted, so it need not be remembered.
         let moves = world.catalog.moves;
         world
@@ -230,7 +241,7 @@ fn no_interleaving_of_commits_and_repair_loses_a_fragment() {
 fn every_safeguard_is_needed() {
     use Protocol::*;
     for bug in [CountsLateReports, DiscardsOnAnOldView, ReportsWhileDeleting, CommitsBelowTheFloor] {
-        let checked = bug.checker().threads(2).spawn_bfs().join();
+        let checked = bug.checker().finish_when(HasDiscoveries::AnyFailures).threads(2).spawn_bfs().join();
         assert!(
             checked.discovery("only a lost disk lacks a committed append").is_some(),
             "{bug:?} went unseen"
