@@ -25,6 +25,15 @@ class Refused(Exception):
         self.status, self.error, self.code, self.message = status, error, error["code"], error["message"]
 
 
+def refused(request, *arguments, **options):
+    """The error that a request must get."""
+    try:
+        reply = request(*arguments, **options)
+    except Refused as error:
+        return error
+    raise AssertionError(f"expected an error, but got {reply}")
+
+
 def eventually(condition, what):
     """Polls until the condition gives something true, and returns that. Transient errors count as false."""
     deadline, last = time.monotonic() + PATIENCE, None
@@ -178,10 +187,10 @@ class Cluster:
         query = "" if producer is None else f"?producer={producer}&sequence={sequence}"
         return self.request(f"/v1/tables/{table}/rows{query}", body, content_type, **options)
 
-    def deliver(self, table, body, content_type=CSV):
+    def deliver(self, table, body, content_type=CSV, **options):
         """Appends as a careful producer does: again and again under one sequence, until acknowledged."""
         producer = os.urandom(8).hex()
-        return eventually(lambda: self.append(table, body, content_type, producer, 1), "an acknowledgement")
+        return eventually(lambda: self.append(table, body, content_type, producer, 1, **options), "an acknowledgement")
 
     def status(self, **options):
         return self.request("/v1/status", **options)

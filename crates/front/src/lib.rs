@@ -1,1 +1,18 @@
+//! How clients reach a peer: HTTP, and PostgreSQL's protocol.
+//!
+//! Everything that arrives here is hostile until it has been checked. Each connection is a task of its
+//! own, so whatever it sends can end only that connection; their number and their buffers are bounded.
+//! This crate knows formats and tokens, and nothing of groups, stripes or routes.
+
 pub mod body;
+mod cells;
+mod http;
+mod listen;
+mod postgres;
+
+pub use http::serve as serve_http;
+pub use listen::bind;
+pub use postgres::serve as serve_postgres;
+
+/// The longest statement, over either protocol.
+const MAX_SQL_BYTES: usize = 1 << 20;

@@ -6,9 +6,14 @@
 #![allow(clippy::disallowed_methods, reason = "commands, which no simulation replays")]
 
 mod benchmark;
+mod config;
 mod connect;
+mod daemon;
+mod dev;
+mod init;
 mod load;
 mod shell;
+mod status;
 
 use clap::{Parser, Subcommand};
 
@@ -25,16 +30,31 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a cluster on this machine, a process for each peer
+    Dev(dev::Args),
+    /// Write the files of a new cluster that spans several machines
+    Init(init::Args),
+    /// Run one peer
+    Peer(daemon::Args),
+    /// Show a cluster's health
+    Status(status::Args),
     /// Run SQL: the statements given, those on standard input, or at a prompt
     Sql(shell::Args),
     /// Append the rows of CSV, NDJSON, Arrow or Parquet files to a table
     Load(load::Args),
     /// Load generated logs, time queries while appends run, and check every answer
     Bench(Box<benchmark::Args>),
+    #[command(name = front::body::parquet::SUBCOMMAND, hide = true)]
+    ParquetToArrow,
 }
 
 fn main() -> anyhow::Result<()> {
     match Cli::parse().command {
+        Command::Dev(args) => dev::run(args),
+        Command::Init(args) => init::run(args),
+        Command::Peer(args) => daemon::run(args),
+        Command::Status(args) => status::run(args),
+        Command::ParquetToArrow => front::body::parquet::convert_stdin(),
         Command::Sql(args) => shell::run(args),
         Command::Load(args) => load::run(args),
         Command::Bench(args) => benchmark::run(*args),

@@ -5,7 +5,7 @@
 //! the peer's. The rows pass through pipes only, and the child may not dump core: no disk sees a record.
 
 use std::io::{self, BufWriter, Read};
-use std::process::{ExitCode, Stdio};
+use std::process::{Stdio, exit};
 
 use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
@@ -62,12 +62,12 @@ pub async fn to_arrow(file: Bytes) -> io::Result<Result<Bytes, BodyError>> {
 }
 
 /// The child's `main`.
-pub fn convert_stdin() -> ExitCode {
+pub fn convert_stdin() -> ! {
     match confine().map_err(ArrowError::from).and_then(|()| convert()) {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(()) => exit(0),
         Err(error) => {
             eprintln!("{error}");
-            ExitCode::FAILURE
+            exit(1)
         }
     }
 }

@@ -1,0 +1,153 @@
+//! `POST /v1/tables/TABLE/rows`.
+
+use std::panic::resume_unwind;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::http::HeaderMap;
+use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
+use axum::response::Json;
+use bytes::Bytes;
+use host::Priority;
+use layout::Table;
+use peer::{Ack, Error, Role};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::error::Refusal;
+use super::intake::{MAX_BODY_BYTES, SMALL_BODY_BYTES};
+use super::{Bearer, Front};
+use crate::body::{self, BodyError, Format, parquet};
+
+/// Text this short is read in about the time that handing it to another thread would take.
+const INLINE_BYTES: usize = 32 << 10;
+/// Larchmont's logs take about this much more room as CSV than as Parquet.
+const PARQUET_GROWTH: usize = 5;
+/// The catalog keeps a producer's name for good.
+const MAX_PRODUCER_BYTES: usize = 200;
+
+/// A misspelt key would make retries unsafe without a word, so it is refused.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    producer: Option<String>,
+    sequence: Option<u64>,
+}
+
+enum Content {
+    Direct(Format),
+    Parquet,
+}
+
+pub async fn append(
+    State(front): State<Arc<Front>>,
+    Bearer(role): Bearer,
+    table: Result<Path<String>, PathRejection>,
+    parameters: Result<Query<Parameters>, QueryRejection>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Value>, Refusal> {
+    role.require(Role::Append)?;
+    let producer = parameters.map_err(Refusal::bad_request)?.0.producer()?;
+    let content = Content::of(&headers)?;
+    let table = front.peer.table(&table.map_err(Refusal::bad_request)?).await?;
+
+    let growth = if matches!(content, Content::Parquet) { PARQUET_GROWTH } else { 1 };
+    let (bytes, share) = front.intake.receive(body, MAX_BODY_BYTES, growth).await?;
+    let (format, bytes) = match content {
+        Content::Direct(format) => (format, bytes),
+        Content::Parquet => {
+            let stream = parquet::to_arrow(bytes).await.map_err(|error| {
+                tracing::warn!(%error, "cannot run the Parquet reader");
+                Error::Overloaded
+            })?;
+            (Format::Arrow, stream.map_err(Error::from)?)
+        }
+    };
+    let appending = tokio::spawn(async move {
+        let _share = share;
+        Append { format, bytes, producer }.deliver(&front, table).await
+    });
+    let ack = appending.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))?;
+    Ok(Json(json!({"snapshot": ack.snapshot.0, "rows": ack.rows})))
+}
+
+#[derive(Clone)]
+struct Append {
+    format: Format,
+    bytes: Bytes,
+    producer: Option<(String, u64)>,
+}
+
+impl Append {
+    /// The table that this peer knows may have been dropped and made anew. A small append spares itself a
+    /// read of the catalog and checks only if it fails. A large one checks first, and so need not keep its body.
+    async fn deliver(self, front: &Front, known: Arc<Table>) -> Result<Ack, Error> {
+        let mut refusal = None;
+        if self.bytes.len() <= SMALL_BODY_BYTES {
+            match self.clone().attempt(front, &known).await {
+                Err(error @ (Error::BadRows(_) | Error::UnknownTable(_))) => refusal = Some(error),
+                settled => return settled,
+            }
+        }
+        let table = front.peer.table_now(&known.name).await?;
+        match refusal {
+            Some(error) if table.id == known.id => Err(error),
+            _ => self.attempt(front, &table).await,
+        }
+    }
+
+    async fn attempt(self, front: &Front, table: &Arc<Table>) -> Result<Ack, Error> {
+        let Self { format, bytes, producer } = self;
+        // A short Arrow stream may still hold many rows.
+        let inline = format != Format::Arrow && bytes.len() <= INLINE_BYTES;
+        let schema = table.schema.arrow();
+        let decode = move || body::decode(format, &bytes, &schema);
+        let rows = if inline { decode() } else { front.host.compute(Priority::Normal, decode).await }?;
+        front.peer.append(table, rows, producer).await
+    }
+}
+
+impl From<BodyError> for Error {
+    fn from(error: BodyError) -> Self {
+        match error {
+            BodyError::TooLarge => Self::TooLarge(error.to_string()),
+            _ => Self::BadRows(error.to_string()),
+        }
+    }
+}
+
+impl Parameters {
+    fn producer(self) -> Result<Option<(String, u64)>, Refusal> {
+        match (self.producer, self.sequence) {
+            (None, None) => Ok(None),
+            (Some(name), Some(sequence)) if (1..=MAX_PRODUCER_BYTES).contains(&name.len()) => {
+                Ok(Some((name, sequence)))
+            }
+            _ => Err(Refusal::bad_request(format!(
+                "give both a producer of 1 to {MAX_PRODUCER_BYTES} bytes and a sequence, or neither"
+            ))),
+        }
+    }
+}
+
+impl Content {
+    fn of(headers: &HeaderMap) -> Result<Self, Refusal> {
+        if headers.get(CONTENT_ENCODING).is_some_and(|encoding| encoding != "identity") {
+            return Err(Refusal::bad_request("send the body without a Content-Encoding"));
+        }
+        let header = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
+        match header.split(';').next().unwrap_or_default().trim().to_ascii_lowercase().as_str() {
+            "text/csv" => Ok(Self::Direct(Format::Csv)),
+            "application/x-ndjson" => Ok(Self::Direct(Format::Ndjson)),
+            "application/vnd.apache.arrow.stream" => Ok(Self::Direct(Format::Arrow)),
+            "application/vnd.apache.parquet" => Ok(Self::Parquet),
+            _ => Err(Refusal::bad_request(
+                "set Content-Type to text/csv, application/x-ndjson, application/vnd.apache.arrow.stream \
+                 or application/vnd.apache.parquet",
+            )),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! `POST /v1/sql`.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use host::Priority;
+use layout::Snapshot;
+use peer::{Answer, Error, Options};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use sql::{BoundKind, OutputColumn};
+
+use super::error::Refusal;
+use super::{Bearer, Front};
+use crate::MAX_SQL_BYTES;
+use crate::cells::Cell;
+
+const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+const MAX_ANSWER_BYTES: usize = 128 << 20;
+/// Longer answers are written out off the I/O thread.
+const INLINE_CELLS: usize = 2000;
+
+/// A misspelt `snapshot` would get another snapshot's answer without a word, so it is refused.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Question {
+    sql: String,
+    snapshot: Option<u64>,
+    timeout_ms: Option<u64>,
+    route: Option<query::Route>,
+    rollups: Option<bool>,
+}
+
+pub async fn ask(
+    State(front): State<Arc<Front>>,
+    Bearer(role): Bearer,
+    body: Body,
+) -> Result<Response, Refusal> {
+    let (bytes, _share) = front.intake.receive(body, MAX_SQL_BYTES, 1).await?;
+    let question = Question::parse(&bytes).map_err(|error| {
+        Refusal::bad_request(format!(r#"send a JSON object such as {{"sql": "SELECT ..."}}: {error}"#))
+    })?;
+    let answer = front.peer.sql(role, &question.sql, question.options()).await?;
+    let text = if answer.output.rows() * answer.output.columns.len() <= INLINE_CELLS {
+        render(&answer)
+    } else {
+        front.host.compute(Priority::Urgent, move || render(&answer)).await
+    };
+    Ok(([(CONTENT_TYPE, "application/json")], text?).into_response())
+}
+
+impl Question {
+    fn options(&self) -> Options {
+        let timeout = self.timeout_ms.map_or(Options::default().timeout, Duration::from_millis);
+        Options {
+            snapshot: self.snapshot.map(Snapshot),
+            timeout: timeout.min(MAX_TIMEOUT),
+            routing: query::Options { route: self.route, no_rollups: self.rollups == Some(false) },
+        }
+    }
+
+    fn parse(bytes: &[u8]) -> serde_json::Result<Self> {
+        // Serde alone would take an array for a struct.
+        serde_json::from_value(Value::Object(serde_json::from_slice(bytes)?))
+    }
+}
+
+fn render(answer: &Answer) -> Result<String, Error> {
+    let Answer { snapshot, output, stats, .. } = answer;
+    let columns: Value = output.columns.iter().map(describe).collect();
+    let mut out = format!(r#"{{"snapshot":{},"columns":{columns},"rows":["#, snapshot.0);
+    let rows = output.batches.iter().flat_map(|batch| (0..batch.num_rows()).map(move |row| (batch, row)));
+    for (number, (batch, row)) in rows.enumerate() {
+        out.push_str(if number == 0 { "[" } else { ",[" });
+        for (position, array) in batch.columns().iter().enumerate() {
+            if position > 0 {
+                out.push(',');
+            }
+            match Cell::at(array, row) {
+                Some(cell) => cell.push_json(&mut out),
+                None => out.push_str("null"),
+            }
+        }
+        out.push(']');
+        if out.len() > MAX_ANSWER_BYTES {
+            let advice = format!("the answer is over {} MiB; add a LIMIT", MAX_ANSWER_BYTES >> 20);
+            return Err(Error::TooLarge(advice));
+        }
+    }
+    let stats = json!({
+        "elapsed_ms": stats.elapsed.as_micros() as f64 / 1000.0,
+        "routes": stats.routes,
+        "rows_by_route": stats.rows_by_route.iter().copied().collect::<BTreeMap<_, _>>(),
+        "peers_asked": stats.peers_asked,
+        "network_bytes": stats.network_bytes,
+    });
+    write!(out, r#"],"stats":{stats}}}"#).expect("a string takes any text");
+    Ok(out)
+}
+
+fn describe(column: &OutputColumn) -> Value {
+    let mut description = json!({"name": column.name, "type": column.ty});
+    if let Some(bound) = column.bound {
+        let kind = match bound.kind {
+            BoundKind::Relative => "relative",
+            BoundKind::Absolute => "absolute",
+        };
+        description["bound"] = json!({"kind": kind, "error": bound.error, "confidence": bound.confidence});
+    }
+    description
+}

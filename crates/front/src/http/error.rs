@@ -1,0 +1,67 @@
+//! Errors as HTTP replies.
+
+use std::fmt::Display;
+
+use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Json, Response};
+use peer::{Error, LostRange};
+use serde_json::{Value, json};
+
+use crate::cells::{Cell, Dialect};
+
+pub struct Refusal(Error);
+
+impl Refusal {
+    pub fn bad_request(advice: impl Display) -> Self {
+        Self(Error::BadRequest(advice.to_string()))
+    }
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let Self(error) = self;
+        let mut body = json!({"code": error.code(), "message": error.to_string()});
+        if let Error::RangeUnavailable(ranges) = &error {
+            body["ranges"] = ranges.iter().map(describe).collect();
+        }
+        let mut response = (status(&error), Json(json!({"error": body}))).into_response();
+        let headers = response.headers_mut();
+        match error {
+            Error::Overloaded => headers.insert(RETRY_AFTER, HeaderValue::from(1)),
+            Error::Unauthorized => headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")),
+            _ => None,
+        };
+        response
+    }
+}
+
+fn status(error: &Error) -> StatusCode {
+    match error {
+        Error::BadRequest(_)
+        | Error::BadSql(_)
+        | Error::Unsupported(_)
+        | Error::RawRows(_)
+        | Error::BadRows(_) => StatusCode::BAD_REQUEST,
+        Error::Unauthorized => StatusCode::UNAUTHORIZED,
+        Error::Forbidden => StatusCode::FORBIDDEN,
+        Error::UnknownTable(_) | Error::UnknownSnapshot { .. } => StatusCode::NOT_FOUND,
+        Error::StaleSequence { .. } => StatusCode::CONFLICT,
+        Error::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
+        Error::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+        Error::TooFewPeers | Error::RangeUnavailable(_) | Error::NoQuorum => StatusCode::SERVICE_UNAVAILABLE,
+        Error::Timeout => StatusCode::GATEWAY_TIMEOUT,
+    }
+}
+
+fn describe(range: &LostRange) -> Value {
+    let text = |micros| Cell::Timestamp(micros).text(Dialect::Json);
+    let (from, to) = range.time.map(|(from, to)| (text(from), text(to))).unzip();
+    json!({"table": range.table, "from": from, "to": to, "reachable": range.reachable})
+}

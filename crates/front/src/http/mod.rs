@@ -1,0 +1,102 @@
+//! The HTTP interface, as `docs/http.md` describes it.
+//!
+//! When a client goes away its request's future is dropped. That cancels a query on every peer. An
+//! append whose body has arrived runs in a task of its own instead, so it is never cut off halfway.
+
+mod append;
+mod ask;
+mod error;
+mod intake;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::{FromRequestParts, State};
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
+use axum::http::request::Parts;
+use axum::http::{Method, Uri};
+use axum::response::{IntoResponse, Json, Response};
+use axum::routing::{get, post};
+use host::Host;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use peer::{Error, Peer, Role};
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
+
+use self::error::Refusal;
+use self::intake::Intake;
+
+const MAX_HEAD_BYTES: usize = 128 << 10;
+/// How long a connection may stay without a request.
+const IDLE: Duration = Duration::from_secs(120);
+const LINGER: Duration = Duration::from_secs(5);
+
+struct Front {
+    peer: Peer,
+    host: Host,
+    intake: Intake,
+}
+
+/// Never returns.
+pub async fn serve(listener: TcpListener, peer: Peer, host: Host) {
+    let router = Router::new()
+        .route("/v1/tables/{table}/rows", post(append::append))
+        .route("/v1/sql", post(ask::ask))
+        .route("/v1/status", get(status))
+        .route("/v1/ping", get(async || Json(serde_json::json!({}))))
+        .route("/metrics", get(metrics))
+        .fallback(unknown)
+        .method_not_allowed_fallback(unknown)
+        .with_state(Arc::new(Front { peer, host, intake: Intake::new() }));
+    crate::listen::accept(listener, |stream| converse(stream, router.clone())).await;
+}
+
+async fn converse(mut stream: TcpStream, router: Router) {
+    let outcome = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE)
+        .max_buf_size(MAX_HEAD_BYTES)
+        .serve_connection(TokioIo::new(&mut stream), TowerToHyperService::new(router))
+        .await;
+    if let Err(error) = outcome {
+        tracing::debug!(%error, "an HTTP connection ended badly");
+    }
+    // Closing with bytes unread resets the connection, and a client that is still sending a refused body
+    // would never see why it was refused.
+    if stream.shutdown().await.is_ok() {
+        _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
+    }
+}
+
+/// The role of the request's token. A handler that takes it is not called without a valid one.
+struct Bearer(Role);
+
+impl FromRequestParts<Arc<Front>> for Bearer {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, front: &Arc<Front>) -> Result<Self, Refusal> {
+        let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let token = header
+            .and_then(|value| value.split_once(' '))
+            .and_then(|(scheme, token)| scheme.eq_ignore_ascii_case("Bearer").then_some(token.trim()));
+        Ok(Self(front.peer.authorize(token.ok_or(Error::Unauthorized)?)?))
+    }
+}
+
+async fn status(State(front): State<Arc<Front>>, _: Bearer) -> Result<Response, Refusal> {
+    Ok(Json(front.peer.status().await?).into_response())
+}
+
+async fn metrics(State(front): State<Arc<Front>>, _: Bearer) -> Response {
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], front.peer.metrics()).into_response()
+}
+
+async fn unknown(method: Method, uri: Uri) -> Refusal {
+    Refusal::bad_request(format!(
+        "there is no {method} {}; POST to /v1/sql or /v1/tables/TABLE/rows, or GET /v1/status",
+        uri.path()
+    ))
+}

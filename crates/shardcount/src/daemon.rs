@@ -1,0 +1,77 @@
+//! `shardcount peer`: one peer, until it is killed.
+//!
+//! There is no orderly shutdown. Whatever was acknowledged is on disk already, so every stop is a crash,
+//! and recovery is exercised by every start.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Context;
+use host::{Host, LocalDisk, LocalMachine, Tcp};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use peer::Peer;
+use tracing_subscriber::EnvFilter;
+
+use crate::config::PeerFile;
+
+/// Set by `dev` to its own pid, for a peer that must not outlive it.
+pub const PARENT: &str = "SHARDCOUNT_PARENT";
+const DISK_THREADS: usize = 8;
+const MAX_OPEN_FILES: u64 = 1 << 16;
+/// Running a query recurses over its plan. Only the pages that it touches cost memory.
+const STACK_BYTES: usize = 64 << 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The peer's file, as `init` or `dev` wrote it
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    follow_parent()?;
+    raise_file_limit()?;
+    // A core dump would put the complete records of appends in flight on a disk.
+    setrlimit(Resource::RLIMIT_CORE, 0, 0)?;
+    let filter = EnvFilter::try_from_env("SHARDCOUNT_LOG").unwrap_or_else(|_| "info,openraft=off".into());
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    logs.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).init();
+
+    let file = PeerFile::read(&args.config)?;
+    let io_thread = std::thread::Builder::new().name("io".into()).stack_size(STACK_BYTES).spawn(|| {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.max_blocking_threads(DISK_THREADS).thread_stack_size(2 << 20).enable_all();
+        runtime.build()?.block_on(host::vital(serve(file)))
+    })?;
+    io_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+async fn serve(file: PeerFile) -> anyhow::Result<()> {
+    // The ports come first: while they are held, no second process can be writing to this peer's files.
+    let bind = |address| front::bind(address).with_context(|| format!("cannot listen on {address}"));
+    let (http, postgres) = (bind(file.http)?, bind(file.postgres)?);
+    let machine = file.threads.map_or_else(LocalMachine::default, LocalMachine::with_cores);
+    let host = Host::new(Arc::new(LocalDisk::new(&file.dir)), Arc::new(Tcp), Arc::new(machine));
+    let peer = Peer::start(file.peer, host.clone()).await.context("cannot start the peer")?;
+    tracing::info!(http = %file.http, postgres = %file.postgres, dir = %file.dir.display(), "started");
+    tokio::join!(
+        front::serve_http(http, peer.clone(), host.clone()),
+        front::serve_postgres(postgres, peer, host)
+    );
+    Ok(())
+}
+
+pub fn raise_file_limit() -> nix::Result<()> {
+    let (soft, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, soft.max(hard.min(MAX_OPEN_FILES)), hard)
+}
+
+/// Covers the case in which `dev` is killed, and so cannot stop its peers.
+fn follow_parent() -> anyhow::Result<()> {
+    let Ok(parent) = std::env::var(PARENT) else { return Ok(()) };
+    #[cfg(target_os = "linux")]
+    nix::sys::prctl::set_pdeathsig(nix::sys::signal::Signal::SIGKILL)?;
+    anyhow::ensure!(nix::unistd::getppid().to_string() == parent, "`dev` has ended already");
+    Ok(())
+}

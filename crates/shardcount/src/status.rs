@@ -1,0 +1,44 @@
+//! `shardcount status`: the cluster's health, for a person or for a script.
+
+use std::time::Duration;
+
+use bench::client::Patience;
+use serde_json::Value;
+
+use crate::connect::Connect;
+
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print all of /v1/status
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let status = runtime.block_on(async {
+        let client = args.connect.client()?.with(Patience { retry_for: PATIENCE, ..Patience::RELAXED });
+        anyhow::Ok(client.status().await?)
+    })?;
+    if args.json {
+        println!("{status:#}");
+        return Ok(());
+    }
+    let [peers, stripes, catalog]: [&Value; 3] = ["peers", "stripes", "catalog"].map(|key| &status[key]);
+    println!("snapshot  {}", status["snapshot"]);
+    println!("peers     {} of {} up", peers["up"], peers["total"]);
+    println!(
+        "stripes   {}, of which {} degraded and {} unreadable",
+        stripes["total"], stripes["degraded"], stripes["unreadable"]
+    );
+    println!(
+        "catalog   {} voters, led by {}",
+        catalog["voters"].as_array().map_or(0, Vec::len),
+        catalog["leader"].as_str().unwrap_or("nobody")
+    );
+    Ok(())
+}

@@ -1,0 +1,44 @@
+# Reading append bodies
+
+**The problem.** A body is the one large thing that a stranger's program hands a peer. It must be read exactly, fast enough
+for bulk loads (the target is 60,000 rows a second a core, everything included), and without any body being able to end the
+peer: a producer that retries elsewhere would carry the same body to every peer in turn.
+
+## CSV: by hand
+
+`arrow-csv` and `csv-core` do not say whether a field was quoted, and the interface tells `""` from NULL by exactly that.
+`arrow-csv` also rounds decimals. So the reader is ours: a plain byte loop, with no SIMD.
+
+| reader, 100,000 traffic rows (13 MB), one core | million rows a second: median (range of 15) |
+| --- | --- |
+| ours | 1.83 (1.23 to 2.46) |
+| `arrow-csv` 59 | 1.64 (0.88 to 1.93) |
+
+`cargo run --release -p shardcount-front --example decode_speed`, on a shared machine, hence the ranges. That is 30 times
+the target, so reading is about 3% of a row's budget and a vectorised splitter was not tried.
+
+## One set of rules for four formats
+
+Arrow's casts truncate floats and round decimals, so they are used only to widen. Every value of every format goes through
+one function that stores it exactly or refuses it, and through one count of bytes. The count is what stops a dictionary
+with one 1 MiB string and 100,000 keys, a body of a few hundred bytes.
+
+PostgreSQL would round `0.001` into `DECIMAL(5, 2)`. We refuse it: an answer is promised to equal a computation over what
+was sent.
+
+## Hostile lengths
+
+The first plan was `catch_unwind` around the libraries. Reading them showed that it is not enough, since a failed allocation
+aborts and is no panic. Arrow's `StreamReader` allocates a message's stated length before reading it, and its LZ4 path
+inflates without a limit. Parquet's reader reserves room for as many row groups as a footer claims, and inflates gzip and
+Brotli pages to their end.
+
+| option | verdict |
+| --- | --- |
+| check every length first | taken for Arrow, whose lengths are all in two kinds of message: about 70 lines |
+| the same for Parquet | a second Thrift and page parser, wrong again at the library's next version |
+| an allocator that panics over a quota | unwinding out of an allocator is undefined behaviour |
+| a child process under `RLIMIT_DATA` and `RLIMIT_CPU` | taken for Parquet. The child writes an Arrow stream, which the peer reads like any other |
+
+Still open: an Arrow string-view array may point millions of views at the same long string, and the library checks each
+one's UTF-8 before we count bytes. That costs a compute thread's time, not memory, and needs an append token.

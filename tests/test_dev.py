@@ -1,0 +1,67 @@
+"""`shardcount dev` and `peer`: starting, stopping, and coming back after kill -9."""
+import subprocess
+import threading
+from pathlib import Path
+
+from cluster import Refused, eventually
+
+
+def test_dev_comes_back_at_the_same_addresses_with_its_rows(start_cluster):
+    cluster = start_cluster()
+    cluster.ask("CREATE TABLE t (a INT, b INT)")
+    ack = cluster.append("t", "a,b\n1,2\n", producer="p", sequence=1)
+    before = cluster.token, [(peer["http"], peer["postgres"], peer["argv"]) for peer in cluster.peers]
+    for peer in cluster.peers:
+        assert int(peer["http"].split(":")[1]) < 32768
+        assert not any(Path(word).is_relative_to(peer["dir"]) for word in peer["argv"])
+
+    second = subprocess.run(cluster.argv, capture_output=True, text=True)
+    assert second.returncode and "running already" in second.stderr
+
+    cluster.freeze(2)
+    cluster.stop()
+    assert not any(map(cluster.listens, range(14)))
+    cluster.start()
+    assert before == (cluster.token, [(peer["http"], peer["postgres"], peer["argv"]) for peer in cluster.peers])
+    assert cluster.rows("SELECT sum(b) FROM t") == [[2]]
+    assert cluster.append("t", "a,b\n1,2\n", producer="p", sequence=1) == ack
+
+    cluster.dev.kill()
+    eventually(lambda: not any(map(cluster.listens, range(14))), "the peers to follow `dev`")
+
+
+def test_no_acknowledged_row_is_lost_when_every_peer_is_killed_under_load(start_cluster):
+    cluster = start_cluster(flags=["--stripe-rows", 500])
+    cluster.ask("CREATE TABLE t (producer INT, sequence INT, n INT)")
+    acknowledged = [0] * 4
+
+    def send(producer):
+        sequence = acknowledged[producer] + 1
+        body = "producer,sequence,n\n" + "".join(f"{producer},{sequence},{n}\n" for n in range(25))
+        cluster.append("t", body, producer=producer, sequence=sequence, peer=producer)
+        acknowledged[producer] = sequence
+        return True
+
+    def produce(producer):
+        while cluster.healthy():
+            try:
+                send(producer)
+            except (OSError, Refused):
+                pass
+
+    producers = [threading.Thread(target=produce, args=[producer]) for producer in range(4)]
+    for thread in producers:
+        thread.start()
+    try:
+        eventually(lambda: min(acknowledged) >= 20, "some appends")
+    finally:
+        cluster.kill(*range(14))
+        for thread in producers:
+            thread.join()
+    cluster.restart(*range(14))
+
+    # Each producer's append in doubt is sent again, and must then be there once.
+    for producer in range(4):
+        eventually(lambda: send(producer), "an acknowledgement")
+    census = cluster.rows("SELECT producer, sequence, count(*), sum(n) FROM t GROUP BY 1, 2 ORDER BY 1, 2")
+    assert census == [[p, s + 1, 25, 300] for p in range(4) for s in range(acknowledged[p])]
