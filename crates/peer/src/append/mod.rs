@@ -8,6 +8,8 @@ mod choice;
 mod delivery;
 mod labels;
 mod piece;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,7 +24,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
-use self::delivery::Delivery;
+use self::delivery::{Attempt, Delivery};
 pub(crate) use self::piece::serve_pieces;
 use crate::{Error, Peer};
 
@@ -76,45 +78,42 @@ impl Peer {
 
     async fn write(&self, table: &Arc<Table>, rows: RecordBatch, producer: Producer) -> Result<Ack, Error> {
         let _in_flight = self.0.writer.in_flight.try_acquire().map_err(|_| Error::Overloaded)?;
+        if rows.num_rows() == 0 {
+            let nothing = Summary { rows: 0, lines: 0, time: None, untimed: false, hourly: true };
+            return self.commit_nowhere(table, nothing, producer).await;
+        }
         let labelled = self.with_labels_for(table, &rows).await;
         let encoded = self.work_on(rows, move |rows| layout::encode(&labelled, rows)).await;
         let Encoded { pieces, summary } = encoded.map_err(|error| Error::BadRows(error.to_string()))?;
-        // A commit in no group can add no rows, but gets a producer's sequence checked and, if empty, noted.
-        let nowhere = Commit {
-            table: table.id,
-            group: GroupId(u64::MAX),
-            append: AppendId(0),
-            born: Snapshot(0),
-            summary,
-            producer,
-        };
-        if let Summary { rows: 0, .. } = summary {
-            return self.commit(table, nowhere).await?.map_err(|_| Error::TooFewPeers);
-        }
 
-        let mut delivery =
-            Delivery::new(self, table.id, pieces, choice::lot(&self.0.host, &nowhere.producer));
-        while let Some(attempt) = delivery.synced().await {
-            let commit = Commit {
-                group: attempt.group,
-                append: attempt.append,
-                born: attempt.born,
-                ..nowhere.clone()
-            };
+        let mut delivery = Delivery::new(self, table.id, pieces, choice::lot(&self.0.host, &producer));
+        while let Some(Attempt { group, append, born, .. }) = delivery.synced().await {
+            let commit = Commit { table: table.id, group, append, born, summary, producer: producer.clone() };
             match self.commit(table, commit).await? {
                 Ok(ack) => return Ok(ack),
                 Err(refused_at) => _ = self.0.catalog.view_at(refused_at, None).await,
             }
         }
         drop(delivery);
-        if nowhere.producer.is_some() {
-            match timeout(RECALL, self.commit(table, nowhere)).await {
-                Ok(Ok(Ok(first_reply))) => return Ok(first_reply),
-                Ok(Err(stale @ Error::StaleSequence { .. })) => return Err(stale),
-                _ => {}
-            }
+        if producer.is_none() {
+            return Err(Error::TooFewPeers);
         }
-        Err(Error::TooFewPeers)
+        match timeout(RECALL, self.commit_nowhere(table, summary, producer)).await {
+            Ok(earlier @ (Ok(_) | Err(Error::StaleSequence { .. }))) => earlier,
+            _ => Err(Error::TooFewPeers),
+        }
+    }
+
+    /// A commit in no group can add no rows. It gets a producer's sequence checked and, if it has no rows, noted.
+    async fn commit_nowhere(
+        &self,
+        table: &Table,
+        summary: Summary,
+        producer: Producer,
+    ) -> Result<Ack, Error> {
+        let (append, born) = (AppendId(self.0.host.random()), self.0.catalog.view().snapshot());
+        let commit = Commit { table: table.id, group: GroupId(u64::MAX), append, born, summary, producer };
+        self.commit(table, commit).await?.map_err(|_| Error::TooFewPeers)
     }
 
     /// The inner error is the snapshot at which the group would not take the append.

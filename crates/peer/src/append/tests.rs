@@ -1,0 +1,194 @@
+//! Appends on whole peers in one process, whose disks can be made to hang or fail.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use catalog::Command;
+use futures::future::join_all;
+use host::{Disk, File, Host, LocalDisk, LocalMachine, Tcp};
+use layout::{Schema, Slot, Table, Type};
+use net::{PeerId, Request};
+use parking_lot::{Condvar, Mutex};
+use tempfile::TempDir;
+
+use super::piece::Put;
+use super::{Ack, choice};
+use crate::{Config, Error, Peer, Settings};
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Syncs {
+    #[default]
+    Work,
+    Hang,
+    Fail,
+}
+
+type Switch = Arc<(Mutex<Syncs>, Condvar)>;
+
+/// Troubles only the log of pieces, so that the catalog carries on.
+struct Moody<T>(T, Switch);
+
+impl Moody<LocalDisk> {
+    fn wrap(&self, name: &str, file: Arc<dyn File>) -> Arc<dyn File> {
+        if name.starts_with("log/") { Arc::new(Moody(file, self.1.clone())) } else { file }
+    }
+}
+
+impl Disk for Moody<LocalDisk> {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self.wrap(name, self.0.open(name)?))
+    }
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self.wrap(name, self.0.create(name)?))
+    }
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+    fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+        self.0.list(dir)
+    }
+    fn sync_dir(&self, dir: &str) -> io::Result<()> {
+        self.0.sync_dir(dir)
+    }
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.0.free_bytes()
+    }
+}
+
+impl File for Moody<Arc<dyn File>> {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.0.read_at(buffer, offset)
+    }
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_at(bytes, offset)
+    }
+    fn len(&self) -> io::Result<u64> {
+        self.0.len()
+    }
+    fn set_len(&self, len: u64) -> io::Result<()> {
+        self.0.set_len(len)
+    }
+    fn sync(&self) -> io::Result<()> {
+        let mut syncs = self.1.0.lock();
+        self.1.1.wait_while(&mut syncs, |syncs| *syncs == Syncs::Hang);
+        if *syncs == Syncs::Fail { Err(io::Error::other("planted")) } else { Ok(()) }
+    }
+}
+
+struct Cluster {
+    peers: Vec<Peer>,
+    switches: Vec<Switch>,
+    table: Arc<Table>,
+    _dir: TempDir,
+}
+
+impl Cluster {
+    async fn start(count: u32) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let ports: Vec<_> = (0..count).map(|_| std::net::TcpListener::bind("127.0.0.9:0").unwrap()).collect();
+        let seeds: Vec<_> = (0..)
+            .map(PeerId)
+            .zip(ports.into_iter().map(|port| port.local_addr().unwrap().to_string()))
+            .collect();
+        let (mut peers, mut switches) = (Vec::new(), Vec::new());
+        for (id, listen) in seeds.clone() {
+            let switch = Switch::default();
+            let disk = Moody(LocalDisk::new(dir.path().join(id.to_string())), switch.clone());
+            let host = Host::new(Arc::new(disk), Arc::new(Tcp), Arc::new(LocalMachine::default()));
+            let config = Config {
+                id,
+                listen,
+                advertise: None,
+                seeds: seeds.clone(),
+                domain: id.to_string(),
+                credentials: None,
+                admin_token: "root".into(),
+                settings: Settings::default(),
+            };
+            peers.push(Peer::start(config, host).await.unwrap());
+            switches.push(switch);
+        }
+        join_all(peers.iter().map(|peer| peer.0.catalog.placed())).await;
+        let columns = ["a", "b", "c", "d"].map(|name| (name.to_owned(), Type::BigInt, false));
+        let schema = Box::new(Schema::new(columns.into(), None, Vec::new()).unwrap());
+        peers[0].0.catalog.propose(Command::CreateTable { name: "t".into(), schema }).await.unwrap();
+        let table = peers[0].table("t").await.unwrap();
+        Self { peers, switches, table, _dir: dir }
+    }
+
+    fn set(&self, peer: PeerId, syncs: Syncs) {
+        let (state, changed) = &*self.switches[peer.0 as usize];
+        *state.lock() = syncs;
+        changed.notify_all();
+    }
+
+    async fn append(&self, at: usize, sequence: u64, rows: i64) -> Result<Ack, Error> {
+        let column: ArrayRef = Arc::new(Int64Array::from_iter_values(0..rows));
+        let batch = RecordBatch::try_new(self.table.schema.arrow().clone(), vec![column; 4]).unwrap();
+        self.peers[at].append(&self.table, batch, Some(("switch".into(), sequence))).await
+    }
+
+    /// A member of the group that this sequence is meant for.
+    fn member_for(&self, sequence: u64) -> PeerId {
+        let lot = choice::lot(&self.peers[0].0.host, &Some(("switch".into(), sequence)));
+        choice::home(&self.peers[0].0.catalog.view(), lot).unwrap().members[5]
+    }
+
+    async fn committed_rows(&self) -> u64 {
+        self.peers[0].fresh_view().await.unwrap().all_stripes().map(|stripe| stripe.summary.rows).sum()
+    }
+}
+
+impl Drop for Cluster {
+    /// The runtime would wait for ever for a hanging sync.
+    fn drop(&mut self) {
+        (0..self.peers.len() as u32).for_each(|peer| self.set(PeerId(peer), Syncs::Work));
+    }
+}
+
+#[tokio::test]
+async fn a_hanging_disk_is_passed_by_and_no_retry_gives_anyone_a_second_slot() {
+    let cluster = Cluster::start(28).await;
+    let given = Arc::new(Mutex::new(BTreeMap::<PeerId, BTreeSet<Slot>>::new()));
+    for peer in &cluster.peers {
+        let (given, me) = (given.clone(), peer.net().me());
+        peer.net().on_frame(move |frame| {
+            if frame.name == Put::NAME && !frame.is_reply {
+                let Put(staged) = postcard::from_bytes(frame.payload).unwrap();
+                given.lock().entry(me).or_default().insert(staged.piece.slot);
+            }
+        });
+    }
+    let hanging = cluster.member_for(1);
+    cluster.set(hanging, Syncs::Hang);
+
+    let acks = join_all((0..28).map(|at| cluster.append(at, 1, 30))).await;
+    assert!(acks[0].is_ok() && acks.iter().all(|ack| *ack == acks[0]), "{acks:?}");
+    assert_eq!(cluster.committed_rows().await, 30);
+    let view = cluster.peers[0].0.catalog.view();
+    assert!(view.all_stripes().all(|stripe| !view.group(stripe.group).unwrap().members.contains(&hanging)));
+    assert!(given.lock().len() >= 15 && given.lock().values().all(|slots| slots.len() == 1), "{given:?}");
+}
+
+#[tokio::test]
+async fn thirteen_syncs_are_no_acknowledgement_but_an_earlier_one_is_still_recalled() {
+    let cluster = Cluster::start(14).await;
+    assert_eq!(cluster.append(0, 1, 0).await.unwrap().rows, 0);
+    let first = cluster.append(0, 2, 30).await.unwrap();
+
+    cluster.set(PeerId(9), Syncs::Fail);
+    let outcomes = tokio::join!(cluster.append(1, 3, 7), cluster.append(2, 2, 30), cluster.append(3, 1, 5));
+    assert_eq!(outcomes, (Err(Error::TooFewPeers), Ok(first), Err(Error::StaleSequence { latest: 2 })));
+
+    cluster.set(PeerId(9), Syncs::Work);
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    assert_eq!(cluster.committed_rows().await, 30);
+    assert_eq!(cluster.append(1, 3, 7).await.unwrap().rows, 7);
+    assert_eq!(cluster.committed_rows().await, 37);
+}
