@@ -9,6 +9,7 @@ mod benchmark;
 mod config;
 mod connect;
 mod daemon;
+mod demo;
 mod dev;
 mod init;
 mod load;
@@ -38,6 +39,8 @@ enum Command {
     Peer(daemon::Args),
     /// Show a cluster's health
     Status(status::Args),
+    /// See it work: start a cluster, load logs, ask, freeze 4 peers, and ask again
+    Demo(demo::Args),
     /// Run SQL: the statements given, those on standard input, or at a prompt
     Sql(shell::Args),
     /// Append the rows of CSV, NDJSON, Arrow or Parquet files to a table
@@ -55,6 +58,7 @@ fn main() -> anyhow::Result<()> {
         Command::Peer(args) => daemon::run(args),
         Command::Status(args) => status::run(args),
         Command::ParquetToArrow => front::body::parquet::convert_stdin(),
+        Command::Demo(args) => demo::run(args),
         Command::Sql(args) => shell::run(args),
         Command::Load(args) => load::run(args),
         Command::Bench(args) => benchmark::run(*args),

@@ -151,6 +151,12 @@ impl Store {
         oldest
     }
 
+    /// Reads the sound pieces that are in no stripe. Right after opening, that is all of the log. It blocks.
+    pub fn staged(&self) -> impl Iterator<Item = Staged> + use<> {
+        let records: Vec<_> = self.0.index.lock().staged.values().cloned().collect();
+        records.into_iter().filter_map(|record| record.read())
+    }
+
     /// Every stripe of which something is here, damaged or not.
     pub fn stripes(&self) -> Vec<StripeId> {
         self.0.index.lock().stripes.keys().copied().collect()

@@ -1,0 +1,152 @@
+//! `shardcount demo`: the whole idea in under a minute, on real processes, sockets and disks.
+//!
+//! It has 14 peers, so that every peer holds a fragment of everything, and freezing any 4 leaves no slack.
+//! Nothing is staged: it fails if an answer differs from the oracle's.
+
+mod exhibit;
+
+use std::io::IsTerminal;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use bench::client::{Answer, Client};
+use bench::cluster::{Cluster, interruption};
+use bench::ledger::Entry;
+use bench::logs::{DAY, World};
+use bench::mix::{Question, SCHEMA};
+use bench::oracle::{self, Verdict};
+use console::style;
+use indicatif::{HumanBytes, HumanCount};
+use layout::{PARITY, WIDTH};
+use rand::seq::index;
+use serde_json::json;
+use serde_json::value::RawValue;
+
+use crate::shell::render::{self, Exact};
+
+/// Each with the name of the query that answers it.
+const QUESTIONS: [(&str, &str); 4] = [
+    ("How much traffic was there this week?", "totals"),
+    ("How slow is each region?", "rtt_percentiles"),
+    ("Who uploads the most?", "top_subscribers"),
+    ("Which firmware has the weakest optics?", "weak_optics"),
+];
+const ROWS_SHOWN: usize = 4;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Rows of logs [default: 250,000 for each core, at most 4 million]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(10_000..))]
+    rows: Option<u64>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let rows = args.rows.unwrap_or(250_000 * std::thread::available_parallelism()?.get().min(16) as u64);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let outcome = runtime.block_on(async {
+        let interrupted = interruption();
+        let dir = tempfile::Builder::new().prefix("shardcount-demo-").tempdir()?;
+        // Dropping the show thaws and stops its peers.
+        let outcome = interrupted.run_until_cancelled(show(dir.path(), rows)).await;
+        dir.close()?;
+        outcome.context("interrupted")?
+    });
+    println!("\nThe peers are stopped, and their files are gone.");
+    if outcome.is_ok() {
+        println!("For a cluster of your own: {}", style("shardcount dev --peers 14 --dir mine").bold());
+    }
+    outcome
+}
+
+async fn show(dir: &std::path::Path, rows: u64) -> anyhow::Result<()> {
+    heading(1, &format!("Start {WIDTH} peers, each a process with a disk of its own")).await;
+    let began = Instant::now();
+    let cluster = Cluster::start(&std::env::current_exe()?, &dir.join("cluster"), WIDTH, &[]).await?;
+    bench::load::create_tables(&cluster.client(), SCHEMA).await?;
+    println!("  {}  up in {:.1?}", peers(&[]), began.elapsed());
+
+    heading(2, "Load a week of logs from Larchmont Fiber's 9,000 switches").await;
+    let (world, began) = (Arc::new(World::new(rand::random())), Instant::now());
+    let entries = bench::load::bulk(&world, &cluster.client(), &world.history(rows, 0, WIDTH).bulk).await?;
+    let rows = HumanCount(entries.iter().map(|entry| u64::from(entry.append.rows)).sum());
+    let csv = HumanBytes(entries.iter().map(|entry| entry.csv_bytes).sum());
+    println!("  {rows} rows ({csv} of CSV) in {:.1?}.", began.elapsed());
+    println!("  Every column is now 10 data and 4 parity fragments, synced on {WIDTH} different peers.");
+
+    heading(3, "Ask").await;
+    let mut interviews = Vec::new();
+    for (title, name) in QUESTIONS {
+        let question = Question::whole(name, world.week().start - DAY..world.week().end + 1, &world);
+        let interview = Interview { world: &world, entries: &entries, question, title };
+        let mut answer = interview.ask(&cluster.client()).await?;
+        let footer = render::footer(&answer);
+        answer.rows.truncate(ROWS_SHOWN);
+        println!("  {}", style(title).bold());
+        println!("{}", style(indent(&interview.question.sql())).cyan());
+        println!("{}\n{}\n", indent(&render::table(&answer)), style(indent(&footer)).dim());
+        interviews.push(interview);
+        pause(1_200).await;
+    }
+    println!("  {} All four agree with a plain computation over the same rows.", style("✓").green());
+
+    heading(4, &format!("Freeze {PARITY} peers, tell nobody, and ask again")).await;
+    let victims = index::sample(&mut rand::rng(), WIDTH, PARITY).into_vec();
+    let frozen: Vec<_> = victims.iter().map(|&peer| cluster.freeze(peer)).collect();
+    println!("  {}  frozen with SIGSTOP\n", peers(&victims));
+    let awake = (0..WIDTH).find(|peer| !victims.contains(peer)).unwrap_or_default();
+    for interview in &interviews {
+        let stats = interview.ask(&cluster.client().at(awake)).await?.stats;
+        let how = style(format!("{:6.1} ms, {}", stats.elapsed_ms, stats.routes.join(" + "))).dim();
+        println!("  {} {:<40} same answer {how}", style("✓").green(), interview.title);
+        pause(300).await;
+    }
+    println!("\n  Sums are decoded from any 10 replies. Other work rebuilds only the columns that it needs.");
+    drop(frozen);
+
+    heading(5, "Append a record, then steal one peer's disk and look for it").await;
+    exhibit::show(&cluster, &world, dir).await
+}
+
+struct Interview<'a> {
+    world: &'a World,
+    entries: &'a [Entry],
+    question: Question,
+    title: &'static str,
+}
+
+impl Interview<'_> {
+    /// The answer, if it is right.
+    async fn ask(&self, client: &Client) -> anyhow::Result<Exact> {
+        let reply: Box<RawValue> = client.ask(&json!({ "sql": self.question.sql() })).await.0?;
+        let answer: Answer = serde_json::from_str(reply.get())?;
+        let expected = oracle::expect(self.world, self.entries, &[(&self.question, u64::MAX)], |_| {});
+        if let Verdict::Wrong(why) = expected[0].judge(&answer) {
+            bail!("the answer to \"{}\" is wrong: {why}", self.title);
+        }
+        Ok(serde_json::from_str(reply.get())?)
+    }
+}
+
+async fn heading(step: u8, text: &str) {
+    if step > 1 {
+        pause(1_000).await;
+    }
+    println!("\n{}\n", style(format!("{step}. {text}")).bold().underlined());
+}
+
+/// Gives a watcher time to read.
+async fn pause(millis: u64) {
+    if std::io::stdout().is_terminal() {
+        tokio::time::sleep(Duration::from_millis(millis)).await;
+    }
+}
+
+fn peers(frozen: &[usize]) -> String {
+    let mark = |peer| if frozen.contains(&peer) { style("✕").red() } else { style("●").green() }.to_string();
+    (0..WIDTH).map(mark).collect::<Vec<_>>().join(" ")
+}
+
+fn indent(text: &str) -> String {
+    text.lines().map(|line| format!("  {line}")).collect::<Vec<_>>().join("\n")
+}
