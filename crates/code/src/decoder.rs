@@ -1,6 +1,6 @@
 //! Solves the code for one set of ten positions, exactly, by Cramer's rule.
 
-use crate::{DATA, Error, MATRIX, PARITY, Position, Recipe, WIDTH};
+use crate::{DATA, DATA_BITS, Error, MATRIX, PARITY, PARITY_GROWTH, Position, Recipe, WIDTH};
 
 /// Recovers any symbol of a codeword from the symbols at ten given positions.
 #[derive(Clone, Debug)]
@@ -43,12 +43,12 @@ impl Decoder {
 
     /// How to combine the inputs into the symbol at `target`.
     pub fn recipe(&self, target: Position) -> Recipe {
-        self.combine(target.row())
+        self.combine(target.row(), DATA_BITS + if target.slice().is_some() { 0 } else { PARITY_GROWTH })
     }
 
     /// The sum of the ten data values.
     pub fn total(&self, inputs: &[i128; DATA]) -> Result<i128, Error> {
-        self.combine([1; DATA]).apply(inputs)
+        self.combine([1; DATA], DATA_BITS + PARITY_GROWTH).apply(inputs)
     }
 
     /// The ten data values, by slice.
@@ -70,9 +70,9 @@ impl Decoder {
         self.recipe(target).rebuild(inputs, out);
     }
 
-    fn combine(&self, of_data: [i64; DATA]) -> Recipe {
+    fn combine(&self, of_data: [i64; DATA], bits: u32) -> Recipe {
         let weight = |input| (0..DATA).map(|slice| of_data[slice] * self.inverse[slice][input]).sum();
-        Recipe::new(std::array::from_fn(weight), self.determinant)
+        Recipe::new(std::array::from_fn(weight), self.determinant, bits)
     }
 }
 

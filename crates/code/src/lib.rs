@@ -100,7 +100,8 @@ pub enum Error {
 /// # Panics
 /// If the vectors differ in length, or a symbol is wider than [`DATA_BITS`].
 pub fn encode(data: &[&[i64]; DATA], parity: &mut [Vec<i64>; PARITY]) {
-    assert!(recipe::magnitude(data) >> DATA_BITS == 0, "a data symbol is too wide");
+    let bits = |slice: &&[i64]| slice.iter().fold(0, |bits, symbol| bits | (symbol ^ (symbol >> 63)));
+    assert!(data.iter().all(|slice| bits(slice) >> DATA_BITS == 0), "a data symbol is too wide");
     let [p0, p1, p2, p3] = parity;
     encode_row::<0>(data, p0);
     encode_row::<1>(data, p1);

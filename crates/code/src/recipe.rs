@@ -2,8 +2,9 @@
 //!
 //! The division is known to be exact, so it needs no divide instruction. Write the divisor as
 //! `odd << shift`. Multiplying by the inverse of `odd` modulo 2^64 leaves `symbol << shift`,
-//! whatever wrapped on the way, and that is the symbol if it fits 64 bits. Where it might not, the
-//! sum is taken in 128 bits and shifted first.
+//! whatever wrapped on the way, and that is the symbol if it fits 64 bits. No divisor has more than
+//! seven factors of two, so a data symbol always does. For parity, which may not, the sum is
+//! taken in 128 bits and shifted first.
 
 use crate::{DATA, Error};
 
@@ -12,14 +13,16 @@ pub struct Recipe {
     weights: [i64; DATA],
     /// Positive, and in lowest terms with the weights.
     divisor: i64,
+    /// The most bits that the symbol can have, besides its sign.
+    bits: u32,
 }
 
 impl Recipe {
-    pub(crate) fn new(weights: [i64; DATA], divisor: i64) -> Recipe {
+    pub(crate) fn new(weights: [i64; DATA], divisor: i64, bits: u32) -> Recipe {
         assert!(divisor != 0, "the code has a singular minor");
         let common = weights.iter().fold(divisor.abs(), |common, weight| gcd(common, weight.abs()));
         let common = common * divisor.signum();
-        Recipe { weights: weights.map(|weight| weight / common), divisor: divisor / common }
+        Recipe { weights: weights.map(|weight| weight / common), divisor: divisor / common, bits }
     }
 
     /// What to multiply an input by, for partial sums that are added up elsewhere.
@@ -59,9 +62,7 @@ impl Recipe {
 
         let shift = self.divisor.trailing_zeros();
         let inverse = inverse_of_odd(self.divisor >> shift);
-        let gain: i128 = self.weights.iter().map(|weight| i128::from(weight.abs())).sum();
-        let largest_sum = gain * (i128::from(magnitude(&inputs)) + 1);
-        if largest_sum / i128::from(self.divisor >> shift) <= i64::MAX.into() {
+        if self.bits + shift < i64::BITS {
             let weights = self.weights.map(|weight| weight.wrapping_mul(inverse));
             for (line, symbol) in out {
                 let terms = (0..DATA).map(|i| weights[i].wrapping_mul(inputs[i][line]));
@@ -81,12 +82,6 @@ pub(crate) fn common_len(vectors: &[&[i64]; DATA]) -> usize {
     let len = vectors[0].len();
     assert!(vectors.iter().all(|vector| vector.len() == len), "the vectors differ in length");
     len
-}
-
-/// A number `m` such that every symbol is within `-m - 1..=m`, and with no more bits than it needs.
-pub(crate) fn magnitude(vectors: &[&[i64]; DATA]) -> i64 {
-    let of = |vector: &&[i64]| vector.iter().fold(0, |bits, symbol| bits | (symbol ^ (symbol >> 63)));
-    vectors.iter().map(of).fold(0, |all, bits| all | bits)
 }
 
 /// Newton's iteration: an odd number is its own inverse to 3 bits, and each step doubles that.
