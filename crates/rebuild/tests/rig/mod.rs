@@ -1,0 +1,218 @@
+//! Readers with real stores, sockets and a catalog, each on its own thread so that it can be frozen.
+
+use std::sync::{Arc, mpsc};
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
+use catalog::{Catalog, Command, Commit, Outcome, Settings};
+use host::Host;
+use layout::*;
+use net::identity::Authority;
+use net::{Meter, Net, PeerId};
+use pack::Selection;
+use shardcount_rebuild::{ReadError, Reader, Scan, SliceData};
+use store::{Staged, Store};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
+
+pub struct Node {
+    pub net: Net,
+    pub store: Store,
+    pub reader: Reader,
+    pub catalog: Catalog,
+    runtime: Handle,
+    _alive: oneshot::Sender<()>,
+}
+
+pub struct Rig {
+    /// By id. Two are not in the group.
+    pub nodes: Vec<Node>,
+    pub table: Arc<Table>,
+    pub scan: Scan,
+    _dir: tempfile::TempDir,
+}
+
+fn own_thread() -> (Handle, oneshot::Sender<()>) {
+    let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+    let (handle, (alive, ended)) = (runtime.handle().clone(), oneshot::channel());
+    std::thread::Builder::new().spawn(move || runtime.block_on(ended)).unwrap();
+    (handle, alive)
+}
+
+impl Rig {
+    /// A table with these of the columns `at`, `size`, `note` and `wide`, each in a family of its own.
+    pub async fn start(columns: &[&str]) -> Rig {
+        const PEERS: u32 = 16;
+        let (dir, authority) = (tempfile::tempdir().unwrap(), Authority::generate().unwrap());
+        let mut parts = Vec::new();
+        for id in (0..PEERS).map(PeerId) {
+            let (host, (runtime, alive)) = (Host::real(dir.path().join(id.to_string())), own_thread());
+            let credentials = Some(authority.issue(id).unwrap());
+            let config = net::Config { id, listen: "127.0.0.1:0".into(), advertise: None, credentials };
+            let net = runtime.spawn(Net::start(config, host.clone())).await.unwrap().unwrap();
+            parts.push((host, net, runtime, alive));
+        }
+        let seeds: Vec<_> = parts.iter().map(|part| (part.1.me(), part.1.address().to_owned())).collect();
+        let mut nodes: Vec<Node> = Vec::new();
+        for (host, net, runtime, _alive) in parts {
+            seeds.iter().for_each(|(peer, address)| net.learn(*peer, address));
+            let settings = Settings { expected_peers: PEERS, stripe_rows: u64::MAX, ..Settings::default() };
+            let config = catalog::Config { domain: net.me().to_string(), seeds: seeds.clone(), settings };
+            let catalog =
+                runtime.spawn(Catalog::start(config, host.clone(), net.clone())).await.unwrap().unwrap();
+            let store = runtime.spawn(Store::open(host.clone())).await.unwrap().unwrap();
+            let reader = Reader::start(host, net.clone(), catalog.clone(), store.clone());
+            nodes.push(Node { net, store, reader, catalog, runtime, _alive });
+        }
+        let catalog = &nodes[0].catalog;
+        catalog.watch().wait_for(|view| view.groups().len() > 0).await.unwrap();
+
+        let ty = |name| match name {
+            "at" => Type::Timestamp,
+            "note" => Type::Varchar,
+            _ => Type::BigInt,
+        };
+        let families = columns.iter().map(|name| vec![name.to_string()]).collect();
+        let columns = columns.iter().map(|&name| (name.to_owned(), ty(name), true)).collect();
+        let schema = Box::new(Schema::new(columns, Some(families), Vec::new()).unwrap());
+        let (snapshot, _) = catalog.propose(Command::CreateTable { name: "t".into(), schema }).await.unwrap();
+        let view = catalog.view_at(snapshot, None).await.unwrap();
+        let (table, group) = (view.table("t").unwrap().clone(), view.groups().next().unwrap());
+        let scan =
+            Scan { table: table.id, group: group.id, members: group.members, stripes: Vec::new(), snapshot };
+        Rig { nodes, table, scan, _dir: dir }
+    }
+
+    pub fn member(&self, slot: Slot) -> &Node {
+        &self.nodes[self.scan.member(slot).0 as usize]
+    }
+
+    pub fn outsiders(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|node| self.scan.slot_of(node.net.me()).is_none())
+    }
+
+    /// The member answers nothing, not even pings, until the result is dropped.
+    pub async fn freeze(&self, slot: Slot) -> mpsc::Sender<()> {
+        let ((thaw, thawed), (frozen, is_frozen)) = (mpsc::channel(), oneshot::channel());
+        self.member(slot).runtime.spawn(async move { (frozen.send(()), thawed.recv()) });
+        is_frozen.await.unwrap();
+        thaw
+    }
+
+    /// Commits a command, and has every peer and the scan catch up with it.
+    pub async fn commit(&mut self, command: Command) -> Outcome {
+        let (snapshot, outcome) = self.nodes[0].catalog.propose(command).await.unwrap();
+        for node in &self.nodes {
+            node.catalog.view_at(snapshot, None).await.unwrap();
+        }
+        let view = self.nodes[0].catalog.view();
+        self.scan.stripes =
+            view.stripes(self.table.id).filter_map(|stripe| stripe.name_at(snapshot)).collect();
+        self.scan.snapshot = snapshot;
+        outcome
+    }
+
+    /// Appends rows that no append before had. The members in `deaf` do not get their pieces.
+    pub async fn append(&mut self, rows: u64, deaf: &[Slot]) {
+        let (born, table, group) = (self.scan.snapshot, self.table.id, self.scan.group);
+        let noise = || (0..rows).map(move |row| Digest(born.0).mix(row).0 as i64);
+        let note = |noise: i64| match noise & 63 {
+            0 => None,
+            1 => Some(format!("2001:db8::{:x}", noise as u16)),
+            2 => Some(format!("note {noise}")),
+            _ => Some(format!("10.0.{}.{}", (noise >> 8) as u8, (noise >> 16) as u8)),
+        };
+        let array = |column: &Column| -> ArrayRef {
+            match &*column.name {
+                "at" => {
+                    Arc::new(TimestampMicrosecondArray::from_iter_values(noise().map(|n| n % (2 * HOUR))))
+                }
+                "size" => Arc::new(Int64Array::from_iter_values(noise().map(|n| n & 0xf_ffff))),
+                "note" => Arc::new(noise().map(note).collect::<StringArray>()),
+                _ => Arc::new(noise().map(|n| (n % 7 != 0).then_some(n)).collect::<Int64Array>()),
+            }
+        };
+        let arrays = self.table.schema.columns().iter().map(array).collect();
+        let batch = RecordBatch::try_new(self.table.schema.arrow(), arrays).unwrap();
+        let (Encoded { pieces, summary }, append) = (encode(&self.table, &batch).unwrap(), AppendId(born.0));
+        let pieces = pieces.into_iter().filter(|piece| !deaf.contains(&piece.slot));
+        let puts = pieces
+            .map(|piece| self.member(piece.slot).store.put(Staged { append, table, group, born, piece }));
+        futures::future::try_join_all(puts).await.unwrap();
+        let commit = Commit { table, group, append, born, summary, producer: None };
+        assert!(matches!(self.commit(Command::Commit(commit)).await, Outcome::Committed { .. }));
+    }
+
+    /// Closes the newest stripe, and seals it wherever it is whole.
+    pub async fn seal(&mut self) {
+        let name = *self.scan.stripes.last().unwrap();
+        self.commit(Command::CloseStripe { stripe: name.id }).await;
+        for node in self.nodes.iter().filter(|node| node.reader.fragment(&node.catalog.view(), &name).is_ok())
+        {
+            node.store.seal(&name).await.unwrap();
+        }
+    }
+
+    /// One in `every` of the slice's rows of a column, as its holder has them.
+    pub async fn question(&self, column: &str, slice: Slice, every: usize) -> Question {
+        let column = self.table.schema.find(column).unwrap();
+        let (diagonal, family) = (self.table.schema.diagonal(), self.table.schema.column(column).family);
+        let holder = diagonal.holder(family, slice);
+        let local = self.member(holder).reader.local(&self.scan, PeerId(0)).await.unwrap();
+        let (mut rows, mut truth) = (Vec::new(), Vec::new());
+        for fragment in local.fragments {
+            let (directory, mut lines) = (fragment.directory().unwrap(), Selection::none(fragment.lines()));
+            let all = directory.zones().take(fragment.zones()).flat_map(|zone| zone.lines_of(slice));
+            all.step_by(every).for_each(|line| lines.set(line));
+            let symbols = fragment.symbols(column).unwrap();
+            truth.push(Values::read(&self.table, column, &symbols, &directory, &lines).unwrap());
+            rows.push(lines);
+        }
+        let parity = diagonal.parity_slots(family);
+        let seers = Slot::all().filter(|&slot| slot != holder && diagonal.sees(slot, slice).contains(family));
+        Question {
+            scan: self.scan.clone(),
+            column,
+            slice,
+            holder,
+            parity,
+            seers: seers.collect(),
+            rows,
+            truth,
+        }
+    }
+}
+
+pub struct Question {
+    pub scan: Scan,
+    pub column: ColumnId,
+    pub slice: Slice,
+    pub holder: Slot,
+    pub parity: [Slot; PARITY],
+    /// The slots that may ask it, besides the holder.
+    pub seers: Vec<Slot>,
+    pub rows: Vec<Selection>,
+    truth: Vec<Values>,
+}
+
+impl Question {
+    pub async fn ask(&self, node: &Node, meter: &Meter) -> Result<SliceData, ReadError> {
+        node.reader.slice(&self.scan, self.slice, &[self.column], &self.rows, SlotSet::EMPTY, meter).await
+    }
+
+    /// Asks, checks the values, and says whether they were rebuilt and how many bytes moved.
+    pub async fn check(&self, node: &Node) -> Result<(bool, u64), ReadError> {
+        let meter = Meter::default();
+        let data = self.ask(node, &meter).await?;
+        for (stripe, (rows, truth)) in self.rows.iter().zip(&self.truth).enumerate() {
+            assert_eq!(&data.values(stripe, self.column, rows)?, truth);
+            if let Values::Words { .. } = truth {
+                let (mut kept, mut expected) = (rows.clone(), rows.clone());
+                data.retain_between(stripe, self.column, 0, 1 << 19, &mut kept)?;
+                expected.narrow(&truth.between(0, 1 << 19));
+                assert_eq!(kept, expected);
+                assert_eq!(data.values(stripe, self.column, &kept)?.len(), kept.count());
+            }
+        }
+        Ok((data.rebuilt(), meter.total()))
+    }
+}
