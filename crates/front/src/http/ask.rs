@@ -61,7 +61,11 @@ impl Question {
         Options {
             snapshot: self.snapshot.map(Snapshot),
             timeout: timeout.min(MAX_TIMEOUT),
-            routing: query::Options { route: self.route, no_rollups: self.rollups == Some(false) },
+            routing: query::Options {
+                route: self.route,
+                no_rollups: self.rollups == Some(false),
+                background: false,
+            },
         }
     }
 
