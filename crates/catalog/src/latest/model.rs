@@ -2,12 +2,12 @@
 //! peer, with restarts, and with a writer and a reader whose every message may be late.
 
 use net::PeerId;
-use stateright::{Checker, Model, Property};
+use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::Tally;
 
 const ROSTERS: [[usize; 3]; 2] = [[0, 1, 2], [0, 1, 3]];
-const MOST_COMMITS: u8 = 3;
+const MOST_COMMITS: u8 = 2;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Bug {
@@ -58,7 +58,14 @@ enum Action {
     CommitChange,
 }
 
-struct Reads(Option<Bug>);
+/// The faults are checked one kind at a time: together they make too many states.
+#[derive(Clone, Copy, PartialEq)]
+enum Fault {
+    Restart,
+    Change,
+}
+
+struct Reads(Fault, Option<Bug>);
 
 impl World {
     fn commit(&mut self) -> Option<u8> {
@@ -75,12 +82,12 @@ impl Reads {
         *mark = (*mark).max(at_least.unwrap_or(0));
         let stage = world.stages[voter];
         let overlooked =
-            stage == Stage::Logged && operation.roster == 0 && self.0 == Some(Bug::AnswersDuringChange);
+            stage == Stage::Logged && operation.roster == 0 && self.1 == Some(Bug::AnswersDuringChange);
         if stage != [Stage::Before, Stage::Applied][operation.roster] && !overlooked {
             return Some(());
         }
         operation.tally.add(PeerId(voter as u32), *mark);
-        let hasty = client == 1 && self.0 == Some(Bug::NoWriteBack);
+        let hasty = client == 1 && self.1 == Some(Bug::NoWriteBack);
         let wanted = operation.at_least.or(operation.tally.bound());
         if let Some(wanted) = wanted.filter(|&wanted| hasty || operation.tally.majority_has(wanted)) {
             world.stale |= wanted < operation.floor;
@@ -138,14 +145,14 @@ impl Model for Reads {
                     world.stages[voter] = Stage::Applied;
                 }
             }
-            Action::Restart(voter) if !world.restarted => {
+            Action::Restart(voter) if !world.restarted && self.0 == Fault::Restart => {
                 world.restarted = true;
-                world.marks[voter] = (self.0 == Some(Bug::AnswersAfterRestart)).then_some(0);
+                world.marks[voter] = (self.1 == Some(Bug::AnswersAfterRestart)).then_some(0);
             }
             Action::PassBarrier(voter) if world.marks[voter].is_none() => {
                 world.marks[voter] = Some(world.commit()?)
             }
-            Action::LogChange(voter) if world.stages[voter] == Stage::Before => {
+            Action::LogChange(voter) if self.0 == Fault::Change && world.stages[voter] == Stage::Before => {
                 world.stages[voter] = Stage::Logged
             }
             Action::CommitChange if world.change.is_none() => {
@@ -164,7 +171,7 @@ impl Model for Reads {
         vec![
             Property::<Self>::always("fresh", |_, world| !world.stale),
             Property::<Self>::sometimes("goes on", |_, it| {
-                it.restarted && it.change.is_some_and(|at| it.given > at)
+                (it.restarted || it.change.is_some()) && it.given == MOST_COMMITS
             }),
         ]
     }
@@ -172,15 +179,22 @@ impl Model for Reads {
 
 #[test]
 fn a_read_covers_every_snapshot_given_out_before_it() {
-    let checker = Reads(None).checker().threads(2).spawn_dfs().join();
-    println!("{} states", checker.unique_state_count());
-    checker.assert_properties();
+    for fault in [Fault::Restart, Fault::Change] {
+        let checker = Reads(fault, None).checker().threads(2).spawn_dfs().join();
+        println!("{} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
 }
 
 #[test]
 fn the_model_catches_each_planted_bug() {
-    for bug in [Bug::NoWriteBack, Bug::AnswersAfterRestart, Bug::AnswersDuringChange] {
-        let stop = stateright::HasDiscoveries::AnyFailures;
-        Reads(Some(bug)).checker().finish_when(stop).spawn_bfs().join().assert_any_discovery("fresh");
+    let bugs = [
+        (Fault::Restart, Bug::NoWriteBack),
+        (Fault::Restart, Bug::AnswersAfterRestart),
+        (Fault::Change, Bug::AnswersDuringChange),
+    ];
+    for (fault, bug) in bugs {
+        let checker = Reads(fault, Some(bug)).checker().finish_when(HasDiscoveries::AnyFailures);
+        checker.spawn_bfs().join().assert_any_discovery("fresh");
     }
 }

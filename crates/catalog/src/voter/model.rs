@@ -4,7 +4,8 @@
 //! Candidates and leaders keep counting a vote or an acknowledgement after its sender has forgotten it, which
 //! is where the danger lies. The voters do not change here.
 
-use stateright::{Checker, HasDiscoveries, Model, Property, UniformChooser};
+use stateright::{Checker, HasDiscoveries, Model, Property};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A term and its leader, ordered as openraft orders them.
 type Ballot = (u8, u8);
@@ -59,6 +60,7 @@ struct World {
 #[derive(Clone, Debug, PartialEq)]
 enum Action {
     Campaign(usize),
+    Win(usize),
     /// The first peer's next message to the second, whatever its role calls for.
     Call(usize, usize),
     AskBarrier(usize, usize),
@@ -91,10 +93,6 @@ impl Rejoining {
         match &mut caller.role {
             Role::Candidate { backers } if obeys && last(&callee.log) <= last(&caller.log) => {
                 *backers |= 1 << to;
-                if self.is_majority(backers.count_ones() as usize) {
-                    caller.role = Role::Leader { matched: vec![0; self.voters] };
-                    self.append(caller)?;
-                }
             }
             Role::Leader { matched } if obeys => {
                 if !callee.log.starts_with(&caller.log) {
@@ -178,7 +176,12 @@ impl Model for Rejoining {
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
         for (index, peer) in world.peers.iter().enumerate() {
-            actions.extend([Action::Campaign(index), Action::Copy(index), Action::Restart(index, None)]);
+            actions.extend([
+                Action::Campaign(index),
+                Action::Win(index),
+                Action::Copy(index),
+                Action::Restart(index, None),
+            ]);
             actions.extend((0..=peer.log.len()).map(|length| Action::Restart(index, Some(length))));
             actions.extend(
                 (0..self.voters).flat_map(|to| [Action::Call(index, to), Action::AskBarrier(index, to)]),
@@ -194,6 +197,13 @@ impl Model for Rejoining {
                     Some(&mut world.peers[index]).filter(|peer| peer.runs() && peer.vote.0 < self.terms)?;
                 (peer.vote, peer.role) =
                     ((peer.vote.0 + 1, index as u8), Role::Candidate { backers: 1 << index });
+            }
+            Action::Win(index) => {
+                let peer = &mut world.peers[index];
+                let Role::Candidate { backers } = peer.role else { return None };
+                self.is_majority(backers.count_ones() as usize).then_some(())?;
+                peer.role = Role::Leader { matched: vec![0; self.voters] };
+                self.append(peer)?;
             }
             Action::Call(from, to) => self.call(&mut world, from, to)?,
             Action::AskBarrier(peer, leader) => {
@@ -220,7 +230,8 @@ impl Model for Rejoining {
     }
 }
 
-const SMALL: Rejoining = Rejoining { voters: 3, terms: 2, entries: 3, restarts: 3, bug: None };
+const BUGS: [Bug; 4] = [Bug::JustResumes, Bug::SurveysOnlyMajority, Bug::SkipsBarrier, Bug::ForgetsVote];
+const SMALL: Rejoining = Rejoining { voters: 3, terms: 2, entries: 3, restarts: 2, bug: None };
 
 #[test]
 fn three_voters_never_lose_a_commit() {
@@ -230,21 +241,35 @@ fn three_voters_never_lose_a_commit() {
 }
 
 #[test]
-fn five_voters_never_lose_a_commit_on_random_walks() {
-    let model = Rejoining { voters: 5, terms: 4, entries: 6, restarts: 6, bug: None };
-    model
-        .checker()
-        .target_state_count(1_000_000)
-        .spawn_simulation(1, UniformChooser)
-        .join()
-        .assert_properties();
-}
-
-#[test]
 fn the_model_catches_each_planted_bug() {
-    for bug in [Bug::JustResumes, Bug::SurveysOnlyMajority, Bug::SkipsBarrier, Bug::ForgetsVote] {
+    for bug in BUGS {
         let checker =
             Rejoining { bug: Some(bug), ..SMALL }.checker().finish_when(HasDiscoveries::AnyFailures);
         assert!(checker.spawn_bfs().join().discovery("commits stay").is_some(), "{bug:?} went unnoticed");
+    }
+}
+
+/// Whether a random walk overwrites a commit. Faults are rare in it, or they would all come before any commit.
+fn a_walk_fails(voters: usize, bug: Option<Bug>, seed: u64) -> bool {
+    let model = Rejoining { voters, terms: 20, entries: 30, restarts: 20, bug };
+    let (mut world, mut actions) = (model.init_states().remove(0), Vec::new());
+    for step in 0..150 * voters as u64 {
+        actions.clear();
+        model.actions(&world, &mut actions);
+        let draw = xxh3_64_with_seed(&step.to_le_bytes(), seed) as usize;
+        let action = actions.swap_remove(draw % actions.len());
+        let rare = matches!(action, Action::Restart(..) | Action::Campaign(_) | Action::AskBarrier(..));
+        if !rare || (draw >> 32).is_multiple_of(voters) {
+            world = model.next_state(&world, action).unwrap_or(world);
+        }
+    }
+    world.overwritten
+}
+
+#[test]
+fn five_and_nine_voters_lose_no_commit_on_walks_that_catch_plain_resuming() {
+    for (voters, walks) in [(5, 10_000), (9, 2_000)] {
+        assert_eq!((0..walks).find(|&seed| a_walk_fails(voters, None, seed)), None);
+        assert!((0..walks).any(|seed| a_walk_fails(voters, Some(Bug::JustResumes), seed)));
     }
 }

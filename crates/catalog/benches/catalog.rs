@@ -1,0 +1,145 @@
+//! What the catalog costs its callers: `cargo bench -p shardcount-catalog [-- load|faults|fleet]`.
+
+#[expect(dead_code)]
+#[path = "../tests/common/mod.rs"]
+mod common;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use common::{Cluster, Peer, eventually};
+use futures::future::join_all;
+use layout::TableId;
+use net::PeerId;
+use parking_lot::Mutex;
+use shardcount_catalog::{Command, Settings};
+use tokio::time::{interval, sleep};
+
+const PEERS: u32 = 28;
+
+#[derive(Clone, Default)]
+struct Waits(Arc<Mutex<(Vec<Duration>, usize)>>);
+
+impl Waits {
+    async fn time<T, E>(self, work: impl Future<Output = Result<T, E>>) {
+        let began = Instant::now();
+        let failed = work.await.is_err();
+        let mut waits = self.0.lock();
+        waits.0.push(began.elapsed());
+        waits.1 += usize::from(failed);
+    }
+
+    fn summary(&self) -> String {
+        let (waits, failed) = &mut *self.0.lock();
+        waits.sort();
+        let at = |share: f64| {
+            waits.get(((waits.len().max(1) - 1) as f64 * share) as usize).copied().unwrap_or_default()
+        };
+        format!(
+            "{} ({failed} failed): p50 {:.2?} p99 {:.2?} max {:.2?}",
+            waits.len(),
+            at(0.5),
+            at(0.99),
+            at(1.0)
+        )
+    }
+}
+
+/// Commits at `rate` a second and reads at 200, in an open loop, at the peers that are not voters.
+async fn load(name: &str, peers: Vec<Peer>, table: TableId, rate: usize) {
+    let (commits, reads) = (Waits::default(), Waits::default());
+    let (mut ticks, mut turns, mut tasks) =
+        (interval(Duration::from_millis(1)), peers.iter().cycle(), Vec::new());
+    for tick in 0..5000 {
+        ticks.tick().await;
+        for peer in turns.by_ref().take(rate / 1000).cloned() {
+            tasks.push(tokio::spawn(commits.clone().time(async move { peer.append(table).await })));
+        }
+        if tick % 5 == 0 {
+            let (peer, reads) = (peers[tick / 5 % peers.len()].clone(), reads.clone());
+            tasks.push(tokio::spawn(async move {
+                peer.run(|catalog| {
+                    reads.time(async move { catalog.view_at(catalog.latest().await?, None).await })
+                })
+                .await
+            }));
+        }
+    }
+    join_all(tasks).await;
+    println!("{name}, {rate} commits/s\n  commits {}\n  reads   {}", commits.summary(), reads.summary());
+}
+
+fn bystanders(cluster: &Cluster) -> Vec<Peer> {
+    (9..PEERS).map(|id| cluster.peer(id)).collect()
+}
+
+async fn rates() {
+    let cluster = Cluster::start(PEERS, Settings::default()).await;
+    for rate in [0, 2_000, 20_000] {
+        load("calm", bystanders(&cluster), cluster.table, rate).await;
+    }
+}
+
+async fn faults() {
+    let mut cluster = Cluster::start(PEERS, Settings::default()).await;
+    for (name, victims, kill) in
+        [("leader frozen", 1, false), ("leader killed", 1, true), ("and 3 voters frozen", 4, false)]
+    {
+        for _ in 0..3 {
+            let victims = cluster.voters().await[..victims].to_vec();
+            let loaded = tokio::spawn(load(name, bystanders(&cluster), cluster.table, 2_000));
+            sleep(Duration::from_secs(1)).await;
+            if kill {
+                cluster.kill(victims.clone())
+            } else {
+                cluster.freeze(victims.clone())
+            };
+            loaded.await.unwrap();
+            cluster.thaw();
+            cluster.revive(if kill { victims } else { Vec::new() }).await;
+            cluster.robust().await;
+        }
+    }
+}
+
+/// The state of 9,000 peers and 300,000 stripes, of which only 28 peers run.
+async fn fleet() {
+    let mut cluster = Cluster::start(PEERS, Settings { stripe_rows: 1, ..Settings::default() }).await;
+    let began = Instant::now();
+    let (peer, table) = (cluster.bystander(), cluster.table);
+    let join = |id| Command::Join {
+        peer: PeerId(id),
+        address: "127.0.0.1:1".into(),
+        domain: format!("m{}", id / 36),
+    };
+    join_all((PEERS..9000).map(|id| peer.propose(join(id)))).await;
+    eventually(async || (peer.catalog.view().peers().len() == 9000).then_some(())).await;
+    println!("9,000 peers placed in {} cells in {:.2?}", peer.catalog.view().cells().len(), began.elapsed());
+
+    // The peers that do not run would be taken for feeders.
+    let absent: Vec<_> = peer.catalog.view().peers().map(|peer| peer.id).filter(|id| id.0 >= PEERS).collect();
+    join_all(absent.into_iter().map(|id| peer.propose(Command::SetUp { peer: id, up: false }))).await;
+    for rate in [2_000, 20_000, 20_000, 20_000] {
+        load("fleet", bystanders(&cluster), table, rate).await;
+    }
+    let (voter, began) = (cluster.voters().await[8], Instant::now());
+    cluster.kill([voter]);
+    cluster.revive([voter]).await;
+    let bytes = std::fs::metadata(cluster.directory(voter).join("catalog/checkpoint")).unwrap().len();
+    println!("a voter came back in {:.2?}, with a checkpoint of {} MB", began.elapsed(), bytes / 1_000_000);
+}
+
+#[tokio::main(worker_threads = 4)]
+async fn main() {
+    let chosen: Vec<String> = std::env::args().skip(1).filter(|it| !it.starts_with('-')).collect();
+    let wanted = |name: &str| chosen.is_empty() || chosen.iter().any(|it| it == name);
+    if wanted("load") {
+        rates().await;
+    }
+    if wanted("faults") {
+        faults().await;
+    }
+    if wanted("fleet") {
+        fleet().await;
+    }
+}
