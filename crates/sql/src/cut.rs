@@ -13,7 +13,7 @@ use layout::Table;
 
 use crate::context::Source;
 use crate::gather::{Gather, Leaf, Parts};
-use crate::typing::Budget;
+use crate::typing::{Budget, check_depth};
 use crate::{SqlError, top};
 
 pub(crate) fn cut(plan: LogicalPlan, budget: &Budget) -> Result<LogicalPlan> {
@@ -182,6 +182,7 @@ impl Cutter<'_> {
             }
             _ => Ok(Transformed::no(node)),
         })?;
+        check_depth(&restated.data)?;
         Ok(restated.data)
     }
 }

@@ -37,9 +37,15 @@ impl SqlError {
 
 /// DataFusion's messages can quote a whole expression, and end in advice meant for its own developers.
 fn brief(message: &str) -> String {
-    let message = ["\nThis issue was likely", "\n\tCandidate functions", " No function matches"]
-        .iter()
-        .fold(message, |kept, tail| kept.split(tail).next().unwrap_or(kept));
+    let message = [
+        "\nThis issue was likely",
+        "\n\tCandidate functions",
+        " No function matches",
+        ", currently only",
+        " Hint: Please try",
+    ]
+    .iter()
+    .fold(message, |kept, tail| kept.split(tail).next().unwrap_or(kept));
     let message = message.replace('\n', " ");
     match message.char_indices().nth(MAX_MESSAGE_CHARS) {
         Some((end, _)) => format!("{}...", &message[..end]),
@@ -83,6 +89,14 @@ impl From<DataFusionError> for SqlError {
                 .unwrap_or_else(|| Self::BadSql(brief(&cause.to_string()))),
             DataFusionError::NotImplemented(what) => {
                 Self::Unsupported(brief(&format!("not supported: {what}")))
+            }
+            DataFusionError::Plan(why) if let Some(rest) = why.strip_prefix("Invalid function '") => {
+                Self::unsupported(format!("the function {}", rest.split('\'').next().unwrap_or(rest)))
+            }
+            DataFusionError::Plan(why)
+                if let Some((_, rest)) = why.split_once("While expanding wildcard, ") =>
+            {
+                Self::BadSql(brief(rest))
             }
             DataFusionError::ResourcesExhausted(_) => Self::TooLarge(
                 "the work above the aggregates needs more memory than a query may use; ask for fewer groups"

@@ -28,6 +28,7 @@ use futures::TryStreamExt;
 
 use crate::SqlError;
 use crate::gather::Leaf;
+use crate::typing::Label;
 pub(crate) use checked::is_scalar_operation;
 
 const MAX_ROWS: usize = 1_000_000;
@@ -63,7 +64,7 @@ impl Above {
             .with_config(config)
             .with_runtime_env(runtime)
             .with_expr_planners(SessionStateDefaults::default_expr_planners())
-            .with_scalar_functions(aggregate::functions().to_vec())
+            .with_scalar_functions([aggregate::functions(), &[Arc::new(Label::new().into())]].concat())
             .with_aggregate_functions(crate::functions::aggregate_functions())
             .with_window_functions(SessionStateDefaults::default_window_functions())
             .with_physical_optimizer_rules(Vec::new())
@@ -93,6 +94,13 @@ impl Above {
         if !is_pipeline(&plan) {
             plan = self.logical_rules.optimize(plan, &self.state, |_, _| {})?;
         }
+        plan.apply_with_subqueries(|node| match node {
+            LogicalPlan::Subquery(subquery) if !subquery.outer_ref_columns.is_empty() => Err(
+                SqlError::Unsupported("this correlated subquery is not supported; write it as a join".into())
+                    .into(),
+            ),
+            _ => Ok(TreeNodeRecursion::Continue),
+        })?;
         Ok(plan.transform_up_with_subqueries(checked::check_operator)?.data)
     }
 

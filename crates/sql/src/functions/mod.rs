@@ -12,7 +12,7 @@ use aggregate::{Fraction, Function, ValueType};
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_aggregate::{all_default_aggregate_functions, count, min_max};
-use datafusion::logical_expr::expr::{AggregateFunctionParams, WindowFunctionParams};
+
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility};
 use datafusion::physical_expr::expressions::Literal;
@@ -130,15 +130,6 @@ impl Ours {
 impl AggregateUDFImpl for Ours {
     fn name(&self) -> &str {
         self.name
-    }
-
-    // The usual name leaves casts out, and would make one column of `sum(x)` and `sum(x::DOUBLE)`.
-    fn schema_name(&self, params: &AggregateFunctionParams) -> Result<String> {
-        self.display_name(params)
-    }
-
-    fn window_function_schema_name(&self, params: &WindowFunctionParams) -> Result<String> {
-        self.window_function_display_name(params)
     }
 
     fn signature(&self) -> &Signature {

@@ -8,9 +8,9 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use crate::SqlError;
 
-const MAX_CHAIN: usize = 4_000;
+const MAX_CHAIN: usize = 6_000;
 const MAX_BRACKETS: usize = 40;
-const MAX_SET_OPERATIONS: usize = 100;
+const MAX_SET_OPERATIONS: usize = 64;
 
 /// What has been seen inside one pair of brackets.
 #[derive(Default)]

@@ -5,7 +5,9 @@
 
 mod ddl;
 mod depth;
+mod dialect;
 mod names;
+mod respell;
 mod tidy;
 
 use datafusion::sql::sqlparser::ast;
@@ -33,9 +35,11 @@ pub(crate) fn parse(text: &str) -> Result<Parsed, SqlError> {
     if text.len() > MAX_TEXT_BYTES {
         return Err(SqlError::TooLarge("the statement is longer than 1 MiB; shorten it".into()));
     }
-    let dialect = PostgreSqlDialect {};
-    let tokens = Tokenizer::new(&dialect, text).tokenize_with_location().map_err(ParserError::from)?;
+
+    let tokens =
+        Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().map_err(ParserError::from)?;
     depth::check(&tokens)?;
+    let dialect = dialect::Bounded::for_tokens(tokens.len());
     let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens);
     let parsed = statement(&mut parser)?;
     let mut ended = false;

@@ -7,10 +7,12 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, OrderBy, OrderByKind, Select, SelectItem, Value, visit_expressions,
+    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, OrderBy, OrderByKind, Select,
+    SelectItem, Value, visit_expressions,
 };
 
 use super::folded;
+use crate::typing::LABEL;
 
 const SUFFIX: char = '\u{200b}';
 
@@ -94,6 +96,14 @@ fn default_name(expr: &Expr) -> String {
     let name = match expr {
         Expr::Identifier(name) => Some(name),
         Expr::CompoundIdentifier(path) => path.last(),
+        Expr::Function(Function { name, args: FunctionArguments::List(list), .. })
+            if name.to_string() == LABEL =>
+        {
+            return match list.args.first() {
+                Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(cast))) => default_name(cast),
+                _ => LABEL.into(),
+            };
+        }
         Expr::Function(call) => call.name.0.last().and_then(|part| part.as_ident()),
         Expr::Cast { expr, .. } | Expr::Nested(expr) => return default_name(expr),
         Expr::Case { .. } => return "case".into(),

@@ -1,19 +1,22 @@
-//! One pass over a query's syntax: bounds its depth, refuses clauses that DataFusion would silently ignore,
-//! and respells the few things that it would read differently from PostgreSQL.
+//! One pass over a query's syntax: bounds its size, refuses clauses that DataFusion would silently ignore, and
+//! applies `respell` and `names`.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CastKind, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
-    LimitClause, Query, Select, SetExpr, TableFactor, Value, VisitMut, VisitorMut,
+    Expr, LimitClause, Query, Select, SetExpr, TableFactor, VisitMut, VisitorMut,
 };
 
+use super::respell::{flatten, number, respell};
 use super::{folded, names};
 use crate::SqlError;
+use crate::typing::MAX_CASE_DEPTH;
 
 /// Every later walk of an expression recurses, on this peer and on those that evaluate it.
 const MAX_DEPTH: usize = 64;
-const MAX_RELATIONS: usize = 128;
+/// Tables and subqueries in `FROM` clauses, where a CTE counts in full each time that it is read.
+const MAX_RELATIONS: usize = 64;
 
 pub(super) fn tidy(query: &mut Query) -> Result<(), SqlError> {
     query.visit(&mut Tidy::default()).break_value().map_or(Ok(()), Err)
@@ -22,11 +25,33 @@ pub(super) fn tidy(query: &mut Query) -> Result<(), SqlError> {
 #[derive(Default)]
 struct Tidy {
     depth: usize,
+    case_depth: usize,
+    /// The queries that enclose the place being visited.
+    queries: Vec<Enclosing>,
+    /// How many relations each CTE so far stands for. Of two with one name, the larger.
+    ctes: BTreeMap<String, usize>,
+}
+
+struct Enclosing {
+    /// Its CTEs that are still to be visited. They come before anything else in it.
+    ctes: VecDeque<String>,
     relations: usize,
 }
 
 fn refuse_if(present: bool, what: &str) -> ControlFlow<SqlError> {
     if present { ControlFlow::Break(SqlError::unsupported(what)) } else { ControlFlow::Continue(()) }
+}
+
+fn at_most(count: usize, limit: usize) -> ControlFlow<SqlError> {
+    if count > limit { ControlFlow::Break(SqlError::too_complex()) } else { ControlFlow::Continue(()) }
+}
+
+impl Tidy {
+    fn read(&mut self, relations: usize) -> ControlFlow<SqlError> {
+        let Some(query) = self.queries.last_mut() else { return ControlFlow::Continue(()) };
+        query.relations += relations;
+        at_most(query.relations, MAX_RELATIONS)
+    }
 }
 
 impl VisitorMut for Tidy {
@@ -35,7 +60,6 @@ impl VisitorMut for Tidy {
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<SqlError> {
         refuse_if(query.with.as_ref().is_some_and(|with| with.recursive), "WITH RECURSIVE")?;
         refuse_if(!query.locks.is_empty() || query.for_clause.is_some(), "a FOR clause")?;
-        refuse_if(query.settings.is_some(), "SETTINGS")?;
         if let Some(fetch) = query.fetch.take() {
             refuse_if(fetch.with_ties || fetch.percent, "FETCH with TIES or PERCENT")?;
             let offset = match query.limit_clause.take() {
@@ -45,6 +69,8 @@ impl VisitorMut for Tidy {
             let limit = Some(fetch.quantity.unwrap_or_else(|| number("1")));
             query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: Vec::new() });
         }
+        let ctes = query.with.iter().flat_map(|with| &with.cte_tables).map(|cte| folded(&cte.alias.name));
+        self.queries.push(Enclosing { ctes: ctes.collect(), relations: 0 });
         ControlFlow::Continue(())
     }
 
@@ -53,119 +79,50 @@ impl VisitorMut for Tidy {
         if let (SetExpr::Select(select), Some(order)) = (&mut *query.body, &mut query.order_by) {
             names::settle_order(select, order);
         }
-        ControlFlow::Continue(())
+        let relations = self.queries.pop().map_or(0, |query| query.relations);
+        match self.queries.last_mut().and_then(|outer| outer.ctes.pop_front()) {
+            Some(name) => {
+                let known = self.ctes.entry(name).or_default();
+                *known = relations.max(*known);
+                ControlFlow::Continue(())
+            }
+            None => self.read(relations),
+        }
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<SqlError> {
         refuse_if(select.into.is_some(), "SELECT INTO")?;
-        refuse_if(select.projection.is_empty(), "a SELECT of no columns")?;
         names::name_columns(select);
         ControlFlow::Continue(())
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<SqlError> {
-        self.relations += 1;
-        if self.relations > MAX_RELATIONS {
-            return ControlFlow::Break(SqlError::too_complex());
+        let mut relations = 1;
+        if let TableFactor::Table { sample, .. } | TableFactor::Derived { sample, .. } = factor {
+            refuse_if(sample.is_some(), "TABLESAMPLE")?;
         }
-        match factor {
-            TableFactor::Table { name, args: Some(_), .. } => {
-                refuse_if(true, &format!("the table function {name}"))
+        if let TableFactor::Table { name, args, .. } = factor {
+            if args.is_some() {
+                return ControlFlow::Break(SqlError::unsupported(format!("the table function {name}")));
             }
-            TableFactor::Table { sample, .. } | TableFactor::Derived { sample, .. } => {
-                refuse_if(sample.is_some(), "TABLESAMPLE")
-            }
-            _ => ControlFlow::Continue(()),
+            let name = name.0.last().and_then(|part| part.as_ident()).map(folded);
+            relations += name.and_then(|name| self.ctes.get(&name)).unwrap_or(&0);
         }
+        self.read(relations)
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<SqlError> {
+        flatten(expr);
         self.depth += 1;
-        if self.depth > MAX_DEPTH {
-            return ControlFlow::Break(SqlError::too_complex());
-        }
-        balance(expr);
-        ControlFlow::Continue(())
+        self.case_depth += usize::from(matches!(expr, Expr::Case { .. }));
+        at_most(self.depth, MAX_DEPTH)?;
+        at_most(self.case_depth, MAX_CASE_DEPTH)
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<SqlError> {
         self.depth -= 1;
+        self.case_depth -= usize::from(matches!(expr, Expr::Case { .. }));
         respell(expr);
         ControlFlow::Continue(())
-    }
-}
-
-fn number(digits: &str) -> Expr {
-    Expr::value(Value::Number(digits.into(), false))
-}
-
-/// Turns a long chain of ANDs or ORs, as tools generate them, into a shallow tree.
-fn balance(expr: &mut Expr) {
-    const LONG: usize = 16;
-    let Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } = expr else { return };
-    let op = op.clone();
-    let links = std::iter::successors(Some(&*expr), |link| match link {
-        Expr::BinaryOp { left, op: next, .. } if *next == op => Some(&**left),
-        _ => None,
-    });
-    // A balanced tree's left edge is short too, so its parts are not taken apart again and again.
-    if links.count() <= LONG {
-        return;
-    }
-    let mut terms = Vec::new();
-    let mut rest = std::mem::replace(expr, number("0"));
-    loop {
-        match rest {
-            Expr::BinaryOp { left, op: next, right } if next == op => {
-                terms.push(*right);
-                rest = *left;
-            }
-            first => break terms.push(first),
-        }
-    }
-    terms.reverse();
-    *expr = join(terms, &op);
-}
-
-fn join(mut terms: Vec<Expr>, op: &BinaryOperator) -> Expr {
-    if terms.len() == 1 {
-        return terms.remove(0);
-    }
-    let right = Box::new(join(terms.split_off(terms.len() / 2), op));
-    Expr::BinaryOp { left: Box::new(join(terms, op)), op: op.clone(), right }
-}
-
-fn respell(expr: &mut Expr) {
-    match expr {
-        // A literal that no decimal can hold is a DOUBLE.
-        Expr::Value(value) => {
-            let Value::Number(digits, _) = &value.value else { return };
-            let (mantissa, exponent) = digits.split_once(['e', 'E']).unwrap_or((digits, "0"));
-            if !exponent.parse::<i8>().is_ok_and(|e| mantissa.len() + usize::from(e.unsigned_abs()) <= 38) {
-                *expr = Expr::Cast {
-                    kind: CastKind::Cast,
-                    expr: Box::new(Expr::value(Value::SingleQuotedString(digits.clone()))),
-                    data_type: DataType::DoublePrecision,
-                    array: false,
-                    format: None,
-                };
-            }
-        }
-        Expr::Function(call) => {
-            let name = call.name.0.last().and_then(|part| part.as_ident()).map(folded);
-            let FunctionArguments::List(list) = &mut call.args else { return };
-            match (name.as_deref(), &mut list.args[..], &call.within_group[..]) {
-                (Some("count"), [FunctionArg::Unnamed(star @ FunctionArgExpr::Wildcard)], []) => {
-                    *star = FunctionArgExpr::Expr(number("1"));
-                }
-                (Some("percentile_disc"), [_], [order]) if order.options.asc != Some(false) => {
-                    let value = call.within_group.remove(0).expr;
-                    list.args.insert(0, FunctionArg::Unnamed(FunctionArgExpr::Expr(value)));
-                    call.name = Ident::new("quantile_disc").into();
-                }
-                _ => {}
-            }
-        }
-        _ => {}
     }
 }

@@ -5,6 +5,7 @@
 //! simplifier is never run, because its arithmetic wraps.
 
 mod fold;
+mod label;
 mod rules;
 
 use std::cell::Cell;
@@ -20,10 +21,27 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use crate::SqlError;
 pub(crate) use fold::fold_all;
+pub(crate) use label::{LABEL, Label};
 
 /// An integer of 38 digits. A decimal with no fraction has at most 37, so the type tells the two apart.
 pub(crate) const HUGEINT: DataType = DataType::Decimal128(38, 0);
 pub(crate) const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
+
+/// Each `CASE` inside a function inside a `CASE` doubles the time that DataFusion takes to find a type.
+pub(crate) const MAX_CASE_DEPTH: usize = 8;
+const MAX_DEPTH: usize = 128;
+
+/// Refuses an expression that has grown too deep by having others written into it.
+pub(crate) fn check_depth(expr: &Expr) -> Result<()> {
+    fn within(expr: &Expr, depth: usize, cases: usize) -> Result<TreeNodeRecursion> {
+        let cases = cases + usize::from(matches!(expr, Expr::Case(_)));
+        if depth > MAX_DEPTH || cases > MAX_CASE_DEPTH {
+            return Err(SqlError::too_complex().into());
+        }
+        expr.apply_children(|operand| within(operand, depth + 1, cases))
+    }
+    within(expr, 1, 0).map(drop)
+}
 
 /// A decimal type that cannot be taken for [`HUGEINT`].
 pub(crate) fn decimal(precision: u8, scale: i8) -> DataType {

@@ -1,0 +1,56 @@
+//! PostgreSQL's dialect, with a bound on backtracking.
+//!
+//! The parser tries some constructs twice, so ten nested ones that are wrong take it minutes to give up on.
+
+use std::any::TypeId;
+use std::cell::Cell;
+
+use datafusion::sql::sqlparser::ast::Expr;
+use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+
+const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
+
+#[derive(Debug)]
+pub(super) struct Bounded {
+    /// How many more times the parser may start on an expression.
+    attempts: Cell<usize>,
+}
+
+impl Bounded {
+    pub fn for_tokens(tokens: usize) -> Self {
+        Self { attempts: Cell::new(1000 + 4 * tokens) }
+    }
+}
+
+macro_rules! as_postgres {
+    ($(fn $name:ident($($argument:ident: $ty:ty),*) -> $result:ty;)*) => {
+        $(fn $name(&self, $($argument: $ty),*) -> $result { POSTGRES.$name($($argument),*) })*
+    };
+}
+
+impl Dialect for Bounded {
+    fn parse_prefix(&self, _: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        let Some(left) = self.attempts.get().checked_sub(1) else {
+            return Some(Err(ParserError::RecursionLimitExceeded));
+        };
+        self.attempts.set(left);
+        None
+    }
+
+    as_postgres! {
+        fn dialect() -> TypeId;
+        fn is_identifier_start(ch: char) -> bool;
+        fn is_identifier_part(ch: char) -> bool;
+        fn is_reserved_for_identifier(keyword: Keyword) -> bool;
+        fn get_next_precedence(parser: &Parser) -> Option<Result<u8, ParserError>>;
+        fn prec_value(precedence: Precedence) -> u8;
+        fn allow_extract_single_quotes() -> bool;
+        fn supports_bitwise_shift_operators() -> bool;
+        fn supports_comma_separated_trim() -> bool;
+        fn supports_filter_during_aggregation() -> bool;
+        fn supports_group_by_expr() -> bool;
+        fn supports_notnull_operator() -> bool;
+    }
+}

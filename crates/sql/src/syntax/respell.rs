@@ -1,0 +1,150 @@
+//! Rewrites the few expressions that DataFusion would refuse, or read differently from PostgreSQL.
+
+use std::mem::replace;
+
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, CastKind, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
+    FunctionArguments, Ident, Value,
+};
+
+use super::folded;
+use crate::typing::LABEL;
+
+/// A balanced tree's left edge is shorter than this too, so its parts are not taken apart again and again.
+const LONG_CHAIN: usize = 16;
+
+pub(super) fn number(digits: &str) -> Expr {
+    Expr::value(Value::Number(digits.into(), false))
+}
+
+fn text(text: String) -> Expr {
+    Expr::value(Value::SingleQuotedString(text))
+}
+
+fn take(expr: &mut Expr) -> Expr {
+    replace(expr, Expr::value(Value::Null))
+}
+
+/// Makes shallow what tools generate deep: chains of AND or OR, and of `ELSE CASE`.
+pub(super) fn flatten(expr: &mut Expr) {
+    match expr {
+        Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
+            let op = op.clone();
+            balance(expr, &op);
+        }
+        Expr::Case { operand: None, conditions, else_result, .. } => {
+            while let Some(Expr::Case { operand: None, conditions: more, else_result: last, .. }) =
+                else_result.as_deref_mut()
+            {
+                conditions.append(more);
+                *else_result = last.take();
+            }
+        }
+        _ => {}
+    }
+}
+
+fn balance(expr: &mut Expr, op: &BinaryOperator) {
+    let links = std::iter::successors(Some(&*expr), |link| match link {
+        Expr::BinaryOp { left, op: next, .. } if next == op => Some(&**left),
+        _ => None,
+    });
+    if links.count() <= LONG_CHAIN {
+        return;
+    }
+    let mut terms = Vec::new();
+    let mut rest = take(expr);
+    loop {
+        match rest {
+            Expr::BinaryOp { left, op: next, right } if next == *op => {
+                terms.push(*right);
+                rest = *left;
+            }
+            first => break terms.push(first),
+        }
+    }
+    terms.reverse();
+    *expr = join(terms, op);
+}
+
+fn join(mut terms: Vec<Expr>, op: &BinaryOperator) -> Expr {
+    if terms.len() == 1 {
+        return terms.remove(0);
+    }
+    let right = Box::new(join(terms.split_off(terms.len() / 2), op));
+    Expr::BinaryOp { left: Box::new(join(terms, op)), op: op.clone(), right }
+}
+
+pub(super) fn respell(expr: &mut Expr) {
+    match expr {
+        // A literal that no decimal can hold is a DOUBLE.
+        Expr::Value(value) => {
+            let Value::Number(digits, _) = &value.value else { return };
+            let (mantissa, exponent) = digits.split_once(['e', 'E']).unwrap_or((digits, "0"));
+            if !exponent.parse::<i8>().is_ok_and(|e| mantissa.len() + usize::from(e.unsigned_abs()) <= 38) {
+                let (digits, data_type) = (Box::new(text(digits.clone())), DataType::DoublePrecision);
+                *expr =
+                    Expr::Cast { kind: CastKind::Cast, expr: digits, data_type, array: false, format: None };
+            }
+        }
+        Expr::Cast { data_type, .. } => {
+            let label = text(data_type.to_string().to_ascii_lowercase());
+            *expr = call(LABEL, [take(expr), label]);
+        }
+        Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => {
+            if let Expr::Array(array) = &mut **right {
+                *expr = Expr::InList {
+                    expr: Box::new(take(left)),
+                    list: std::mem::take(&mut array.elem),
+                    negated: false,
+                };
+            }
+        }
+        Expr::Function(function) => {
+            if let Some(respelled) = respell_call(function) {
+                *expr = respelled;
+            }
+        }
+        _ => {}
+    }
+}
+
+fn respell_call(call: &mut Function) -> Option<Expr> {
+    use {FunctionArg::Unnamed, FunctionArgExpr as Argument};
+    let name = folded(call.name.0.last()?.as_ident()?);
+    let FunctionArguments::List(list) = &mut call.args else { return None };
+    match (&*name, &mut list.args[..], &call.within_group[..]) {
+        ("count", [Unnamed(star @ Argument::Wildcard)], []) => *star = Argument::Expr(number("1")),
+        ("percentile_disc", [_], [order]) if order.options.asc != Some(false) => {
+            list.args.insert(0, Unnamed(Argument::Expr(call.within_group.remove(0).expr)));
+            call.name = Ident::new("quantile_disc").into();
+        }
+        ("mod", [Unnamed(Argument::Expr(a)), Unnamed(Argument::Expr(b))], []) => {
+            return Some(Expr::BinaryOp {
+                left: Box::new(take(a)),
+                op: BinaryOperator::Modulo,
+                right: Box::new(take(b)),
+            });
+        }
+        _ => {}
+    }
+    None
+}
+
+fn call(name: &str, arguments: [Expr; 2]) -> Expr {
+    let args = arguments.map(|argument| FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))).into();
+    Expr::Function(Function {
+        name: Ident::new(name).into(),
+        uses_odbc_syntax: false,
+        parameters: FunctionArguments::None,
+        args: FunctionArguments::List(FunctionArgumentList {
+            duplicate_treatment: None,
+            args,
+            clauses: Vec::new(),
+        }),
+        filter: None,
+        null_treatment: None,
+        over: None,
+        within_group: Vec::new(),
+    })
+}
