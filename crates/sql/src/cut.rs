@@ -99,6 +99,7 @@ impl Cutter<'_> {
         if keys.iter().any(|key| matches!(key, Expr::GroupingSet(_))) {
             return Err(SqlError::unsupported("ROLLUP, CUBE or GROUPING SETS over a table's rows").into());
         }
+        assert_eq!(keys.len() + aggregates.len(), output.fields().len(), "columns are matched by position");
         let rows = self.rows(input)?;
         let (keys, aggregates) = (self.restate_all(keys, &rows)?, self.restate_all(aggregates, &rows)?);
         if keys.iter().filter_map(whole_column).collect::<BTreeSet<_>>().len() == rows.input.fields().len() {

@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{
     Expr, LimitClause, Query, Select, SetExpr, TableFactor, VisitMut, VisitorMut,
 };
 
-use super::respell::{flatten, number, respell};
+use super::respell::{flatten, number, protect_numbers, respell};
 use super::{folded, names};
 use crate::SqlError;
 use crate::typing::MAX_CASE_DEPTH;
@@ -93,6 +93,7 @@ impl VisitorMut for Tidy {
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<SqlError> {
         refuse_if(select.into.is_some(), "SELECT INTO")?;
         names::name_columns(select);
+        protect_numbers(select);
         ControlFlow::Continue(())
     }
 

@@ -19,6 +19,8 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection, Union};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
+use itertools::Itertools;
+
 use crate::SqlError;
 pub(crate) use fold::fold_all;
 pub(crate) use label::{LABEL, Label};
@@ -79,7 +81,11 @@ pub(crate) fn assign_types(plan: LogicalPlan, now: i64, budget: &Budget) -> Resu
     Ok(plan.transform_down_up_with_subqueries(enter, leave)?.data)
 }
 
-fn type_operator(plan: LogicalPlan, now: i64, budget: &Budget) -> Result<LogicalPlan> {
+fn type_operator(mut plan: LogicalPlan, now: i64, budget: &Budget) -> Result<LogicalPlan> {
+    if let LogicalPlan::Aggregate(aggregate) = &mut plan {
+        // A key that is written twice has only one output column.
+        aggregate.group_expr = aggregate.group_expr.drain(..).unique().collect();
+    }
     let schema = match (&plan, &plan.inputs()[..]) {
         (LogicalPlan::TableScan(_), _) => return Ok(plan),
         (LogicalPlan::Union(union), _) => return type_union(union),
