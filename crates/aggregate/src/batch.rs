@@ -191,7 +191,7 @@ impl Program {
     /// one by `name`, which must answer alike in every call.
     pub fn words<'b>(&mut self, batch: &'b Batch, name: &mut impl FnMut(&[u8]) -> i64) -> Result<Words<'b>> {
         let ty = self.ty();
-        if let Some(id) = self.expr.as_column()
+        if let Some(id) = self.expr.as_column().filter(|_| self.probes.is_empty())
             && let Input::Values(values) = batch.input(id)?
         {
             return Ok(match values {
