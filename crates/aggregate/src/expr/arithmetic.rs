@@ -19,12 +19,10 @@ pub(super) fn binary(
     rows: usize,
 ) -> Result<ArrayRef> {
     let is_date = |value: &Value| *value.array.data_type() == DataType::Date32;
-    let is_integer = |value: &Value| *value.array.data_type() == DataType::Int64;
     if ty == ValueType::Double {
         return doubles(how, &left.spread(rows)?, &right.spread(rows)?);
     }
-    if (is_date(left) || is_date(right)) && [left, right].iter().all(|each| is_date(each) || is_integer(each))
-    {
+    if is_date(left) && is_date(right) {
         let days = |value: &Value| value.map(|array| Ok(arrow::compute::cast(array, &DataType::Int64)?));
         let days = binary(how, ValueType::Int, &days(left)?, &days(right)?, rows)?;
         return cast::conform(&days, ty);

@@ -6,7 +6,7 @@ use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::{self as logical, ExprSchemable, Operator, Volatility};
 use layout::ColumnId;
 
-use super::{Arithmetic, Comparison, DAY, Expr, HOUR, Literal, Op, ValueType, cast, functions};
+use super::{Arithmetic, Comparison, DAY, Expr, HOUR, Literal, Node, Op, ValueType, cast, functions};
 use crate::words::Words;
 use crate::{Error, Result};
 
@@ -40,6 +40,16 @@ impl Expr {
         Ok(Self::literal(ty, literal))
     }
 
+    /// A constant that fails is left as it is, since no row may ever reach it.
+    fn folded(self) -> Self {
+        let is_literal = |each: &Self| matches!(each.node, Node::Literal(_));
+        if !matches!(&self.node, Node::Apply(_, operands) if operands.iter().all(is_literal)) {
+            return self;
+        }
+        let fold = || Self::from_scalar(&ScalarValue::try_from_array(&self.evaluate(&[], 1)?, 0)?);
+        fold().unwrap_or(self)
+    }
+
     fn negated_if(self, negated: bool) -> Self {
         if negated { test(Op::Not, vec![self]) } else { self }
     }
@@ -68,11 +78,11 @@ impl Converter<'_> {
             let truth = Expr::literal(ValueType::Boolean, Literal::Number(truth.into()));
             Ok::<_, Error>(test(Op::Compare(Comparison::NotDistinct), vec![self.convert(operand)?, truth]))
         };
-        Ok(match expr {
+        let converted = match expr {
             L::Alias(alias) => self.convert(&alias.expr)?,
             L::Column(name) => {
                 let id = (self.column)(name).ok_or_else(|| Error::Invalid(format!("no column {name}")))?;
-                Expr { ty: ty()?, node: super::Node::Column(id) }
+                Expr { ty: ty()?, node: Node::Column(id) }
             }
             L::Literal(value, _) => Expr::from_scalar(value)?,
             L::BinaryExpr(binary) => self.binary(expr, binary)?,
@@ -104,13 +114,14 @@ impl Converter<'_> {
                 .negated_if(list.negated),
             L::ScalarFunction(call) => self.call(call, ty()?)?,
             other => return Err(Error::Unsupported(format!("the expression {other}"))),
-        })
+        };
+        Ok(converted.folded())
     }
 
     /// Operands that must share a type, which an untyped NULL takes from the others.
     fn alike<'e>(self, operands: impl IntoIterator<Item = &'e logical::Expr>) -> Result<Vec<Expr>> {
         let operands = operands.into_iter().map(|each| self.convert(each)).collect::<Result<Vec<_>>>()?;
-        let is_null = |each: &Expr| each.node == super::Node::Literal(Literal::Null);
+        let is_null = |each: &Expr| each.node == Node::Literal(Literal::Null);
         let ty = operands.iter().find(|each| !is_null(each)).unwrap_or(&operands[0]).ty;
         Ok(operands.into_iter().map(|each| if is_null(&each) { each.cast(ty) } else { each }).collect())
     }
@@ -218,7 +229,7 @@ fn floor(name: &str, operands: &[Expr]) -> Option<Op> {
             _ => return None,
         },
         ("date_bin", [stride, _, origin @ ..]) => {
-            let super::Node::Literal(Literal::Interval { months: 0, days, nanos }) = stride.node else {
+            let Node::Literal(Literal::Interval { months: 0, days, nanos }) = stride.node else {
                 return None;
             };
             let width = i64::from(days).checked_mul(DAY)?.checked_add(nanos / 1000)?;

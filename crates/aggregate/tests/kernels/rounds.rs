@@ -1,0 +1,137 @@
+//! The drivers on data too large for one reply: still exact, and as thrifty as they claim.
+
+use std::sync::Arc;
+
+use arrow::array::{Float64Array, Int64Array, StringArray};
+use layout::Type;
+use rand::prelude::*;
+use shardcount_aggregate::*;
+
+use crate::plain;
+use crate::tasks::{Data, Tasks, Traffic};
+
+fn data(rows: usize, seed: u64, mut row: impl FnMut(&mut StdRng, i64) -> (i64, Option<i64>)) -> Data {
+    let random = &mut StdRng::seed_from_u64(seed);
+    let (keys, values): (Vec<_>, Vec<_>) = (0..rows as i64).map(|i| row(random, i)).unzip();
+    let names: StringArray = keys.iter().map(|key| Some(format!("key {key}"))).collect();
+    let thirds: Float64Array = values.iter().map(|value| value.map(|value| value as f64 / 3.0)).collect();
+    Data::new(vec![
+        ("k", Type::BigInt, Arc::new(Int64Array::from(keys))),
+        ("v", Type::BigInt, Arc::new(Int64Array::from(values))),
+        ("name", Type::Varchar, Arc::new(names)),
+        ("third", Type::Double, Arc::new(thirds)),
+    ])
+}
+
+/// Up to 2^20, with Zipf's exponent 1.
+fn zipf(random: &mut StdRng) -> i64 {
+    random.random_range(0.0..20f64).exp2() as i64
+}
+
+fn query(data: &Data, keys: &[&str], aggregates: &[(Function, &str)]) -> Aggregation {
+    Aggregation {
+        table: data.table.id,
+        filter: Vec::new(),
+        keys: keys.iter().map(|key| data.parse(key)).collect(),
+        aggregates: aggregates
+            .iter()
+            .map(|&(function, argument)| data.aggregate(function, argument))
+            .collect(),
+        top: None,
+    }
+}
+
+/// By the first aggregate, then by the key.
+fn top(query: Aggregation, limit: usize, descending: bool, nulls_first: bool) -> Aggregation {
+    let order = vec![
+        Sort { column: 1, descending, nulls_first },
+        Sort { column: 0, descending: false, nulls_first: false },
+    ];
+    Aggregation { top: Some(Top { order, limit, with_ties: false }), ..query }
+}
+
+fn run(data: &Data, query: &Aggregation, tasks: usize) -> Traffic {
+    let (finished, traffic) = Tasks::run(data, query, tasks, data.rows() as u64);
+    plain::check(query, &finished.unwrap(), &plain::answer(data, query).unwrap());
+    traffic
+}
+
+#[test]
+fn skewed_top_k_takes_two_rounds_and_few_bytes() {
+    let data = data(300_000, 1, |random, _| (zipf(random), Some(random.random_range(-20..100))));
+    for (key, function, argument) in
+        [("k", Function::Sum, "v"), ("name", Function::Count, "*"), ("k", Function::Sum, "third")]
+    {
+        let traffic = run(&data, &top(query(&data, &[key], &[(function, argument)]), 20, true, true), 4);
+        assert!(traffic.rounds == 2 && traffic.bytes < 80_000, "{traffic:?}");
+    }
+}
+
+#[test]
+fn a_winner_that_leads_nowhere_is_found() {
+    // Key 0 has a modest row in every stretch; all others have one larger row.
+    let data = data(200_000, 2, |random, row| {
+        if row % 5_000 == 0 { (0, Some(30)) } else { (row, Some(random.random_range(500..1000))) }
+    });
+    run(&data, &top(query(&data, &["k"], &[(Function::Sum, "v")]), 3, true, false), 40);
+}
+
+#[test]
+fn top_k_is_exact_for_any_shape_of_scores() {
+    for seed in 0..60 {
+        let shape = &mut StdRng::seed_from_u64(seed);
+        let (keys, values, nulls) =
+            (shape.random_range(0..3), shape.random_range(0..5), shape.random_bool(0.3));
+        let data = data(30_000 + seed as usize, seed, |random, row| {
+            let key = [zipf(random), row % 9_000, row / 3][keys];
+            let sign = if random.random() { 1 } else { -1 };
+            let value =
+                [1, zipf(random), -zipf(random), sign * zipf(random).pow(3), random.random_range(0..3)]
+                    [values];
+            (key, (!nulls || random.random_bool(0.9)).then_some(value))
+        });
+        let function = *[Function::Sum, Function::Sum, Function::Count, Function::Max, Function::Min]
+            .choose(shape)
+            .unwrap();
+        let query = query(&data, &["k"], &[(function, "v"), (Function::CountDistinct, "v")]);
+        let limit = *[1, 10, 300].choose(shape).unwrap();
+        run(&data, &top(query, limit, shape.random_bool(0.7), shape.random()), shape.random_range(1..25));
+    }
+}
+
+#[test]
+fn flat_keys_and_distinct_values_come_in_pages_of_bounded_size() {
+    let data = data(900_000, 3, |_, row| (row % 800_000, Some(row % 7)));
+    let tied = top(query(&data, &["k"], &[(Function::Count, "*"), (Function::Sum, "v")]), 5, true, true);
+    for query in [tied, query(&data, &["v % 2"], &[(Function::CountDistinct, "name")])] {
+        let traffic = run(&data, &query, 40);
+        assert!(traffic.rounds > 3 && traffic.largest_reply < 13 << 20, "{traffic:?}");
+    }
+}
+
+#[test]
+fn exact_quantiles_do_not_ship_the_values() {
+    let data = data(400_000, 4, |random, row| {
+        (row % 20_000, Some(random.random::<i64>() >> random.random_range(0..40)))
+    });
+    let q = Function::QuantileDisc(Fraction::new(95, 2).unwrap());
+    for argument in ["v", "third"] {
+        let traffic = run(&data, &query(&data, &[], &[(q, argument)]), 4);
+        assert!(traffic.rounds <= 6 && traffic.bytes < 60_000, "{traffic:?}");
+    }
+    run(&data, &query(&data, &["name"], &[(q, "v")]), 3);
+}
+
+#[test]
+fn an_answer_that_cannot_be_held_is_refused() {
+    let data = data(80_000, 5, |_, row| (row, None));
+    let query = query(&data, &["lpad(name, 1000)"], &[(Function::Count, "*")]);
+    assert_eq!(Tasks::run(&data, &query, 4, 0).0.err(), Some(Error::TooLarge));
+}
+
+#[test]
+fn a_quantile_s_rank_is_exact() {
+    let rank = |digits, scale, count| Fraction::new(digits, scale).unwrap().rank(count);
+    assert_eq!([rank(7, 2, 100), rank(7, 2, 101), rank(0, 0, 9), rank(1, 0, 9)], [7, 8, 1, 9].map(Some));
+    assert_eq!((rank(10i128.pow(38) - 1, 38, u64::MAX), rank(5, 1, 0)), (Some(u64::MAX), None));
+}
