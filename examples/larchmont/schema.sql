@@ -47,3 +47,24 @@ CREATE TABLE errors (
     FAMILY equipment (subscriber_id, firmware, rx_power_dbm),
     INDEX (switch_id)
 );
+
+-- Rollups, for the dashboards only: none of them can serve an adhoc or a heavy query of queries.sql.
+-- Errors by switch, port and code have about as many keys as rows, so they get none.
+
+CREATE ROLLUP traffic_totals AS
+SELECT date_trunc('hour', ts), count(*), sum(bytes), sum(packets), avg(duration_ms) FROM traffic GROUP BY 1;
+
+CREATE ROLLUP traffic_by_app AS
+SELECT date_trunc('hour', ts), region, app, direction, sum(bytes) FROM traffic GROUP BY 1, 2, 3, 4;
+
+CREATE ROLLUP traffic_by_switch AS
+SELECT date_trunc('hour', ts), switch_id, sum(bytes) FROM traffic GROUP BY 1, 2;
+
+CREATE ROLLUP traffic_rtt AS
+SELECT date_trunc('hour', ts), region, approx_quantile(rtt_us, 0.5) FROM traffic GROUP BY 1, 2;
+
+CREATE ROLLUP traffic_durations AS
+SELECT date_trunc('hour', ts), width_bucket(duration_ms, 0, 60000, 30), count(*) FROM traffic GROUP BY 1, 2;
+
+CREATE ROLLUP errors_by_severity AS
+SELECT date_trunc('hour', ts), severity, count(*), sum(occurrences) FROM errors GROUP BY 1, 2;

@@ -4,6 +4,7 @@
 mod access;
 mod append;
 mod config;
+mod define;
 mod error;
 mod membership;
 mod metrics;

@@ -6,9 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::{Command, Outcome, Refusal, View};
+use catalog::View;
 use host::Priority;
-use layout::{Schema, Snapshot, Table};
+use layout::{Snapshot, Table};
 use parking_lot::Mutex;
 use query::Report;
 use sql::{Output, Planner, SqlError, Statement};
@@ -128,18 +128,17 @@ impl Peer {
             _ if at.is_some() => {
                 Err(Error::BadRequest("only a query can name a snapshot; leave it out".into()))
             }
-            Statement::CreateTable { name, schema, if_not_exists } => {
-                Ok(Answer::done(self.create_table(name, schema, if_not_exists).await?, "CREATE TABLE"))
+            Statement::CreateTable { name, schema, plain, if_not_exists } => {
+                Ok(Answer::done(self.create_table(name, schema, plain, if_not_exists).await?, "CREATE TABLE"))
             }
             Statement::DropTable { name, if_exists } => {
-                let dropped = match view.table(&name) {
-                    Some(table) => self.0.catalog.propose(Command::DropTable { table: table.id }).await?,
-                    None => (latest, Outcome::Refused(Refusal::UnknownTable)),
-                };
-                match dropped {
-                    (_, Outcome::Refused(_)) if !if_exists => Err(Error::UnknownTable(name)),
-                    (snapshot, _) => Ok(Answer::done(snapshot, "DROP TABLE")),
-                }
+                Ok(Answer::done(self.drop_table(&view, name, if_exists).await?, "DROP TABLE"))
+            }
+            Statement::CreateRollup { name, job, if_not_exists } => {
+                Ok(Answer::done(self.create_rollup(&view, name, &job, if_not_exists).await?, "CREATE ROLLUP"))
+            }
+            Statement::DropRollup { name, if_exists } => {
+                Ok(Answer::done(self.drop_rollup(&view, &name, if_exists).await?, "DROP ROLLUP"))
             }
         }
     }
@@ -156,19 +155,5 @@ impl Peer {
             };
             Planned { statement: Planner::shared().plan(&text, &find, now), tables: tables.into_inner() }
         })
-    }
-
-    async fn create_table(
-        &self,
-        name: String,
-        schema: Schema,
-        if_not_exists: bool,
-    ) -> Result<Snapshot, Error> {
-        let command = Command::CreateTable { name: name.clone(), schema: Box::new(schema) };
-        match self.0.catalog.propose(command).await? {
-            (snapshot, Outcome::Refused(Refusal::TableExists)) if if_not_exists => Ok(snapshot),
-            (_, Outcome::Refused(refusal)) => Err(Error::BadSql(format!("cannot create {name}: {refusal}"))),
-            (snapshot, _) => Ok(snapshot),
-        }
     }
 }

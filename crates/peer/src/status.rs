@@ -29,7 +29,17 @@ pub struct Status {
     pub groups: usize,
     pub peers: PeerCounts,
     pub stripes: StripeCounts,
+    pub rollups: RollupStatus,
     pub catalog: CatalogStatus,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct RollupStatus {
+    pub names: Vec<String>,
+    /// Closed stripes that wait to be rolled up, counted once for each rollup.
+    pub pending: usize,
+    /// Those that are no longer built, and why.
+    pub abandoned: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -79,6 +89,7 @@ struct Survey {
     silent: Vec<PeerId>,
     groups: usize,
     stripes: StripeCounts,
+    pending_rollups: usize,
 }
 
 impl Request for SurveyCell {
@@ -132,7 +143,7 @@ impl Peer {
             stripes.unsealed += usize::from(!stripe.is_sealed());
             stripes.moving += usize::from(stripe.moving_to.is_some());
         }
-        Survey { silent, groups: view.groups().len(), stripes }
+        Survey { silent, groups: view.groups().len(), stripes, pending_rollups: view.pending_rollups() }
     }
 
     async fn survey_of(&self, view: &View, cell: CellId) -> Result<Survey, Error> {
@@ -161,7 +172,8 @@ impl Peer {
         let robust = fresh.is_some() && robust == Ok(true);
         let mut all = Survey::default();
         for survey in surveys {
-            let Survey { silent, groups, stripes } = survey?;
+            let Survey { silent, groups, stripes, pending_rollups } = survey?;
+            all.pending_rollups += pending_rollups;
             all.silent.extend(silent);
             all.groups += groups;
             all.stripes.total += stripes.total;
@@ -189,6 +201,14 @@ impl Peer {
                 full: names(|peer| peer.full),
             },
             stripes: all.stripes,
+            rollups: RollupStatus {
+                names: view.rollups().map(|rollup| rollup.name.clone()).collect(),
+                pending: all.pending_rollups,
+                abandoned: view
+                    .rollups()
+                    .filter_map(|rollup| Some((rollup.name.clone(), rollup.abandoned.clone()?)))
+                    .collect(),
+            },
             catalog: CatalogStatus {
                 leader: catalog.leader().map(|id| id.to_string()),
                 voters: catalog.voters().iter().map(PeerId::to_string).collect(),

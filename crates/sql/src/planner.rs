@@ -3,6 +3,7 @@
 use std::sync::{Arc, LazyLock};
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use aggregate::Job;
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast;
 use layout::{Schema, Table};
@@ -26,10 +27,31 @@ impl<F: Fn(&str) -> Option<Arc<Table>>> Tables for F {
 
 #[derive(Clone, Debug)]
 pub enum Statement {
-    CreateTable { name: String, schema: Schema, if_not_exists: bool },
-    DropTable { name: String, if_exists: bool },
+    /// It is `plain` if it declares neither families nor an index.
+    CreateTable {
+        name: String,
+        schema: Schema,
+        plain: bool,
+        if_not_exists: bool,
+    },
+    DropTable {
+        name: String,
+        if_exists: bool,
+    },
+    CreateRollup {
+        name: String,
+        job: Job,
+        if_not_exists: bool,
+    },
+    DropRollup {
+        name: String,
+        if_exists: bool,
+    },
     Query(Query),
-    Explain { analyze: bool, query: Query },
+    Explain {
+        analyze: bool,
+        query: Query,
+    },
 }
 
 /// Holds functions and settings, and nothing of any table or query.
@@ -48,6 +70,11 @@ impl Planner {
     pub fn plan(&self, text: &str, tables: &dyn Tables, now: SystemTime) -> Result<Statement, SqlError> {
         Ok(match parse(text)? {
             Parsed::Ddl(statement) => statement,
+            Parsed::Rollup { name, if_not_exists, query } => Statement::CreateRollup {
+                name,
+                job: self.query(query, tables, now)?.sole_job()?,
+                if_not_exists,
+            },
             Parsed::Query(query) => Statement::Query(self.query(query, tables, now)?),
             Parsed::Explain { analyze, query } => {
                 Statement::Explain { analyze, query: self.query(query, tables, now)? }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use aggregate::{Aggregation, Finished, Scatter};
+use aggregate::{Aggregation, Finished, Job, Scatter};
 use arrow::array::RecordBatch;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue};
@@ -43,6 +43,21 @@ impl Query {
     /// The names and types of the answer's columns. Their bounds are known only once it has run.
     pub fn columns(&self) -> Vec<OutputColumn> {
         output::columns(self.written.schema(), vec![None; self.written.schema().fields().len()])
+    }
+
+    /// The job of a query that is one aggregate and nothing else.
+    pub(crate) fn sole_job(&self) -> Result<Job, SqlError> {
+        let mut plan = &*self.written;
+        while let LogicalPlan::Projection(projection) = plan {
+            plan = &projection.input;
+        }
+        let gather =
+            Leaf::of(plan).filter(|gather| gather.parts.subqueries().is_empty()).ok_or_else(|| {
+                SqlError::BadSql(
+                    "a rollup is one SELECT of aggregates from a table, with at most a GROUP BY".into(),
+                )
+            })?;
+        Ok(gather.lower(&gather.parts)?.job()?)
     }
 
     /// The plan, for people.

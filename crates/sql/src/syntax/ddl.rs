@@ -26,8 +26,7 @@ const CONSTRAINTS: [Keyword; 9] = [
 /// What follows the word `CREATE`.
 pub(super) fn create(parser: &mut Parser) -> Result<Statement, SqlError> {
     expect_table(parser, "CREATE")?;
-    let if_not_exists = parser.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]);
-    let table = name(parser)?;
+    let (table, if_not_exists) = new_name(parser)?;
     if parser.peek_keyword(Keyword::AS) {
         return Err(SqlError::unsupported("CREATE TABLE AS"));
     }
@@ -47,17 +46,32 @@ pub(super) fn create(parser: &mut Parser) -> Result<Statement, SqlError> {
         }
     }
     parser.expect_token(&Token::RParen)?;
+    let plain = families.is_empty() && index.is_empty();
     let families = (!families.is_empty()).then_some(families);
     let schema =
         Schema::new(columns, families, index).map_err(|error| SqlError::BadSql(error.to_string()))?;
-    Ok(Statement::CreateTable { name: table, schema, if_not_exists })
+    Ok(Statement::CreateTable { name: table, schema, plain, if_not_exists })
+}
+
+/// `[IF NOT EXISTS] name`.
+pub(super) fn new_name(parser: &mut Parser) -> Result<(String, bool), SqlError> {
+    let if_not_exists = parser.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]);
+    Ok((name(parser)?, if_not_exists))
 }
 
 /// What follows the word `DROP`.
 pub(super) fn drop(parser: &mut Parser) -> Result<Statement, SqlError> {
-    expect_table(parser, "DROP")?;
+    let rollup = parser.parse_keyword(Keyword::ROLLUP);
+    if !rollup {
+        expect_table(parser, "DROP")?;
+    }
     let if_exists = parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);
-    Ok(Statement::DropTable { name: name(parser)?, if_exists })
+    let name = name(parser)?;
+    Ok(if rollup {
+        Statement::DropRollup { name, if_exists }
+    } else {
+        Statement::DropTable { name, if_exists }
+    })
 }
 
 fn expect_table(parser: &mut Parser, verb: &str) -> Result<(), SqlError> {

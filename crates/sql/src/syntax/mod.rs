@@ -1,6 +1,6 @@
 //! From text to a syntax tree that is safe to hand to DataFusion.
 //!
-//! Only queries, `EXPLAIN`, `CREATE TABLE` and `DROP TABLE` get past this module, so no statement that reads
+//! Only queries, `EXPLAIN`, and creating and dropping tables and rollups get past this module, so no statement that reads
 //! a file or changes a setting ever reaches a planner.
 
 mod ddl;
@@ -27,6 +27,7 @@ const NOT_OFFERED: &str = "ALTER ANALYZE BEGIN CALL COMMENT COMMIT COPY DEALLOCA
 
 pub(crate) enum Parsed {
     Ddl(Statement),
+    Rollup { name: String, if_not_exists: bool, query: Box<ast::Query> },
     Query(Box<ast::Query>),
     Explain { analyze: bool, query: Box<ast::Query> },
 }
@@ -55,6 +56,11 @@ pub(crate) fn parse(text: &str) -> Result<Parsed, SqlError> {
 
 fn statement(parser: &mut Parser) -> Result<Parsed, SqlError> {
     if parser.parse_keyword(Keyword::CREATE) {
+        if parser.parse_keyword(Keyword::ROLLUP) {
+            let (name, if_not_exists) = ddl::new_name(parser)?;
+            parser.expect_keyword(Keyword::AS)?;
+            return Ok(Parsed::Rollup { name, if_not_exists, query: query(parser)? });
+        }
         return ddl::create(parser).map(Parsed::Ddl);
     }
     if parser.parse_keyword(Keyword::DROP) {

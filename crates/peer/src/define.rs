@@ -1,0 +1,93 @@
+//! Creating and dropping tables and rollups. Each returns the first snapshot that has the change.
+
+use aggregate::Job;
+use catalog::{Command, Outcome, Refusal, View};
+use futures::future::join_all;
+use layout::{Labels, Schema, Snapshot, Table, TableId};
+use rollup::Definition;
+
+use crate::{Error, Peer};
+
+impl Peer {
+    pub(crate) async fn create_table(
+        &self,
+        name: String,
+        schema: Schema,
+        plain: bool,
+        if_not_exists: bool,
+    ) -> Result<Snapshot, Error> {
+        let command = Command::CreateTable { name: name.clone(), schema: Box::new(schema.clone()) };
+        match self.0.catalog.propose(command).await? {
+            (snapshot, Outcome::Refused(Refusal::TableExists)) if if_not_exists => Ok(snapshot),
+            (_, Outcome::Refused(refusal)) => Err(Error::BadSql(format!("cannot create {name}: {refusal}"))),
+            (snapshot, Outcome::Table(id)) if plain => {
+                let defaults = rollup::defaults(&Table { id, name, schema, labels: Labels::default() });
+                // The table is there and right without them, so their failure is not the client's.
+                join_all(defaults.into_iter().map(|(name, definition)| self.declare(id, name, definition)))
+                    .await;
+                Ok(snapshot)
+            }
+            (snapshot, _) => Ok(snapshot),
+        }
+    }
+
+    pub(crate) async fn drop_table(
+        &self,
+        view: &View,
+        name: String,
+        if_exists: bool,
+    ) -> Result<Snapshot, Error> {
+        let dropped = match view.table(&name) {
+            Some(table) => self.0.catalog.propose(Command::DropTable { table: table.id }).await?,
+            None => (view.snapshot(), Outcome::Refused(Refusal::UnknownTable)),
+        };
+        match dropped {
+            (_, Outcome::Refused(_)) if !if_exists => Err(Error::UnknownTable(name)),
+            (_, Outcome::Refused(_)) => Ok(self.0.catalog.latest().await?),
+            (snapshot, _) => Ok(snapshot),
+        }
+    }
+
+    pub(crate) async fn create_rollup(
+        &self,
+        view: &View,
+        name: String,
+        job: &Job,
+        if_not_exists: bool,
+    ) -> Result<Snapshot, Error> {
+        let refuse = |why: &dyn std::fmt::Display| Error::BadSql(format!("cannot create {name}: {why}"));
+        let table = view.table_by_id(job.table).ok_or_else(|| refuse(&Refusal::UnknownTable))?;
+        let definition = Definition::new(job, table).map_err(|refusal| refuse(&refusal))?;
+        match self.declare(table.id, name.clone(), definition).await? {
+            (snapshot, Outcome::Refused(Refusal::RollupExists)) if if_not_exists => Ok(snapshot),
+            (_, Outcome::Refused(refusal)) => Err(refuse(&refusal)),
+            (snapshot, _) => Ok(snapshot),
+        }
+    }
+
+    pub(crate) async fn drop_rollup(
+        &self,
+        view: &View,
+        name: &str,
+        if_exists: bool,
+    ) -> Result<Snapshot, Error> {
+        match view.rollups().find(|rollup| rollup.name == name) {
+            Some(rollup) => Ok(self.0.catalog.propose(Command::DropRollup { rollup: rollup.id }).await?.0),
+            None if if_exists => Ok(self.0.catalog.latest().await?),
+            None => Err(Error::BadSql(format!("there is no rollup {name}; /v1/status lists them"))),
+        }
+    }
+
+    async fn declare(
+        &self,
+        table: TableId,
+        name: String,
+        definition: Definition,
+    ) -> Result<(Snapshot, Outcome), Error> {
+        Ok(self
+            .0
+            .catalog
+            .propose(Command::CreateRollup { table, name, definition: definition.to_bytes() })
+            .await?)
+    }
+}
