@@ -31,7 +31,7 @@ pub struct OutputColumn {
 impl Output {
     /// One column of text, a row for each line: the answer to `EXPLAIN`.
     pub fn text(name: &str, text: &str) -> Self {
-        let lines: ArrayRef = Arc::new(StringArray::from_iter_values(text.lines()));
+        let lines: ArrayRef = Arc::new(StringArray::from(text.lines().collect::<Vec<_>>()));
         Self {
             columns: vec![OutputColumn { name: name.into(), ty: "VARCHAR".into(), bound: None }],
             batches: vec![RecordBatch::try_from_iter([(name, lines)]).expect("one column has one length")],
