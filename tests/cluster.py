@@ -127,7 +127,7 @@ class Cluster:
                 self.restarted.pop(peer).wait()
             eventually(lambda: not self.listens(peer), "a killed peer to let go of its ports")
 
-    def restart(self, *peers, empty=False):
+    def restart(self, *peers, empty=False, wait=True):
         """Starts killed peers again, with an emptied disk if asked."""
         for peer in peers:
             if empty:
@@ -135,7 +135,7 @@ class Cluster:
             self.restarted[peer] = subprocess.Popen(self.peers[peer]["argv"], stdin=subprocess.DEVNULL)
             self.peers[peer]["pid"] = self.restarted[peer].pid
             self.dead.remove(peer)
-        for peer in peers:
+        for peer in peers if wait else ():
             eventually(lambda: self.status(peer=peer), "a restarted peer to answer")
 
     def listens(self, peer):

@@ -6,10 +6,12 @@
 
 pub mod body;
 mod cells;
+mod door;
 mod http;
 mod listen;
 mod postgres;
 
+pub use door::{Door, Plaintext};
 pub use http::serve as serve_http;
 pub use listen::bind;
 pub use postgres::serve as serve_postgres;

@@ -1,28 +1,193 @@
-//! Who may do what.
+//! Who may do what: clients' tokens, invitations for new peers, and cutting off a stolen one.
+//!
+//! A peer knows only the fingerprints of secrets, so stealing it yields no token. Tokens are checked against this
+//! peer's view: a revocation takes effect here when the view has it, which is within moments unless this peer
+//! is cut off from the catalog, and then it can neither read nor append.
 
-use serde::{Deserialize, Serialize};
-use subtle::ConstantTimeEq;
+use std::io;
+use std::time::{Duration, UNIX_EPOCH};
+
+use catalog::{AccessChange, Command, Fingerprint, Invitation, Outcome, Refusal, Role};
+use host::{Disk, Host};
+use net::PeerId;
+use ring::digest::{SHA256, digest};
+use tokio::time::timeout;
 
 use crate::{Error, Peer};
 
-/// A switch appends and cannot read; an analyst reads and cannot append; an administrator does everything.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Role {
-    Read,
-    Append,
-    Admin,
+const TOKEN_PREFIX: &str = "sc_";
+const MAX_NAME_BYTES: usize = 64;
+/// How long an unknown secret may wait for a view that knows it.
+const CATCH_UP: Duration = Duration::from_secs(3);
+const REVOKED_FILE: &str = "revoked-v1";
+const MAX_REVOKED_BYTES: u64 = 4 << 20;
+
+pub fn fingerprint(secret: &str) -> Fingerprint {
+    Fingerprint(digest(&SHA256, secret.as_bytes()).as_ref().try_into().expect("SHA-256 has 32 bytes"))
 }
 
-impl Role {
+/// A client's token and what it allowed when it was checked.
+#[derive(Clone, Copy, Debug)]
+pub struct Permit {
+    token: Fingerprint,
+    role: Role,
+}
+
+impl Permit {
     pub fn require(self, needed: Role) -> Result<(), Error> {
-        if self == needed || self == Role::Admin { Ok(()) } else { Err(Error::Forbidden) }
+        if self.role == needed || self.role == Role::Admin { Ok(()) } else { Err(Error::Forbidden) }
     }
 }
 
 impl Peer {
-    pub fn authorize(&self, token: &str) -> Result<Role, Error> {
-        let is_admin =
-            !token.is_empty() && bool::from(token.as_bytes().ct_eq(self.0.config.admin_token.as_bytes()));
-        is_admin.then_some(Role::Admin).ok_or(Error::Unauthorized)
+    pub async fn authorize(&self, token: &str) -> Result<Permit, Error> {
+        let print = fingerprint(token);
+        match self.permit(print) {
+            // It may have been made a moment ago, or this peer may just have started.
+            Err(_) if token.starts_with(TOKEN_PREFIX) => {
+                self.catch_up().await.and_then(|()| self.permit(print))
+            }
+            known => known,
+        }
     }
+
+    /// Checks the token again, for work that has brought the view up to date since it was let in.
+    pub(crate) fn confirm(&self, permit: Permit) -> Result<(), Error> {
+        self.permit(permit.token).map(drop)
+    }
+
+    fn permit(&self, token: Fingerprint) -> Result<Permit, Error> {
+        let role = self.0.catalog.view().access().role(token, self.0.config.root_token);
+        Ok(Permit { token, role: role.ok_or(Error::Unauthorized)? })
+    }
+
+    /// Succeeds for one who is an administrator in a view that has every revocation answered so far.
+    pub async fn administer(&self, permit: Permit) -> Result<(), Error> {
+        permit.require(Role::Admin)?;
+        self.catch_up().await?;
+        self.confirm(permit)
+    }
+
+    async fn catch_up(&self) -> Result<(), Error> {
+        timeout(CATCH_UP, self.fresh_view()).await.map_err(|_| Error::NoQuorum)?.map(drop)
+    }
+
+    /// By name.
+    pub async fn tokens(&self, permit: Permit) -> Result<Vec<(String, Role)>, Error> {
+        self.administer(permit).await?;
+        let view = self.0.catalog.view();
+        let mut tokens: Vec<_> = view.access().tokens().map(|(name, role)| (name.to_owned(), role)).collect();
+        tokens.sort_by(|a, b| a.0.cmp(&b.0));
+        Ok(tokens)
+    }
+
+    /// The token is given this once, and kept nowhere.
+    pub async fn create_token(&self, permit: Permit, name: String, role: Role) -> Result<String, Error> {
+        let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.@".contains(&byte));
+        if !plain || !(1..=MAX_NAME_BYTES).contains(&name.len()) {
+            return Err(Error::BadRequest(format!(
+                "name the token with 1 to {MAX_NAME_BYTES} letters, digits or -_.@"
+            )));
+        }
+        let random = || self.0.host.random();
+        let token = format!("{TOKEN_PREFIX}{:016x}{:016x}{:016x}", random(), random(), random());
+        self.change_access(permit, AccessChange::Grant { name, role, token: fingerprint(&token) }).await?;
+        Ok(token)
+    }
+
+    pub async fn revoke_token(&self, permit: Permit, name: String) -> Result<(), Error> {
+        self.change_access(permit, AccessChange::RevokeToken { name }).await
+    }
+
+    /// Every peer hangs up on it for good, and its fragments are rebuilt elsewhere as if it had died.
+    pub async fn revoke_peer(&self, permit: Permit, peer: PeerId) -> Result<(), Error> {
+        if peer == self.0.net.me() {
+            return Err(Error::BadRequest("a peer cannot revoke itself; ask another".into()));
+        }
+        self.change_access(permit, AccessChange::RevokePeer(peer)).await
+    }
+
+    /// Keeps `sealed` for the first who shows the ticket with this fingerprint within `lifetime`.
+    pub async fn invite(
+        &self,
+        permit: Permit,
+        ticket: Fingerprint,
+        sealed: &str,
+        lifetime: Duration,
+    ) -> Result<(), Error> {
+        let now = self.seconds();
+        let invitation =
+            Invitation { expires: now.saturating_add(lifetime.as_secs()), sealed: sealed.into() };
+        self.change_access(permit, AccessChange::Invite { ticket, invitation, now }).await
+    }
+
+    /// A wrong ticket never reaches the catalog's log.
+    pub async fn redeem(&self, ticket: &str) -> Result<String, Error> {
+        self.catch_up().await?;
+        let (ticket, now, view) = (fingerprint(ticket), self.seconds(), self.0.catalog.view());
+        let invitation = view.access().invitation(ticket, now).ok_or(Error::Unauthorized)?;
+        match self.0.catalog.propose(Command::Access(AccessChange::Redeem { ticket, now })).await? {
+            (_, Outcome::Done) => Ok(invitation.sealed.to_string()),
+            _ => Err(Error::Unauthorized),
+        }
+    }
+
+    fn seconds(&self) -> u64 {
+        self.0.host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
+    }
+
+    async fn change_access(&self, permit: Permit, change: AccessChange) -> Result<(), Error> {
+        self.administer(permit).await?;
+        match self.0.catalog.propose(Command::Access(change)).await? {
+            (_, Outcome::Refused(Refusal::Outdated)) => {
+                Err(Error::BadRequest("there is no such token".into()))
+            }
+            (_, Outcome::Refused(refusal)) => {
+                Err(Error::BadRequest(format!("nothing was changed: {refusal}")))
+            }
+            (snapshot, _) => Ok(self.0.catalog.view_at(snapshot, None).await.map(drop)?),
+        }
+    }
+
+    /// Hangs up on revoked peers, and notes them on disk so that a restart opens no door before the view is back.
+    pub(crate) async fn enforce_revocations(self) {
+        let (mut views, mut enforced) = (self.0.catalog.watch(), 0);
+        loop {
+            let view = views
+                .wait_for(|view| view.access().revoked().len() > enforced)
+                .await
+                .map(|view| view.clone());
+            let Ok(view) = view else { return };
+            let revoked: Vec<_> = view.access().revoked().collect();
+            revoked.iter().for_each(|&peer| self.0.net.revoke(peer));
+            enforced = revoked.len();
+            let disk = self.0.host.disk().clone();
+            if let Err(error) = self.0.host.blocking(move || write_revoked(&*disk, &revoked)).await {
+                tracing::warn!(%error, "cannot note the revoked peers");
+            }
+        }
+    }
+}
+
+/// Each id is followed by its complement, so that a damaged file shuts no innocent peer out.
+fn write_revoked(disk: &dyn Disk, revoked: &[PeerId]) -> io::Result<()> {
+    let bytes: Vec<u8> =
+        revoked.iter().flat_map(|peer| [peer.0, !peer.0]).flat_map(u32::to_le_bytes).collect();
+    let file = disk.create("revoked.draft")?;
+    file.write_at(&bytes, 0)?;
+    file.sync()?;
+    disk.rename("revoked.draft", REVOKED_FILE)?;
+    disk.sync_dir("")
+}
+
+pub(crate) async fn read_revoked(host: &Host) -> Vec<PeerId> {
+    let disk = host.disk().clone();
+    let read = move || {
+        let file = disk.open(REVOKED_FILE)?;
+        let mut bytes = vec![0; file.len()?.min(MAX_REVOKED_BYTES) as usize];
+        file.read_at(&mut bytes, 0).map(|()| bytes)
+    };
+    let bytes = host.blocking(read).await.unwrap_or_default();
+    let pairs = bytes.as_chunks().0.iter().map(|&pair| u64::from_le_bytes(pair));
+    pairs.filter(|&pair| pair as u32 == !(pair >> 32) as u32).map(|pair| PeerId(pair as u32)).collect()
 }

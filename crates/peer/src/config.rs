@@ -17,7 +17,8 @@ pub struct Config {
     pub domain: String,
     /// `None` turns TLS between peers off, which is for simulations.
     pub credentials: Option<Credentials>,
-    pub admin_token: String,
+    /// Of the token that the cluster was founded with.
+    pub root_token: catalog::Fingerprint,
     #[serde(default)]
     pub settings: Settings,
 }

@@ -25,8 +25,9 @@ use rebuild::Reader;
 use store::Store;
 use tokio::sync::Semaphore;
 
-pub use access::Role;
+pub use access::{Permit, fingerprint};
 pub use append::Ack;
+pub use catalog::{Fingerprint, Role};
 pub use config::{Config, Settings};
 pub use error::Error;
 pub use membership::Seats;
@@ -55,7 +56,9 @@ impl Peer {
     pub async fn start(config: Config, host: Host) -> io::Result<Self> {
         let store = Store::open(host.clone()).await.map_err(io::Error::other)?;
         let Config { id, listen, advertise, credentials, domain, seeds, settings, .. } = config.clone();
+        let revoked = access::read_revoked(&host).await;
         let net = Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await?;
+        revoked.into_iter().for_each(|peer| net.revoke(peer));
         append::serve_pieces(&net, store.clone());
         let catalog = catalog::Config { domain, seeds, settings: settings.catalog };
         let catalog = Catalog::start(catalog, host.clone(), net.clone()).await?;
@@ -76,6 +79,7 @@ impl Peer {
         peer.serve_status();
         peer.start_upkeep();
         peer.start_warden();
+        tokio::spawn(host::vital(peer.clone().enforce_revocations()));
         Ok(peer)
     }
 

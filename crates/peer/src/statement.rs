@@ -14,7 +14,7 @@ use query::Report;
 use sql::{Output, Planner, SqlError, Statement};
 use tokio::time::{Instant, timeout};
 
-use crate::{Error, Peer, Role};
+use crate::{Error, Peer, Permit, Role};
 
 /// Statements that one peer is the root of at a time.
 pub(crate) const MAX_RUNNING: usize = 256;
@@ -87,22 +87,23 @@ impl Planned {
 
 impl Peer {
     /// Dropping the future stops the query on every peer.
-    pub async fn sql(&self, role: Role, text: &str, options: Options) -> Result<Answer, Error> {
+    pub async fn sql(&self, permit: Permit, text: &str, options: Options) -> Result<Answer, Error> {
         let start = Instant::now();
-        let answer = timeout(options.timeout, self.answer(role, text.into(), options))
+        let answer = timeout(options.timeout, self.answer(permit, text.into(), options))
             .await
             .unwrap_or(Err(Error::Timeout));
         self.0.metrics.statements.record(&answer, start.elapsed());
         answer.map(|answer| Answer { stats: Stats { elapsed: start.elapsed(), ..answer.stats }, ..answer })
     }
 
-    async fn answer(&self, role: Role, text: Arc<str>, options: Options) -> Result<Answer, Error> {
+    async fn answer(&self, permit: Permit, text: Arc<str>, options: Options) -> Result<Answer, Error> {
         let Options { snapshot: at, routing, .. } = options;
-        role.require(Role::Read)?;
+        permit.require(Role::Read)?;
         let _running = self.0.statements.try_acquire().map_err(|_| Error::Overloaded)?;
         let planning = self.plan(text.clone(), self.0.catalog.view());
         let latest = self.0.catalog.latest().await?;
         let view = self.0.catalog.view_at(latest, None).await?;
+        self.confirm(permit)?;
         let mut planned = planning.await;
         if !planned.holds_in(&view) {
             planned = self.plan(text, view.clone()).await;
@@ -124,7 +125,7 @@ impl Peer {
                 }
                 Ok(Answer::rows(snapshot, Output::text("plan", &text), &report))
             }
-            _ if role != Role::Admin => Err(Error::Forbidden),
+            _ if permit.require(Role::Admin).is_err() => Err(Error::Forbidden),
             _ if at.is_some() => {
                 Err(Error::BadRequest("only a query can name a snapshot; leave it out".into()))
             }

@@ -4,25 +4,31 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::Write;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZero;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
+use itertools::Itertools;
 use net::PeerId;
 use net::identity::Authority;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 pub const DESCRIPTION: &str = "cluster.json";
 /// HTTP, PostgreSQL, and the one for other peers, in that order.
 pub const PORTS_A_PEER: u16 = 3;
+const AUTHORITY: &str = "authority.json";
+const ROOT_TOKEN: &str = "root-token.json";
+/// How many ids have been given out, to founders and in invitations.
+const ISSUED: &str = "issued.json";
 const VERSION: u32 = 1;
 /// While one seed keeps its disk, no second cluster can be founded.
 const SEEDS: usize = 28;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct PeerFile {
     version: u32,
     pub dir: PathBuf,
@@ -30,7 +36,17 @@ pub struct PeerFile {
     pub postgres: SocketAddr,
     /// For computing. By default one a core, up to four.
     pub threads: Option<NonZero<usize>>,
+    /// What clients are shown, if not the peer's own certificate.
+    tls: Option<TlsFiles>,
+    #[serde(default)]
+    plaintext: front::Plaintext,
     pub peer: peer::Config,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct TlsFiles {
+    certificate: PathBuf,
+    key: PathBuf,
 }
 
 impl PeerFile {
@@ -47,12 +63,32 @@ impl PeerFile {
         self.peer.id.to_string()
     }
 
-    pub fn token(&self) -> &str {
-        &self.peer.admin_token
+    pub fn door(&self) -> anyhow::Result<front::Door> {
+        let read =
+            |path: &Path| fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
+        let (certificate, key) = match (&self.tls, &self.peer.credentials) {
+            (Some(files), _) => (read(&files.certificate)?, read(&files.key)?),
+            (None, Some(own)) => (own.certificate.clone(), own.key.clone()),
+            (None, None) => bail!("the peer's file has no credentials"),
+        };
+        front::Door::new(&certificate, &key, self.plaintext).context("cannot use the certificate for clients")
+    }
+
+    /// The file of another peer of the same cluster.
+    fn sibling(&self, id: PeerId, site: &Site, authority: &Authority) -> anyhow::Result<Self> {
+        let peer = peer::Config {
+            id,
+            listen: site.address(2).to_string(),
+            advertise: None,
+            domain: site.domain.clone(),
+            credentials: Some(authority.issue_at(id, Some(site.first.ip()))?),
+            ..self.peer.clone()
+        };
+        Ok(Self { http: site.address(0), postgres: site.address(1), tls: None, peer, ..self.clone() })
     }
 }
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 pub struct Tuning {
     /// Peers in a cell, which shares groups and a relay; fixed at founding [default: 140]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(layout::WIDTH as i64..))]
@@ -75,6 +111,9 @@ pub struct Tuning {
     /// Threads that each peer computes on [default: one a core, up to 4]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
+    /// From where clients' tokens are taken without TLS [default: local]
+    #[arg(long, value_name = "WHERE")]
+    plaintext: Option<front::Plaintext>,
 }
 
 impl Tuning {
@@ -91,6 +130,7 @@ impl Tuning {
             *millis = seconds.map_or(*millis, |seconds| u64::from(seconds) * 1000);
         }
         file.threads = self.threads.or(file.threads);
+        file.plaintext = self.plaintext.unwrap_or(file.plaintext);
     }
 }
 
@@ -102,12 +142,28 @@ pub struct Site {
 }
 
 impl Site {
+    /// For the peers of one machine.
+    pub fn several(
+        machine: IpAddr,
+        first_port: u16,
+        peers: NonZero<u16>,
+        domain: &str,
+    ) -> anyhow::Result<Vec<Self>> {
+        let ports = u32::from(peers.get()) * u32::from(PORTS_A_PEER);
+        ensure!(u32::from(first_port) + ports <= 1 << 16, "the ports run out; lower --first-port");
+        let site = |nth| Self {
+            first: SocketAddr::new(machine, first_port + nth * PORTS_A_PEER),
+            domain: domain.into(),
+        };
+        Ok((0..peers.get()).map(site).collect())
+    }
+
     fn address(&self, nth: u16) -> SocketAddr {
         SocketAddr::new(self.first.ip(), self.first.port() + nth)
     }
 }
 
-/// Holds `pN.json` for each peer, and the certificate authority.
+/// Holds `pN.json` for each peer, and, where the cluster was founded, its authority and root token.
 pub struct ConfigDir(pub PathBuf);
 
 impl ConfigDir {
@@ -126,36 +182,72 @@ impl ConfigDir {
         let seeds: Vec<_> = peers().take(SEEDS).map(|(id, site)| (id, site.address(2).to_string())).collect();
         settings.catalog.expected_peers = sites.len().try_into()?;
 
+        let first = &sites[0];
+        let peer = peer::Config {
+            id: PeerId(0),
+            listen: String::new(),
+            advertise: None,
+            seeds,
+            domain: String::new(),
+            credentials: None,
+            root_token: peer::fingerprint(&token),
+            settings,
+        };
+        let (dir, http, postgres) = (PathBuf::new(), first.address(0), first.address(1));
+        let pattern = PeerFile {
+            version: VERSION,
+            dir,
+            http,
+            postgres,
+            threads: None,
+            tls: None,
+            plaintext: front::Plaintext::default(),
+            peer,
+        };
+        let files = peers().map(|(id, site)| pattern.sibling(id, site, &authority)).try_collect()?;
+        self.create(|draft| {
+            write_secret(&draft.0.join(AUTHORITY), &authority)?;
+            write_secret(&draft.0.join(ROOT_TOKEN), &token)?;
+            write_secret(&draft.0.join(ISSUED), &sites.len())?;
+            fs::write(draft.0.join("authority.pem"), &authority.certificate)?;
+            draft.tune(files, data, tuning)
+        })
+    }
+
+    /// Makes the files of further peers, with ids that are never given out again, and keeps no copy.
+    pub fn enrol(&self, sites: Vec<Site>) -> anyhow::Result<Vec<PeerFile>> {
+        let turn = File::open(&self.0).with_context(|| format!("cannot open {}", self.0.display()))?;
+        turn.lock()?;
+        let (authority, pattern) = (self.secret(AUTHORITY)?, PeerFile::read(&self.path(PeerId(0)))?);
+        let issued: u32 = self.secret(ISSUED)?;
+        write_secret(&self.0.join(ISSUED), &(issued + sites.len() as u32))?;
+        turn.sync_all()?;
+        (issued..).zip(&sites).map(|(id, site)| pattern.sibling(PeerId(id), site, &authority)).collect()
+    }
+
+    /// Writes the files that a machine was sent. Its peers will keep their directories under `data`.
+    pub fn install(&self, files: Vec<PeerFile>, data: &Path) -> anyhow::Result<()> {
+        self.create(|draft| draft.tune(files, data, &Tuning::default())).map(drop)
+    }
+
+    fn create<T>(&self, fill: impl FnOnce(&Self) -> anyhow::Result<T>) -> anyhow::Result<T> {
         let draft = Self(self.0.with_extension("draft"));
         _ = fs::remove_dir_all(&draft.0);
         DirBuilder::new().mode(0o700).create(&draft.0)?;
-        write_secret(&draft.0.join("authority.json"), &authority)?;
-        let mut files = Vec::new();
-        for (id, site) in peers() {
-            let peer = peer::Config {
-                id,
-                listen: site.address(2).to_string(),
-                advertise: None,
-                seeds: seeds.clone(),
-                domain: site.domain.clone(),
-                credentials: Some(authority.issue_at(id, Some(site.first.ip()))?),
-                admin_token: token.clone(),
-                settings,
-            };
-            let (http, postgres) = (site.address(0), site.address(1));
-            files.push(PeerFile {
-                version: VERSION,
-                dir: PathBuf::new(),
-                http,
-                postgres,
-                threads: None,
-                peer,
-            });
-        }
-        let files = draft.tune(files, data, tuning)?;
+        let filled = fill(&draft)?;
         fs::rename(&draft.0, &self.0)?;
         File::open(self.0.join(".."))?.sync_all()?;
-        Ok(files)
+        Ok(filled)
+    }
+
+    fn secret<T: DeserializeOwned>(&self, name: &str) -> anyhow::Result<T> {
+        let path = self.0.join(name);
+        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
+        read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    pub fn root_token(&self) -> anyhow::Result<String> {
+        self.secret(ROOT_TOKEN)
     }
 
     /// Writes the files with these settings.
@@ -175,8 +267,11 @@ impl ConfigDir {
     }
 
     pub fn read(&self) -> anyhow::Result<Vec<PeerFile>> {
-        let paths = (0..).map(|id| self.path(PeerId(id)));
-        paths.take_while(|path| path.exists()).map(|path| PeerFile::read(&path)).collect()
+        let names: Vec<_> = fs::read_dir(&self.0)?.map_ok(|entry| entry.file_name()).try_collect()?;
+        let ids = names
+            .iter()
+            .filter_map(|name| name.to_str()?.strip_prefix('p')?.strip_suffix(".json")?.parse().ok());
+        ids.sorted().map(|id| PeerFile::read(&self.path(PeerId(id)))).collect()
     }
 
     fn path(&self, id: PeerId) -> PathBuf {
@@ -198,14 +293,21 @@ impl ConfigDir {
             "argv": self.argv(file, program),
         })
     }
-}
 
-/// Writes `cluster.json`.
-pub fn publish(home: &Path, files: &[PeerFile], peers: impl Iterator<Item = Value>) -> anyhow::Result<()> {
-    write_secret(
-        &home.join(DESCRIPTION),
-        &json!({"token": files[0].token(), "peers": peers.collect::<Value>()}),
-    )
+    /// In PEM.
+    pub fn authority(&self) -> anyhow::Result<String> {
+        Ok(self.secret::<Authority>(AUTHORITY)?.certificate)
+    }
+
+    /// Writes `cluster.json`.
+    pub fn publish(&self, home: &Path, peers: impl Iterator<Item = Value>) -> anyhow::Result<()> {
+        let (token, authority) = (self.root_token()?, self.authority()?);
+        let peers: Value = peers.collect();
+        write_secret(
+            &home.join(DESCRIPTION),
+            &json!({"token": token, "authority": authority, "peers": peers}),
+        )
+    }
 }
 
 fn write_secret(path: &Path, content: &impl Serialize) -> anyhow::Result<()> {

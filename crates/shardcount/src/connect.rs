@@ -10,22 +10,32 @@ use bench::cluster::Description;
 #[command(next_help_heading = "Connection")]
 pub struct Connect {
     /// The cluster.json that `shardcount dev` wrote, or its directory
-    #[arg(long, value_name = "FILE", env = "SHARDCOUNT_CLUSTER")]
+    #[arg(long, global = true, value_name = "FILE", env = "SHARDCOUNT_CLUSTER")]
     cluster: Option<PathBuf>,
     /// A peer's HTTP address. Give several, and a failing one is passed over
-    #[arg(long, value_name = "HOST:PORT", env = "SHARDCOUNT_PEER", value_delimiter = ',')]
+    #[arg(long, global = true, value_name = "HOST:PORT", env = "SHARDCOUNT_PEER", value_delimiter = ',')]
     peer: Vec<String>,
     /// The token to show [default: the one in cluster.json]
-    #[arg(long, env = "SHARDCOUNT_TOKEN", hide_env_values = true)]
+    #[arg(long, global = true, env = "SHARDCOUNT_TOKEN", hide_env_values = true)]
     token: Option<String>,
     /// Speak TLS, and trust this certificate authority [default: the one in cluster.json]
-    #[arg(long, value_name = "PEM", env = "SHARDCOUNT_AUTHORITY")]
+    #[arg(long, global = true, value_name = "PEM", env = "SHARDCOUNT_AUTHORITY")]
     authority: Option<PathBuf>,
+}
+
+/// Runs a command on this thread alone.
+pub fn block_on<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }
 
 impl Connect {
     /// A client whose first peer is chosen at random.
     pub fn client(&self) -> anyhow::Result<Client> {
+        self.client_without(None)
+    }
+
+    /// Leaves out the peer of this id, if `cluster.json` lists it.
+    pub fn client_without(&self, shunned: Option<&str>) -> anyhow::Result<Client> {
         let (mut peers, mut token) = (self.peer.clone(), self.token.clone());
         let read = |path: &PathBuf| {
             let trust = || anyhow::Ok(Trust::try_from(std::fs::read_to_string(path)?)?);
@@ -38,7 +48,8 @@ impl Connect {
             authority = authority.or(description.authority);
             token.get_or_insert(description.token);
             if peers.is_empty() {
-                peers = description.peers.into_iter().map(|peer| peer.http).collect();
+                let others = description.peers.into_iter().filter(|peer| Some(&*peer.id) != shunned);
+                peers = others.map(|peer| peer.http).collect();
             }
         }
         let (Some(token), false) = (token, peers.is_empty()) else {

@@ -51,13 +51,14 @@ async fn serve(file: PeerFile) -> anyhow::Result<()> {
     // The ports come first: while they are held, no second process can be writing to this peer's files.
     let bind = |address| front::bind(address).with_context(|| format!("cannot listen on {address}"));
     let (http, postgres) = (bind(file.http)?, bind(file.postgres)?);
+    let door = file.door()?;
     let machine = file.threads.map_or_else(LocalMachine::default, LocalMachine::with_cores);
     let host = Host::new(Arc::new(LocalDisk::new(&file.dir)), Arc::new(Tcp), Arc::new(machine));
     let peer = Peer::start(file.peer, host.clone()).await.context("cannot start the peer")?;
     tracing::info!(http = %file.http, postgres = %file.postgres, dir = %file.dir.display(), "started");
     tokio::join!(
-        front::serve_http(http, peer.clone(), host.clone()),
-        front::serve_postgres(postgres, peer, host)
+        front::serve_http(http, door.clone(), peer.clone(), host.clone()),
+        front::serve_postgres(postgres, door, peer, host)
     );
     Ok(())
 }

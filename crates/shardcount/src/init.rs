@@ -1,14 +1,14 @@
 //! `shardcount init`: writes the files of a new cluster that spans several machines.
 
 use std::fs;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::ensure;
 use itertools::Itertools;
 
-use crate::config::{self, ConfigDir, PORTS_A_PEER, Site, Tuning};
+use crate::config::{ConfigDir, Site, Tuning};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,8 +32,6 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let ports = u32::from(args.peers_per_machine.get()) * u32::from(PORTS_A_PEER);
-    ensure!(u32::from(args.first_port) + ports <= 1 << 16, "the ports run out; lower --first-port");
     ensure!(args.machines.iter().all_unique(), "a machine is named twice");
     ensure!(args.data.is_absolute(), "--data must be an absolute path");
     fs::create_dir_all(&args.out)?;
@@ -41,13 +39,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     ensure!(!dir.0.exists(), "{} holds a cluster already", args.out.display());
 
     // Machine by machine in turn, so that the first peers, which found the catalog, are spread out.
-    let sites = (0..args.peers_per_machine.get()).cartesian_product(&args.machines).map(|(nth, &ip)| Site {
-        first: SocketAddr::new(ip, args.first_port + nth * PORTS_A_PEER),
-        domain: ip.to_string(),
-    });
+    let several = |&ip: &IpAddr| Site::several(ip, args.first_port, args.peers_per_machine, &ip.to_string());
+    let machines: Vec<_> = args.machines.iter().map(several).try_collect()?;
+    let sites = machines.into_iter().flatten().sorted_by_key(|site| site.first.port());
     let files = dir.found(sites.collect(), &args.data, peer::Settings::default(), &args.tuning)?;
     let peers = files.iter().map(|file| dir.describe(file, "shardcount".as_ref(), None));
-    config::publish(&args.out, &files, peers)?;
+    dir.publish(&args.out, peers)?;
     println!(
         "Wrote {} peers' files. Copy each {}/pN.json to its machine, and run `shardcount peer --config` on it.",
         files.len(),

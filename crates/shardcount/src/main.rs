@@ -5,6 +5,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "commands, which no simulation replays")]
 
+mod access;
 mod benchmark;
 mod config;
 mod connect;
@@ -12,6 +13,7 @@ mod daemon;
 mod demo;
 mod dev;
 mod init;
+mod invitation;
 mod load;
 mod shell;
 mod status;
@@ -41,6 +43,14 @@ enum Command {
     Status(status::Args),
     /// See it work: start a cluster, load logs, ask, freeze 4 peers, and ask again
     Demo(demo::Args),
+    /// Create, list and revoke clients' tokens
+    Token(access::TokenArgs),
+    /// Print a token with which a new machine can join, once and for a while
+    Invite(invitation::InviteArgs),
+    /// Join a cluster and run this machine's peers
+    Join(invitation::JoinArgs),
+    /// Cut a stolen peer off for good
+    Revoke(access::RevokeArgs),
     /// Run SQL: the statements given, those on standard input, or at a prompt
     Sql(shell::Args),
     /// Append the rows of CSV, NDJSON, Arrow or Parquet files to a table
@@ -59,6 +69,10 @@ fn main() -> anyhow::Result<()> {
         Command::Status(args) => status::run(args),
         Command::ParquetToArrow => front::body::parquet::convert_stdin(),
         Command::Demo(args) => demo::run(args),
+        Command::Token(args) => access::token(args),
+        Command::Invite(args) => invitation::invite(args),
+        Command::Join(args) => invitation::join(args),
+        Command::Revoke(args) => access::revoke(args),
         Command::Sql(args) => shell::run(args),
         Command::Load(args) => load::run(args),
         Command::Bench(args) => benchmark::run(*args),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bench::client::Patience;
 use serde_json::Value;
 
-use crate::connect::Connect;
+use crate::connect::{Connect, block_on};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -19,8 +19,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let status = runtime.block_on(async {
+    let status = block_on(async {
         let client = args.connect.client()?.with(Patience { retry_for: PATIENCE, ..Patience::RELAXED });
         anyhow::Ok(client.status().await?)
     })?;

@@ -43,13 +43,13 @@ enum Content {
 
 pub async fn append(
     State(front): State<Arc<Front>>,
-    Bearer(role): Bearer,
+    Bearer(permit): Bearer,
     table: Result<Path<String>, PathRejection>,
     parameters: Result<Query<Parameters>, QueryRejection>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Value>, Refusal> {
-    role.require(Role::Append)?;
+    permit.require(Role::Append)?;
     let producer = parameters.map_err(Refusal::bad_request)?.0.producer()?;
     let content = Content::of(&headers)?;
     let table = front.peer.table(&table.map_err(Refusal::bad_request)?).await?;

@@ -39,14 +39,14 @@ struct Question {
 
 pub async fn ask(
     State(front): State<Arc<Front>>,
-    Bearer(role): Bearer,
+    Bearer(permit): Bearer,
     body: Body,
 ) -> Result<Response, Refusal> {
     let (bytes, _share) = front.intake.receive(body, MAX_SQL_BYTES, 1).await?;
     let question = Question::parse(&bytes).map_err(|error| {
         Refusal::bad_request(format!(r#"send a JSON object such as {{"sql": "SELECT ..."}}: {error}"#))
     })?;
-    let answer = front.peer.sql(role, &question.sql, question.options()).await?;
+    let answer = front.peer.sql(permit, &question.sql, question.options()).await?;
     let text = if answer.output.rows() * answer.output.columns.len() <= INLINE_CELLS {
         render(&answer)
     } else {

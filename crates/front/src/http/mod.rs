@@ -3,6 +3,7 @@
 //! When a client goes away its request's future is dropped. That cancels a query on every peer. An
 //! append whose body has arrived runs in a task of its own instead, so it is never cut off halfway.
 
+mod access;
 mod append;
 mod ask;
 mod error;
@@ -22,12 +23,13 @@ use host::Host;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use peer::{Error, Peer, Role};
+use peer::{Error, Peer, Permit};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 
 use self::error::Refusal;
 use self::intake::Intake;
+use crate::door::{Door, USE_TLS};
 
 const MAX_HEAD_BYTES: usize = 128 << 10;
 /// How long a connection may stay without a request.
@@ -41,20 +43,30 @@ struct Front {
 }
 
 /// Never returns.
-pub async fn serve(listener: TcpListener, peer: Peer, host: Host) {
-    let router = Router::new()
+pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
+    let front = Arc::new(Front { peer, host, intake: Intake::new() });
+    let tokenless = Router::new()
+        .route("/v1/ping", get(async || Json(serde_json::json!({}))))
+        .route("/v1/join", post(access::join));
+    let public = tokenless.clone().fallback(async || Refusal::bad_request(USE_TLS)).with_state(front.clone());
+    let private = tokenless
+        .merge(access::routes())
         .route("/v1/tables/{table}/rows", post(append::append))
         .route("/v1/sql", post(ask::ask))
         .route("/v1/status", get(status))
-        .route("/v1/ping", get(async || Json(serde_json::json!({}))))
         .route("/metrics", get(metrics))
         .fallback(unknown)
         .method_not_allowed_fallback(unknown)
-        .with_state(Arc::new(Front { peer, host, intake: Intake::new() }));
-    crate::listen::accept(listener, |stream| converse(stream, router.clone())).await;
+        .with_state(front);
+    crate::listen::accept(listener, |stream| converse(stream, door.clone(), private.clone(), public.clone()))
+        .await;
 }
 
-async fn converse(mut stream: TcpStream, router: Router) {
+async fn converse(stream: TcpStream, door: Door, private: Router, public: Router) {
+    let (router, mut stream) = match door.admit_http(stream).await {
+        Ok(visitor) => (if visitor.private { private } else { public }, visitor.stream),
+        Err(error) => return tracing::debug!(%error, "an HTTP client did not get in"),
+    };
     let outcome = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE)
@@ -71,8 +83,8 @@ async fn converse(mut stream: TcpStream, router: Router) {
     }
 }
 
-/// The role of the request's token. A handler that takes it is not called without a valid one.
-struct Bearer(Role);
+/// What the request's token allows. A handler that takes it is not called without a valid one.
+struct Bearer(Permit);
 
 impl FromRequestParts<Arc<Front>> for Bearer {
     type Rejection = Refusal;
@@ -82,7 +94,7 @@ impl FromRequestParts<Arc<Front>> for Bearer {
         let token = header
             .and_then(|value| value.split_once(' '))
             .and_then(|(scheme, token)| scheme.eq_ignore_ascii_case("Bearer").then_some(token.trim()));
-        Ok(Self(front.peer.authorize(token.ok_or(Error::Unauthorized)?)?))
+        Ok(Self(front.peer.authorize(token.ok_or(Error::Unauthorized)?).await?))
     }
 }
 

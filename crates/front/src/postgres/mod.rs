@@ -1,7 +1,7 @@
 //! PostgreSQL's simple query protocol, with a token as the password.
 //!
 //! A session is one straight line: start, log in, then statements. Nothing reaches a statement without
-//! passing the login, whatever errors come before. Prepared statements, SCRAM and TLS are left out.
+//! passing the login, whatever errors come before. Prepared statements and SCRAM are left out.
 
 mod reply;
 
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{SinkExt, StreamExt};
-use host::Host;
+use host::{Host, Stream};
 use peer::Peer;
 use pgwire::api::auth::{
     DefaultServerParameterProvider, finish_authentication, protocol_negotiation,
@@ -24,23 +24,26 @@ use pgwire::messages::{
     PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend, SslNegotiationMetaMessage,
 };
 use pgwire::tokio::server::PgWireMessageServerCodec;
-use tokio::io::{AsyncReadExt, Join, Take};
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::io::{AsyncReadExt, Join, ReadHalf, Take, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::codec::Framed;
 
 use self::reply::{complaint, refusal};
 use crate::MAX_SQL_BYTES;
+use crate::door::{Door, USE_TLS, Visitor};
 
 const DATABASE: &str = "shardcount";
 const MAX_LOGIN_BYTES: u64 = 16 << 10;
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The library would buffer a message of a gigabyte, so the socket gives out after a set number of bytes.
-type Socket = Framed<Join<Take<OwnedReadHalf>, OwnedWriteHalf>, PgWireMessageServerCodec<()>>;
+type Socket =
+    Framed<Join<Take<ReadHalf<Box<dyn Stream>>>, WriteHalf<Box<dyn Stream>>>, PgWireMessageServerCodec<()>>;
 
 struct Session {
     socket: Socket,
+    /// Whether a password may be asked for.
+    private: bool,
     peer: Peer,
     host: Host,
     sessions: Arc<ConnectionManager>,
@@ -49,17 +52,18 @@ struct Session {
 }
 
 /// Never returns.
-pub async fn serve(listener: TcpListener, peer: Peer, host: Host) {
+pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
     let sessions = Arc::new(ConnectionManager::new());
-    let converse = async |stream: TcpStream, peer, host, sessions| {
+    let converse = async |stream: TcpStream, door: Door, peer, host, sessions| {
         let client = DefaultClient::new(stream.peer_addr()?, false);
-        let (reader, writer) = stream.into_split();
+        let Visitor { stream, private } = door.admit_postgres(stream).await?;
+        let (reader, writer) = tokio::io::split(stream);
         let stream = tokio::io::join(reader.take(MAX_LOGIN_BYTES), writer);
         let socket = Framed::new(stream, PgWireMessageServerCodec::new(client));
-        Session { socket, peer, host, sessions, early: None }.run().await
+        Session { socket, private, peer, host, sessions, early: None }.run().await
     };
     crate::listen::accept(listener, |stream| {
-        let session = converse(stream, peer.clone(), host.clone(), sessions.clone());
+        let session = converse(stream, door.clone(), peer.clone(), host.clone(), sessions.clone());
         async move {
             if let Err(error) = session.await {
                 tracing::debug!(%error, "a PostgreSQL connection ended badly");
@@ -116,6 +120,10 @@ impl Session {
                 _ => return Ok(None),
             }
         };
+        if !self.private {
+            self.socket.send(complaint("FATAL", "28000", USE_TLS)).await?;
+            return Ok(None);
+        }
         protocol_negotiation(&mut self.socket, &startup).await?;
         save_startup_parameters_to_metadata(&mut self.socket, &startup);
         self.socket.set_state(PgWireConnectionState::AuthenticationInProgress);
@@ -125,7 +133,7 @@ impl Session {
             return Ok(None);
         };
         let token = password.into_password()?.password;
-        let (code, advice) = if self.peer.authorize(&token).is_err() {
+        let (code, advice) = if self.peer.authorize(&token).await.is_err() {
             ("28P01", "password authentication failed; give a token as the password".to_owned())
         } else if startup.parameters.get("database").is_some_and(|name| name != DATABASE) {
             ("3D000", format!("there is no such database; connect to \"{DATABASE}\""))
@@ -159,8 +167,8 @@ impl Session {
         let cancelled = handle.start_query().await;
         let answering = async {
             // Again each time, since a token may be revoked while its session lasts.
-            let role = self.peer.authorize(token)?;
-            self.peer.sql(role, text, peer::Options::default()).await
+            let permit = self.peer.authorize(token).await?;
+            self.peer.sql(permit, text, peer::Options::default()).await
         };
         let hung_up = async {
             self.early = Some(receive(&mut self.socket).await?);

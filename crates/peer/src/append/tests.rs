@@ -108,7 +108,7 @@ impl Cluster {
                 seeds: seeds.clone(),
                 domain: id.to_string(),
                 credentials: None,
-                admin_token: "root".into(),
+                root_token: crate::fingerprint("root"),
                 settings: Settings::default(),
             };
             peers.push(Peer::start(config, host).await.unwrap());

@@ -9,14 +9,14 @@ use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use bench::client::{Client, Patience};
+use bench::client::{Client, Failure, Patience, Trust};
 use serde_json::Value;
 use tokio::process::{Child, Command};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use self::ports::Claim;
-use crate::config::{self, ConfigDir, DESCRIPTION, PeerFile, Site, Tuning};
+use crate::config::{ConfigDir, DESCRIPTION, PeerFile, Site, Tuning};
 use crate::daemon;
 
 const START_LIMIT: Duration = Duration::from_secs(300);
@@ -85,12 +85,13 @@ async fn supervise(args: Args, running: &mut Running, stop: &CancellationToken) 
     }
 
     let mut alive: Vec<usize> = (0..files.len()).collect();
+    let (token, trust) = (dir.root_token()?, Trust::try_from(dir.authority()?)?);
     let mut waiting = true;
     loop {
         tokio::select! {
-            ready = tokio::time::timeout(START_LIMIT, ready(&files, alive.clone(), fresh)), if waiting => {
+            ready = tokio::time::timeout(START_LIMIT, ready(&files, (&token, &trust), alive.clone(), fresh)), if waiting => {
                 ready.with_context(|| format!("the peers formed no cluster; see {}/logs", home.display()))?;
-                config::publish(&home, &files, entries.drain(..))?;
+                dir.publish(&home, entries.drain(..))?;
                 eprintln!("{} peers are up; see {}. Ctrl-C stops them.", alive.len(), home.join(DESCRIPTION).display());
                 waiting = false;
             }
@@ -107,6 +108,24 @@ async fn supervise(args: Args, running: &mut Running, stop: &CancellationToken) 
             else => std::future::pending().await,
         }
     }
+}
+
+/// Runs the peers whose files are in `dir`, until it is interrupted or all have ended.
+pub async fn keep_running(dir: &ConfigDir, home: &Path) -> anyhow::Result<()> {
+    let (files, program) = (dir.read()?, std::env::current_exe()?);
+    let (stop, mut running) = (bench::cluster::interruption(), Running::new());
+    for (index, file) in files.iter().enumerate() {
+        let ending = watch(spawn(&dir.argv(file, &program), file, home)?, stop.clone());
+        running.spawn(async move { (index, ending.await) });
+    }
+    eprintln!("Running {} peers; their logs are in {}/logs.", files.len(), home.display());
+    while let Some(ended) = running.join_next().await {
+        if let (index, Some(status)) = ended? {
+            eprintln!("{} ended ({status})", files[index].name());
+        }
+    }
+    ensure!(stop.is_cancelled(), "every peer has ended; see {}/logs", home.display());
+    Ok(())
 }
 
 fn log_path(home: &Path, file: &PeerFile) -> PathBuf {
@@ -139,15 +158,17 @@ async fn watch(mut child: Child, stop: CancellationToken) -> Option<ExitStatus> 
 
 /// Waits until the living peers are up and in groups. A new cluster's catalog must also have all its voters.
 /// One peer is asked, since its status is a survey of all the others.
-async fn ready(files: &[PeerFile], alive: Vec<usize>, fresh: bool) {
+async fn ready(files: &[PeerFile], (token, trust): (&str, &Trust), alive: Vec<usize>, fresh: bool) {
     let first = &files[alive[0]];
     let once = Patience { retry_for: Duration::ZERO, ..Patience::RELAXED };
-    let client = Client::new(vec![first.http.to_string()], first.token()).with(once);
+    let client = Client::trusting(Some(trust.clone()), vec![first.http.to_string()], token).with(once);
     let formed = |status: Value| {
         status["peers"]["up"].as_u64() >= Some(alive.len() as u64)
             && (!fresh || status["groups"].as_u64() > Some(0) && status["catalog"]["robust"] == true)
     };
-    while !client.status().await.is_ok_and(formed) {
+    // Only a peer that has caught up can know that the root token has been revoked.
+    let revoked = |failure| matches!(failure, Failure::Refused { status: 401, .. });
+    while !client.status().await.map_or_else(revoked, formed) {
         tokio::time::sleep(POLL).await;
     }
 }

@@ -1,0 +1,114 @@
+//! TLS for clients, on the same ports as plain text, and who may do without it.
+//!
+//! A token that crosses a network in the clear is as good as stolen. So unless the operator says otherwise, only
+//! clients on this machine are served without TLS.
+
+use std::io::{self, Cursor};
+use std::sync::Arc;
+use std::time::Duration;
+
+use host::Stream;
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+
+/// For a client's first bytes and its handshake.
+const GREETING: Duration = Duration::from_secs(30);
+const TLS_HANDSHAKE: u8 = 22;
+/// A length of 8, and PostgreSQL's codes 1234.5679 and 1234.5680.
+const POSTGRES_ASKS_TLS: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
+const POSTGRES_ASKS_GSS: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 48];
+
+pub(crate) const USE_TLS: &str = "this peer takes your token only over TLS; connect with it";
+
+#[derive(Clone)]
+pub struct Door {
+    tls: TlsAcceptor,
+    plaintext: Plaintext,
+}
+
+/// From where tokens are taken without TLS.
+#[derive(Clone, Copy, Default, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Plaintext {
+    Never,
+    /// From the peer's own machine
+    #[default]
+    Local,
+    /// Anyone on the way can read them
+    Anywhere,
+}
+
+pub(crate) struct Visitor {
+    pub stream: Box<dyn Stream>,
+    /// Whether tokens are taken on this connection.
+    pub private: bool,
+}
+
+impl Door {
+    /// Both in PEM. The certificate may be followed by its chain.
+    pub fn new(certificate: &str, key: &str, plaintext: Plaintext) -> io::Result<Self> {
+        let chain: Result<_, _> = CertificateDer::pem_slice_iter(certificate.as_bytes()).collect();
+        let (chain, key) = (
+            chain.map_err(io::Error::other)?,
+            PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(io::Error::other)?,
+        );
+        let config = ServerConfig::builder_with_provider(net::identity::ciphers())
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key));
+        Ok(Self { tls: Arc::new(config.map_err(io::Error::other)?).into(), plaintext })
+    }
+
+    pub(crate) async fn admit_http(&self, stream: TcpStream) -> io::Result<Visitor> {
+        let greet = async {
+            let mut first = [0];
+            stream.peek(&mut first).await?;
+            if first == [TLS_HANDSHAKE] {
+                return self.secure(stream).await;
+            }
+            Ok(Visitor { private: self.is_private(&stream)?, stream: Box::new(stream) })
+        };
+        timeout(GREETING, greet).await?
+    }
+
+    /// Reads no further than the request for TLS, so that nothing sent in the clear can pass for encrypted.
+    pub(crate) async fn admit_postgres(&self, mut stream: TcpStream) -> io::Result<Visitor> {
+        let greet = async {
+            let mut first = [0; 8];
+            stream.read_exact(&mut first).await?;
+            if first == POSTGRES_ASKS_GSS {
+                stream.write_all(b"N").await?;
+                stream.read_exact(&mut first).await?;
+            }
+            if first == POSTGRES_ASKS_TLS {
+                stream.write_all(b"S").await?;
+                return self.secure(stream).await;
+            }
+            let private = self.is_private(&stream)?;
+            let (reader, writer) = stream.into_split();
+            Ok(Visitor {
+                private,
+                stream: Box::new(tokio::io::join(Cursor::new(first).chain(reader), writer)),
+            })
+        };
+        timeout(GREETING, greet).await?
+    }
+
+    async fn secure(&self, stream: TcpStream) -> io::Result<Visitor> {
+        Ok(Visitor { stream: Box::new(Box::pin(self.tls.accept(stream)).await?), private: true })
+    }
+
+    fn is_private(&self, stream: &TcpStream) -> io::Result<bool> {
+        let (client, own) = (stream.peer_addr()?.ip(), stream.local_addr()?.ip());
+        Ok(match self.plaintext {
+            Plaintext::Never => false,
+            Plaintext::Local => client == own || client.to_canonical().is_loopback(),
+            Plaintext::Anywhere => true,
+        })
+    }
+}

@@ -1,0 +1,101 @@
+//! Tokens, invitations and revocations, as `docs/security.md` describes them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::State;
+use axum::response::Json;
+use axum::routing::{get, post};
+use net::PeerId;
+use peer::{Fingerprint, Role};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use super::error::Refusal;
+use super::{Bearer, Front};
+
+const MAX_BODY_BYTES: usize = 512 << 10;
+/// Anyone may ask to join, so such requests get little memory and time.
+const MAX_JOIN_BYTES: usize = 256;
+const JOIN_LIMIT: Duration = Duration::from_secs(5);
+
+type Reply = Result<Json<Value>, Refusal>;
+
+pub fn routes() -> Router<Arc<Front>> {
+    Router::new()
+        .route("/v1/tokens", get(tokens).post(create_token))
+        .route("/v1/tokens/revoke", post(revoke_token))
+        .route("/v1/peers/revoke", post(revoke_peer))
+        .route("/v1/invitations", post(invite))
+}
+
+fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Refusal> {
+    serde_json::from_slice(bytes).map_err(|error| Refusal::bad_request(format!("mend the body: {error}")))
+}
+
+async fn read<T: DeserializeOwned>(front: &Front, body: Body) -> Result<T, Refusal> {
+    parse(&front.intake.receive(body, MAX_BODY_BYTES, 1).await?.0)
+}
+
+async fn tokens(State(front): State<Arc<Front>>, Bearer(permit): Bearer) -> Reply {
+    let tokens =
+        front.peer.tokens(permit).await?.into_iter().map(|(name, role)| json!({"name": name, "role": role}));
+    Ok(Json(json!({"tokens": tokens.collect::<Value>()})))
+}
+
+async fn create_token(State(front): State<Arc<Front>>, Bearer(permit): Bearer, body: Body) -> Reply {
+    #[derive(Deserialize)]
+    struct Wanted {
+        name: String,
+        role: Role,
+    }
+    let Wanted { name, role } = read(&front, body).await?;
+    Ok(Json(json!({"token": front.peer.create_token(permit, name, role).await?})))
+}
+
+async fn revoke_token(State(front): State<Arc<Front>>, Bearer(permit): Bearer, body: Body) -> Reply {
+    #[derive(Deserialize)]
+    struct Named {
+        name: String,
+    }
+    front.peer.revoke_token(permit, read::<Named>(&front, body).await?.name).await?;
+    Ok(Json(json!({})))
+}
+
+async fn revoke_peer(State(front): State<Arc<Front>>, Bearer(permit): Bearer, body: Body) -> Reply {
+    #[derive(Deserialize)]
+    struct Stolen {
+        peer: String,
+    }
+    let name = read::<Stolen>(&front, body).await?.peer;
+    let id = name.strip_prefix('p').and_then(|number| number.parse().ok());
+    let id = id.ok_or_else(|| Refusal::bad_request("name the peer as status does, such as p7"))?;
+    front.peer.revoke_peer(permit, PeerId(id)).await?;
+    Ok(Json(json!({})))
+}
+
+async fn invite(State(front): State<Arc<Front>>, Bearer(permit): Bearer, body: Body) -> Reply {
+    #[derive(Deserialize)]
+    struct Offer {
+        ticket: Fingerprint,
+        sealed: String,
+        seconds: u64,
+    }
+    let Offer { ticket, sealed, seconds } = read(&front, body).await?;
+    front.peer.invite(permit, ticket, &sealed, Duration::from_secs(seconds)).await?;
+    Ok(Json(json!({})))
+}
+
+/// Needs neither a token nor TLS: the reply is sealed under a key that never travels.
+pub async fn join(State(front): State<Arc<Front>>, body: Body) -> Reply {
+    #[derive(Deserialize)]
+    struct Claim {
+        ticket: String,
+    }
+    let bytes = tokio::time::timeout(JOIN_LIMIT, axum::body::to_bytes(body, MAX_JOIN_BYTES)).await;
+    let Ok(Ok(bytes)) = bytes else { return Err(Refusal::bad_request("send only a ticket")) };
+    Ok(Json(json!({"sealed": front.peer.redeem(&parse::<Claim>(&bytes)?.ticket).await?})))
+}

@@ -1,0 +1,81 @@
+//! `shardcount token` and `shardcount revoke`: letting clients in, and shutting clients and peers out.
+
+use clap::{Subcommand, ValueEnum};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::connect::{Connect, block_on};
+
+#[derive(clap::Args)]
+pub struct TokenArgs {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Print a new token. It cannot be shown again
+    Create {
+        name: String,
+        #[arg(long)]
+        role: Role,
+    },
+    /// Show each token's name and role
+    List,
+    /// Make a token worthless. The one that the cluster was founded with is named root
+    Revoke { name: String },
+}
+
+#[derive(Clone, Serialize, ValueEnum)]
+#[serde(rename_all = "lowercase")]
+enum Role {
+    /// Queries only
+    Read,
+    /// Appends only
+    Append,
+    /// Everything
+    Admin,
+}
+
+pub fn token(args: TokenArgs) -> anyhow::Result<()> {
+    let text = |value: &serde_json::Value| value.as_str().unwrap_or_default().to_owned();
+    block_on(async {
+        let client = args.connect.client()?;
+        match args.action {
+            Action::Create { name, role } => {
+                let reply = client.post_once("/v1/tokens", &json!({"name": name, "role": role})).await?;
+                println!("{}", text(&reply["token"]));
+            }
+            Action::List => {
+                for token in client.get("/v1/tokens").await?["tokens"].as_array().into_iter().flatten() {
+                    println!("{:<8}{}", text(&token["role"]), text(&token["name"]));
+                }
+            }
+            Action::Revoke { name } => {
+                drop(client.post_once("/v1/tokens/revoke", &json!({"name": name})).await?)
+            }
+        }
+        Ok(())
+    })
+}
+
+#[derive(clap::Args)]
+pub struct RevokeArgs {
+    /// The stolen peer, such as p7
+    #[arg(value_name = "PEER")]
+    stolen: String,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub fn revoke(args: RevokeArgs) -> anyhow::Result<()> {
+    block_on(async {
+        // The thief holds that peer's certificate, and must not be handed an administrator's token.
+        let client = args.connect.client_without(Some(&args.stolen))?;
+        client.post_once("/v1/peers/revoke", &json!({"peer": args.stolen})).await?;
+        println!("{} is cut off for good, and its fragments will be rebuilt on other peers.", args.stolen);
+        Ok(())
+    })
+}

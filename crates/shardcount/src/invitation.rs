@@ -1,0 +1,148 @@
+//! `shardcount invite` and `shardcount join`: adding a machine's peers with a token that works once, for a while.
+//!
+//! No peer holds the authority's key, so none can be stolen with it. The operator issues the newcomers' files,
+//! seals them under the join token, and leaves them with the cluster. The token yields two unrelated values: a
+//! *ticket*, which the newcomer shows to get the sealed files, and the key that opens them, which never travels.
+//! So the cluster cannot read what it keeps, and an impostor cannot hand out files of its own.
+
+use std::fs;
+use std::net::IpAddr;
+use std::num::NonZero;
+use std::path::PathBuf;
+
+use anyhow::{Context, anyhow, ensure};
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
+use bench::client::{Client, Failure};
+use itertools::Itertools;
+use rand::seq::IndexedRandom;
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
+use serde_json::json;
+
+use crate::config::{ConfigDir, DESCRIPTION, PeerFile, Site};
+use crate::connect::block_on;
+
+const PREFIX: &str = "join1";
+/// How many peers' addresses a token carries, in case some are down.
+const CONTACTS: usize = 5;
+const MAX_FILES_BYTES: usize = 16 << 20;
+
+struct Secret(String);
+
+impl Secret {
+    fn derive(&self, purpose: &str) -> [u8; 32] {
+        peer::fingerprint(&format!("{purpose} {}", self.0)).0
+    }
+
+    fn ticket(&self) -> String {
+        BASE64.encode(self.derive("ticket"))
+    }
+
+    /// A secret seals one message, so its nonce can be fixed.
+    fn key(&self) -> (LessSafeKey, Nonce) {
+        let key = UnboundKey::new(&CHACHA20_POLY1305, &self.derive("key")).expect("the key has 32 bytes");
+        (LessSafeKey::new(key), Nonce::assume_unique_for_key([0; 12]))
+    }
+
+    fn seal(&self, files: &[PeerFile]) -> anyhow::Result<String> {
+        let ((key, nonce), mut bytes) = (self.key(), zstd::bulk::compress(&serde_json::to_vec(files)?, 9)?);
+        key.seal_in_place_append_tag(nonce, Aad::empty(), &mut bytes)
+            .map_err(|_| anyhow!("too much to seal"))?;
+        Ok(BASE64.encode(bytes))
+    }
+
+    fn open(&self, sealed: &str) -> anyhow::Result<Vec<PeerFile>> {
+        let ((key, nonce), mut bytes) = (self.key(), BASE64.decode(sealed)?);
+        let opened = key.open_in_place(nonce, Aad::empty(), &mut bytes);
+        let opened = opened.map_err(|_| anyhow!("the reply is not from the cluster that made this token"))?;
+        Ok(serde_json::from_slice(&zstd::bulk::decompress(opened, MAX_FILES_BYTES)?)?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct InviteArgs {
+    /// What `init` or `dev` wrote, which holds the certificate authority
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+    /// The new machine's address
+    #[arg(long, value_name = "IP")]
+    machine: IpAddr,
+    /// How many peers it will run
+    #[arg(long, value_name = "N", default_value = "1")]
+    peers: NonZero<u16>,
+    /// Each takes three ports from here on
+    #[arg(long, value_name = "PORT", default_value_t = 7400)]
+    first_port: u16,
+    /// Their failure domain [default: the machine's address]
+    #[arg(long, value_name = "NAME")]
+    domain: Option<String>,
+    /// How long the join token is good for
+    #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
+    expires_in: u64,
+    /// An administrator's token [default: the one in cluster.json]
+    #[arg(long, env = "SHARDCOUNT_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+}
+
+pub fn invite(args: InviteArgs) -> anyhow::Result<()> {
+    let mut cluster = bench::cluster::Description::read(&args.dir.join(DESCRIPTION))?;
+    cluster.token = args.token.unwrap_or(cluster.token);
+    let domain = args.domain.unwrap_or_else(|| args.machine.to_string());
+    let sites = Site::several(args.machine, args.first_port, args.peers, &domain)?;
+    let files = ConfigDir(args.dir.join("config")).enrol(sites)?;
+
+    let secret = Secret(BASE64.encode(rand::random::<[u8; 24]>()));
+    let ticket = peer::fingerprint(&secret.ticket());
+    let offer = json!({"ticket": ticket, "sealed": secret.seal(&files)?, "seconds": args.expires_in});
+    block_on(async {
+        let client = cluster.client().at(rand::random_range(0..cluster.peers.len()));
+        Ok(client.post_once("/v1/invitations", &offer).await?)
+    })?;
+    let contacts = cluster.peers.sample(&mut rand::rng(), CONTACTS).map(|peer| &peer.http).join(",");
+    eprintln!(
+        "For {}. On {}, run `shardcount join --dir DIR` with:",
+        files.iter().map(PeerFile::name).join(", "),
+        args.machine
+    );
+    println!("{PREFIX}@{}@{contacts}", secret.0);
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct JoinArgs {
+    /// What `invite` printed. Not needed once DIR has joined
+    #[arg(env = "SHARDCOUNT_JOIN_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// Where this machine's peers keep their files and directories
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+}
+
+pub fn join(args: JoinArgs) -> anyhow::Result<()> {
+    fs::create_dir_all(args.dir.join("logs"))
+        .with_context(|| format!("cannot make {}", args.dir.display()))?;
+    let home = args.dir.canonicalize()?;
+    let dir = ConfigDir(home.join("config"));
+    block_on(async {
+        if !dir.0.exists() {
+            dir.install(
+                redeem(&args.token.context("give the token that `shardcount invite` printed")?).await?,
+                &home,
+            )?;
+        }
+        crate::dev::keep_running(&dir, &home).await
+    })
+}
+
+async fn redeem(token: &str) -> anyhow::Result<Vec<PeerFile>> {
+    let Some((PREFIX, secret, contacts)) = token.trim().split('@').collect_tuple() else {
+        anyhow::bail!("that is not a join token");
+    };
+    let (secret, client) =
+        (Secret(secret.into()), Client::new(contacts.split(',').map(str::to_owned).collect(), ""));
+    let reply = client.post_once("/v1/join", &json!({"ticket": secret.ticket()})).await;
+    ensure!(
+        !matches!(reply, Err(Failure::Refused { status: 401, .. })),
+        "the join token has expired or has been used; get another with `shardcount invite`"
+    );
+    secret.open(reply?["sealed"].as_str().unwrap_or_default())
+}
