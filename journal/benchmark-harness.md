@@ -45,6 +45,10 @@ After 50 ms of silence a client starts a second attempt and leaves the first run
 peer is frozen, but when the whole machine is slow every attempt would be dropped before it finished. Pings are shared: all who
 wait for one peer use one ping, and none is sent while that peer is answering others.
 
+The first version went on starting an attempt every 50 ms, dropping the oldest of three. Its first run at the full append rate,
+on a machine with five runnable threads a core, ran out of file descriptors, and one append got no acknowledgement in two minutes.
+Now a client that has met two silent peers waits four times longer for each further one, and at most 4,096 appends are in flight.
+
 A client does not remember that its own peer was frozen, and pays the 50 ms every time. That is the unkind reading.
 
 ## Larchmont's families

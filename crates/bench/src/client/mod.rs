@@ -156,6 +156,7 @@ impl Client {
         let last_retry = Instant::now() + self.patience.retry_for;
         let mut running: VecDeque<(usize, BoxFuture<Result<Bytes, Failure>>)> = VecDeque::new();
         let mut pause = Duration::ZERO;
+        let mut longest_silence = self.patience.silence;
         let mut peer = self.home;
         loop {
             if running.len() == RACING_ATTEMPTS {
@@ -164,7 +165,11 @@ impl Client {
             attempts.made += 1;
             running.push_back((peer, Box::pin(self.transport.send(peer, request))));
             let newest = peer;
-            let silence = self.transport.silence(peer, self.patience.silence);
+            if running.len() == RACING_ATTEMPTS {
+                // So many silent peers at once mean a slow machine or network, which haste only makes worse.
+                longest_silence *= 4;
+            }
+            let silence = self.transport.silence(peer, longest_silence);
             let mut silence = std::pin::pin!(silence);
             loop {
                 let has_other = running.len() < self.peers();

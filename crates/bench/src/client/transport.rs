@@ -20,7 +20,8 @@ use super::Failure;
 use super::trust::{Trust, tls_config};
 
 const LARGEST_REPLY: usize = 1 << 30;
-const IDLE_CONNECTIONS: usize = 64;
+/// To all peers together.
+const IDLE_CONNECTIONS: usize = 2_048;
 const PING_LIMIT: Duration = Duration::from_secs(15);
 
 pub struct Request {
@@ -61,7 +62,7 @@ impl Transport {
         let pool = Pool::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(Duration::from_secs(20))
-            .pool_max_idle_per_host(IDLE_CONNECTIONS)
+            .pool_max_idle_per_host(IDLE_CONNECTIONS.div_ceil(addresses.len()))
             .build(connector);
         let peer =
             |address| Peer { address, heard: watch::Sender::new(Instant::now()), pinging: false.into() };

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -17,6 +18,9 @@ use crate::report::{Appends, Waits};
 pub const PERIOD: Duration = Duration::from_secs(5);
 /// A switch that was held up catches up in appends of at most this size.
 const MOST_ROWS: f64 = 100_000.0;
+/// Keeps connections within a process's limit on files while a cluster stalls. Waiting for a turn counts as
+/// waiting for the acknowledgement.
+const MOST_IN_FLIGHT: usize = 4_096;
 
 struct Sent {
     entry: Entry,
@@ -29,7 +33,9 @@ pub async fn produce(stage: &Arc<Stage>, rate: u64) -> Result<(Vec<Entry>, Optio
     if rate == 0 {
         return Ok((Vec::new(), None));
     }
-    let mut switches: JoinSet<_> = (0..SWITCHES).map(|id| switch(stage.clone(), id, rate as f64)).collect();
+    let turns = Arc::new(Semaphore::new(MOST_IN_FLIGHT));
+    let mut switches: JoinSet<_> =
+        (0..SWITCHES).map(|id| switch(stage.clone(), turns.clone(), id, rate as f64)).collect();
     let mut sent = Vec::new();
     while let Some(finished) = switches.join_next().await {
         sent.extend(finished.expect("a producer does not panic").inspect_err(|_| stage.stop.cancel())?);
@@ -45,7 +51,7 @@ pub async fn produce(stage: &Arc<Stage>, rate: u64) -> Result<(Vec<Entry>, Optio
     Ok((sent.into_iter().map(|sent| sent.entry).collect(), Some(appends)))
 }
 
-async fn switch(stage: Arc<Stage>, id: u16, rate: f64) -> Result<Vec<Sent>, Error> {
+async fn switch(stage: Arc<Stage>, turns: Arc<Semaphore>, id: u16, rate: f64) -> Result<Vec<Sent>, Error> {
     let (producer, switches) = (format!("switch-{id}"), Switches::only(id));
     let rows_a_milli = rate / 1e3 * stage.world.share(switches);
     let phase = f64::from(id + 1) / f64::from(SWITCHES);
@@ -66,6 +72,7 @@ async fn switch(stage: Arc<Stage>, id: u16, rate: f64) -> Result<Vec<Sent>, Erro
             // Made from the logs' time, so that it keeps rising in later runs on the same cluster.
             let sequence = now as u64 * 2 + table as u64;
             let began = Instant::now();
+            let _turn = turns.acquire().await;
             let (entry, attempts) =
                 load::send(&stage.world, &stage.client, append, &producer, sequence).await?;
             stage.saw(entry.snapshot);

@@ -25,12 +25,32 @@ use serde_json::value::RawValue;
 
 use crate::shell::render::{self, Exact};
 
-/// Each with the name of the query that answers it.
-const QUESTIONS: [(&str, &str); 4] = [
-    ("How much traffic was there this week?", "totals"),
-    ("How slow is each region?", "rtt_percentiles"),
-    ("Who uploads the most?", "top_subscribers"),
-    ("Which firmware has the weakest optics?", "weak_optics"),
+/// The name by which the oracle knows each, what it asks, and its SQL.
+const QUESTIONS: [[&str; 3]; 4] = [
+    [
+        "totals",
+        "How much traffic was there?",
+        "SELECT count(*) AS flows, sum(bytes) AS bytes, sum(packets) AS packets, avg(duration_ms) AS ms\n\
+         FROM traffic",
+    ],
+    [
+        "rtt_percentiles",
+        "How slow is each region?",
+        "SELECT region, approx_quantile(rtt_us, 0.5) AS median, approx_quantile(rtt_us, 0.99) AS p99\n\
+         FROM traffic GROUP BY 1 ORDER BY 1",
+    ],
+    [
+        "top_subscribers",
+        "Who uploads the most?",
+        "SELECT subscriber_id, sum(bytes) AS total FROM traffic WHERE direction = 'up'\n\
+         GROUP BY 1 ORDER BY total DESC LIMIT 100",
+    ],
+    [
+        "weak_optics",
+        "Which firmware has the weakest optics?",
+        "SELECT firmware, avg(rx_power_dbm), min(rx_power_dbm), count(*) FILTER (WHERE rx_power_dbm < -27)\n\
+         FROM errors GROUP BY 1 ORDER BY 1",
+    ],
 ];
 const ROWS_SHOWN: usize = 4;
 
@@ -76,14 +96,14 @@ async fn show(dir: &std::path::Path, rows: u64) -> anyhow::Result<()> {
 
     heading(3, "Ask").await;
     let mut interviews = Vec::new();
-    for (title, name) in QUESTIONS {
+    for [name, title, sql] in QUESTIONS {
         let question = Question::whole(name, world.week().start - DAY..world.week().end + 1, &world);
-        let interview = Interview { world: &world, entries: &entries, question, title };
+        let interview = Interview { world: &world, entries: &entries, question, title, sql };
         let mut answer = interview.ask(&cluster.client()).await?;
         let footer = render::footer(&answer);
-        answer.rows.truncate(ROWS_SHOWN);
+        abridge(&mut answer);
         println!("  {}", style(title).bold());
-        println!("{}", style(indent(&interview.question.sql())).cyan());
+        println!("{}", style(indent(sql)).cyan());
         println!("{}\n{}\n", indent(&render::table(&answer)), style(indent(&footer)).dim());
         interviews.push(interview);
         pause(1_200).await;
@@ -113,18 +133,29 @@ struct Interview<'a> {
     entries: &'a [Entry],
     question: Question,
     title: &'static str,
+    sql: &'static str,
 }
 
 impl Interview<'_> {
     /// The answer, if it is right.
     async fn ask(&self, client: &Client) -> anyhow::Result<Exact> {
-        let reply: Box<RawValue> = client.ask(&json!({ "sql": self.question.sql() })).await.0?;
+        let reply: Box<RawValue> = client.ask(&json!({ "sql": self.sql })).await.0?;
         let answer: Answer = serde_json::from_str(reply.get())?;
         let expected = oracle::expect(self.world, self.entries, &[(&self.question, u64::MAX)], |_| {});
         if let Verdict::Wrong(why) = expected[0].judge(&answer) {
             bail!("the answer to \"{}\" is wrong: {why}", self.title);
         }
         Ok(serde_json::from_str(reply.get())?)
+    }
+}
+
+/// Keeps the first rows, and two decimals of each double.
+fn abridge(answer: &mut Exact) {
+    answer.rows.truncate(ROWS_SHOWN);
+    for (cell, column) in answer.rows.iter_mut().flat_map(|row| row.iter_mut().zip(&answer.columns)) {
+        if let ("DOUBLE", Ok(double)) = (column.ty.as_str(), cell.get().parse::<f64>()) {
+            *cell = RawValue::from_string(format!("{double:.2}")).expect("a number is JSON");
+        }
     }
 }
 
