@@ -6,11 +6,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, Peer};
 
-/// What a peer still has a seat in. Once both are 0 it can be switched off at no cost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What a peer still has a seat in. Once that is nothing, it can be switched off at no cost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seats {
     pub groups: usize,
     pub stripes: usize,
+    pub votes: bool,
 }
 
 impl Peer {
@@ -32,7 +33,7 @@ impl Peer {
         let groups: Vec<_> =
             cell.groups().filter(|group| group.members.contains(&peer)).map(|group| group.id).collect();
         let stripes = cell.all_stripes().filter(|stripe| groups.contains(&stripe.group)).count();
-        Ok(Seats { groups: groups.len(), stripes })
+        Ok(Seats { groups: groups.len(), stripes, votes: self.0.catalog.voters().contains(&peer) })
     }
 
     /// Forgets a peer that has been drained.

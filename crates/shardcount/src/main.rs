@@ -12,6 +12,7 @@ mod connect;
 mod daemon;
 mod demo;
 mod dev;
+mod drain;
 mod init;
 mod invitation;
 mod load;
@@ -41,6 +42,10 @@ enum Command {
     Peer(daemon::Args),
     /// Show a cluster's health
     Status(status::Args),
+    /// Move a peer's fragments to others, and wait until it can be switched off
+    Drain(drain::Args),
+    /// Drain a peer, then take it out of the cluster
+    Remove(drain::Target),
     /// See it work: start a cluster, load logs, ask, freeze 4 peers, and ask again
     Demo(demo::Args),
     /// Create, list and revoke clients' tokens
@@ -67,6 +72,8 @@ fn main() -> anyhow::Result<()> {
         Command::Init(args) => init::run(args),
         Command::Peer(args) => daemon::run(args),
         Command::Status(args) => status::run(args),
+        Command::Drain(args) => drain::run(args),
+        Command::Remove(target) => drain::remove(target),
         Command::ParquetToArrow => front::body::parquet::convert_stdin(),
         Command::Demo(args) => demo::run(args),
         Command::Token(args) => access::token(args),

@@ -117,6 +117,11 @@ impl Client {
         self.send(&Request::get(path)).await.0
     }
 
+    /// For what needs no body, and may be done twice.
+    pub async fn post(&self, path: &str) -> Result<Value, Failure> {
+        self.send(&Request { method: Method::POST, ..Request::get(path) }).await.0
+    }
+
     /// For what must not be done twice: it asks one peer, once.
     pub async fn post_once(&self, path: &str, body: &Value) -> Result<Value, Failure> {
         let once = Patience { silence: self.patience.limit, retry_for: Duration::ZERO, ..self.patience };

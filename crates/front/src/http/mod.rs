@@ -8,6 +8,7 @@ mod append;
 mod ask;
 mod error;
 mod intake;
+mod members;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,6 +55,7 @@ pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
         .route("/v1/tables/{table}/rows", post(append::append))
         .route("/v1/sql", post(ask::ask))
         .route("/v1/status", get(status))
+        .route("/v1/peers/{peer}/{action}", post(members::change))
         .route("/metrics", get(metrics))
         .fallback(unknown)
         .method_not_allowed_fallback(unknown)

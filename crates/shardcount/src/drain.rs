@@ -1,0 +1,79 @@
+//! `shardcount drain` and `shardcount remove`. The cluster does the work, so either can be interrupted and run again.
+
+use std::time::Duration;
+
+use bench::client::{Client, Failure};
+use peer::Seats;
+use serde_json::Value;
+
+use crate::connect::Connect;
+
+const POLL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// The peer's id, such as p7. It need not be alive
+    #[arg(value_name = "ID")]
+    id: String,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Stop draining, and let the peer take fragments again
+    #[arg(long)]
+    cancel: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(Args { cancel, target }: Args) -> anyhow::Result<()> {
+    let id = &target.id;
+    target.with_client(async |client| {
+        if cancel {
+            send(client, id, "undrain").await?;
+            println!("{id} takes fragments again");
+        } else {
+            drain(client, id).await?;
+            println!("{id} holds nothing that is needed, and can be switched off");
+        }
+        Ok(())
+    })
+}
+
+pub fn remove(target: Target) -> anyhow::Result<()> {
+    let id = &target.id;
+    target.with_client(async |client| {
+        drain(client, id).await?;
+        send(client, id, "remove").await?;
+        println!("{id} is no longer in the cluster; stop its process, and delete its directory");
+        Ok(())
+    })
+}
+
+impl Target {
+    fn with_client(&self, work: impl AsyncFnOnce(&Client) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(async { work(&self.connect.client()?).await })
+    }
+}
+
+async fn drain(client: &Client, id: &str) -> anyhow::Result<()> {
+    let mut shown = Seats::default();
+    loop {
+        let seats: Seats = serde_json::from_value(send(client, id, "drain").await?)?;
+        if seats == Seats::default() {
+            return Ok(());
+        }
+        if std::mem::replace(&mut shown, seats) != seats {
+            let vote = if seats.votes { ", and a vote in the catalog" } else { "" };
+            eprintln!("{id} still has a seat in {} stripes of {} groups{vote}", seats.stripes, seats.groups);
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+async fn send(client: &Client, id: &str, action: &str) -> Result<Value, Failure> {
+    client.post(&format!("/v1/peers/{id}/{action}")).await
+}

@@ -1,0 +1,100 @@
+"""Repair needs no operator. Each test ends by losing four more peers, which shows whether it was real."""
+import re
+import subprocess
+from pathlib import Path
+
+from cluster import eventually, refused
+
+TOTALS = "SELECT count(*), sum(n), count(DISTINCT note), max(note) FROM t WHERE n % 2 = 0 OR note IS NULL"
+
+
+class Table:
+    """Appends rows, and knows what TOTALS must give."""
+
+    def __init__(self, cluster):
+        self.cluster, self.rows = cluster, []
+        cluster.ask("CREATE TABLE t (at TIMESTAMP, n BIGINT, note VARCHAR)")
+
+    def fill(self, appends):
+        for _ in range(appends):
+            rows = [(n, f"note {n}" if n % 7 else None) for n in range(len(self.rows), len(self.rows) + 150)]
+            lines = "".join(f"2027-01-04 09:{n % 60:02}:00,{n},{note or ''}\n" for n, note in rows)
+            self.cluster.deliver("t", "at,n,note\n" + lines)
+            self.rows += rows
+        return self
+
+    def check(self):
+        kept = [(n, note) for n, note in self.rows if n % 2 == 0 or note is None]
+        notes = {note for _, note in kept if note}
+        expected = [[len(kept), sum(n for n, _ in kept), len(notes), max(notes)]]
+        assert eventually(lambda: self.cluster.rows(TOTALS), "an answer") == expected
+
+
+def total(cluster, metric):
+    texts = (cluster.request("/metrics", peer=peer) for peer in cluster.healthy())
+    return sum(float(re.search(rf"^shardcount_{metric}(?:_total)? (\S+)", text, re.M)[1]) for text in texts)
+
+
+def await_settled(cluster, what, also=lambda status: True):
+    def settled():
+        status = cluster.status()
+        return not status["stripes"]["degraded"] and not status["stripes"]["moving"] and also(status)
+
+    eventually(settled, what)
+
+
+def test_peers_lost_for_good_are_replaced_while_appends_go_on(start_cluster):
+    cluster = start_cluster(peers=20, flags=["--grace-seconds", 3, "--stripe-rows", 600])
+    table = Table(cluster).fill(30)
+    homes = cluster.status()["groups"]
+    cluster.kill(0, 1, 2, 3)
+    table.fill(10).check()
+    await_settled(cluster, "repair, and detours to be folded", lambda status: status["groups"] == homes)
+    assert cluster.status()["peers"]["down"] == ["p0", "p1", "p2", "p3"]
+    cluster.kill(4, 5, 6, 7)
+    table.check()
+
+
+def test_a_short_restart_repairs_nothing_and_an_empty_disk_is_refilled(start_cluster):
+    cluster = start_cluster(flags=["--stripe-rows", 600])
+    table = Table(cluster).fill(14)
+    cluster.kill(0, 5)
+    cluster.restart(0, 5)
+    cluster.await_whole()
+    assert total(cluster, "fragments_repaired") == 0
+
+    cluster.kill(0, 1, 2, 3)
+    cluster.restart(0, 1, 2, 3, empty=True)
+    cluster.await_whole()
+    table.fill(2)
+    cluster.kill(4, 5, 6, 7)
+    table.check()
+
+
+def test_the_scrub_mends_rot_that_no_query_has_read(start_cluster):
+    cluster = start_cluster(flags=["--stripe-rows", 150, "--scrub-seconds", 2])
+    table = Table(cluster).fill(6)
+    await_settled(cluster, "sealing", lambda status: not status["stripes"]["unsealed"])
+    files = [sorted(Path(cluster.peers[peer]["dir"], "fragments").glob("[0-9]*"))[peer] for peer in range(3)]
+    originals = [file.read_bytes() for file in files]
+    files[0].write_bytes(originals[0][:-1] + bytes([originals[0][-1] ^ 1]))
+    files[1].write_bytes(originals[1][:100])
+    files[2].unlink()
+    eventually(lambda: total(cluster, "fragments_repaired") == 3, "three repairs")
+    cluster.await_whole()
+    cluster.kill(3, 4, 5, 6)
+    table.check()
+
+
+def test_a_voter_is_drained_and_removed_with_one_command(start_cluster, binary):
+    cluster = start_cluster(peers=15, flags=["--stripe-rows", 600])
+    table = Table(cluster).fill(14)
+    leaver = cluster.status()["catalog"]["voters"][0]
+    assert "drain it first" in refused(cluster.request, f"/v1/peers/{leaver}/remove", "").message
+    subprocess.run([binary, "remove", leaver, "--cluster", cluster.directory], check=True, timeout=90)
+    cluster.kill(int(leaver[1:]))
+    await_settled(cluster, "a cluster of 14", lambda status: status["peers"]["total"] == status["peers"]["up"] == 14)
+    assert "under 14" in refused(cluster.request, f"/v1/peers/p{cluster.healthy()[0]}/drain", "").message
+    table.fill(2)
+    cluster.kill(*cluster.healthy()[:4])
+    table.check()
