@@ -1,15 +1,16 @@
 //! A block of up to 1,024 values, and the scans of one.
 //!
 //! A value is `(base + offset) * step`. Values outside the block's frame are *exceptions*: they have offset 0, and
-//! are listed after the block with their places. Every scan does the frame in bulk, then corrects the exceptions.
+//! are marked after the block. Every scan does the frame in bulk, then corrects the exceptions. In a block of *runs*
+//! there are no offsets, and each mark's value lasts until the next.
 //! Arithmetic wraps, and places are bounded where they are used, so that forged bytes cannot cause a panic.
 
 use std::ops::Range;
 
 use crate::Malformed;
-use crate::frame::{Frame, PLACE_BITS};
-use crate::plane::Plane;
-use crate::selection::{count_ones, ones};
+use crate::frame::{Frame, Shape};
+use crate::framed::{Framed, MOST_MARKS, Marks, join};
+use crate::selection::{count_ones, masks, ones};
 use crate::varint::{self, Cursor};
 
 pub const BLOCK: usize = 1024;
@@ -18,112 +19,58 @@ pub const BLOCK_WORDS: usize = BLOCK / 64;
 /// Up to this many values are cheaper to fetch one by one than to unpack in bulk.
 const FEW: usize = 24;
 
-/// Numbers in one frame: the low 32 bits of their offsets, then the rest.
-#[derive(Clone, Copy)]
-struct Framed<'a> {
-    frame: Frame,
-    low: Plane<'a>,
-    high: Plane<'a>,
-}
-
-impl<'a> Framed<'a> {
-    fn write(values: &[i64], frame: Frame, out: &mut Vec<u8>) {
-        varint::put(out, varint::zigzag(frame.base));
-        out.push(frame.width);
-        for (shift, width) in [(0, frame.width.min(32)), (32, frame.width.saturating_sub(32))] {
-            if width > 0 {
-                let part = |&value: &i64| (value.wrapping_sub(frame.base) as u64 >> shift) as u32;
-                Plane::write(&values.iter().map(part).collect::<Vec<_>>(), width, out);
-            }
-        }
-    }
-
-    fn read(cursor: &mut Cursor<'a>, len: usize) -> Result<Self, Malformed> {
-        let frame = Frame { base: cursor.signed()?, width: cursor.at_most(64)? as u8 };
-        let low = Plane::read(cursor, len, frame.width.min(32))?;
-        let high = Plane::read(cursor, len, frame.width.saturating_sub(32))?;
-        Ok(Framed { frame, low, high })
-    }
-
-    #[inline]
-    fn offset(&self, index: usize) -> u64 {
-        join(self.low.get(index), self.high.get(index))
-    }
-
-    #[inline]
-    fn get(&self, index: usize) -> i64 {
-        self.frame.base.wrapping_add_unsigned(self.offset(index))
-    }
-
-    /// Calls `scan` with the low halves of the offsets in `range`, and the high halves if there are any.
-    #[inline]
-    fn unpacked<T>(&self, range: Range<usize>, scan: impl FnOnce(&[u32], Option<&[u32]>) -> T) -> T {
-        let mut low = [0; BLOCK];
-        self.low.unpack(range.clone(), &mut low);
-        if self.frame.width <= 32 {
-            return scan(&low[range], None);
-        }
-        let mut high = [0; BLOCK];
-        self.high.unpack(range.clone(), &mut high);
-        scan(&low[range.clone()], Some(&high[range]))
-    }
-}
-
-#[inline]
-fn join(low: u32, high: u32) -> u64 {
-    u64::from(low) | u64::from(high) << 32
-}
-
 pub struct Block<'a> {
     len: usize,
     step: u32,
     body: Framed<'a>,
-    exceptions: usize,
-    places: Plane<'a>,
-    outliers: Framed<'a>,
+    marks: Marks<'a>,
+    in_runs: bool,
 }
 
 impl<'a> Block<'a> {
     /// Appends a block of values that are already divided by their step.
-    pub fn write(values: &[i64], frame: Frame, out: &mut Vec<u8>) {
-        if values.iter().fold(true, |all, &value| all & frame.holds(value)) {
-            Framed::write(values, frame, out);
-            return varint::put(out, 0);
+    pub fn write(values: &[i64], shape: Shape, out: &mut Vec<u8>) {
+        let (mut places, mut marked) = (Vec::new(), Vec::new());
+        match shape {
+            Shape::Runs => {
+                Framed::write(values, Frame { base: values[0], width: 0 }, out);
+                let changes = (1..).zip(values.windows(2)).filter(|(_, pair)| pair[0] != pair[1]);
+                (places, marked) = changes.map(|(place, pair)| (place, pair[1])).unzip();
+            }
+            Shape::Framed(frame) if values.iter().fold(true, |all, &value| all & frame.holds(value)) => {
+                Framed::write(values, frame, out);
+            }
+            Shape::Framed(frame) => {
+                let mut body = values.to_vec();
+                for (place, value) in (0..).zip(&mut body).filter(|(_, value)| !frame.holds(**value)) {
+                    places.push(place);
+                    marked.push(std::mem::replace(value, frame.base));
+                }
+                Framed::write(&body, frame, out);
+            }
         }
-        let (mut body, mut places, mut outliers) = (values.to_vec(), Vec::new(), Vec::new());
-        for (place, value) in (0..).zip(&mut body).filter(|(_, value)| !frame.holds(**value)) {
-            places.push(place);
-            outliers.push(std::mem::replace(value, frame.base));
-        }
-        Framed::write(&body, frame, out);
-        varint::put(out, places.len() as u64);
-        Plane::write(&places, PLACE_BITS, out);
-        Framed::write(&outliers, Frame::covering(&outliers), out);
+        varint::put(out, places.len() as u64 * 2 + u64::from(matches!(shape, Shape::Runs)));
+        Marks::write(&places, &marked, out);
     }
 
     #[inline]
     pub fn read(cursor: &mut Cursor<'a>, len: usize, step: u32) -> Result<Self, Malformed> {
         let body = Framed::read(cursor, len)?;
-        let exceptions = cursor.at_most(len)?;
-        let places = Plane::read(cursor, exceptions, PLACE_BITS)?;
-        let outliers = if exceptions == 0 { body } else { Framed::read(cursor, exceptions)? };
-        Ok(Block { len, step, body, exceptions, places, outliers })
+        let tail = cursor.at_most(MOST_MARKS * 2 + 1)?;
+        Ok(Block { len, step, body, marks: Marks::read(cursor, tail / 2)?, in_runs: tail % 2 == 1 })
     }
 
-    /// The exceptions whose places are in `range`, as (place, index among the outliers).
-    fn exceptions(&self, range: Range<usize>) -> impl Iterator<Item = (usize, usize)> {
-        let (mut first, mut after) = (0, if range.start == 0 { 0 } else { self.exceptions });
-        while first < after {
-            let middle = (first + after) / 2;
-            if (self.places.get(middle) as usize) < range.start {
-                first = middle + 1;
-            } else {
-                after = middle;
-            }
-        }
-        (first..self.exceptions)
-            .map(|index| (self.places.get(index) as usize, index))
-            .take_while(move |(place, _)| range.contains(place))
+    /// Visits the runs that cover `range`, in order and cut to it.
+    #[inline]
+    fn runs(&self, range: Range<usize>, mut visit: impl FnMut(Range<usize>, i64)) {
+        let earlier = self.marks.before(range.start).checked_sub(1);
+        let (mut start, mut value) =
+            (range.start, earlier.map_or(self.body.frame.base, |mark| self.marks.value(mark)));
+        self.marks.within(range.clone(), |place, next| {
+            visit(start..place.max(start), value);
+            (start, value) = (place.max(start), next);
+        });
+        visit(start..range.end, value);
     }
 
     #[inline]
@@ -132,6 +79,9 @@ impl<'a> Block<'a> {
     }
 
     pub fn decode(&self, range: Range<usize>, out: &mut Vec<i64>) {
+        if self.in_runs {
+            return self.runs(range, |run, value| out.resize(out.len() + run.len(), self.scaled(value)));
+        }
         let start = out.len();
         let (base, step) = (self.scaled(self.body.frame.base), u64::from(self.step));
         let value = |offset: u64| base.wrapping_add_unsigned(offset.wrapping_mul(step));
@@ -145,9 +95,8 @@ impl<'a> Block<'a> {
                 Some(high) => out.extend(low.iter().zip(high).map(|(&low, &high)| value(join(low, high)))),
             });
         }
-        for (place, index) in self.exceptions(range.clone()) {
-            out[start + place - range.start] = self.scaled(self.outliers.get(index));
-        }
+        self.marks
+            .within(range.clone(), |place, value| out[start + place - range.start] = self.scaled(value));
     }
 
     /// Appends the values whose bits are set in `words`.
@@ -156,7 +105,12 @@ impl<'a> Block<'a> {
         if count == self.len {
             return self.decode(0..self.len, out);
         }
-        let start = out.len();
+        let (start, ranks) = (out.len(), Ranks::new(words));
+        if self.in_runs {
+            return self.runs(0..self.len, |run, value| {
+                out.resize(start + ranks.before(run.end), self.scaled(value))
+            });
+        }
         let (base, step) = (self.scaled(self.body.frame.base), u64::from(self.step));
         let value = |offset: u64| base.wrapping_add_unsigned(offset.wrapping_mul(step));
         out.resize(start + count, base);
@@ -169,23 +123,19 @@ impl<'a> Block<'a> {
                 Some(high) => gather(words, out, |index| value(join(low[index], high[index]))),
             });
         }
-        if self.exceptions == 0 {
-            return;
-        }
-        let mut before = [0; BLOCK_WORDS + 1];
-        for (index, word) in words.iter().enumerate() {
-            before[index + 1] = before[index] + word.count_ones() as usize;
-        }
-        for (place, index) in self.exceptions(0..words.len() * 64) {
-            let (word, bit) = (words[place / 64], 1 << (place % 64));
-            if word & bit != 0 {
-                let rank = before[place / 64] + (word & (bit - 1)).count_ones() as usize;
-                out[rank] = self.scaled(self.outliers.get(index));
+        self.marks.within(0..words.len() * 64, |place, value| {
+            if words[place / 64] >> (place % 64) & 1 == 1 {
+                out[ranks.before(place)] = self.scaled(value);
             }
-        }
+        });
     }
 
     pub fn sum(&self, range: Range<usize>) -> i128 {
+        let mut marked = 0i128;
+        if self.in_runs {
+            self.runs(range, |run, value| marked += i128::from(value) * run.len() as i128);
+            return marked.wrapping_mul(self.step.into());
+        }
         let total = |plane: &[u32]| i128::from(plane.iter().map(|&half| u64::from(half)).sum::<u64>());
         let offsets = if self.body.frame.width == 0 {
             0
@@ -195,17 +145,26 @@ impl<'a> Block<'a> {
             self.body.unpacked(range.clone(), |low, high| total(low) + (high.map_or(0, total) << 32))
         };
         let base = i128::from(self.body.frame.base);
-        let excess = |(_, index)| i128::from(self.outliers.get(index)) - base;
-        let outliers: i128 = self.exceptions(range.clone()).map(excess).sum();
-        (base * range.len() as i128 + offsets + outliers).wrapping_mul(self.step.into())
+        self.marks.within(range.clone(), |_, value| marked += i128::from(value) - base);
+        (base * range.len() as i128 + offsets + marked).wrapping_mul(self.step.into())
     }
 
     /// Clears the bits of values outside `lo..=hi`, which are already divided by the step.
     pub fn retain_between(&self, lo: i64, hi: i64, words: &mut [u64]) {
-        let mut keep = self.frame_between(lo, hi, words);
-        for (place, index) in self.exceptions(0..self.len) {
-            let inside = (lo..=hi).contains(&self.outliers.get(index));
-            keep[place / 64] = keep[place / 64] & !(1 << (place % 64)) | u64::from(inside) << (place % 64);
+        let mut keep = [0; BLOCK_WORDS];
+        if self.in_runs {
+            self.runs(0..self.len, |run, value| {
+                if (lo..=hi).contains(&value) {
+                    masks(run, BLOCK).for_each(|(index, mask)| keep[index] |= mask);
+                }
+            });
+        } else {
+            keep = self.frame_between(lo, hi, words);
+            // Every exception got the verdict of offset 0, so those that differ from it are flipped.
+            let base = (lo..=hi).contains(&self.body.frame.base);
+            self.marks.within(0..self.len, |place, value| {
+                keep[place / 64] ^= u64::from(((lo <= value) & (value <= hi)) != base) << (place % 64);
+            });
         }
         words.iter_mut().zip(keep).for_each(|(word, keep)| *word &= keep);
     }
@@ -243,6 +202,29 @@ impl<'a> Block<'a> {
             *keep = u64::from_le_bytes(flags.map(bits));
         }
         keep
+    }
+}
+
+/// Counts the set bits before any place of a block.
+struct Ranks<'a> {
+    words: &'a [u64],
+    before_word: [usize; BLOCK_WORDS + 1],
+}
+
+impl<'a> Ranks<'a> {
+    fn new(words: &'a [u64]) -> Self {
+        let mut before_word = [0; BLOCK_WORDS + 1];
+        for index in 0..BLOCK_WORDS {
+            before_word[index + 1] =
+                before_word[index] + words.get(index).map_or(0, |word| word.count_ones() as usize);
+        }
+        Ranks { words, before_word }
+    }
+
+    #[inline]
+    fn before(&self, place: usize) -> usize {
+        let word = self.words.get(place / 64).map_or(0, |word| word & ((1 << (place % 64)) - 1));
+        self.before_word[place / 64] + word.count_ones() as usize
     }
 }
 

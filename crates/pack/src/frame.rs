@@ -1,13 +1,54 @@
-//! The encoder's choices: a vector's common divisor, and each block's base and width.
+//! The encoder's choices: a vector's common divisor, and each block's shape.
 
+use crate::framed::{MOST_MARKS, PLACE_BITS};
 use crate::varint::zigzag;
 
-/// What an exception is charged beyond its own bits, for the time that it adds to every scan.
-const EXCEPTION_PENALTY: usize = 8;
-pub const PLACE_BITS: u8 = 10;
+/// The bits that a mark is charged beyond its own, for the time that it adds to every scan.
+const MARK_PENALTY: usize = 8;
+
+#[derive(Clone, Copy)]
+pub enum Shape {
+    Framed(Frame),
+    Runs,
+}
+
+impl Shape {
+    pub fn quickest(values: &[i64]) -> Shape {
+        Shape::Framed(Frame::covering(values))
+    }
+
+    /// What makes the block smallest. Data has its outliers above; parity has them on both sides.
+    pub fn cheapest(values: &[i64]) -> Shape {
+        let covering = Frame::covering(values);
+        let middle = rough_median(values);
+        let (mut above, mut around) = ([0usize; 65], [0usize; 65]);
+        for &value in values {
+            above[usize::from(bits(value.wrapping_sub(covering.base) as u64))] += 1;
+            around[usize::from(bits(zigzag(value.saturating_sub(middle))))] += 1;
+        }
+        let mut best = (values.len() * usize::from(covering.width), Shape::Framed(covering));
+        let mut consider = |width: u8, marks: usize, shape| {
+            let mark_bits = usize::from(covering.width + PLACE_BITS) + MARK_PENALTY;
+            let cost = values.len() * usize::from(width) + (marks + 1) * mark_bits;
+            if marks <= MOST_MARKS && cost < best.0 {
+                best = (cost, shape);
+            }
+        };
+        let (mut outside_above, mut outside_around) = (values.len(), values.len());
+        for width in 0..covering.width {
+            outside_above -= above[usize::from(width)];
+            outside_around -= around[usize::from(width)];
+            let centred = middle.saturating_sub(((1u64 << width) / 2) as i64).max(covering.base);
+            consider(width, outside_above, Shape::Framed(Frame { base: covering.base, width }));
+            consider(width, outside_around, Shape::Framed(Frame { base: centred, width }));
+        }
+        consider(0, values.windows(2).filter(|pair| pair[0] != pair[1]).count(), Shape::Runs);
+        best.1
+    }
+}
 
 /// The values `base..base + 2^width`. The rest of a block are its exceptions.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Frame {
     pub base: i64,
     pub width: u8,
@@ -18,32 +59,6 @@ impl Frame {
     pub fn covering(values: &[i64]) -> Frame {
         let (min, max) = values.iter().fold((i64::MAX, i64::MIN), |(min, max), &v| (min.min(v), max.max(v)));
         Frame { base: min, width: bits(max.wrapping_sub(min) as u64) }
-    }
-
-    /// The frame that makes the block smallest. Data has its outliers above; parity has them on both sides.
-    pub fn cheapest(values: &[i64]) -> Frame {
-        let covering = Frame::covering(values);
-        let middle = rough_median(values);
-        let (mut above, mut around) = ([0usize; 65], [0usize; 65]);
-        for &value in values {
-            above[usize::from(bits(value.wrapping_sub(covering.base) as u64))] += 1;
-            around[usize::from(bits(zigzag(value.saturating_sub(middle))))] += 1;
-        }
-        let exception_bits = usize::from(covering.width + PLACE_BITS) + EXCEPTION_PENALTY;
-        let mut best = (values.len() * usize::from(covering.width), covering);
-        let (mut outside_above, mut outside_around) = (values.len(), values.len());
-        for width in 0..covering.width {
-            outside_above -= above[usize::from(width)];
-            outside_around -= around[usize::from(width)];
-            let centred = middle.saturating_sub(((1u64 << width) / 2) as i64).max(covering.base);
-            for (outside, base) in [(outside_above, covering.base), (outside_around, centred)] {
-                let cost = values.len() * usize::from(width) + (outside + 1) * exception_bits;
-                if cost < best.0 {
-                    best = (cost, Frame { base, width });
-                }
-            }
-        }
-        best.1
     }
 
     pub fn max_offset(self) -> u64 {

@@ -6,6 +6,7 @@
 
 mod block;
 mod frame;
+mod framed;
 mod packed;
 mod plane;
 mod selection;

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::block::{BLOCK, BLOCK_WORDS, Block};
-use crate::frame::{Frame, common_step};
+use crate::frame::{Shape, common_step};
 use crate::varint::{self, Cursor};
 use crate::{MAX_LEN, Malformed, Selection, text};
 
@@ -86,12 +86,12 @@ impl Packed {
 
     /// Packs quickly, for what is about to be sent or will be packed again.
     pub fn encode(values: &[i64]) -> Packed {
-        Packed::in_frames(values, Frame::covering)
+        Packed::in_frames(values, Shape::quickest)
     }
 
     /// Packs tightly, for what is kept.
     pub fn compress(values: &[i64]) -> Packed {
-        let framed = Packed::in_frames(values, Frame::cheapest);
+        let framed = Packed::in_frames(values, Shape::cheapest);
         // Text is slower to read, so it is tried only on wide values, and has to win by a margin.
         if framed.byte_len() > values.len()
             && values.iter().any(|value| value >> 40 > 0)
@@ -104,7 +104,7 @@ impl Packed {
         framed
     }
 
-    fn in_frames(values: &[i64], choose: fn(&[i64]) -> Frame) -> Packed {
+    fn in_frames(values: &[i64], choose: fn(&[i64]) -> Shape) -> Packed {
         let zeros = Packed::zeros(values.len());
         if values.iter().all(|&value| value == 0) {
             return zeros;

@@ -11,7 +11,7 @@ use crate::Malformed;
 use crate::block::BLOCK;
 use crate::varint::Cursor;
 
-const CHUNK: usize = BitPacker8x::BLOCK_LEN;
+pub const CHUNK: usize = BitPacker8x::BLOCK_LEN;
 const LANES: usize = 8;
 
 #[derive(Clone, Copy, Default)]
@@ -55,27 +55,41 @@ impl<'a> Plane<'a> {
 
     #[inline]
     pub fn get(&self, index: usize) -> u32 {
-        if self.width == 0 {
-            return 0;
+        if self.width == 0 || index >= self.len / CHUNK * CHUNK {
+            return self.get_plain(index);
         }
-        let (pair, shift) = if index < self.len / CHUNK * CHUNK {
-            let bit = index / LANES * self.width;
-            let at = (bit / 32 * LANES + index % LANES) * 4;
-            (self.load(at) & 0xffff_ffff | self.load(at + LANES * 4) << 32, bit % 32)
-        } else {
-            let bit = index * self.width;
-            (self.load(bit / 8), bit % 8)
-        };
-        (pair >> shift & ((1 << self.width) - 1)) as u32
+        let bit = index / LANES * self.width;
+        let at = (bit / 32 * LANES + index % LANES) * 4;
+        self.masked((self.load(at) & 0xffff_ffff | self.load(at + LANES * 4) << 32) >> (bit % 32))
+    }
+
+    /// For a value that is not in a whole chunk.
+    #[inline(always)]
+    pub fn get_plain(&self, index: usize) -> u32 {
+        let bit = index * self.width;
+        self.masked(self.load(bit / 8) >> (bit % 8))
+    }
+
+    #[inline(always)]
+    fn masked(&self, bits: u64) -> u32 {
+        (bits & ((1 << self.width) - 1)) as u32
     }
 
     /// Eight bytes, with zeros for those past the end.
-    #[inline]
+    #[inline(always)]
     fn load(&self, at: usize) -> u64 {
-        let rest = self.bytes.get(at..).unwrap_or_default();
-        match rest.first_chunk() {
-            Some(word) => u64::from_le_bytes(*word),
-            None => rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+        #[cold]
+        fn near_the_end(bytes: &[u8], at: usize) -> u64 {
+            bytes
+                .get(at..)
+                .unwrap_or_default()
+                .iter()
+                .rev()
+                .fold(0, |word, &byte| word << 8 | u64::from(byte))
+        }
+        match self.bytes.get(at..at + 8) {
+            Some(word) => u64::from_le_bytes(word.try_into().expect("it is eight bytes")),
+            None => near_the_end(self.bytes, at),
         }
     }
 
@@ -89,7 +103,7 @@ impl<'a> Plane<'a> {
         }
         let tail = range.start.max(chunks * CHUNK);
         for (index, value) in out[..range.end].iter_mut().enumerate().skip(tail) {
-            *value = self.get(index);
+            *value = self.get_plain(index);
         }
     }
 }

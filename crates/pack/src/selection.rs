@@ -130,7 +130,7 @@ fn deposit(mut bits: u64, mut mask: u64) -> u64 {
 
 /// The words that `lines` touches, each with the bits that it covers.
 #[inline]
-fn masks(lines: Range<usize>, len: usize) -> impl Iterator<Item = (usize, u64)> {
+pub(crate) fn masks(lines: Range<usize>, len: usize) -> impl Iterator<Item = (usize, u64)> {
     assert!(lines.end <= len, "{lines:?} is outside {len} lines");
     let words = if lines.is_empty() { 0..0 } else { lines.start / 64..lines.end.div_ceil(64) };
     words.map(move |index| {

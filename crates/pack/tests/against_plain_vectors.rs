@@ -20,7 +20,10 @@ fn vectors() -> impl Strategy<Value = Vec<i64>> {
     );
     let text = (vec(0..1i64 << 56, 1..9), 0..3000usize)
         .prop_map(|(words, len)| words.into_iter().cycle().take(len).collect());
-    prop_oneof![6 => framed, 1 => text]
+    let runs = (vec((any::<i64>(), 1..150usize), 1..60), 0..64u32).prop_map(|(runs, shift)| {
+        runs.into_iter().flat_map(|(value, len)| vec![value >> shift; len]).take(3500).collect()
+    });
+    prop_oneof![6 => framed, 2 => runs, 1 => text]
 }
 
 /// Runs of random lengths, from lone lines to whole blocks.
@@ -114,6 +117,8 @@ fn sizes_follow_the_content() {
     assert!(Packed::encode(&milliseconds).byte_len() <= 18);
     let heavy_tail: Vec<i64> = (0..25_000).map(|i| if i % 100 == 0 { i << 20 } else { i % 256 }).collect();
     assert!(Packed::compress(&heavy_tail).byte_len() < 25_000 * 9 / 8);
+    let sorted: Vec<i64> = (0..25_000).map(|i| i / 100 * 977).collect();
+    assert!(Packed::compress(&sorted).byte_len() < 1500);
     for plain in [Selection::none(25_000), Selection::all(25_000)] {
         assert!(postcard::to_stdvec(&plain).unwrap().len() <= 9);
     }

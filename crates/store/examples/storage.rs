@@ -103,6 +103,15 @@ fn compare_formats(table: &Table, fragments: &[Whole], csv: f64, rows: f64) -> R
         let packing = median(|| packed = plain.iter().map(|lane| pack(lane).to_bytes()).collect()) / values;
         let size = packed.iter().map(|bytes| bytes.len()).sum::<usize>() as f64 / csv;
         print!("  {format:10} {size:.3} of CSV; ns a value: pack {packing:.2}");
+        // Heaps are read whole, so only the other lanes are scanned.
+        let (packed, plain): (Vec<_>, Vec<_>) = packed
+            .into_iter()
+            .zip(&plain)
+            .zip(lanes())
+            .filter(|(_, (lane, _))| lane.part != Part::High)
+            .map(|(pair, _)| pair)
+            .unzip();
+        let values = plain.iter().map(|lane| lane.len()).sum::<usize>() as f64;
         let every = |step| {
             plain.iter().map(move |lane| {
                 let mut selection = Selection::none(lane.len());

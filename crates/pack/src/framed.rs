@@ -1,0 +1,128 @@
+//! The two parts of a block: numbers in a frame, and *marks*, which are a few values with their places.
+
+use std::ops::Range;
+
+use crate::Malformed;
+use crate::block::BLOCK;
+use crate::frame::Frame;
+use crate::plane::{CHUNK, Plane};
+use crate::varint::{self, Cursor};
+
+pub const PLACE_BITS: u8 = BLOCK.ilog2() as u8;
+/// Fewer than a chunk, so that each is found by one load.
+pub const MOST_MARKS: usize = CHUNK - 1;
+
+/// Numbers in one frame: the low 32 bits of their offsets, then the rest.
+#[derive(Clone, Copy, Default)]
+pub struct Framed<'a> {
+    pub frame: Frame,
+    low: Plane<'a>,
+    high: Plane<'a>,
+}
+
+impl<'a> Framed<'a> {
+    pub fn write(values: &[i64], frame: Frame, out: &mut Vec<u8>) {
+        varint::put(out, varint::zigzag(frame.base));
+        out.push(frame.width);
+        for (shift, width) in [(0, frame.width.min(32)), (32, frame.width.saturating_sub(32))] {
+            if width > 0 {
+                let part = |&value: &i64| (value.wrapping_sub(frame.base) as u64 >> shift) as u32;
+                Plane::write(&values.iter().map(part).collect::<Vec<_>>(), width, out);
+            }
+        }
+    }
+
+    pub fn read(cursor: &mut Cursor<'a>, len: usize) -> Result<Self, Malformed> {
+        let frame = Frame { base: cursor.signed()?, width: cursor.at_most(64)? as u8 };
+        let low = Plane::read(cursor, len, frame.width.min(32))?;
+        let high = Plane::read(cursor, len, frame.width.saturating_sub(32))?;
+        Ok(Framed { frame, low, high })
+    }
+
+    #[inline]
+    pub fn offset(&self, index: usize) -> u64 {
+        join(self.low.get(index), self.high.get(index))
+    }
+
+    /// Calls `scan` with the low halves of the offsets in `range`, and the high halves if there are any.
+    #[inline]
+    pub fn unpacked<T>(&self, range: Range<usize>, scan: impl FnOnce(&[u32], Option<&[u32]>) -> T) -> T {
+        let mut low = [0; BLOCK];
+        self.low.unpack(range.clone(), &mut low);
+        if self.frame.width <= 32 {
+            return scan(&low[range], None);
+        }
+        let mut high = [0; BLOCK];
+        self.high.unpack(range.clone(), &mut high);
+        scan(&low[range.clone()], Some(&high[range]))
+    }
+}
+
+#[inline]
+pub fn join(low: u32, high: u32) -> u64 {
+    u64::from(low) | u64::from(high) << 32
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Marks<'a> {
+    pub len: usize,
+    places: Plane<'a>,
+    values: Framed<'a>,
+}
+
+impl<'a> Marks<'a> {
+    pub fn write(places: &[u32], values: &[i64], out: &mut Vec<u8>) {
+        assert!(places.len() <= MOST_MARKS);
+        if !places.is_empty() {
+            Plane::write(places, PLACE_BITS, out);
+            Framed::write(values, Frame::covering(values), out);
+        }
+    }
+
+    #[inline]
+    pub fn read(cursor: &mut Cursor<'a>, len: usize) -> Result<Self, Malformed> {
+        if len == 0 {
+            return Ok(Marks::default());
+        }
+        Ok(Marks { len, places: Plane::read(cursor, len, PLACE_BITS)?, values: Framed::read(cursor, len)? })
+    }
+
+    /// Below [`BLOCK`], whatever the bytes are. Only honest places are in order, and within their block.
+    #[inline(always)]
+    pub fn place(&self, mark: usize) -> usize {
+        self.places.get_plain(mark) as usize % BLOCK
+    }
+
+    #[inline(always)]
+    pub fn value(&self, mark: usize) -> i64 {
+        let Framed { frame, low, high } = &self.values;
+        let high = if frame.width > 32 { high.get_plain(mark) } else { 0 };
+        frame.base.wrapping_add_unsigned(join(low.get_plain(mark), high))
+    }
+
+    /// How many marks come before `place`.
+    pub fn before(&self, place: usize) -> usize {
+        let (mut first, mut after) = (0, if place == 0 { 0 } else { self.len });
+        while first < after {
+            let middle = (first + after) / 2;
+            if self.place(middle) < place {
+                first = middle + 1;
+            } else {
+                after = middle;
+            }
+        }
+        first
+    }
+
+    /// Visits the place and value of each mark in `range`.
+    #[inline(always)]
+    pub fn within(&self, range: Range<usize>, mut visit: impl FnMut(usize, i64)) {
+        for mark in self.before(range.start)..self.len {
+            let place = self.place(mark);
+            if !range.contains(&place) {
+                break;
+            }
+            visit(place, self.value(mark));
+        }
+    }
+}
