@@ -31,7 +31,6 @@ pub use catalog::{Fingerprint, Role};
 pub use config::{Config, Settings};
 pub use error::Error;
 pub use membership::Seats;
-pub use net::PeerId;
 pub use query::{LostRange, Route};
 pub use statement::{Answer, Options, Stats};
 pub use status::Status;

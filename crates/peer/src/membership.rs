@@ -4,7 +4,7 @@ use catalog::{Command, Outcome};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Peer};
+use crate::{Error, Peer, Permit};
 
 /// What a peer still has a seat in. Once that is nothing, it can be switched off at no cost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,8 +16,9 @@ pub struct Seats {
 
 impl Peer {
     /// Starts or stops moving a peer's fragments to others. Call it again to see how far it has got.
-    pub async fn drain(&self, peer: PeerId, draining: bool) -> Result<Seats, Error> {
-        let view = self.fresh_view().await?;
+    pub async fn drain(&self, permit: Permit, peer: PeerId, draining: bool) -> Result<Seats, Error> {
+        self.administer(permit).await?;
+        let view = self.0.catalog.view();
         let unknown = || Error::BadRequest(format!("there is no peer {peer}; check the id"));
         let info = view.peer(peer).ok_or_else(unknown)?;
         if info.draining != draining {
@@ -37,7 +38,8 @@ impl Peer {
     }
 
     /// Forgets a peer that has been drained.
-    pub async fn remove(&self, peer: PeerId) -> Result<(), Error> {
+    pub async fn remove(&self, permit: Permit, peer: PeerId) -> Result<(), Error> {
+        self.administer(permit).await?;
         match self.0.catalog.propose(Command::Remove { peer }).await?.1 {
             Outcome::Refused(_) => {
                 Err(Error::BadRequest(format!("{peer} still holds fragments; drain it first")))

@@ -6,7 +6,7 @@ use bench::client::{Client, Failure};
 use peer::Seats;
 use serde_json::Value;
 
-use crate::connect::Connect;
+use crate::connect::{Connect, block_on};
 
 const POLL: Duration = Duration::from_secs(1);
 
@@ -30,7 +30,8 @@ pub struct Args {
 
 pub fn run(Args { cancel, target }: Args) -> anyhow::Result<()> {
     let id = &target.id;
-    target.with_client(async |client| {
+    block_on(async {
+        let client = &target.connect.client()?;
         if cancel {
             send(client, id, "undrain").await?;
             println!("{id} takes fragments again");
@@ -44,19 +45,13 @@ pub fn run(Args { cancel, target }: Args) -> anyhow::Result<()> {
 
 pub fn remove(target: Target) -> anyhow::Result<()> {
     let id = &target.id;
-    target.with_client(async |client| {
+    block_on(async {
+        let client = &target.connect.client()?;
         drain(client, id).await?;
         send(client, id, "remove").await?;
         println!("{id} is no longer in the cluster; stop its process, and delete its directory");
         Ok(())
     })
-}
-
-impl Target {
-    fn with_client(&self, work: impl AsyncFnOnce(&Client) -> anyhow::Result<()>) -> anyhow::Result<()> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(async { work(&self.connect.client()?).await })
-    }
 }
 
 async fn drain(client: &Client, id: &str) -> anyhow::Result<()> {

@@ -8,7 +8,6 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::response::Json;
 use axum::routing::{get, post};
-use net::PeerId;
 use peer::{Fingerprint, Role};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -71,9 +70,7 @@ async fn revoke_peer(State(front): State<Arc<Front>>, Bearer(permit): Bearer, bo
         peer: String,
     }
     let name = read::<Stolen>(&front, body).await?.peer;
-    let id = name.strip_prefix('p').and_then(|number| number.parse().ok());
-    let id = id.ok_or_else(|| Refusal::bad_request("name the peer as status does, such as p7"))?;
-    front.peer.revoke_peer(permit, PeerId(id)).await?;
+    front.peer.revoke_peer(permit, super::members::peer_id(&name)?).await?;
     Ok(Json(json!({})))
 }
 
