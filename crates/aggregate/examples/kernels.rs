@@ -3,6 +3,8 @@
 //! `cargo run --release --example kernels -- ROWS QUERY...`. Rows are dealt into tasks of about a
 //! million, as on a cluster. Selecting rows belongs to other crates, and is not timed.
 
+#![expect(clippy::disallowed_methods, reason = "a benchmark reads the real clock, and wants new data")]
+
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 

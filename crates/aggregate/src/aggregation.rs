@@ -4,6 +4,7 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::i256;
 use layout::TableId;
 
+use crate::state::frequent::MOST_WANTED;
 use crate::{Error, Expr, Result, ValueType};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -39,6 +40,8 @@ pub enum Function {
     QuantileDisc(Fraction),
     ApproxQuantile(Fraction),
     ApproxCountDistinct,
+    /// So many of the heaviest values, as JSON: `[{"value": "web", "weight": 120}, ...]`.
+    ApproxTopK(u32),
 }
 
 /// An exact decimal from 0 to 1.
@@ -113,6 +116,10 @@ impl Function {
         match (self, argument) {
             (Self::Count, _) | (Self::CountDistinct | Self::ApproxCountDistinct, Some(_)) => Ok(BigInt),
             (_, None) => Err(refusal(&"*")),
+            (Self::ApproxTopK(1..=MOST_WANTED), _) => Ok(ValueType::Varchar),
+            (Self::ApproxTopK(_), _) => {
+                Err(Error::Invalid(format!("approx_top_k needs a constant k from 1 to {MOST_WANTED}")))
+            }
             (Self::Min | Self::Max | Self::QuantileDisc(_), Some(ty)) => Ok(ty),
             (_, Some(ty)) => match ty.scale() {
                 Some(scale) if self == Self::Sum => Ok(Decimal { precision: 38, scale }),
@@ -136,6 +143,7 @@ impl Function {
             Self::QuantileDisc(_) => "quantile_disc",
             Self::ApproxQuantile(_) => "approx_quantile",
             Self::ApproxCountDistinct => "approx_count_distinct",
+            Self::ApproxTopK(_) => "approx_top_k",
         }
     }
 }

@@ -12,6 +12,7 @@ use arrow::buffer::NullBuffer;
 use layout::{ColumnId, Table, Texts, Values};
 
 use crate::expr::{Frame, Source, holds};
+use crate::group::Namer;
 use crate::probe::Probe;
 use crate::text::{Speller, stored};
 use crate::words::{Words, span};
@@ -188,23 +189,23 @@ impl Program {
     }
 
     /// One word for each row, equal just when the values are. A value that fits no word is given
-    /// one by `name`, which must answer alike in every call.
-    pub fn words<'b>(&mut self, batch: &'b Batch, name: &mut impl FnMut(&[u8]) -> i64) -> Result<Words<'b>> {
+    /// one by `namer`.
+    pub fn words<'b>(&mut self, batch: &'b Batch, namer: &mut impl Namer) -> Result<Words<'b>> {
         let ty = self.ty();
         if let Some(id) = self.expr.as_column().filter(|_| self.probes.is_empty())
             && let Input::Values(values) = batch.input(id)?
         {
             return Ok(match values {
-                Values::Texts(texts) => self.speller.words(texts, self.table.labels.of(id), name)?,
+                Values::Texts(texts) => self.speller.words(texts, self.table.labels.of(id), namer)?,
                 Values::Words { values, nulls } => {
                     Words { values: Cow::Borrowed(values), nulls: nulls.clone() }.ordered(ty)
                 }
             });
         }
         match self.evaluate(batch)? {
-            Source::Plain(array) => Words::naming(&array, ty, name),
+            Source::Plain(array) => Words::naming(&array, ty, namer),
             Source::Coded { codes, dictionary } => {
-                Ok(Words::naming(&dictionary, ty, name)?.take(codes.values()))
+                Ok(Words::naming(&dictionary, ty, namer)?.take(codes.values()))
             }
         }
     }

@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array, UInt32Array};
+use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array, StringArray, UInt32Array};
 use arrow::row::{RowConverter, SortField};
+use arrow::util::display::{ArrayFormatter, FormatOptions};
 
 use crate::expr::comparable;
 use crate::group::Column;
-use crate::rounds::{Groups, Locator, Pager, Search, refine};
-use crate::state::{Dyadic, State, Tally, hyperloglog, log_buckets};
+use crate::rounds::{Groups, Locator, Pager, Ranking, Search, refine};
+use crate::state::{Dyadic, State, Tally, frequent, hyperloglog, log_buckets};
 use crate::{
     Aggregate, Bound, BoundKind, Error, Fraction, Function, Job, Kind, Measure, Partial, Result, Scatter,
-    ValueType,
+    Sort, ValueType,
 };
 
 /// The most that the root holds of the distinct values of a quantile that fits no word.
@@ -50,6 +51,7 @@ impl Recipe {
             F::QuantileDisc(_) | F::CountDistinct => &[Kind::Frequencies],
             F::ApproxQuantile(_) => &[Kind::LogBuckets],
             F::ApproxCountDistinct => &[Kind::HyperLogLog],
+            F::ApproxTopK(_) => &[Kind::Frequent],
         };
         // Without its widening cast an integer is a plain column, whose sum can take the coded route.
         let argument = argument.as_ref().map(|each| if ty.is_integer() { each.unwidened() } else { each });
@@ -74,17 +76,29 @@ impl Recipe {
         })
     }
 
-    pub fn is_additive(&self) -> bool {
-        matches!(self.function, Function::Count | Function::Sum)
-    }
-
-    pub fn bound(&self) -> Option<Bound> {
-        let (error, confidence) = match self.function {
-            Function::ApproxQuantile(_) => (log_buckets::ERROR, 1.0),
-            Function::ApproxCountDistinct => (hyperloglog::ERROR, hyperloglog::CONFIDENCE),
+    /// How tasks can rank their groups in this order, if they can.
+    pub fn ranking(&self, &Sort { descending, nulls_first, .. }: &Sort) -> Option<Ranking> {
+        let adds = match (self.function, descending) {
+            (Function::Count | Function::Sum, _) => true,
+            (Function::Max, true) | (Function::Min, false) if self.ty.fits_word() => false,
             _ => return None,
         };
-        Some(Bound { kind: BoundKind::Relative, error, confidence })
+        Some(Ranking { measure: self.measures[0], adds, descending, nulls_first })
+    }
+
+    /// The bound of its values in this page.
+    pub fn bound(&self, partial: &Partial) -> Option<Bound> {
+        let (kind, error, confidence) = match (self.function, &partial.states[self.measures[0]]) {
+            (Function::ApproxQuantile(_), _) => (BoundKind::Relative, log_buckets::ERROR, 1.0),
+            (Function::ApproxCountDistinct, _) => {
+                (BoundKind::Relative, hyperloglog::ERROR, hyperloglog::CONFIDENCE)
+            }
+            (Function::ApproxTopK(k), State::Frequent(sketch)) => {
+                (BoundKind::Absolute, sketch.top(k as usize).1, frequent::CONFIDENCE)
+            }
+            _ => return None,
+        };
+        Some(Bound { kind, error, confidence })
     }
 
     pub async fn finish(&self, page: Page<'_>) -> Result<ArrayRef> {
@@ -99,6 +113,7 @@ impl Recipe {
             (Function::ApproxQuantile(q), State::Tally(tally)) => {
                 Ok(self.approximate_quantile(tally, len, q))
             }
+            (Function::ApproxTopK(k), State::Frequent(sketch)) => self.heaviest(sketch, k),
             (_, State::Counts(counts)) => Ok(integers(counts.iter().copied())),
             (_, State::Sketches(sketches)) => Ok(integers(sketches.iter().map(|sketch| sketch.estimate()))),
             (function, State::Least(least)) => {
@@ -180,6 +195,24 @@ impl Recipe {
                 .map(|entry| entry.map(estimate))
                 .collect::<Float64Array>(),
         )
+    }
+
+    fn heaviest(&self, sketch: &frequent::Frequent, k: u32) -> Result<ArrayRef> {
+        let values = sketch.candidates.values.to_arrow(self.argument)?;
+        let options = FormatOptions::new().with_timestamp_format(Some("%Y-%m-%dT%H:%M:%S%.fZ"));
+        let formatter = ArrayFormatter::try_new(&values, &options)?;
+        let item = |&(weight, entry): &(u64, u32)| {
+            let text = formatter.value(entry as usize).to_string();
+            let is_bare = self.argument.is_integer() || self.argument == ValueType::Boolean;
+            format!(
+                r#"{{"value": {}, "weight": {weight}}}"#,
+                if is_bare { text } else { serde_json::Value::from(text).to_string() }
+            )
+        };
+        let list = |ranked: &frequent::Ranked| {
+            format!("[{}]", ranked.iter().map(item).collect::<Vec<_>>().join(", "))
+        };
+        Ok(Arc::new(StringArray::from_iter_values(sketch.top(k as usize).0.iter().map(list))))
     }
 
     async fn count_distinct(&self, page: Page<'_>) -> Result<ArrayRef> {

@@ -49,6 +49,8 @@ pub enum Kind {
     Frequencies,
     /// The values themselves. They stay with their task, which answers with histograms of them.
     Ranks,
+    /// A sketch of the heaviest values. The argument may be [`Op::Weighted`].
+    Frequent,
 }
 
 impl Job {

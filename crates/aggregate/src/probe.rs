@@ -5,7 +5,8 @@ use arrow::buffer::BooleanBuffer;
 use layout::{ColumnId, Dictionary, Table, TextKey, Values};
 
 use crate::expr::Subnet;
-use crate::text::stored;
+use crate::text::{FIRST_IPV4, stored};
+use crate::words::indices;
 use crate::{Batch, Comparison, Error, Expr, Input, Node, Op, Result};
 
 /// Each constant costs a pass over the tags.
@@ -65,18 +66,24 @@ impl Probe {
                 }
             }
             Test::Within(subnet) => {
-                for row in 0..tags.len() {
-                    let key = stored(texts, row);
-                    let within = match (key, key.ipv4()) {
-                        (_, Some(address)) => subnet.contains(address.into()),
-                        (TextKey::Ipv6(octets), _) => subnet.contains(octets.into()),
-                        _ => {
-                            let mut text = String::new();
-                            key.write(labels, &mut text)?;
-                            subnet.contains_text(&text)
-                        }
-                    };
-                    found[row / 64] |= u64::from(within) << (row % 64);
+                let first_ipv4 = *FIRST_IPV4;
+                if let Some((first, last)) = subnet.ipv4() {
+                    // Whatever parses as an IPv4 address is stored as one.
+                    let wanted = first_ipv4 + i64::from(first)..=first_ipv4 + i64::from(last);
+                    mark(&mut found, tags, |tag| (*wanted.start() <= tag) & (tag <= *wanted.end()));
+                } else {
+                    let mut text = String::new();
+                    for row in indices(tags, |tag| tag < first_ipv4).into_iter().map(|row| row as usize) {
+                        let within = match stored(texts, row) {
+                            TextKey::Ipv6(octets) => subnet.contains(octets.into()),
+                            other => {
+                                text.clear();
+                                other.write(labels, &mut text)?;
+                                subnet.contains_text(&text)
+                            }
+                        };
+                        found[row / 64] |= u64::from(within) << (row % 64);
+                    }
                 }
             }
         }

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use crate::expr::comparable;
 use crate::finish::{Page, Recipe};
 use crate::rounds::{Groups, Pager, Ranking, leaders};
-use crate::{Aggregation, Ask, Error, Finished, Job, Partial, Result, Scatter, Top};
+use crate::{Aggregation, Ask, Bound, Error, Finished, Job, Partial, Result, Scatter, Top};
 
 /// The most that the finished groups may take. Joining their pages doubles it for one column.
 const ANSWER_BYTES: usize = 64 << 20;
@@ -28,8 +28,14 @@ impl Aggregation {
 
     pub async fn run(&self, scatter: &dyn Scatter) -> Result<Finished> {
         let (job, recipes) = self.plan()?;
-        let mut answer =
-            Answer { scatter, job: &job, recipes: &recipes, top: self.top.as_ref(), pages: Vec::new() };
+        let mut answer = Answer {
+            scatter,
+            job: &job,
+            recipes: &recipes,
+            top: self.top.as_ref(),
+            pages: Vec::new(),
+            bounds: vec![None; recipes.len()],
+        };
         if job.keys.is_empty() && job.measures.iter().all(|measure| measure.kind.is_light()) {
             answer.add(scatter.scatter(&job, &Ask::All).await?.into_partial(&job)?, &Groups::ALL).await?;
         } else if let Some((ranking, limit)) = self.ranking(&recipes)
@@ -44,21 +50,14 @@ impl Aggregation {
             }
         }
         let (rows, columns) = join(answer.pages)?;
-        let bounds = job.keys.iter().map(|_| None).chain(recipes.iter().map(Recipe::bound)).collect();
+        let bounds = job.keys.iter().map(|_| None).chain(answer.bounds).collect();
         Ok(Finished { rows, columns, bounds })
     }
 
     fn ranking(&self, recipes: &[Recipe]) -> Option<(Ranking, usize)> {
         let top = self.top.as_ref().filter(|_| !self.keys.is_empty())?;
         let sort = top.order.first()?;
-        let recipe =
-            recipes.get(sort.column.checked_sub(self.keys.len())?).filter(|recipe| recipe.is_additive())?;
-        let ranking = Ranking {
-            measure: recipe.measures[0],
-            descending: sort.descending,
-            nulls_first: sort.nulls_first,
-        };
-        Some((ranking, top.limit))
+        Some((recipes.get(sort.column.checked_sub(self.keys.len())?)?.ranking(sort)?, top.limit))
     }
 }
 
@@ -71,6 +70,8 @@ struct Answer<'a> {
     recipes: &'a [Recipe],
     top: Option<&'a Top>,
     pages: Vec<Rows>,
+    /// The loosest of any page.
+    bounds: Vec<Option<Bound>>,
 }
 
 impl Answer<'_> {
@@ -83,6 +84,13 @@ impl Answer<'_> {
         // Two at a time, since each may have pages of its own in flight.
         for recipes in self.recipes.chunks(2) {
             columns.extend(try_join_all(recipes.iter().map(|recipe| recipe.finish(page))).await?);
+        }
+        for (loosest, recipe) in self.bounds.iter_mut().zip(self.recipes) {
+            *loosest = loosest
+                .iter()
+                .copied()
+                .chain(recipe.bound(&partial))
+                .max_by(|a, b| a.error.total_cmp(&b.error));
         }
         self.pages.push((partial.len(), columns));
         if let Some(top) = self.top {

@@ -10,7 +10,8 @@ use std::sync::LazyLock;
 
 use layout::{Dictionary, TextKey, Texts};
 
-use crate::words::{Words, span};
+use crate::group::{Heap, Namer};
+use crate::words::{Words, indices, span};
 use crate::{Error, Result};
 
 const IPV6_MARK: u8 = 0xff;
@@ -23,6 +24,12 @@ pub(crate) fn stored(texts: &Texts, row: usize) -> TextKey<'_> {
     texts.key(row, &NO_LABELS)
 }
 
+/// The tag of 0.0.0.0. Those of the other IPv4 addresses follow in order.
+pub(crate) static FIRST_IPV4: LazyLock<i64> = LazyLock::new(|| match TextKey::of("0.0.0.0", &NO_LABELS) {
+    TextKey::Tag(tag) => tag,
+    _ => unreachable!("an IPv4 address is a tag"),
+});
+
 #[derive(Default)]
 pub(crate) struct Speller {
     /// By tag: the words of the empty string and of the labels met so far.
@@ -34,42 +41,50 @@ impl Speller {
         &mut self,
         texts: &Texts,
         labels: &Dictionary,
-        name: &mut impl FnMut(&[u8]) -> i64,
+        namer: &mut impl Namer,
     ) -> Result<Words<'static>> {
-        let (tags, known) = (texts.tags(), &mut self.known);
+        let (tags, known, first_ipv4) = (texts.tags(), &mut self.known, *FIRST_IPV4);
         let (lo, hi) = span(tags).unwrap_or_default();
+        let mut heap = Heap::default();
         for tag in known.len() as i64..=hi.min(labels.len() as i64) {
-            known.push(name(labels.text((tag - 1) as u32).unwrap_or_default().as_bytes()));
+            heap.push(labels.text((tag - 1) as u32).unwrap_or_default().as_bytes());
         }
-        let values: Vec<i64> = if lo >= 0 && hi < known.len() as i64 {
-            tags.iter().map(|&tag| known[tag as usize]).collect()
-        } else {
-            let mut values = Vec::with_capacity(tags.len());
-            for (row, &tag) in tags.iter().enumerate() {
-                let label = || known.get(tag as usize).copied().ok_or(Error::Mismatch);
-                values.push(unless_label(stored(texts, row), name).map_or_else(label, Ok)?);
-            }
-            values
-        };
-        Ok(Words { values: values.into(), nulls: texts.nulls().cloned() })
+        if !heap.is_empty() {
+            known.extend(namer.names(&std::mem::take(&mut heap)));
+        }
+        let nulls = texts.nulls().cloned();
+        if lo >= 0 && hi < known.len() as i64 {
+            return Ok(Words { values: tags.iter().map(|&tag| known[tag as usize]).collect(), nulls });
+        }
+        let mut values: Vec<i64> = tags.iter().map(|tag| tag.wrapping_sub(first_ipv4)).collect();
+        let mut named = indices(tags, |tag| tag < first_ipv4);
+        for &row in named.iter().filter(|&&row| tags[row as usize] >= 0) {
+            values[row as usize] = *known.get(tags[row as usize] as usize).ok_or(Error::Mismatch)?;
+        }
+        named.retain(|&row| tags[row as usize] < 0);
+        for &row in &named {
+            unless_label(stored(texts, row as usize), &mut heap);
+        }
+        named.iter().zip(namer.names(&heap)).for_each(|(&row, name)| values[row as usize] = name);
+        Ok(Words { values: values.into(), nulls })
     }
 }
 
-/// The word that a stored row with this text would have.
-pub(crate) fn word(text: &str, name: &mut impl FnMut(&[u8]) -> i64) -> i64 {
-    unless_label(TextKey::of(text, &NO_LABELS), name).unwrap_or_else(|| name(text.as_bytes()))
+/// The word for this text, which may name a new entry of `heap`.
+pub(crate) fn word(text: &str, heap: &mut Heap) -> i64 {
+    unless_label(TextKey::of(text, &NO_LABELS), heap).unwrap_or_else(|| heap.push(text.as_bytes()))
 }
 
 #[inline]
-fn unless_label(key: TextKey, name: &mut impl FnMut(&[u8]) -> i64) -> Option<i64> {
+fn unless_label(key: TextKey, heap: &mut Heap) -> Option<i64> {
     match key {
         TextKey::Tag(_) => key.ipv4().map(|address| address.to_bits().into()),
         TextKey::Ipv6(octets) => {
             let mut marked = [IPV6_MARK; 17];
             marked[1..].copy_from_slice(&octets);
-            Some(name(&marked))
+            Some(heap.push(&marked))
         }
-        TextKey::Opaque(bytes) => Some(name(bytes)),
+        TextKey::Opaque(bytes) => Some(heap.push(bytes)),
     }
 }
 

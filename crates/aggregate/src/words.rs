@@ -10,6 +10,7 @@ use arrow::datatypes::{
 };
 
 use crate::expr::comparable;
+use crate::group::{Heap, Namer};
 use crate::{Error, Result, ValueType, text};
 
 /// A NULL's word is arbitrary.
@@ -29,23 +30,25 @@ impl<'a> Words<'a> {
         Self { values: values.iter().map(|value| value.unwrap_or(0)).collect(), nulls }
     }
 
-    /// From an array of any type. Strings, and numbers that are too wide, are given words by `name`.
-    pub fn naming(array: &ArrayRef, ty: ValueType, name: &mut impl FnMut(&[u8]) -> i64) -> Result<Self> {
+    /// From an array of any type. Strings, and numbers that are too wide, are given words by `namer`.
+    pub fn naming(array: &ArrayRef, ty: ValueType, namer: &mut impl Namer) -> Result<Self> {
         if ty.fits_word() {
             return Ok(Self::of_array(array)?.ordered(ty));
         }
-        let values = match array.as_string_opt::<i32>() {
-            Some(texts) => (0..texts.len()).map(|row| text::word(texts.value(row), name)).collect(),
+        let mut heap = Heap::default();
+        let mut values: Vec<i64> = match array.as_string_opt::<i32>() {
+            Some(texts) => (0..texts.len()).map(|row| text::word(texts.value(row), &mut heap)).collect(),
             None => {
                 // Zigzag, since names are negative.
                 let word = |&wide: &i128| {
                     i64::try_from(((wide << 1) ^ (wide >> 127)) as u128)
-                        .unwrap_or_else(|_| name(&sortable(wide)))
+                        .unwrap_or_else(|_| heap.push(&sortable(wide)))
                 };
                 wides(array)?.values().iter().map(word).collect()
             }
         };
-        Ok(Self { values, nulls: array.nulls().cloned() })
+        heap.rename(&mut values, namer);
+        Ok(Self { values: values.into(), nulls: array.nulls().cloned() })
     }
 
     /// Turns doubles' bits into words that compare as SQL compares the doubles.
@@ -172,4 +175,15 @@ pub(crate) fn gather(dictionary: &ArrayRef, codes: &UInt32Array) -> Result<Array
     let nulls =
         truths.nulls().filter(|nulls| nulls.null_count() > 0).map(|nulls| look_up(nulls.inner()).into());
     Ok(Arc::new(BooleanArray::new(look_up(truths.values()), nulls)))
+}
+
+/// Where `keep` holds. It has no branch to mispredict.
+pub(crate) fn indices<T: Copy>(values: &[T], keep: impl Fn(T) -> bool) -> Vec<u32> {
+    let (mut kept, mut len) = (vec![0; values.len()], 0);
+    for (index, &value) in (0..).zip(values) {
+        kept[len] = index;
+        len += usize::from(keep(value));
+    }
+    kept.truncate(len);
+    kept
 }

@@ -5,7 +5,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use aggregate::{Aggregate, Aggregation, Function, Top};
+use aggregate::{Aggregate, Aggregation, Function, Op, Top};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchemaRef, Result};
 use datafusion::logical_expr::{Expr, LogicalPlan, UserDefinedLogicalNodeCore};
@@ -94,7 +94,11 @@ impl Gather {
         let arguments = &call.params.args;
         let function =
             function_of(&call.func, call.params.distinct, arguments.get(1).and_then(Expr::as_literal))?;
-        let argument = self.convert(&arguments[0])?;
+        let mut argument = self.convert(&arguments[0])?;
+        if let Some(weight) = arguments.get(2) {
+            argument =
+                aggregate::Expr::apply(argument.ty, Op::Weighted, vec![argument, self.convert(weight)?]);
+        }
         let never_null = match argument.as_column() {
             Some(column) => !self.table.schema.column(column).nullable,
             None => arguments[0].as_literal().is_some_and(|value| !value.is_null()),

@@ -8,7 +8,7 @@ use arrow::datatypes::{DataType, Float64Type, Int64Type, TimestampMicrosecondTyp
 
 use super::evaluate::Value;
 use super::{Arithmetic, ValueType, cast};
-use crate::words::Words;
+use crate::words::{Words, span};
 use crate::{Error, Result};
 
 pub(super) fn binary(
@@ -27,7 +27,11 @@ pub(super) fn binary(
         let days = binary(how, ValueType::Int, &days(left)?, &days(right)?, rows)?;
         return cast::conform(&days, ty);
     }
+    let is_safe = cannot_wrap(how, left, right) == Some(true);
     let kernel = match how {
+        Arithmetic::Add if is_safe => numeric::add_wrapping,
+        Arithmetic::Subtract if is_safe => numeric::sub_wrapping,
+        Arithmetic::Multiply if is_safe => numeric::mul_wrapping,
         Arithmetic::Add => numeric::add,
         Arithmetic::Subtract => numeric::sub,
         Arithmetic::Multiply => numeric::mul,
@@ -36,6 +40,16 @@ pub(super) fn binary(
         _ => return bits(how, ty, &left.spread(rows)?, &right.spread(rows)?),
     };
     cast::conform(&kernel(left, right)?, ty)
+}
+
+/// Checks once for all rows, so that the loop itself can be vectorised.
+fn cannot_wrap(how: Arithmetic, left: &Value, right: &Value) -> Option<bool> {
+    let largest = |value: &Value| {
+        let (lo, hi) = span(value.array.as_primitive_opt::<Int64Type>()?.values())?;
+        lo.checked_abs().map(|lo| lo.max(hi))
+    };
+    let combine = if how == Arithmetic::Multiply { i64::checked_mul } else { i64::checked_add };
+    Some(combine(largest(left)?, largest(right)?).is_some())
 }
 
 pub(super) fn negate(ty: ValueType, array: &ArrayRef) -> Result<ArrayRef> {

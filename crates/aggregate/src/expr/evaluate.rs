@@ -7,13 +7,13 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, Datum, Decimal128Array, IntervalMonthDayNanoArray, StringArray,
-    UInt32Array, new_null_array,
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, Datum, Decimal128Array,
+    IntervalMonthDayNanoArray, PrimitiveArray, StringArray, UInt32Array, new_null_array,
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::kernels::{boolean, cmp, comparison, concat_elements, regexp, zip};
 use arrow::compute::{filter, take};
-use arrow::datatypes::IntervalMonthDayNano;
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNano};
 use arrow::row::{RowConverter, SortField};
 use layout::ColumnId;
 
@@ -217,7 +217,29 @@ pub(crate) fn holds(test: &BooleanArray) -> BooleanBuffer {
 }
 
 fn choose(mask: &BooleanBuffer, set: &Value, unset: &Value) -> Result<Value> {
+    match set.array.data_type() {
+        _ if set.array.data_type() != unset.array.data_type() => return Err(Error::Mismatch),
+        DataType::Int64 => return Ok(choose_numbers::<Int64Type>(mask, set, unset)),
+        DataType::Float64 => return Ok(choose_numbers::<Float64Type>(mask, set, unset)),
+        DataType::Decimal128(..) => return Ok(choose_numbers::<Decimal128Type>(mask, set, unset)),
+        _ => {}
+    }
     Ok(Value { array: zip::zip(&BooleanArray::new(mask.clone(), None), set, unset)?, constant: false })
+}
+
+/// Arrow's `zip` copies run by run, which is slow when the mask changes every few rows.
+fn choose_numbers<T: ArrowPrimitiveType>(mask: &BooleanBuffer, set: &Value, unset: &Value) -> Value {
+    let [chosen, others] = [set, unset].map(|value| &value.array.as_primitive::<T>().values()[..]);
+    let mut values = if unset.constant { vec![others[0]; mask.len()] } else { others.to_vec() };
+    mask.set_indices().for_each(|row| values[row] = chosen[if set.constant { 0 } else { row }]);
+    let valid = |value: &Value| match value.array.nulls() {
+        Some(nulls) if !value.constant => nulls.inner().clone(),
+        _ if value.array.null_count() > 0 => BooleanBuffer::new_unset(mask.len()),
+        _ => BooleanBuffer::new_set(mask.len()),
+    };
+    let nulls = NullBuffer::new(&(mask & &valid(set)) | &(&!mask & &valid(unset)));
+    let array = PrimitiveArray::<T>::new(values.into(), Some(nulls).filter(|nulls| nulls.null_count() > 0));
+    Value::each(array.with_data_type(set.array.data_type().clone()))
 }
 
 fn constant(ty: ValueType, literal: &Literal) -> Result<Value> {

@@ -81,6 +81,8 @@ pub enum Op {
         width: i64,
         origin: i64,
     },
+    /// A value and its weight, which only [`Kind::Frequent`](crate::Kind::Frequent) can take.
+    Weighted,
     /// One of [`functions`].
     Call(String),
 }

@@ -20,6 +20,11 @@ impl Subnet {
         self.0.contains(&address)
     }
 
+    pub fn ipv4(&self) -> Option<(u32, u32)> {
+        let (IpAddr::V4(first), IpAddr::V4(last)) = (self.0.start(), self.0.end()) else { return None };
+        Some((first.to_bits(), last.to_bits()))
+    }
+
     pub fn contains_text(&self, text: &str) -> bool {
         text.parse().is_ok_and(|address| self.contains(address))
     }

@@ -1,11 +1,9 @@
 //! Values that fit no word, each kept once and named by a negative word.
 
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::numberer::spread;
+use super::index::WordIndex;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Heap {
@@ -36,6 +34,25 @@ impl Heap {
         self.bytes.get(*start as usize..*self.ends.get(entry)? as usize)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        let mut start = 0;
+        self.ends.iter().map(move |&end| {
+            self.bytes.get(std::mem::replace(&mut start, end as usize)..end as usize).unwrap_or_default()
+        })
+    }
+
+    /// Replaces the words that name our entries by those that `namer` gives them.
+    pub fn rename(&self, words: &mut [i64], namer: &mut impl Namer) {
+        if !self.is_empty() {
+            let names = namer.names(self);
+            for word in words {
+                let name = names[(!*word as usize).min(names.len() - 1)];
+                *word = std::hint::select_unpredictable(*word < 0, name, *word);
+            }
+        }
+    }
+
+    #[inline]
     pub fn push(&mut self, bytes: &[u8]) -> i64 {
         self.bytes.extend_from_slice(bytes);
         self.ends.push(self.bytes.len() as u64);
@@ -43,27 +60,71 @@ impl Heap {
     }
 }
 
+/// Gives words to the entries of a heap. Equal entries get equal words, in every call.
+pub(crate) trait Namer {
+    fn names(&mut self, entries: &Heap) -> Vec<i64>;
+}
+
+/// For sketches, which never need the value back.
+pub(crate) struct Hasher;
+
+impl Namer for Hasher {
+    fn names(&mut self, entries: &Heap) -> Vec<i64> {
+        entries.iter().map(|bytes| xxh3_64(bytes) as i64).collect()
+    }
+}
+
+/// Numbers entries by their hashes, many at a time, and only then compares their bytes. Neither
+/// step has a branch that depends on a cache miss.
 #[derive(Default)]
 pub(crate) struct Interner {
     pub heap: Heap,
-    /// An entry's number, and enough of its hash to place it again without reading it.
-    index: HashTable<(u32, u32)>,
+    index: Option<WordIndex>,
 }
 
 impl Interner {
-    pub fn name(&mut self, bytes: &[u8]) -> i64 {
-        let (hash, heap) = (xxh3_64(bytes) as u32, &mut self.heap);
-        let is_it = |&(entry, its): &(u32, u32)| its == hash && heap.get(!i64::from(entry)) == Some(bytes);
-        match self.index.entry(spread(hash), is_it, |&(_, hash)| spread(hash)) {
-            Entry::Occupied(known) => !i64::from(known.get().0),
-            Entry::Vacant(free) => {
-                free.insert((heap.len() as u32, hash));
-                heap.push(bytes)
-            }
+    fn name_by(&mut self, entries: &Heap, hash: fn(&[u8], u64) -> u64, attempt: u64) -> Vec<i64> {
+        let hashes: Vec<u64> = entries.iter().map(|bytes| hash(bytes, attempt)).collect();
+        let mut numbers = Vec::new();
+        for fresh in self.index.get_or_insert_with(WordIndex::hashed).number(&hashes, &mut numbers) {
+            self.heap.push(entries.get(!i64::from(fresh)).unwrap_or_default());
         }
+        let name = |(number, bytes): (u32, &[u8])| {
+            let name = !i64::from(number);
+            if self.heap.get(name) == Some(bytes) {
+                return name;
+            }
+            // Another entry came first with this hash, and keeps it.
+            let mut alone = Heap::default();
+            alone.push(bytes);
+            self.name_by(&alone, hash, attempt + 1)[0]
+        };
+        numbers.into_iter().zip(entries.iter()).map(name).collect()
     }
 
     pub fn bytes(&self) -> usize {
-        self.heap.bytes() + self.index.allocation_size()
+        self.heap.bytes() + self.index.as_ref().map_or(0, WordIndex::bytes)
+    }
+}
+
+impl Namer for Interner {
+    fn names(&mut self, entries: &Heap) -> Vec<i64> {
+        self.name_by(entries, xxh3_64_with_seed, 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entries_whose_hashes_collide_get_their_own_names() {
+        let (mut interner, mut entries) = (Interner::default(), Heap::default());
+        for text in ["a", "b", "cc", "b", "d", "a", "d"] {
+            entries.push(text.as_bytes());
+        }
+        let names = interner.name_by(&entries, |bytes, attempt| bytes.len() as u64 + attempt, 0);
+        assert!(names.iter().map(|&name| interner.heap.get(name).unwrap()).eq(entries.iter()));
+        assert_eq!(interner.heap.len(), 4);
     }
 }

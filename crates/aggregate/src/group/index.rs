@@ -70,7 +70,7 @@ impl WordIndex {
         fresh
     }
 
-    /// Gives `u32::MAX` for a word that is not at its first place, and leaves room for all those.
+    /// Gives `u32::MAX` for a word that is in neither of its first two places, and leaves room for all those.
     fn look_up(&mut self, words: &[u64], numbers: &mut Vec<u32>) {
         match &mut self.cells {
             Cells::Direct(cells) => {
@@ -81,8 +81,9 @@ impl WordIndex {
                     grow(slots);
                 }
                 numbers.extend(words.iter().map(|&word| {
-                    let slot = &slots[home(word, slots.len())];
-                    select_unpredictable(word_in(slot) == word, slot[2], 0).wrapping_sub(1)
+                    let home = home(word, slots.len());
+                    let cell = |slot: &[u32; 3]| select_unpredictable(word_in(slot) == word, slot[2], 0);
+                    (cell(&slots[home]) | cell(&slots[(home + 1) & (slots.len() - 1)])).wrapping_sub(1)
                 }));
             }
         }

@@ -137,7 +137,7 @@ impl Keys {
         }
         let (mut union, mut columns, mut numbers) = (Union::new(keys.len()), Vec::new(), Vec::new());
         for ((key, array), interner) in keys.iter().zip(values).zip(&mut union.interners) {
-            columns.push(Words::naming(&conform(array, key.ty)?, key.ty, &mut |bytes| interner.name(bytes))?);
+            columns.push(Words::naming(&conform(array, key.ty)?, key.ty, interner)?);
         }
         union.numberer.number(&columns, rows, &mut numbers);
         Ok((union.finish(), numbers))
@@ -208,13 +208,9 @@ impl Union {
         }
         let mut columns = Vec::new();
         for (column, interner) in keys.columns.iter().zip(&mut self.interners) {
-            let (mut words, heap) = (column.view(), &column.heap);
-            if !heap.is_empty() {
-                let rename = |entry: usize| heap.get(!(entry as i64)).map(|bytes| interner.name(bytes));
-                let renamed: Vec<i64> =
-                    (0..heap.len()).map(rename).collect::<Option<_>>().ok_or(Error::Mismatch)?;
-                words.values =
-                    column.words.iter().map(|&word| *renamed.get(!word as usize).unwrap_or(&word)).collect();
+            let mut words = column.view();
+            if !column.heap.is_empty() {
+                column.heap.rename(words.values.to_mut(), interner);
             }
             columns.push(words);
         }

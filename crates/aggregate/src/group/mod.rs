@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use layout::Table;
 
-pub(crate) use self::heap::Interner;
+pub(crate) use self::heap::{Hasher, Heap, Interner, Namer};
 pub use self::keys::Keys;
 pub(crate) use self::keys::{Column, Union};
 pub(crate) use self::numberer::Numberer;
@@ -87,7 +87,7 @@ impl Grouper {
 impl Key {
     fn words<'b>(&mut self, batch: &'b Batch) -> Result<Words<'b>> {
         let Some(buckets) = &mut self.buckets else {
-            return self.program.words(batch, &mut |bytes| self.interner.name(bytes));
+            return self.program.words(batch, &mut self.interner);
         };
         let mut numbers = Vec::new();
         number_by(&mut self.program, &mut self.interner, buckets, batch, &mut numbers)?;
@@ -107,7 +107,7 @@ fn number_by(
         numberer.number(&[words], ends.len(), &mut of_runs);
         repeat_runs(of_runs, ends, numbers);
     } else {
-        numberer.number(&[program.words(batch, &mut |bytes| interner.name(bytes))?], batch.rows, numbers);
+        numberer.number(&[program.words(batch, interner)?], batch.rows, numbers);
     }
     Ok(())
 }

@@ -213,6 +213,6 @@ fn tuple_hashes(columns: &[Words], rows: usize) -> Vec<u32> {
 }
 
 /// Tables keep 32 bits of each hash, to grow without reading the keys, and look at both ends of 64.
-pub(super) fn spread(hash: u32) -> u64 {
+fn spread(hash: u32) -> u64 {
     u64::from(hash) << 32 | u64::from(hash)
 }

@@ -1,10 +1,13 @@
-//! The top groups by a count or a sum, found without sending most keys anywhere.
+//! The top groups by a count, a sum or an extreme, found without sending most keys anywhere.
 //!
 //! Each task names its leading groups and its *slack*: the most that any other of its groups scores,
 //! and at least zero, which is what an absent group scores. For a named group it sends the *excess*
 //! over that slack. Both add up, and over all rows no group can score more than slack plus excess.
 //! This holds for negative values too, and for any cut into tasks. A merger may forget the least
 //! excesses if it adds the greatest of those to the slack.
+//!
+//! The greatest maximum and the least minimum are simpler. A group's score is its best in any task,
+//! so the excess is the score itself, and excesses and slacks merge by taking the greater.
 //!
 //! The root fetches the likeliest groups exactly, which tells it a score that the winners must
 //! reach, and then every group that still might. If the slack alone reaches that score it asks once
@@ -13,11 +16,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::pages::{indices, light_bytes};
+use super::pages::light_bytes;
 use super::{Groups, Pager, Question, Reply, Scatter};
 use crate::group::Numberer;
-use crate::state::{Cell, State, merge_cells};
-use crate::words::Words;
+use crate::state::State;
+use crate::words::{Words, indices};
 use crate::{Error, Job, Partial, Result};
 
 /// How many groups a task names: at first, for each one wanted, and in the second attempt.
@@ -30,20 +33,34 @@ const MOST_MERGED: usize = 1 << 19;
 const MOST_CANDIDATES: usize = 1 << 15;
 const CANDIDATE_BYTES: usize = 32 << 20;
 /// A task with no more than this sends it along, and if all do there is no second round.
-const WHOLE_TASK_BYTES: usize = 32 << 10;
+const WHOLE_TASK_BYTES: usize = 384 << 10;
 const WHOLE_MERGED_BYTES: usize = 4 << 20;
 /// Far more than scores lose by being doubles.
 const ROUNDING: f64 = 1e-9;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Ranking {
-    /// A count or a sum.
     pub measure: usize,
+    /// A count or a sum. Otherwise a maximum that descends or a minimum that ascends.
+    pub adds: bool,
     pub descending: bool,
     pub nulls_first: bool,
 }
 
 impl Ranking {
+    /// What a group scores in a task where it has no rows.
+    fn absent(self) -> f64 {
+        if self.adds { 0.0 } else { f64::NEG_INFINITY }
+    }
+
+    fn combine(self, a: f64, b: f64) -> f64 {
+        if self.adds { a + b } else { a.max(b) }
+    }
+
+    fn excess(self, score: f64, slack: f64) -> f64 {
+        if self.adds { score - slack } else { score }
+    }
+
     /// Greater comes first. NaN is for what cannot be bounded: sums that are not finite, and NULL
     /// if it comes first, since nothing says whether other tasks have values for that group.
     fn scores(self, partial: &Partial) -> Result<Vec<f64>> {
@@ -54,6 +71,9 @@ impl Ranking {
             State::Counts(counts) => counts.iter().map(|&count| score(count as f64, 1)).collect(),
             State::Totals(totals) => {
                 totals.iter().map(|total| score(total.to_double(), total.count)).collect()
+            }
+            State::Least(least) => {
+                least.iter().map(|word| word.map_or(null, |word| -(word as f64))).collect()
             }
             State::Exact(sums) => {
                 let finite = |sum: Result<f64>| sum.ok().filter(|sum| sum.is_finite()).unwrap_or(f64::NAN);
@@ -72,21 +92,9 @@ pub(super) struct Leaders {
     threshold: f64,
 }
 
-/// An upper bound in four bytes.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Excess(f32);
-
-impl Excess {
-    fn at_least(value: f64) -> Self {
-        Self((value as f32).next_up())
-    }
-}
-
-impl Cell for Excess {
-    fn merge(&mut self, other: Self) -> Result<()> {
-        self.0 = (self.0 + other.0).next_up();
-        Ok(())
-    }
+/// Four bytes are enough for an upper bound.
+fn round_up(value: f64) -> f32 {
+    (value as f32).next_up()
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,11 +102,11 @@ pub(super) struct Standings {
     /// Groups whose hashes collide share an excess, which is still a bound for each.
     #[serde(with = "crate::wire")]
     hashes: Vec<i64>,
-    excesses: Vec<Excess>,
+    excesses: Vec<f32>,
     /// Infinite if some score has no bound.
     slack: f64,
     tasks: u64,
-    depth: usize,
+    ask: Leaders,
     /// The reply also holds every group's states.
     pub is_whole: bool,
 }
@@ -115,20 +123,23 @@ fn nth_greatest(scores: &[f64], n: usize) -> Option<f64> {
 
 impl Leaders {
     pub fn answer(self, partial: &Partial, job: &Job) -> Result<Reply> {
-        let scores = self.ranking.scores(partial)?;
+        let (scores, absent) = (self.ranking.scores(partial)?, self.ranking.absent());
         let (named, slack) = if scores.iter().any(|score| score.is_nan()) {
             (Vec::new(), f64::INFINITY)
         } else {
-            let bar = self.threshold.max(nth_greatest(&scores, self.depth).unwrap_or(0.0));
-            let others = scores.iter().map(|&score| if score > bar { 0.0 } else { score });
-            (indices(&scores, |score| score > bar), others.fold(0.0, f64::max))
+            let bar = self.threshold.max(nth_greatest(&scores, self.depth).unwrap_or(absent));
+            let others = scores.iter().map(|&score| if score > bar { absent } else { score });
+            (indices(&scores, |score| score > bar), others.fold(absent, f64::max))
         };
         let standings = Standings {
             hashes: partial.keys.take(&named).hashes().into_iter().map(|hash| hash as i64).collect(),
-            excesses: named.iter().map(|&group| Excess::at_least(scores[group as usize] - slack)).collect(),
+            excesses: named
+                .iter()
+                .map(|&group| round_up(self.ranking.excess(scores[group as usize], slack)))
+                .collect(),
             slack,
             tasks: 1,
-            depth: self.depth,
+            ask: self,
             is_whole: light_bytes(partial, job) <= WHOLE_TASK_BYTES,
         };
         let sent: Vec<u32> = (0..if standings.is_whole { partial.len() as u32 } else { 0 }).collect();
@@ -142,41 +153,37 @@ impl Standings {
         size_of_val(&self.hashes[..]) + size_of_val(&self.excesses[..])
     }
 
-    pub fn merge(mut parts: Vec<Self>) -> Result<Option<Self>> {
+    pub fn merge(mut parts: Vec<Self>) -> Option<Self> {
         if parts.len() <= 1 {
-            return Ok(parts.pop());
+            return parts.pop();
         }
-        let mut numberer = Numberer::new(1);
-        let mut numbers = vec![Vec::new(); parts.len()];
-        for (part, numbers) in parts.iter().zip(&mut numbers) {
-            numberer.number(&[Words::dense(&part.hashes[..])], part.hashes.len(), numbers);
+        let (ranking, mut numberer, mut excesses) = (parts[0].ask.ranking, Numberer::new(1), Vec::new());
+        for part in &parts {
+            let mut numbers = Vec::new();
+            numberer.number(&[Words::dense(&part.hashes[..])], part.hashes.len(), &mut numbers);
+            excesses.resize(numberer.len(), ranking.absent());
+            for (number, &excess) in numbers.into_iter().zip(&part.excesses) {
+                excesses[number as usize] = ranking.combine(excesses[number as usize], excess.into());
+            }
         }
-        let hashes = numberer.finish().columns.remove(0).words;
-        Ok(Some(Self {
-            slack: parts.iter().map(|part| part.slack).sum(),
+        Some(Self {
+            hashes: numberer.finish().columns.remove(0).words,
+            excesses: excesses.into_iter().map(round_up).collect(),
+            slack: parts.iter().fold(ranking.absent(), |slack, part| ranking.combine(slack, part.slack)),
             tasks: parts.iter().map(|part| part.tasks).sum(),
-            depth: parts[0].depth,
+            ask: parts[0].ask,
             is_whole: parts.iter().all(|part| part.is_whole),
-            excesses: merge_cells(
-                parts
-                    .into_iter()
-                    .zip(&numbers)
-                    .map(|(part, numbers)| (part.excesses, &numbers[..]))
-                    .collect(),
-                hashes.len(),
-            )?,
-            hashes,
-        }))
+        })
     }
 
     fn excesses(&self) -> Vec<f64> {
-        self.excesses.iter().map(|excess| excess.0.into()).collect()
+        self.excesses.iter().map(|&excess| excess.into()).collect()
     }
 
     /// The named groups whose excess is at least this.
     fn above(&self, least: f64) -> impl Iterator<Item = u64> {
         let named = self.hashes.iter().zip(&self.excesses);
-        named.filter(move |(_, excess)| f64::from(excess.0) >= least).map(|(&hash, _)| hash as u64)
+        named.filter(move |&(_, &excess)| f64::from(excess) >= least).map(|(&hash, _)| hash as u64)
     }
 }
 
@@ -186,15 +193,13 @@ pub(super) fn trim(reply: &mut Reply) {
     if reply.partial.bytes() > WHOLE_MERGED_BYTES {
         (standings.is_whole, reply.partial) = (false, Partial::default());
     }
-    let excesses = standings.excesses();
-    if let Some(forgotten) =
-        nth_greatest(&excesses, standings.depth.saturating_mul(MERGED_DEPTHS).min(MOST_MERGED))
-    {
+    let (excesses, Leaders { ranking, depth, .. }) = (standings.excesses(), standings.ask);
+    if let Some(forgotten) = nth_greatest(&excesses, depth.saturating_mul(MERGED_DEPTHS).min(MOST_MERGED)) {
         let kept = indices(&excesses, |excess| excess > forgotten).into_iter().map(|named| named as usize);
         (standings.hashes, standings.excesses) = kept
-            .map(|named| (standings.hashes[named], Excess::at_least(excesses[named] - forgotten)))
+            .map(|named| (standings.hashes[named], round_up(ranking.excess(excesses[named], forgotten))))
             .unzip();
-        standings.slack += forgotten;
+        standings.slack = ranking.combine(standings.slack, forgotten);
     }
 }
 
@@ -238,27 +243,28 @@ pub(crate) async fn leaders(
     }
     let mut candidates = Candidates { scatter, job, asked: Default::default(), partial: Partial::default() };
     let depth = (limit * DEPTH_PER_WINNER).clamp(LEAST_DEPTH, FULL_DEPTH);
-    let mut ask = Leaders { ranking, depth, threshold: 0.0 };
+    let mut ask = Leaders { ranking, depth, threshold: ranking.absent() };
     loop {
         let reply = scatter.scatter(job, &Question::Leaders(ask).into()).await?;
         let Some(standings) = reply.standings.filter(|standings| !standings.is_whole) else {
             return Ok(Some(reply.partial));
         };
         let likely = 2 * limit + 128;
-        let least = nth_greatest(&standings.excesses(), likely).map_or(0.0, f64::next_up);
-        if !standings.slack.is_finite()
+        let least = nth_greatest(&standings.excesses(), likely).map_or(f64::NEG_INFINITY, f64::next_up);
+        if standings.slack == f64::INFINITY
             || !candidates.fetch(standings.above(least)).await?
             || candidates.partial.is_empty()
         {
             return Ok(None);
         }
         let scores = ranking.scores(&candidates.partial)?;
-        let bar = nth_greatest(&scores, limit - 1).unwrap_or(0.0) * (1.0 - ROUNDING);
+        let bar = nth_greatest(&scores, limit - 1).unwrap_or(ranking.absent());
+        let bar = bar - bar.abs() * ROUNDING;
         if standings.slack < bar {
-            let had_room = candidates.fetch(standings.above(bar - standings.slack)).await?;
+            let had_room = candidates.fetch(standings.above(ranking.excess(bar, standings.slack))).await?;
             return Ok(had_room.then_some(candidates.partial));
         }
-        if ask.depth == FULL_DEPTH || bar <= 0.0 {
+        if ask.depth == FULL_DEPTH || bar <= 0.0 || !ranking.adds {
             return Ok(None);
         }
         // Half of the bar is left for mergers' slack, and for a finer cut into tasks.

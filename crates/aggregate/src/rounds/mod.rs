@@ -137,7 +137,7 @@ impl Reply {
         let cut = replies.iter().filter_map(|reply| reply.cut).min();
         let (mut partials, standings): (Vec<_>, Vec<_>) =
             replies.into_iter().map(|reply| (reply.partial, reply.standings)).unzip();
-        let standings = Standings::merge(standings.into_iter().flatten().collect())?;
+        let standings = Standings::merge(standings.into_iter().flatten().collect());
         if standings.as_ref().is_some_and(|standings| !standings.is_whole) {
             partials.clear();
         }

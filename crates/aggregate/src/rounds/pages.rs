@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Question, Reply, Scatter};
 use crate::state::Tally;
+use crate::words::indices;
 use crate::{Error, Job, Partial, Result};
 
 /// Roughly the most that a task puts in a page, and that a merged page holds.
@@ -66,17 +67,6 @@ impl Groups {
         groups.retain(|&group| is_listed(hashes[group as usize]));
         groups
     }
-}
-
-/// Where `keep` holds. It has no branch to mispredict.
-pub(super) fn indices<T: Copy>(values: &[T], keep: impl Fn(T) -> bool) -> Vec<u32> {
-    let (mut kept, mut len) = (vec![0; values.len()], 0);
-    for (index, &value) in (0..).zip(values) {
-        kept[len] = index;
-        len += usize::from(keep(value));
-    }
-    kept.truncate(len);
-    kept
 }
 
 /// Drops the chosen rows with the greatest hashes until the rest fit, and lowers `last` to match.

@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::pages::indices;
 use super::{Locator, Question, Scatter};
 use crate::state::{State, Tallier};
 use crate::{Error, Job, Keys, Partial, Result};
@@ -51,20 +50,18 @@ pub(super) fn histograms(partial: &Partial, measure: usize, windows: &[Window]) 
     let windows: Vec<Window> =
         partial.keys.hashes().into_iter().map(|hash| window_of(hash).unwrap_or(closed)).collect();
     let mut tallier = Tallier::default();
-    for (groups, values) in ranks.batches() {
-        let rows: Vec<u32> = (0..values.len() as u32).collect();
-        let row = |row: u32| {
-            (groups[row as usize] as u32, &windows[groups[row as usize] as usize], values[row as usize])
-        };
-        let inside = indices(&rows, |each| {
-            let (_, window, value) = row(each);
-            (window.lo <= value) & (value <= window.hi)
-        });
-        let bucket = |(group, window, value): (u32, &Window, i64)| {
-            (group, (value.abs_diff(window.lo) >> window.shift) as i64)
-        };
-        let (groups, buckets): (Vec<u32>, Vec<i64>) = inside.into_iter().map(row).map(bucket).unzip();
-        tallier.add(&groups, &buckets);
+    let open = windows.iter().filter(|window| window.lo <= window.hi);
+    let (lo, hi) = open.fold((i64::MAX, i64::MIN), |(lo, hi), window| (lo.min(window.lo), hi.max(window.hi)));
+    for (mut groups, mut buckets) in ranks.between(lo, hi) {
+        let mut inside = 0;
+        for row in 0..groups.len() {
+            let (group, value) = (groups[row], buckets[row]);
+            let window = &windows[group as usize];
+            (groups[inside], buckets[inside]) =
+                (group, (value.wrapping_sub(window.lo) as u64 >> window.shift) as i64);
+            inside += usize::from((window.lo <= value) & (value <= window.hi));
+        }
+        tallier.add(&groups[..inside], &buckets[..inside]);
     }
     Ok(partial.only(tallier.finish()))
 }

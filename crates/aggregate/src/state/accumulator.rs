@@ -8,21 +8,23 @@ use std::sync::Arc;
 use arrow::array::{Array, AsArray};
 use arrow::buffer::NullBuffer;
 use layout::Table;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::exact::Exact;
 use super::total::Total;
-use super::{Cell, Extreme, State, States, Tallier, log_buckets};
+use super::{Cell, Extreme, Frequent, State, States, Tallier, log_buckets};
 use crate::batch::Program;
 use crate::expr::Source;
+use crate::group::Hasher;
 use crate::words::{Words, double, flip, mix, sortable, span, wides};
-use crate::{Batch, Error, Kind, Measure, Result, ValueType};
+use crate::{Batch, Error, Expr, Kind, Measure, Node, Op, Result, ValueType};
 
 pub struct Accumulator {
     kind: Kind,
     argument: Option<Program>,
+    weight: Option<Program>,
+    total_weight: u64,
     state: State,
-    /// Builds the state, if that is a tally.
+    /// Builds the state, if that is a tally or is made from one.
     tallier: Tallier,
 }
 
@@ -51,8 +53,9 @@ impl<'a, T: Copy + Default> Rows<'a, T> {
         }
     }
 
-    fn groups(&self) -> Cow<'_, [u32]> {
-        self.groups.as_deref().map_or_else(|| vec![0; self.values.len()].into(), Cow::Borrowed)
+    fn groups(&self) -> Vec<i64> {
+        let widen = |groups: &[u32]| groups.iter().map(|&group| group.into()).collect();
+        self.groups.as_deref().map_or_else(|| vec![0; self.values.len()], widen)
     }
 
     fn add_exactly(&self, sums: &mut [Exact], add: impl Fn(&mut Exact, T)) {
@@ -80,8 +83,22 @@ fn squeeze<'a, T: Copy + Default>(values: &'a [T], nulls: Option<&NullBuffer>) -
 impl Accumulator {
     /// The measure's filter is the caller's business.
     pub fn new(measure: &Measure, table: &Arc<Table>) -> Result<Self> {
-        let argument = measure.argument.as_ref().map(|argument| Program::new(argument, table)).transpose()?;
-        Ok(Self { kind: measure.kind, argument, state: State::new(measure, 0), tallier: Tallier::default() })
+        let (argument, weight) =
+            match measure.argument.as_ref().map(|argument| (&argument.node, argument.operands())) {
+                Some((Node::Apply(Op::Weighted, _), [value, weight])) if weight.ty.is_integer() => {
+                    (Some(value), Some(weight))
+                }
+                _ => (measure.argument.as_ref(), None),
+            };
+        let compile = |expr: Option<&Expr>| expr.map(|expr| Program::new(expr, table)).transpose();
+        Ok(Self {
+            kind: measure.kind,
+            argument: compile(argument)?,
+            weight: compile(weight)?,
+            total_weight: 0,
+            state: State::new(measure, 0),
+            tallier: Tallier::default(),
+        })
     }
 
     /// `numbers` are the rows' groups, all below `groups`. Without them every row is in group 0.
@@ -106,14 +123,20 @@ impl Accumulator {
                 let wides = wides(&argument.evaluate(batch)?.decode()?)?;
                 return self.add_wides(&Rows::new(wides.values(), wides.nulls(), numbers));
             }
-            (Kind::Frequencies, _) => {
-                argument.words(batch, &mut |bytes| self.tallier.interner.name(bytes))?
-            }
-            _ => argument.words(batch, &mut |bytes| xxh3_64(bytes) as i64)?,
+            (Kind::Frequencies | Kind::Frequent, _) => argument.words(batch, &mut self.tallier.interner)?,
+            _ => argument.words(batch, &mut Hasher)?,
         };
         let Words { values, nulls } = &words;
         if self.kind == Kind::Count {
             return count(&mut self.state, batch.rows, nulls.as_ref(), numbers);
+        }
+        if let Some(weight) = &mut self.weight {
+            let weights = weight.words(batch, &mut Hasher)?;
+            let nulls = NullBuffer::union(nulls.as_ref(), weights.nulls.as_ref());
+            return self.add_weighted(
+                &Rows::new(values, nulls.as_ref(), numbers),
+                &squeeze(&weights.values, nulls.as_ref()),
+            );
         }
         self.add_words(&Rows::new(values, nulls.as_ref(), numbers), ty == ValueType::Double)
     }
@@ -148,13 +171,27 @@ impl Accumulator {
                 rows.fold(sketches, |sketch, word| sketch.add(mix(word as u64)))
             }
             (_, State::Ranks(ranks)) => ranks.add(&rows.groups(), &rows.values),
-            (Kind::Frequencies, _) => self.tallier.add(&rows.groups(), &rows.values),
+            (Kind::Frequencies | Kind::Frequent, _) => self.tallier.add(&rows.groups(), &rows.values),
             (Kind::LogBuckets, _) if are_doubles => {
                 self.add_buckets(rows, |word| log_buckets::of_double(as_double(word)))
             }
             (Kind::LogBuckets, _) => self.add_buckets(rows, |word| log_buckets::of_integer(word as f64)),
             _ => return Err(Error::Mismatch),
         }
+        Ok(())
+    }
+
+    fn add_weighted(&mut self, rows: &Rows<i64>, weights: &[i64]) -> Result<()> {
+        if span(weights).is_some_and(|(least, _)| least < 0) {
+            return Err(Error::Invalid("approx_top_k cannot take a negative weight".into()));
+        }
+        let total = Total::of(weights).sum() + i128::from(self.total_weight);
+        self.total_weight = total.try_into().map_err(|_| Error::Overflow)?;
+        self.tallier.add_weighted(
+            &rows.groups(),
+            &rows.values,
+            &weights.iter().map(|&weight| weight as u64).collect::<Vec<_>>(),
+        );
         Ok(())
     }
 
@@ -180,6 +217,7 @@ impl Accumulator {
         self.state.resize(groups);
         match &mut self.state {
             State::Tally(tally) => *tally = self.tallier.finish(),
+            State::Frequent(sketch) => **sketch = Frequent::new(&self.tallier.finish(), groups),
             State::Exact(sums) => sums.iter_mut().for_each(Exact::carry),
             _ => {}
         }

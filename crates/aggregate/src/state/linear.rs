@@ -3,11 +3,11 @@
 //! The meaning of each component is part of the stored format.
 
 use super::total::Total;
-use super::{Cell, Exact, State, States, Tally};
+use super::{Cell, Exact, Frequent, State, States, Tally};
 
 use crate::{Error, Kind, Measure, Result};
 
-/// Component 0 is the number of values, but among logarithmic buckets the component is the bucket.
+/// For counts and sums, component 0 is the number of values. A sketch's components are its buckets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Counter {
     pub group: u32,
@@ -25,7 +25,7 @@ const UNITS: i32 = 256;
 impl Kind {
     /// Whether its states can be written as [`Counter`]s.
     pub fn is_linear(self) -> bool {
-        matches!(self, Self::Count | Self::Sum | Self::Squares | Self::LogBuckets)
+        matches!(self, Self::Count | Self::Sum | Self::Squares | Self::LogBuckets | Self::Frequent)
     }
 }
 
@@ -63,6 +63,7 @@ impl States {
                     put(group as u32, bucket.try_into().map_err(|_| Error::Mismatch)?, count.into());
                 }
             }
+            State::Frequent(sketch) => sketch.counters(put)?,
             _ => return Err(Error::Mismatch),
         }
         Ok(counters)
@@ -74,6 +75,12 @@ impl States {
         groups: usize,
         counters: impl IntoIterator<Item = Counter>,
     ) -> Result<Self> {
+        if measure.kind == Kind::Frequent {
+            return Ok(Self(State::Frequent(Box::new(Frequent::from_counters(
+                groups,
+                counters.into_iter(),
+            )?))));
+        }
         let mut state = State::new(measure, groups);
         for Counter { group, component, value } in counters {
             let group = Some(group as usize).filter(|&group| group < groups).ok_or(Error::Mismatch)?;
@@ -87,9 +94,7 @@ impl States {
                 (State::Exact(sums), 2..5) => sums[group].special += SPECIALS[component as usize - 2],
                 (State::Exact(sums), _) => sums[group].add_digit(component.saturating_sub(UNITS), value)?,
                 (State::Tally(tally), _) if measure.kind == Kind::LogBuckets => {
-                    tally.groups.push(group as i64);
-                    tally.values.push(Some(component.into()));
-                    tally.counts.push(count()?);
+                    tally.push(group as u32, component.into(), count()?);
                 }
                 _ => return Err(Error::Mismatch),
             }

@@ -1,10 +1,11 @@
 //! One measure's state for each group.
 //!
 //! Every state merges exactly: however the rows are cut into tasks, and in whatever order those are
-//! merged, the answer is the same to the last bit.
+//! merged, the answer is the same to the last bit. Only the candidates of `frequent` depend on the cut.
 
 mod accumulator;
 mod exact;
+pub(crate) mod frequent;
 pub(crate) mod hyperloglog;
 mod linear;
 pub(crate) mod log_buckets;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use self::accumulator::Accumulator;
 pub(crate) use self::exact::Dyadic;
 use self::exact::Exact;
+use self::frequent::Frequent;
 use self::hyperloglog::HyperLogLog;
 pub use self::linear::Counter;
 use self::ranks::Ranks;
@@ -56,12 +58,13 @@ pub(crate) enum State {
     Sketches(Vec<HyperLogLog>),
     Tally(Tally),
     Ranks(Ranks),
+    Frequent(Box<Frequent>),
     /// Left out of a reply.
     Withheld,
 }
 
 /// The state of one group. The default is that of no rows.
-pub(crate) trait Cell: Clone + Default {
+trait Cell: Clone + Default {
     fn merge(&mut self, other: Self) -> Result<()>;
 
     fn extra_bytes(&self) -> usize {
@@ -71,7 +74,7 @@ pub(crate) trait Cell: Clone + Default {
 
 impl Cell for u64 {
     fn merge(&mut self, other: Self) -> Result<()> {
-        *self += other;
+        *self = self.checked_add(other).ok_or(Error::Overflow)?;
         Ok(())
     }
 }
@@ -136,6 +139,7 @@ impl State {
             Kind::Min | Kind::Max => Self::Extremes(Vec::new()),
             Kind::HyperLogLog => Self::Sketches(Vec::new()),
             Kind::LogBuckets | Kind::Frequencies => Self::Tally(Tally::default()),
+            Kind::Frequent => Self::Frequent(Box::new(Frequent::new(&Tally::default(), groups))),
             Kind::Ranks => Self::Ranks(Ranks::default()),
         };
         state.resize(groups);
@@ -147,7 +151,7 @@ impl State {
     }
 
     pub fn fits(&self, groups: usize) -> bool {
-        with_cells!(self, |cells, _| cells.len() == groups, _ => true)
+        with_cells!(self, |cells, _| cells.len() == groups, Self::Frequent(sketch) => sketch.slacks.len() == groups, _ => true)
     }
 
     pub fn bytes(&self) -> usize {
@@ -156,6 +160,7 @@ impl State {
             |cells, _| size_of_val(&cells[..]) + cells.iter().map(Cell::extra_bytes).sum::<usize>(),
             Self::Tally(tally) => tally.bytes(),
             Self::Ranks(ranks) => ranks.bytes(),
+            Self::Frequent(sketch) => sketch.bytes(),
             Self::Withheld => 0,
         )
     }
@@ -169,6 +174,7 @@ impl State {
             self,
             |cells, wrap| wrap(pick(cells, groups)),
             Self::Tally(tally) => Self::Tally(tally.take(groups, len)),
+            Self::Frequent(sketch) => Self::Frequent(Box::new(sketch.take(groups))),
             Self::Ranks(_) | Self::Withheld => Self::Withheld,
         )
     }
@@ -196,6 +202,10 @@ impl State {
             Self::Sketches(_) => Self::Sketches(merge_cells(all!(Self::Sketches), len)?),
             Self::Tally(_) => Self::Tally(Tally::merge(all!(Self::Tally))?),
             Self::Ranks(_) => Self::Ranks(Ranks::merge(all!(Self::Ranks))?),
+            Self::Frequent(_) => {
+                let parts = all!(Self::Frequent).into_iter().map(|(part, numbers)| (*part, numbers));
+                Self::Frequent(Box::new(Frequent::merge(parts.collect(), len)?))
+            }
             Self::Withheld => Self::Withheld,
         })
     }
@@ -218,7 +228,7 @@ impl Measure {
     }
 }
 
-pub(crate) fn merge_cells<T: Cell>(parts: Vec<(Vec<T>, &[u32])>, len: usize) -> Result<Vec<T>> {
+fn merge_cells<T: Cell>(parts: Vec<(Vec<T>, &[u32])>, len: usize) -> Result<Vec<T>> {
     let mut merged = vec![T::default(); len];
     for (cells, numbers) in parts {
         if cells.len() != numbers.len() {

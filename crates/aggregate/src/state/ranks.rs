@@ -1,6 +1,6 @@
 //! The values that an exact quantile is sought among. They stay packed where they were read.
 
-use pack::Packed;
+use pack::{Packed, Selection};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
@@ -10,9 +10,8 @@ use crate::{Error, Result};
 pub(crate) struct Ranks(Vec<(Packed, Packed)>);
 
 impl Ranks {
-    pub fn add(&mut self, groups: &[u32], values: &[i64]) {
-        let groups: Vec<i64> = groups.iter().map(|&group| group.into()).collect();
-        self.0.push((Packed::encode(&groups), Packed::encode(values)));
+    pub fn add(&mut self, groups: &[i64], values: &[i64]) {
+        self.0.push((Packed::encode(groups), Packed::encode(values)));
     }
 
     pub fn bytes(&self) -> usize {
@@ -20,8 +19,15 @@ impl Ranks {
         size_of_val(&self.0[..]) + packed.sum::<usize>()
     }
 
-    pub fn batches(&self) -> impl Iterator<Item = (Vec<i64>, Vec<i64>)> {
-        self.0.iter().map(|(groups, values)| (groups.to_vec(), values.to_vec()))
+    /// For each batch, the groups and values of the rows from `lo` to `hi`.
+    pub fn between(&self, lo: i64, hi: i64) -> impl Iterator<Item = (Vec<i64>, Vec<i64>)> {
+        self.0.iter().map(move |(groups, values)| {
+            let (mut rows, mut found) = (Selection::all(values.len()), (Vec::new(), Vec::new()));
+            values.retain_between(lo, hi, &mut rows);
+            groups.select(&rows, &mut found.0);
+            values.select(&rows, &mut found.1);
+            found
+        })
     }
 
     pub fn merge<'n>(parts: impl IntoIterator<Item = (Self, &'n [u32])>) -> Result<Self> {

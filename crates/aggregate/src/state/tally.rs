@@ -22,6 +22,13 @@ impl Tally {
         Self { groups: groups.words, values, counts }
     }
 
+    /// Only a merge joins entries that are equal.
+    pub fn push(&mut self, group: u32, value: i64, count: u64) {
+        self.groups.push(group.into());
+        self.values.push(Some(value));
+        self.counts.push(count);
+    }
+
     pub fn bytes(&self) -> usize {
         size_of_val(&self.groups[..]) + self.values.bytes() + size_of_val(&self.counts[..])
     }
@@ -53,7 +60,7 @@ impl Tally {
             let groups = Column { words: part.groups, ..Column::default() };
             let entries = union.number(&Keys::new(part.counts.len(), vec![groups, part.values]))?;
             counts.resize(union.len(), 0);
-            entries.iter().zip(part.counts).for_each(|(&entry, count)| counts[entry as usize] += count);
+            add_counts(&entries, &part.counts, &mut counts)?;
         }
         Ok(Self::new(union.finish(), counts))
     }
@@ -85,6 +92,15 @@ impl Tally {
     }
 }
 
+fn add_counts(entries: &[u32], added: &[u64], counts: &mut [u64]) -> Result<()> {
+    for (&entry, &added) in entries.iter().zip(added) {
+        let count = &mut counts[entry as usize];
+        let Some(sum) = count.checked_add(added) else { return Err(Error::Overflow) };
+        *count = sum;
+    }
+    Ok(())
+}
+
 pub(crate) struct Tallier {
     pairs: Numberer,
     counts: Vec<u64>,
@@ -98,12 +114,23 @@ impl Default for Tallier {
 }
 
 impl Tallier {
-    pub fn add(&mut self, groups: &[u32], values: &[i64]) {
-        let groups: Vec<i64> = groups.iter().map(|&group| group.into()).collect();
+    fn entries(&mut self, groups: &[i64], values: &[i64]) -> Vec<u32> {
         let mut entries = Vec::new();
         self.pairs.number(&[Words::dense(groups), Words::dense(values)], values.len(), &mut entries);
         self.counts.resize(self.pairs.len(), 0);
-        entries.iter().for_each(|&entry| self.counts[entry as usize] += 1);
+        entries
+    }
+
+    pub fn add(&mut self, groups: &[i64], values: &[i64]) {
+        self.entries(groups, values).iter().for_each(|&entry| self.counts[entry as usize] += 1);
+    }
+
+    /// All weights together must fit a count.
+    pub fn add_weighted(&mut self, groups: &[i64], values: &[i64], weights: &[u64]) {
+        self.entries(groups, values)
+            .iter()
+            .zip(weights)
+            .for_each(|(&entry, weight)| self.counts[entry as usize] += weight);
     }
 
     pub fn bytes(&self) -> usize {

@@ -50,7 +50,12 @@ const TESTS: [&str; 14] = [
 
 fn query(data: &Data, random: &mut StdRng) -> Aggregation {
     use Function as F;
-    let anything: Vec<_> = NUMBERS.into_iter().chain(OTHERS).collect();
+    let anything: Vec<_> = NUMBERS
+        .into_iter()
+        .chain(OTHERS)
+        .chain(TESTS.into_iter().step_by(4))
+        .chain(["name = 'north'"])
+        .collect();
     let some = |random: &mut StdRng, of: &[&str], most: usize| -> Vec<Expr> {
         (0..random.random_range(0..=most)).map(|_| data.parse(of.choose(random).unwrap())).collect()
     };

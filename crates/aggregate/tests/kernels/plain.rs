@@ -66,7 +66,7 @@ fn ticks(value: &Value) -> BigInt {
         Value::Number(number) => BigInt::from(number) << TICK_BITS,
         Value::Double(double) => {
             let (mantissa, exponent, sign) = Float::integer_decode(double);
-            BigInt::from(mantissa) * sign << (exponent + TICK_BITS as i16)
+            (BigInt::from(mantissa) * sign) << (exponent + TICK_BITS as i16)
         }
         _ => unreachable!("{value:?} is no number"),
     }

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Float64Array, Int64Array, StringArray};
+use arrow::array::{AsArray, Float64Array, Int64Array, StringArray};
 use layout::Type;
 use rand::prelude::*;
 use shardcount_aggregate::*;
 
-use crate::plain;
+use crate::plain::{self, Value};
 use crate::tasks::{Data, Tasks, Traffic};
 
 fn data(rows: usize, seed: u64, mut row: impl FnMut(&mut StdRng, i64) -> (i64, Option<i64>)) -> Data {
@@ -59,9 +59,12 @@ fn run(data: &Data, query: &Aggregation, tasks: usize) -> Traffic {
 #[test]
 fn skewed_top_k_takes_two_rounds_and_few_bytes() {
     let data = data(300_000, 1, |random, _| (zipf(random), Some(random.random_range(-20..100))));
-    for (key, function, argument) in
-        [("k", Function::Sum, "v"), ("name", Function::Count, "*"), ("k", Function::Sum, "third")]
-    {
+    for (key, function, argument) in [
+        ("k", Function::Sum, "v"),
+        ("name", Function::Count, "*"),
+        ("k", Function::Sum, "third"),
+        ("k", Function::Max, "k * v"),
+    ] {
         let traffic = run(&data, &top(query(&data, &[key], &[(function, argument)]), 20, true, true), 4);
         assert!(traffic.rounds == 2 && traffic.bytes < 80_000, "{traffic:?}");
     }
@@ -70,8 +73,8 @@ fn skewed_top_k_takes_two_rounds_and_few_bytes() {
 #[test]
 fn a_winner_that_leads_nowhere_is_found() {
     // Key 0 has a modest row in every stretch; all others have one larger row.
-    let data = data(200_000, 2, |random, row| {
-        if row % 5_000 == 0 { (0, Some(30)) } else { (row, Some(random.random_range(500..1000))) }
+    let data = data(600_000, 2, |random, row| {
+        if row % 15_000 == 0 { (0, Some(30)) } else { (row, Some(random.random_range(500..1000))) }
     });
     run(&data, &top(query(&data, &["k"], &[(Function::Sum, "v")]), 3, true, false), 40);
 }
@@ -93,7 +96,8 @@ fn top_k_is_exact_for_any_shape_of_scores() {
         let function = *[Function::Sum, Function::Sum, Function::Count, Function::Max, Function::Min]
             .choose(shape)
             .unwrap();
-        let query = query(&data, &["k"], &[(function, "v"), (Function::CountDistinct, "v")]);
+        // Long keys, or the tasks would be small enough to be sent whole.
+        let query = query(&data, &["lpad(name, 250)"], &[(function, "v"), (Function::CountDistinct, "v")]);
         let limit = *[1, 10, 300].choose(shape).unwrap();
         run(&data, &top(query, limit, shape.random_bool(0.7), shape.random()), shape.random_range(1..25));
     }
@@ -134,4 +138,42 @@ fn a_quantile_s_rank_is_exact() {
     let rank = |digits, scale, count| Fraction::new(digits, scale).unwrap().rank(count);
     assert_eq!([rank(7, 2, 100), rank(7, 2, 101), rank(0, 0, 9), rank(1, 0, 9)], [7, 8, 1, 9].map(Some));
     assert_eq!((rank(10i128.pow(38) - 1, 38, u64::MAX), rank(5, 1, 0)), (Some(u64::MAX), None));
+}
+
+#[test]
+fn approx_top_k_keeps_within_the_bound_that_it_states() {
+    for seed in 0..24 {
+        // Skewed, flat, and with a heavy key that no task names. Keys are negative too.
+        let data = data(60_000 + seed, 6, |random, row| match seed % 3 {
+            0 => (5 - zipf(random), Some(zipf(random))),
+            1 => (row, random.random::<bool>().then_some(1)),
+            _ if row % 2_000 == 0 => (-1, Some(900)),
+            _ => (row, Some(random.random_range(0..2_000))),
+        });
+        let (key, weight) = (["k", "name"][seed / 3 % 2], ["v", "1"][seed / 6 % 2]);
+        let mut sketched = query(&data, &[], &[(Function::ApproxTopK(10), key)]);
+        if weight != "1" {
+            let operands = vec![data.parse(key), data.parse(weight)];
+            sketched.aggregates[0].argument = Some(Expr::apply(operands[0].ty, Op::Weighted, operands));
+        }
+        let finished = Tasks::run(&data, &sketched, [2, 60][seed / 12], seed as u64).0.unwrap();
+        let listed: Vec<serde_json::Value> =
+            serde_json::from_str(finished.columns[0].as_string::<i32>().value(0)).unwrap();
+        let weight_of = |item: &serde_json::Value| item["weight"].as_f64().unwrap();
+        let (error, mut total) = (finished.bounds[0].unwrap().error, 0.0);
+        assert!(listed.len() == 10 && listed.is_sorted_by(|a, b| weight_of(a) >= weight_of(b)));
+        for row in plain::answer(&data, &query(&data, &[key], &[(Function::Sum, weight)])).unwrap() {
+            let truth = if let Value::Number(sum) = row[1] { sum as f64 } else { 0.0 };
+            total += truth;
+            let is_it = |item: &&serde_json::Value| match &row[0] {
+                Value::Text(text) => item["value"] == **text,
+                number => *number == Value::Number(item["value"].as_i64().unwrap().into()),
+            };
+            match listed.iter().find(is_it).map(weight_of) {
+                Some(given) => assert!((truth..=truth + error).contains(&given), "seed {seed}: {row:?}"),
+                None => assert!(truth <= weight_of(&listed[9]) + error, "seed {seed}: {row:?} is missing"),
+            }
+        }
+        assert!(error <= total / 256.0);
+    }
 }

@@ -75,8 +75,10 @@ impl Data {
             let words = words(&array);
             if as_runs && table.schema.time() == Some(id) {
                 let runs: Vec<_> = words.chunk_by(|a, b| a == b).collect();
-                let ends =
-                    runs.iter().scan(0, |end, run| Some(*end += run.len() as u32).map(|()| *end)).collect();
+                let ends = (1..=words.len())
+                    .filter(|&end| words.get(end) != words.get(end - 1))
+                    .map(|end| end as u32)
+                    .collect();
                 return (id, Input::Runs { values: runs.iter().map(|run| run[0]).collect(), ends });
             }
             let values = words.iter().map(|word| word.unwrap_or(0)).collect();

@@ -56,6 +56,7 @@ pub(crate) fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
         ("quantile_disc", Function::QuantileDisc(any)),
         ("approx_quantile", Function::ApproxQuantile(any)),
         ("approx_count_distinct", Function::ApproxCountDistinct),
+        ("approx_top_k", Function::ApproxTopK(1)),
     ];
     let signature = Signature::user_defined(Volatility::Immutable);
     let ours =
@@ -107,6 +108,11 @@ impl Ours {
             _ if distinct => return Err(SqlError::unsupported(format!("{}(DISTINCT ...)", self.name))),
             Function::QuantileDisc(_) => Function::QuantileDisc(fraction(second)?),
             Function::ApproxQuantile(_) => Function::ApproxQuantile(fraction(second)?),
+            Function::ApproxTopK(_) => {
+                let k = if let Some(&ScalarValue::Int64(Some(k))) = second { k } else { 0 };
+                let function = Function::ApproxTopK(k.try_into().unwrap_or(0));
+                function.ty(Some(ValueType::BigInt)).map(|_| function)?
+            }
             function => function,
         })
     }
@@ -142,8 +148,13 @@ impl AggregateUDFImpl for Ours {
     }
 
     fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
-        let wanted = 1 + usize::from(self.is_quantile());
-        if arguments.len() != wanted {
+        let is_top_k = matches!(self.function, Function::ApproxTopK(_));
+        let wanted = 1 + usize::from(self.is_quantile() || is_top_k);
+        let has_weight = is_top_k && arguments.len() == 3;
+        if has_weight && !arguments[2].is_integer() {
+            return Err(SqlError::BadSql("the weight of approx_top_k must be an integer".into()).into());
+        }
+        if arguments.len() != wanted && !has_weight {
             return Err(SqlError::BadSql(format!("{} takes {wanted} argument(s)", self.name)).into());
         }
         if self.name.starts_with("bool_") && arguments[0] != DataType::Boolean {
@@ -179,6 +190,9 @@ impl AggregateUDFImpl for Ours {
         Ok(match self.resolve(args.is_distinct, second)? {
             Function::QuantileDisc(q) | Function::ApproxQuantile(q) => {
                 Box::new(quantile::Quantile::new(q, result))
+            }
+            Function::ApproxTopK(_) => {
+                return Err(SqlError::unsupported("approx_top_k other than over a table's rows").into());
             }
             function => Box::new(moments::Moments::new(function, argument, result)),
         })
