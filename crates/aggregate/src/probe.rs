@@ -57,10 +57,8 @@ impl Probe {
                     if !texts.is_all_tags() {
                         // Also a label, in rows that were stored before it became one.
                         let wanted = TextKey::of(constant, &Dictionary::default());
-                        for row in
-                            (0..tags.len()).filter(|&row| tags[row] < 0 && stored(texts, row) == wanted)
-                        {
-                            found[row / 64] |= 1 << (row % 64);
+                        for row in indices(tags, |tag| tag < 0).into_iter().map(|row| row as usize) {
+                            found[row / 64] |= u64::from(stored(texts, row) == wanted) << (row % 64);
                         }
                     }
                 }

@@ -16,10 +16,12 @@ pub(crate) trait Record<const N: usize> {
 macro_rules! integer_records {
     ($($ty:ty),*) => {$(
         impl Record<1> for $ty {
+            #[inline]
             fn split(&self) -> [i64; 1] {
                 [*self as i64]
             }
 
+            #[inline]
             fn join([word]: [i64; 1]) -> Self {
                 word as Self
             }
@@ -30,10 +32,12 @@ macro_rules! integer_records {
 integer_records!(i64, u64, u32);
 
 impl Record<2> for Option<i64> {
+    #[inline]
     fn split(&self) -> [i64; 2] {
         [self.unwrap_or(0), self.is_none().into()]
     }
 
+    #[inline]
     fn join([word, missing]: [i64; 2]) -> Self {
         (missing == 0).then_some(word)
     }

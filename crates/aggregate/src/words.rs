@@ -75,6 +75,7 @@ impl<'a> Words<'a> {
         }
     }
 
+    #[inline]
     pub fn get(&self, row: usize) -> Option<i64> {
         self.nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)).then(|| self.values[row])
     }
@@ -116,11 +117,13 @@ impl<'a> Words<'a> {
     }
 }
 
+#[inline]
 pub(crate) fn double(word: i64) -> f64 {
     f64::from_bits(word as u64)
 }
 
 /// Between a double's bits and a word in the same order, either way.
+#[inline]
 pub(crate) fn flip(word: i64) -> i64 {
     word ^ ((word >> 63) & i64::MAX)
 }
@@ -153,6 +156,7 @@ pub(crate) fn mix(word: u64) -> u64 {
 }
 
 /// SQL knows one zero, and one NaN that is greater than everything else.
+#[inline]
 pub(crate) fn canonical(value: f64) -> f64 {
     if value.is_nan() { f64::from_bits(0x7ff8 << 48) } else { value + 0.0 }
 }

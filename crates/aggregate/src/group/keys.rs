@@ -27,6 +27,7 @@ pub(crate) struct Column {
 }
 
 impl Column {
+    #[inline]
     pub fn push(&mut self, word: Option<i64>) {
         if word.is_none() {
             self.nulls.push(self.words.len() as u32);

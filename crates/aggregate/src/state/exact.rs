@@ -24,6 +24,7 @@ pub(crate) struct Exact {
 }
 
 /// `mantissa * 2^exponent`.
+#[inline]
 fn parts(value: f64) -> (i64, i32) {
     let bits = value.to_bits();
     let (biased, fraction) = ((bits >> 52) as i32 & 0x7ff, (bits & ((1 << 52) - 1)) as i64);

@@ -74,7 +74,10 @@ trait Cell: Clone + Default {
 
 impl Cell for u64 {
     fn merge(&mut self, other: Self) -> Result<()> {
-        *self = self.checked_add(other).ok_or(Error::Overflow)?;
+        *self = match self.checked_add(other) {
+            Some(sum) => sum,
+            None => return Err(Error::Overflow),
+        };
         Ok(())
     }
 }

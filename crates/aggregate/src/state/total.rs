@@ -37,6 +37,7 @@ impl Total {
         self.count += 1;
     }
 
+    #[inline]
     pub fn to_double(self) -> f64 {
         self.high as f64 * 2f64.powi(64) + self.low as f64
     }
@@ -49,17 +50,23 @@ impl Total {
 impl Cell for Total {
     #[inline]
     fn merge(&mut self, other: Self) -> Result<()> {
-        *self =
-            Self::new(self.sum().checked_add(other.sum()).ok_or(Error::Overflow)?, self.count + other.count);
+        let (low, wrapped) = self.low.overflowing_add(other.low);
+        let carry = if wrapped { other.low.signum() } else { 0 };
+        let Some(high) = self.high.checked_add(other.high).and_then(|high| high.checked_add(carry)) else {
+            return Err(Error::Overflow);
+        };
+        *self = Self { low, count: self.count + other.count, high };
         Ok(())
     }
 }
 
 impl Record<3> for Total {
+    #[inline]
     fn split(&self) -> [i64; 3] {
         [self.low, self.count as i64, self.high]
     }
 
+    #[inline]
     fn join([low, count, high]: [i64; 3]) -> Self {
         Self { low, count: count as u64, high }
     }
