@@ -136,7 +136,7 @@ class Cluster:
             self.peers[peer]["pid"] = self.restarted[peer].pid
             self.dead.remove(peer)
         for peer in peers if wait else ():
-            eventually(lambda: self.status(peer=peer), "a restarted peer to answer")
+            eventually(lambda: self.ask("SELECT 1", peer=peer), "a restarted peer to answer")
 
     def listens(self, peer):
         try:

@@ -18,14 +18,18 @@ def binary():
 
 @contextlib.contextmanager
 def running(binary, directory, **options):
-    """A cluster whose logs are shown if a test fails, and whose files are removed in any case."""
+    """A cluster in which no peer may panic, whose logs are shown if a test fails, and whose files are removed in any case."""
+    panics = []
     try:
         with Cluster(binary, directory, **options) as started:
             yield started
     finally:
         for log in sorted(directory.glob("logs/*.log")):
-            print(*(f"{log.stem}: {line}" for line in log.read_text().splitlines()[-10:]), sep="\n")
+            lines = log.read_text().splitlines()
+            panics += [f"{log.stem}: {line} {then}" for line, then in zip(lines, lines[1:]) if " panicked at " in line]
+            print(*(f"{log.stem}: {line}" for line in lines[-10:]), sep="\n")
         shutil.rmtree(directory)
+    assert not panics
 
 
 @pytest.fixture(scope="module")

@@ -100,7 +100,7 @@ impl Net {
             stalls: AtomicU64::new(0),
             open: AtomicUsize::new(0),
         }));
-        net.spawn(net.clone().accept(listener));
+        net.spawn(host::vital(net.clone().accept(listener)));
         Ok(net)
     }
 

@@ -1,6 +1,6 @@
 //! Taking a peer out of the cluster. The operator only marks it; its cell's warden and members do the moving.
 
-use catalog::{Command, Outcome};
+use catalog::{Command, Outcome, Overruled};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,13 @@ impl Peer {
             cell.groups().filter(|group| group.members.contains(&peer)).map(|group| group.id).collect();
         let stripes = cell.all_stripes().filter(|stripe| groups.contains(&stripe.group)).count();
         Ok(Seats { groups: groups.len(), stripes, votes: self.0.catalog.voters().contains(&peer) })
+    }
+
+    /// Restarts the catalog on this peer, giving up the voters that do not answer and what only they knew.
+    pub async fn recover(&self, permit: Permit) -> Result<Overruled, Error> {
+        // There is no catalog to ask for the latest revocations.
+        permit.require(crate::Role::Admin)?;
+        self.0.catalog.overrule().await.map_err(|error| Error::BadRequest(error.to_string()))
     }
 
     /// Forgets a peer that has been drained.

@@ -16,6 +16,7 @@ mod drain;
 mod init;
 mod invitation;
 mod load;
+mod recover;
 mod shell;
 mod status;
 
@@ -46,6 +47,8 @@ enum Command {
     Drain(drain::Args),
     /// Drain a peer, then take it out of the cluster
     Remove(drain::Target),
+    /// Restart a catalog that has lost the majority of its voters for good
+    Recover(recover::Args),
     /// See it work: start a cluster, load logs, ask, freeze 4 peers, and ask again
     Demo(demo::Args),
     /// Create, list and revoke clients' tokens
@@ -74,6 +77,7 @@ fn main() -> anyhow::Result<()> {
         Command::Status(args) => status::run(args),
         Command::Drain(args) => drain::run(args),
         Command::Remove(target) => drain::remove(target),
+        Command::Recover(args) => recover::run(args),
         Command::ParquetToArrow => front::body::parquet::convert_stdin(),
         Command::Demo(args) => demo::run(args),
         Command::Token(args) => access::token(args),

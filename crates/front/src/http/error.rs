@@ -1,10 +1,14 @@
 //! Errors as HTTP replies.
 
 use std::fmt::Display;
+use std::panic::AssertUnwindSafe;
 
+use axum::extract::Request;
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
+use axum::middleware::Next;
 use axum::response::{IntoResponse, Json, Response};
+use futures::FutureExt;
 use peer::{Error, LostRange};
 use serde_json::{Value, json};
 
@@ -40,6 +44,16 @@ impl IntoResponse for Refusal {
         };
         response
     }
+}
+
+/// A request that meets a bug is answered all the same. A hang-up would have its client take it to every peer.
+pub async fn contain_panic(request: Request, next: Next) -> Response {
+    AssertUnwindSafe(next.run(request)).catch_unwind().await.unwrap_or_else(|_| {
+        let message =
+            "this met a bug, and a change may or may not have been made; report it with the peer's log";
+        let body = json!({"error": {"code": "internal", "message": message}});
+        (StatusCode::INTERNAL_SERVER_ERROR, Json(body)).into_response()
+    })
 }
 
 fn status(error: &Error) -> StatusCode {

@@ -1,4 +1,4 @@
-//! `POST /v1/peers/PEER/drain`, `undrain` and `remove`. Each may be sent again.
+//! What only an operator can decide: that a peer should go, or that lost voters will not come back.
 
 use std::sync::Arc;
 
@@ -6,10 +6,12 @@ use axum::extract::{Path, State};
 use axum::response::Json;
 use net::PeerId;
 use peer::Seats;
+use serde_json::{Value, json};
 
 use super::error::Refusal;
 use super::{Bearer, Front};
 
+/// `POST /v1/peers/PEER/drain`, `undrain` and `remove`. Each may be sent again.
 pub async fn change(
     State(front): State<Arc<Front>>,
     Bearer(permit): Bearer,
@@ -26,6 +28,16 @@ pub async fn change(
             )));
         }
     }))
+}
+
+/// `POST /v1/catalog/recover`.
+pub async fn recover(
+    State(front): State<Arc<Front>>,
+    Bearer(permit): Bearer,
+) -> Result<Json<Value>, Refusal> {
+    let recovered = front.peer.recover(permit).await?;
+    let given_up: Vec<String> = recovered.silent.iter().map(PeerId::to_string).collect();
+    Ok(Json(json!({"source": recovered.source.to_string(), "kept": recovered.kept.0, "given_up": given_up})))
 }
 
 pub fn peer_id(name: &str) -> Result<PeerId, Refusal> {

@@ -56,9 +56,11 @@ pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
         .route("/v1/sql", post(ask::ask))
         .route("/v1/status", get(status))
         .route("/v1/peers/{peer}/{action}", post(members::change))
+        .route("/v1/catalog/recover", post(members::recover))
         .route("/metrics", get(metrics))
         .fallback(unknown)
         .method_not_allowed_fallback(unknown)
+        .layer(axum::middleware::from_fn(error::contain_panic))
         .with_state(front);
     crate::listen::accept(listener, |stream| converse(stream, door.clone(), private.clone(), public.clone()))
         .await;

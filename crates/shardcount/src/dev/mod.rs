@@ -20,6 +20,7 @@ use crate::config::{ConfigDir, DESCRIPTION, PeerFile, Site, Tuning};
 use crate::daemon;
 
 const START_LIMIT: Duration = Duration::from_secs(300);
+const RESTART_LIMIT: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(100);
 /// Both are short, so that repair can be watched.
 const GRACE_MS: u64 = 15_000;
@@ -86,11 +87,15 @@ async fn supervise(args: Args, running: &mut Running, stop: &CancellationToken) 
 
     let mut alive: Vec<usize> = (0..files.len()).collect();
     let (token, trust) = (dir.root_token()?, Trust::try_from(dir.authority()?)?);
-    let mut waiting = true;
+    let (mut waiting, limit) = (true, if fresh { START_LIMIT } else { RESTART_LIMIT });
     loop {
         tokio::select! {
-            ready = tokio::time::timeout(START_LIMIT, ready(&files, (&token, &trust), alive.clone(), fresh)), if waiting => {
-                ready.with_context(|| format!("the peers formed no cluster; see {}/logs", home.display()))?;
+            ready = tokio::time::timeout(limit, ready(&files, (&token, &trust), alive.clone())), if waiting => {
+                if ready.is_err() {
+                    ensure!(!fresh, "the peers formed no cluster; see {}/logs", home.display());
+                    // Whoever is to mend it needs the addresses and the token.
+                    eprintln!("The cluster is not whole; see `shardcount status` and {}/logs.", home.display());
+                }
                 dir.publish(&home, entries.drain(..))?;
                 eprintln!("{} peers are up; see {}. Ctrl-C stops them.", alive.len(), home.join(DESCRIPTION).display());
                 waiting = false;
@@ -156,15 +161,16 @@ async fn watch(mut child: Child, stop: CancellationToken) -> Option<ExitStatus> 
     }
 }
 
-/// Waits until the living peers are up and in groups. A new cluster's catalog must also have all its voters.
+/// Waits until the living peers are up and in groups. The catalog must have all its voters, too.
 /// One peer is asked, since its status is a survey of all the others.
-async fn ready(files: &[PeerFile], (token, trust): (&str, &Trust), alive: Vec<usize>, fresh: bool) {
+async fn ready(files: &[PeerFile], (token, trust): (&str, &Trust), alive: Vec<usize>) {
     let first = &files[alive[0]];
     let once = Patience { retry_for: Duration::ZERO, ..Patience::RELAXED };
     let client = Client::trusting(Some(trust.clone()), vec![first.http.to_string()], token).with(once);
     let formed = |status: Value| {
         status["peers"]["up"].as_u64() >= Some(alive.len() as u64)
-            && (!fresh || status["groups"].as_u64() > Some(0) && status["catalog"]["robust"] == true)
+            && status["groups"].as_u64() > Some(0)
+            && status["catalog"]["robust"] == true
     };
     // Only a peer that has caught up can know that the root token has been revoked.
     let revoked = |failure| matches!(failure, Failure::Refused { status: 401, .. });

@@ -1,0 +1,33 @@
+"""Restarting a catalog that has lost its majority."""
+import subprocess
+
+from cluster import PATIENCE, refused
+
+
+def operate(cluster, *words):
+    command = [cluster.binary, *words, "--cluster", cluster.directory]
+    return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE)
+
+
+def test_only_an_operator_can_give_up_a_lost_majority(start_cluster):
+    cluster = start_cluster(peers=28, flags=["--cell-size", 14])
+    lost = [int(voter[1:]) for voter in cluster.status()["catalog"]["voters"]]
+    # Three voters in one cell and two in the other: the catalog's majority, but no stripe's ten.
+    cells = {peer: cluster.status(peer=peer)["cell"] for peer in lost}
+    lost = sorted(lost, key=cells.get)
+    lost = lost[:3] + lost[-2:]
+    cluster.ask("CREATE TABLE t (a INT, b INT)")
+    for _ in range(28):
+        cluster.deliver("t", "a,b\n" + "1,2\n" * 50)
+    survivor = ["--peer", cluster.peers[next(peer for peer in range(28) if peer not in lost)]["http"]]
+    assert "nothing to recover" in operate(cluster, "recover", "--accept-loss", *survivor).stderr
+
+    cluster.kill(*lost)
+    assert refused(cluster.ask, "SELECT count(*) FROM t").code == "no_quorum"
+    assert "--accept-loss" in operate(cluster, "recover", *survivor).stderr
+    recovery = operate(cluster, "recover", "--accept-loss", *survivor)
+    assert recovery.returncode == 0 and all(f"p{peer}" in recovery.stdout for peer in lost), recovery.stderr
+    cluster.restart(*lost, empty=True)
+    cluster.await_whole()
+    cluster.deliver("t", "a,b\n1,2\n")
+    assert cluster.rows("SELECT count(*) FROM t") == [[1401]]
