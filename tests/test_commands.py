@@ -93,14 +93,14 @@ def test_bench_fails_on_a_row_that_it_did_not_append(cluster, client):
 
 
 def test_the_demo_gets_the_same_answers_and_leaves_nothing(binary, tmp_path):
-    shown = run(binary, "demo", "--rows", 50_000, env={**os.environ, "TMPDIR": str(tmp_path)}).stdout
+    shown = run(binary, "demo", "--rows", 50_000, "--scratch", tmp_path).stdout
     assert shown.count("same answer") == 4 and "another record's" in shown and "parity:" in shown
     assert not list(tmp_path.iterdir())
 
 
 def test_an_interrupted_demo_leaves_nothing(binary, tmp_path):
-    environment = {**os.environ, "TMPDIR": str(tmp_path)}
-    with subprocess.Popen([binary, "demo", "--rows", "50000000"], stdout=subprocess.PIPE, text=True, env=environment) as demo:
+    argv = [binary, "demo", "--rows", "50000000", "--scratch", tmp_path]
+    with subprocess.Popen(argv, stdout=subprocess.PIPE, text=True) as demo:
         next(line for line in demo.stdout if line.startswith("2."))
         peers = json.loads(next(tmp_path.glob("*/cluster/cluster.json")).read_text())["peers"]
         demo.send_signal(signal.SIGINT)

@@ -42,6 +42,11 @@ pub struct Process {
 }
 
 impl Description {
+    /// The `cluster.json` that a user means, who may have named its directory.
+    pub fn file(path: &Path) -> PathBuf {
+        if path.is_dir() { path.join("cluster.json") } else { path.into() }
+    }
+
     pub fn read(path: &Path) -> Result<Description, Error> {
         let description: Description = serde_json::from_slice(&fs::read(path).at(path)?).at(path)?;
         if description.peers.is_empty() {

@@ -43,8 +43,7 @@ impl Connect {
         };
         let mut authority = self.authority.as_ref().map(read).transpose()?;
         if let Some(path) = &self.cluster {
-            let file = if path.is_dir() { path.join("cluster.json") } else { path.clone() };
-            let description = Description::read(&file)?;
+            let description = Description::read(&Description::file(path))?;
             authority = authority.or(description.authority);
             token.get_or_insert(description.token);
             if peers.is_empty() {

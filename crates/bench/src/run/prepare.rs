@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Settings;
 use super::monitor::Monitor;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Description};
 use crate::error::{At, Error};
 use crate::ledger::{Entry, Ledger};
 use crate::logs::World;
@@ -19,8 +19,8 @@ const MOST_SMALL_ROWS: u64 = 10_000_000;
 const SETTLE_LIMIT: Duration = Duration::from_secs(300);
 
 pub async fn cluster(settings: &Settings, scratch: &Path) -> Result<Cluster, Error> {
-    if let Some(file) = &settings.cluster {
-        return Cluster::attach(file);
+    if let Some(path) = &settings.cluster {
+        return Cluster::attach(&Description::file(path));
     }
     let binary =
         settings.binary.clone().map_or_else(std::env::current_exe, Ok).at(Path::new("this binary"))?;

@@ -6,6 +6,7 @@
 mod exhibit;
 
 use std::io::IsTerminal;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -59,6 +60,9 @@ pub struct Args {
     /// Rows of logs [default: 250,000 for each core, at most 4 million]
     #[arg(long, value_parser = clap::value_parser!(u64).range(10_000..))]
     rows: Option<u64>,
+    /// Where the peers keep their files meanwhile
+    #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
+    scratch: PathBuf,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -66,7 +70,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let outcome = runtime.block_on(async {
         let interrupted = interruption();
-        let dir = tempfile::Builder::new().prefix("shardcount-demo-").tempdir()?;
+        let dir = tempfile::Builder::new().prefix("shardcount-demo-").tempdir_in(&args.scratch)?;
         // Dropping the show thaws and stops its peers.
         let outcome = interrupted.run_until_cancelled(show(dir.path(), rows)).await;
         dir.close()?;
@@ -79,7 +83,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     outcome
 }
 
-async fn show(dir: &std::path::Path, rows: u64) -> anyhow::Result<()> {
+async fn show(dir: &Path, rows: u64) -> anyhow::Result<()> {
     heading(1, &format!("Start {WIDTH} peers, each a process with a disk of its own")).await;
     let began = Instant::now();
     let cluster = Cluster::start(&std::env::current_exe()?, &dir.join("cluster"), WIDTH, &[]).await?;
