@@ -1,19 +1,20 @@
 //! What the catalog costs its callers: `cargo bench -p shardcount-catalog [-- load|faults|fleet]`.
 
-#[expect(dead_code)]
 #[path = "../tests/common/mod.rs"]
 mod common;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use common::{Cluster, Peer, eventually};
 use futures::future::join_all;
 use layout::TableId;
 use net::PeerId;
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
 use parking_lot::Mutex;
-use shardcount_catalog::{Command, Settings};
-use tokio::time::{interval, sleep};
+use shardcount_catalog::{Catalog, Command, Settings};
+use tokio::time::{Instant, interval, sleep};
 
 const PEERS: u32 = 28;
 
@@ -45,38 +46,51 @@ impl Waits {
     }
 }
 
+fn cpu() -> Duration {
+    let usage = getrusage(UsageWho::RUSAGE_SELF).unwrap();
+    Duration::from_micros((usage.user_time() + usage.system_time()).num_microseconds() as u64)
+}
+
 /// Commits at `rate` a second and reads at 200, in an open loop, at the peers that are not voters.
 async fn load(name: &str, peers: Vec<Peer>, table: TableId, rate: usize) {
     let (commits, reads) = (Waits::default(), Waits::default());
     let (mut ticks, mut turns, mut tasks) =
         (interval(Duration::from_millis(1)), peers.iter().cycle(), Vec::new());
+    let before = cpu();
     for tick in 0..5000 {
         ticks.tick().await;
-        for peer in turns.by_ref().take(rate / 1000).cloned() {
+        for peer in turns.by_ref().take(rate / 1000) {
+            let peer = peer.clone();
             tasks.push(tokio::spawn(commits.clone().time(async move { peer.append(table).await })));
         }
         if tick % 5 == 0 {
             let (peer, reads) = (peers[tick / 5 % peers.len()].clone(), reads.clone());
-            tasks.push(tokio::spawn(async move {
-                peer.run(|catalog| {
-                    reads.time(async move { catalog.view_at(catalog.latest().await?, None).await })
-                })
-                .await
-            }));
+            let read = |catalog: Catalog| async move {
+                reads.time(async { catalog.view_at(catalog.latest().await?, None).await }).await;
+                Ok(())
+            };
+            tasks.push(tokio::spawn(async move { peer.run(read).await.unwrap() }));
         }
     }
     join_all(tasks).await;
     println!("{name}, {rate} commits/s\n  commits {}\n  reads   {}", commits.summary(), reads.summary());
+    println!("  CPU of all peers and the load {:.2?}", cpu() - before);
 }
 
 fn bystanders(cluster: &Cluster) -> Vec<Peer> {
-    (9..PEERS).map(|id| cluster.peer(id)).collect()
+    let voters = cluster.bystander().catalog.voters();
+    (0..PEERS).filter(|&id| !voters.contains(&PeerId(id))).map(|id| cluster.peer(id)).collect()
 }
 
 async fn rates() {
-    let cluster = Cluster::start(PEERS, Settings::default()).await;
-    for rate in [0, 2_000, 20_000] {
-        load("calm", bystanders(&cluster), cluster.table, rate).await;
+    for pace_ms in [0, Settings::default().pace_ms] {
+        let cluster = Cluster::start(PEERS, Settings { pace_ms, ..Settings::default() }).await;
+        for rate in [0, 2_000, 20_000] {
+            let before = cluster.bystander().count().await.unwrap().0;
+            load(&format!("calm, entries {pace_ms} ms apart"), bystanders(&cluster), cluster.table, rate)
+                .await;
+            println!("  entries {}", cluster.bystander().count().await.unwrap().0.0 - before.0);
+        }
     }
 }
 
@@ -98,6 +112,8 @@ async fn faults() {
             cluster.thaw();
             cluster.revive(if kill { victims } else { Vec::new() }).await;
             cluster.robust().await;
+            // A thawed leader takes a moment to learn that it is one no more.
+            sleep(Duration::from_secs(1)).await;
         }
     }
 }

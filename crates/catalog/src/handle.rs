@@ -42,7 +42,6 @@ impl Catalog {
         if config.seeds.first().is_none_or(|&(first, _)| first == net.me() && config.seeds.len() < VOTERS) {
             return Err(io::Error::other(format!("a peer needs a seed, and the first seed needs {VOTERS}")));
         }
-        config.seeds.iter().for_each(|(seed, address)| net.learn(*seed, address));
         let disk = host.disk().clone();
         let roster = host.blocking(move || Roster::load(&*disk)).await?;
         let ((outbox, proposals), (seat, orders)) = (Outbox::new(), Seat::new());
@@ -59,6 +58,8 @@ impl Catalog {
         });
         roster.into_iter().for_each(|roster| node.hear(Arc::new(roster)));
         node.start_seat(orders).await?;
+        // After the roster on disk, whose addresses may be older.
+        node.config.seeds.iter().for_each(|(seed, address)| node.net.learn(*seed, address));
         node.start_feed();
         node.start_outbox(proposals);
         node.start_joining();

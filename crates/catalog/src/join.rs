@@ -4,18 +4,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use layout::Snapshot;
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::command::Proposal;
-use crate::feed::{LONG_POLL, feeders_of};
-use crate::node::{Node, RETRY};
+use crate::feed::feeders_of;
+use crate::node::{Backoff, Node, RETRY};
 use crate::view::Common;
 use crate::{CellId, Command};
 
-/// Asks for the caller's cell, and waits a while for it to be given one.
+/// How long one peer is waited for before another is asked. A newcomer may have to wait long for its cell.
+const FIRST_PATIENCE: Duration = Duration::from_millis(200);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
+
+/// Asks for the caller's cell, and waits until it has one.
 #[derive(Clone, Serialize, Deserialize)]
 struct Locate;
 
@@ -39,26 +44,30 @@ fn place_in(common: &Common, peer: PeerId) -> Option<Place> {
 
 impl Node {
     pub fn start_joining(self: &Arc<Self>) {
-        self.serve(|node, from, Locate| async move {
-            timeout(LONG_POLL, node.place_of(from)).await.ok().flatten()
-        });
+        self.serve(|node, from, Locate| async move { Some(node.place_of(from).await) });
         self.spawn(self.clone().ask_informants());
         self.spawn(self.clone().join());
     }
 
-    async fn place_of(&self, peer: PeerId) -> Option<Place> {
-        let mut seen = Snapshot(0);
+    async fn place_of(&self, peer: PeerId) -> Place {
+        let (mut seat, mut views) = (self.seat.voter.subscribe(), self.feed.watch());
         loop {
-            let next = Snapshot(seen.0 + 1);
-            let view = match self.voter() {
-                Some(voter) => Arc::new(voter.replica.reaches(next).await.view(CellId(0))),
-                None if self.feed.view().snapshot.0 == 0 => return None,
-                None => self.feed.reaches(next).await,
-            };
+            let voter = seat.borrow_and_update().clone();
+            let view = voter
+                .as_ref()
+                .map_or(views.borrow_and_update().clone(), |it| Arc::new(it.replica.view(CellId(0))));
             if let Some(place) = place_in(&view.common, peer) {
-                return Some(place);
+                return place;
             }
-            seen = view.snapshot;
+            let applied = OptionFuture::from(
+                voter.as_ref().map(|it| it.replica.reaches(Snapshot(view.snapshot.0 + 1))),
+            );
+            tokio::select! {
+                biased;
+                _ = seat.changed() => {}
+                _ = views.changed() => {}
+                Some(_) = applied => {}
+            }
         }
     }
 
@@ -67,36 +76,55 @@ impl Node {
     }
 
     async fn join(self: Arc<Self>) {
-        let mut pause = RETRY;
+        let mut pause = Backoff::up_to(20 * RETRY);
         while self.roster().is_none() {
             if self.seeds().next() == Some(self.me()) {
                 self.found_if_none().await;
+                // Everyone else is waiting for the founder, so it alone does not slow down.
+                pause = Backoff::up_to(RETRY);
             } else {
                 self.look_for_voters().await;
             }
-            let _ = timeout(pause, self.known_roster()).await;
-            pause = (pause * 5 / 4).min(10 * RETRY);
+            let _ = timeout(pause.next(), self.known_roster()).await;
         }
-        while !self.announce().await {
+        // A peer that has been here before learns its cell without a leader.
+        tokio::join!(self.announce(), self.locate());
+    }
+
+    /// Says where this peer is, and that it is up.
+    async fn announce(&self) {
+        let (address, domain) = (self.net.address().to_owned(), self.config.domain.clone());
+        let join = Proposal {
+            id: 0,
+            born: Snapshot(0),
+            command: Command::Join { peer: self.me(), address, domain },
+        };
+        while OptionFuture::from(self.outbox.send(join.clone()).ok()).await.is_none_or(|it| it.is_err()) {
             sleep(RETRY).await;
         }
     }
 
-    /// Says where this peer is, and that it is up. It learns its cell meanwhile, which takes no leader if it
-    /// has been here before.
-    async fn announce(&self) -> bool {
-        let (address, domain) = (self.net.address().to_owned(), self.config.domain.clone());
-        let command = Command::Join { peer: self.me(), address, domain };
-        let Ok(receipt) = self.outbox.send(Proposal { id: 0, born: Snapshot(0), command }) else {
-            return false;
-        };
-        let locate = async {
-            let informed = || [self.by_health(self.seeds()), self.voters_by_health()].concat();
-            let place = self.hedged(informed, Duration::from_secs(1), Locate).await;
-            place.feeders.iter().for_each(|(feeder, address)| self.net.learn(*feeder, address));
-            self.feed.place.send_replace(Some(place));
-        };
-        tokio::join!(receipt, locate).0.is_ok()
+    async fn locate(&self) {
+        let (mut patience, mut pause) = (FIRST_PATIENCE, Backoff::up_to(20 * RETRY));
+        loop {
+            // Only the seeds trouble the voters, as long as any seed is alive.
+            let mut informed = [self.by_health(self.seeds()), self.voters_by_health()];
+            if self.seeds().any(|seed| seed == self.me()) {
+                informed.reverse();
+            }
+            for peer in informed.concat() {
+                match timeout(patience, self.call(peer, Locate)).await {
+                    Ok(Some(place)) => {
+                        place.feeders.iter().for_each(|(feeder, address)| self.net.learn(*feeder, address));
+                        self.feed.place.send_replace(Some(place));
+                        return;
+                    }
+                    Ok(None) => {}
+                    Err(_) => patience = (patience * 3 / 2).min(LONGEST_PATIENCE),
+                }
+            }
+            sleep(pause.next()).await;
+        }
     }
 
     /// For a peer that knows no voter that answers: a few seeds and peers may know better.

@@ -115,7 +115,7 @@ impl Node {
         request: R,
     ) -> R::Reply {
         let (mut calls, mut asked) = (FuturesUnordered::new(), Vec::new());
-        let mut queue = peers().into_iter();
+        let (mut queue, mut backoff) = (peers().into_iter(), Backoff::up_to(10 * RETRY));
         loop {
             let next = queue.find(|peer| !asked.contains(peer));
             if let Some(peer) = next {
@@ -126,7 +126,7 @@ impl Node {
             let mut pause = std::pin::pin!(async {
                 match next {
                     Some(peer) => drop(tokio::time::timeout(delay, self.net.stalled(peer)).await),
-                    None => sleep(RETRY).await,
+                    None => sleep(backoff.next()).await,
                 }
             });
             loop {
@@ -153,6 +153,23 @@ impl Node {
 
 /// The pause before asking again when everyone has refused.
 pub(crate) const RETRY: Duration = Duration::from_millis(50);
+
+/// Pauses that grow, so that thousands of waiting peers do not swamp the few that they wait for.
+pub(crate) struct Backoff {
+    pause: Duration,
+    longest: Duration,
+}
+
+impl Backoff {
+    pub fn up_to(longest: Duration) -> Backoff {
+        Backoff { pause: RETRY / 2, longest }
+    }
+
+    pub fn next(&mut self) -> Duration {
+        self.pause = (self.pause * 4 / 3).min(self.longest);
+        self.pause
+    }
+}
 
 /// A timeout that counts only time in which this process ran: one that was frozen has not yet been patient.
 pub(crate) async fn within<T>(limit: Duration, work: impl Future<Output = T>) -> Result<T, CatalogError> {

@@ -25,6 +25,11 @@ pub struct Settings {
     pub expected_peers: u32,
     /// A voter that has been silent for this long is replaced.
     pub voter_grace_ms: u64,
+    /// How often a voter writes its files anew, so that rot in them does not last.
+    pub rewrite_ms: u64,
+    /// The least time between entries of the log, each of which reaches every peer. It is multiplied by the
+    /// square root of the number of cells.
+    pub pace_ms: u64,
 }
 
 impl Default for Settings {
@@ -35,6 +40,8 @@ impl Default for Settings {
             stripe_rows: 250_000,
             expected_peers: 0,
             voter_grace_ms: 10_000,
+            rewrite_ms: 600_000,
+            pace_ms: 5,
         }
     }
 }

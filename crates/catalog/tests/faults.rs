@@ -3,10 +3,14 @@
 mod common;
 
 use std::fs;
+use std::sync::Arc;
+use std::time::Duration;
 
 use common::{Cluster, SEEDS, eventually};
 use futures::future::join_all;
+use parking_lot::Mutex;
 use shardcount_catalog::{CatalogError, Command, OverruleError, Settings};
+use tokio::time::{sleep, timeout};
 
 const PEERS: u32 = 16;
 
@@ -29,7 +33,7 @@ fn wipe(cluster: &Cluster, ids: &[u32]) {
 
 fn files(cluster: &Cluster, id: u32) -> Vec<(std::path::PathBuf, Vec<u8>)> {
     let paths = fs::read_dir(cluster.directory(id).join("catalog")).unwrap().map(|file| file.unwrap().path());
-    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+    paths.filter_map(|path| Some((path.clone(), fs::read(path).ok()?))).collect()
 }
 
 #[tokio::test]
@@ -51,9 +55,9 @@ async fn every_peer_of_every_cell_reads_what_any_was_told() {
             let view = catalog.cell_view(cell, latest).await.unwrap();
             rows += view.all_stripes().map(|stripe| stripe.summary.rows).sum::<u64>();
         }
-        rows
+        Ok(rows)
     });
-    assert_eq!(total.await, 72);
+    assert_eq!(total.await, Ok(72));
 }
 
 #[tokio::test]
@@ -111,6 +115,21 @@ async fn a_blackout_with_empty_and_rotten_disks_founds_no_second_cluster() {
 }
 
 #[tokio::test]
+async fn running_voters_replace_their_lost_files() {
+    let mut cluster = Cluster::start(PEERS, Settings { rewrite_ms: 500, ..Settings::default() }).await;
+    let voters = cluster.voters().await;
+    append(&cluster).await;
+    let paths =
+        |&id: &u32| ["checkpoint", "log"].map(|name| cluster.directory(id).join("catalog").join(name));
+    let paths: Vec<_> = voters.iter().flat_map(paths).collect();
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    eventually(async || paths.iter().all(|path| path.exists()).then_some(())).await;
+    cluster.kill(0..PEERS);
+    cluster.revive(0..PEERS).await;
+    assert_eq!(rows(&cluster).await, 1);
+}
+
+#[tokio::test]
 async fn lost_voters_are_replaced_until_none_of_the_first_is_left() {
     let mut cluster =
         Cluster::start(SEEDS + 8, Settings { voter_grace_ms: 1000, ..Settings::default() }).await;
@@ -157,8 +176,9 @@ async fn a_voter_that_slept_through_checkpoints_gets_one() {
 #[tokio::test]
 async fn five_lost_voters_need_an_operator() {
     let mut cluster = Cluster::start(PEERS, Settings { voter_grace_ms: 1000, ..Settings::default() }).await;
-    let overrule =
-        async |peer: common::Peer| peer.run(|catalog| async move { catalog.overrule().await }).await;
+    let overrule = async |peer: common::Peer| {
+        peer.run(|catalog| async move { Ok(catalog.overrule().await) }).await.unwrap()
+    };
     assert_eq!(overrule(cluster.bystander()).await.unwrap_err(), OverruleError::NotNeeded);
     let acknowledged = append(&cluster).await;
     let voters = cluster.voters().await;
@@ -172,4 +192,87 @@ async fn five_lost_voters_need_an_operator() {
     cluster.robust().await;
     assert!(append(&cluster).await > acknowledged);
     assert!(eventually(async || cluster.peer(lost[0]).count().await.ok()).await.1 >= 2);
+}
+
+/// What the clients have been told so far.
+#[derive(Default)]
+struct Told {
+    peers: Vec<common::Peer>,
+    snapshot: layout::Snapshot,
+    acknowledged: u64,
+    attempted: u64,
+}
+
+async fn client(told: Arc<Mutex<Told>>, table: layout::TableId, mut turn: usize) {
+    loop {
+        turn += 1;
+        let (peer, before, rows_before) = {
+            let told = &mut *told.lock();
+            told.attempted += 1;
+            (told.peers[turn % told.peers.len()].clone(), told.snapshot, told.acknowledged)
+        };
+        let hung_up = Duration::from_millis(300);
+        let (read, written) =
+            tokio::join!(timeout(hung_up, peer.count()), timeout(hung_up, peer.append(table)));
+        {
+            let told = &mut *told.lock();
+            if let Ok(Ok((snapshot, rows))) = read {
+                assert!(snapshot >= before, "read {snapshot} after {before} was given out");
+                assert!(
+                    (rows_before..=told.attempted).contains(&rows),
+                    "{rows} rows after {rows_before} commits"
+                );
+                told.snapshot = told.snapshot.max(snapshot);
+            }
+            if let Ok(Ok(snapshot)) = written {
+                assert!(snapshot > before, "committed at {snapshot} after {before} was given out");
+                (told.snapshot, told.acknowledged) = (told.snapshot.max(snapshot), told.acknowledged + 1);
+            }
+        }
+        sleep(Duration::from_millis(5)).await;
+    }
+}
+
+/// `CATALOG_ROUNDS=100 CATALOG_SEED=7` makes a longer and another run. Voters are replaced all the while.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clients_are_never_misled_under_random_faults() {
+    let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse::<u64>().unwrap());
+    let mut draw = setting("CATALOG_SEED", 1);
+    let mut below = |limit: u64| {
+        draw = xxhash_rust::xxh3::xxh3_64(&draw.to_le_bytes());
+        draw % limit
+    };
+    let mut cluster = Cluster::start(PEERS, Settings { voter_grace_ms: 600, ..Settings::default() }).await;
+    let everyone = |cluster: &Cluster| (0..PEERS).map(|id| cluster.peer(id)).collect();
+    let told = Arc::new(Mutex::new(Told { peers: everyone(&cluster), ..Told::default() }));
+    let clients: Vec<_> =
+        (0..16).map(|turn| tokio::spawn(client(told.clone(), cluster.table, turn))).collect();
+    for _ in 0..setting("CATALOG_ROUNDS", 5) {
+        let mut victims = cluster.voters().await;
+        victims.drain(..below(2) as usize);
+        victims.truncate(1 + below(4) as usize);
+        let (old, disks) = (victims.iter().flat_map(|&id| files(&cluster, id)).collect::<Vec<_>>(), below(3));
+        if below(2) == 0 {
+            cluster.freeze(victims.clone());
+        }
+        sleep(Duration::from_millis(below(3000))).await;
+        cluster.thaw();
+        let killed = if below(2) == 0 { victims.clone() } else { (0..PEERS).collect() };
+        cluster.kill(killed.clone());
+        match disks {
+            0 => wipe(&cluster, &victims),
+            1 => old.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap()),
+            _ => {}
+        }
+        sleep(Duration::from_millis(below(1500))).await;
+        cluster.launch(killed);
+        told.lock().peers = everyone(&cluster);
+        cluster.robust().await;
+    }
+    for client in clients {
+        client.abort();
+        assert!(client.await.unwrap_err().is_cancelled());
+    }
+    let acknowledged = told.lock().acknowledged;
+    assert!(acknowledged > 0 && rows(&cluster).await >= acknowledged);
 }

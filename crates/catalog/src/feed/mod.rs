@@ -23,12 +23,12 @@ pub(crate) use self::history::{History, Update};
 use self::pull::Pull;
 use crate::change::{Change, CommonChange};
 use crate::join::Place;
-use crate::node::{Node, RETRY, within};
+use crate::node::{Backoff, Node, within};
 use crate::view::Common;
 use crate::{CellId, PeerInfo, View};
 
 /// How long an upstream holds a call when nothing happens.
-pub(crate) const LONG_POLL: Duration = Duration::from_secs(3);
+const LONG_POLL: Duration = Duration::from_secs(3);
 /// Up to this many peers all follow the voters, which saves a hop.
 const SMALL_CLUSTER: usize = 64;
 const FEEDERS: usize = 3;
@@ -136,18 +136,20 @@ impl Node {
 
     async fn follow(self: Arc<Self>) {
         let cell = self.feed.cell().await;
+        let mut pause = Backoff::up_to(LONG_POLL);
         let mut failed: Vec<(PeerId, Instant)> = Vec::new();
         loop {
             failed.retain(|(_, when)| when.elapsed() < 3 * LONG_POLL);
             let untried = |peer: &PeerId| failed.iter().all(|(other, _)| other != peer);
             let Some(upstream) = self.upstreams().into_iter().find(untried) else {
                 self.look_for_voters().await;
-                sleep(4 * RETRY).await;
+                sleep(pause.next()).await;
                 failed.clear();
                 continue;
             };
             match self.poll(upstream, cell).await {
                 Some(update) => {
+                    pause = Backoff::up_to(LONG_POLL);
                     *self.feed.confirmed.lock() = Some(Instant::now());
                     self.feed.absorb(update, &self.net);
                 }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
@@ -140,12 +140,15 @@ impl Node {
 
     pub async fn all_voters_ready(&self) -> bool {
         const LIMIT: Duration = Duration::from_secs(1);
-        let Some(roster) = self.roster() else { return false };
-        let ask = |&voter| self.call(voter, Exchange { roster: roster.index, at_least: None });
-        roster.voters.len() == VOTERS
-            && roster.voters.iter().all(|&voter| self.is_healthy(voter))
-            && timeout(LIMIT, join_all(roster.voters.iter().map(ask)))
-                .await
-                .is_ok_and(|marks| marks.iter().all(Option::is_some))
+        let Some(roster) = self.roster().filter(|roster| roster.voters.len() == VOTERS) else { return false };
+        let index = roster.index;
+        let ask = |&voter| async move {
+            tokio::select! {
+                biased;
+                mark = self.call(voter, Exchange { roster: index, at_least: None }) => mark.ok_or(()),
+                () = self.stays_stalled(voter) => Err(()),
+            }
+        };
+        matches!(timeout(LIMIT, try_join_all(roster.voters.iter().map(ask))).await, Ok(Ok(_)))
     }
 }

@@ -132,13 +132,19 @@ impl Request for Fetch {
 pub(super) struct Parcels(Mutex<BTreeMap<PeerId, (u64, Bytes)>>);
 
 impl Node {
+    /// From disk unless Raft is running. What a survey is told then follows what was found there.
     pub(super) async fn own_image(&self) -> io::Result<Option<Image>> {
-        if let Some(voter) = self.voter() {
-            return Ok(Some(voter.image()));
-        }
+        let mut seat = self.seat.voter.subscribe();
+        // A voter that is starting takes the files and never gives them back.
+        let _not_rewritten = tokio::select! {
+            biased;
+            Ok(voter) = seat.wait_for(Option::is_some) => return Ok(voter.as_ref().map(|voter| voter.image())),
+            files = self.seat.files.lock() => files,
+        };
         let disk = self.host.disk().clone();
-        let _not_rewritten = self.seat.files.lock().await;
-        self.host.blocking(move || Image::load(&*disk)).await
+        let image = self.host.blocking(move || Image::load(&*disk)).await;
+        *self.seat.stored.lock() = image.as_ref().ok().and_then(|image| image.as_ref().map(Image::ledger));
+        image
     }
 
     pub(super) async fn answer_fetch(self: Arc<Self>, from: PeerId, fetch: Fetch) -> Option<(Bytes, bool)> {

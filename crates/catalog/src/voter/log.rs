@@ -152,11 +152,22 @@ impl Log {
         self.contents.lock().written
     }
 
-    async fn write(&self, records: Vec<Record>, afresh: bool, done: IOFlushed<Types>) -> io::Result<()> {
-        self.writes
-            .send(Write { records, afresh, done })
-            .await
-            .map_err(|_| io::Error::other("the log is closed"))
+    /// Writes the file anew from memory.
+    pub async fn rewrite(&self) -> io::Result<()> {
+        self.write(true, IOFlushed::noop(), |contents| contents.records()).await
+    }
+
+    /// Changes the contents and queues the records in one step, so that the file has the order of memory.
+    async fn write(
+        &self,
+        afresh: bool,
+        done: IOFlushed<Types>,
+        change: impl FnOnce(&mut Contents) -> Vec<Record>,
+    ) -> io::Result<()> {
+        let place = self.writes.reserve().await.map_err(|_| io::Error::other("the log is closed"))?;
+        let mut contents = self.contents.lock();
+        place.send(Write { records: change(&mut contents), afresh, done });
+        Ok(())
     }
 }
 
@@ -236,9 +247,12 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.contents.lock().vote = *vote;
         let (done, saved) = Types::oneshot();
-        self.write(vec![Record::Vote(*vote)], false, IOFlushed::signal(done)).await?;
+        let change = |contents: &mut Contents| {
+            contents.vote = *vote;
+            vec![Record::Vote(*vote)]
+        };
+        self.write(false, IOFlushed::signal(done), change).await?;
         saved.await.map_err(io::Error::other)?
     }
 
@@ -246,31 +260,29 @@ impl RaftLogStorage<Types> for Log {
     where
         I: IntoIterator<Item = Entry> + Send,
     {
-        let entries = entries.into_iter().inspect(|entry| self.contents.lock().push(entry.clone()));
-        let records = entries.map(Record::Entry).collect();
-        self.write(records, false, done).await
+        let change = |contents: &mut Contents| {
+            entries.into_iter().inspect(|entry| contents.push(entry.clone())).map(Record::Entry).collect()
+        };
+        self.write(false, done, change).await
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
         let first = last.map_or(0, |last| last.index + 1);
-        {
-            let mut contents = self.contents.lock();
-            let kept = contents.below(first);
-            contents.entries.truncate(kept);
+        let change = |contents: &mut Contents| {
+            contents.entries.truncate(contents.below(first));
             contents.memberships.retain(|&index| index < first);
-        }
-        self.write(vec![Record::Truncate(first)], false, IOFlushed::noop()).await
+            vec![Record::Truncate(first)]
+        };
+        self.write(false, IOFlushed::noop(), change).await
     }
 
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
-        let records = {
-            let mut contents = self.contents.lock();
-            let gone = contents.below(last.index + 1);
-            contents.entries.drain(..gone);
+        let change = |contents: &mut Contents| {
+            contents.entries.drain(..contents.below(last.index + 1));
             contents.memberships.retain(|&index| index > last.index);
             contents.purged = last;
             contents.records()
         };
-        self.write(records, true, IOFlushed::noop()).await
+        self.write(true, IOFlushed::noop(), change).await
     }
 }

@@ -52,8 +52,6 @@ type Raft = openraft::Raft<Types, Machine>;
 const HEARTBEAT_MS: u64 = 200;
 /// openraft waits for a lease and then for a timeout, so an election starts after twice this much silence.
 const ELECTION_MS: std::ops::Range<u64> = 550..850;
-/// The least time between entries in a cluster of one cell. Each entry reaches every peer.
-const PACE: Duration = Duration::from_millis(5);
 const ENTRIES_IN_FLIGHT: usize = 8;
 const WRITE_LIMIT: Duration = Duration::from_secs(2);
 
@@ -127,6 +125,7 @@ impl Voter {
         });
         voter.spawn(voter.clone().batch(node.clone(), waiting));
         voter.spawn(voter.clone().tend(node.clone()));
+        voter.spawn(voter.clone().keep_files_fresh());
         let ending = voter.clone();
         tokio::spawn(async move {
             ending.stop.cancelled().await;
@@ -199,9 +198,10 @@ impl Voter {
                 voter.commit(&node, batch).await;
                 drop(turn);
             });
-            if !full {
-                let cells = self.replica.read(|state| state.common.cells.len());
-                tokio::time::sleep(PACE * cells.isqrt().max(1) as u32).await;
+            let pace =
+                self.replica.read(|it| it.settings.pace_ms * it.common.cells.len().isqrt().max(1) as u64);
+            if !full && pace > 0 {
+                tokio::time::sleep(Duration::from_millis(pace)).await;
             }
         }
     }

@@ -86,14 +86,23 @@ impl Machine {
     }
 
     async fn save(&self, checkpoint: Checkpoint) -> io::Result<()> {
-        let mut saved = self.saved.lock().await;
-        if checkpoint.last > saved.last {
-            let (disk, copy) = (self.node.host.disk().clone(), checkpoint.clone());
-            let bytes = self.node.host.blocking(move || copy.save(&*disk)).await?;
-            self.replica.saved_bytes.store(bytes, Relaxed);
-            *saved = checkpoint;
-        }
-        Ok(())
+        let mut saved = self.saved.clone().lock_owned().await;
+        let (disk, replica) = (self.node.host.disk().clone(), self.replica.clone());
+        // The lock goes with the work, which runs to its end even if the voter is stopped meanwhile.
+        let save = move || {
+            if checkpoint.last >= saved.last {
+                replica.saved_bytes.store(checkpoint.save(&*disk)?, Relaxed);
+                *saved = checkpoint;
+            }
+            Ok(())
+        };
+        self.node.host.blocking(save).await
+    }
+
+    /// Writes the checkpoint's file anew from memory.
+    pub(super) async fn rewrite(&self) -> io::Result<()> {
+        let saved = self.saved.lock().await.clone();
+        self.save(saved).await
     }
 
     /// Waits until no checkpoint is being written.

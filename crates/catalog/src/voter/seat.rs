@@ -17,7 +17,7 @@ use super::image::{Checkpoint, Image, Parcels};
 use super::rejoin::Permit;
 use super::survey::{Ledger, Survey};
 use super::{LogId, Voter, transport};
-use crate::node::{Node, RETRY};
+use crate::node::{Backoff, Node, RETRY};
 use crate::roster::ClusterId;
 use crate::state::State;
 use crate::{Settings, VOTERS};
@@ -50,7 +50,6 @@ impl Node {
     pub async fn start_seat(self: &Arc<Self>, orders: mpsc::Receiver<Image>) -> io::Result<()> {
         if let Some(image) = self.own_image().await? {
             self.hear(image.checkpoint.roster());
-            *self.seat.stored.lock() = Some(image.ledger());
         }
         let node = self.clone();
         self.net.serve(move |_, Survey| std::future::ready(node.standing()));
@@ -140,11 +139,12 @@ impl Node {
     }
 
     async fn await_permit(&self) -> Permit {
-        let (mut rosters, mut warned, mut pause) = (self.roster.subscribe(), Instant::now(), RETRY / 2);
+        let (mut rosters, mut warned, mut pause) =
+            (self.roster.subscribe(), Instant::now(), Backoff::up_to(4 * RETRY));
         loop {
             while !self.is_member() {
                 let _ = rosters.changed().await;
-                (warned, pause) = (Instant::now(), RETRY / 2);
+                (warned, pause) = (Instant::now(), Backoff::up_to(4 * RETRY));
             }
             match self.rejoin().await {
                 Ok(Some(permit)) => return permit,
@@ -157,8 +157,7 @@ impl Node {
                 }
                 Err(_) => self.look_for_voters().await,
             }
-            sleep(pause).await;
-            pause = (pause * 3 / 2).min(4 * RETRY);
+            sleep(pause.next()).await;
         }
     }
 

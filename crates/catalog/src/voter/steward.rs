@@ -119,6 +119,7 @@ impl Situation<'_> {
 /// What a leader remembers between ticks.
 #[derive(Default)]
 struct Term {
+    begun: bool,
     /// Since when each member has been expected to answer.
     expected: BTreeMap<PeerId, Instant>,
     /// How many peers wait for a cell, since when any have, and since when that many.
@@ -141,8 +142,21 @@ impl Voter {
                 term = Term::default();
                 continue;
             }
+            if !std::mem::replace(&mut term.begun, true) {
+                tracing::info!("leading the catalog");
+            }
             self.place_newcomers(&mut term).await;
             let _ = within(CHANGE_LIMIT, self.mend_voters(&node, &mut term)).await;
+        }
+    }
+
+    /// Nothing reads a running voter's files, so damage would go unseen until a blackout needed them.
+    pub(super) async fn keep_files_fresh(self: Arc<Self>) {
+        loop {
+            sleep(Duration::from_millis(self.replica.read(|state| state.settings.rewrite_ms))).await;
+            if let Err(error) = self.machine.rewrite().await.and(self.log.rewrite().await) {
+                tracing::warn!(%error, "cannot rewrite the catalog's files");
+            }
         }
     }
 
@@ -185,6 +199,13 @@ impl Voter {
         let (common, settings) = self.replica.read(|state| (state.common.clone(), state.settings));
         if common.peers.is_empty() {
             return None;
+        }
+        let moved = metrics.membership_config.nodes().find_map(|(&id, member)| {
+            let peer = common.peers.get(&PeerId(id)).filter(|peer| peer.address != member.addr)?;
+            Some(ChangeMembers::SetNodes([(id, BasicNode::new(&peer.address))].into()))
+        });
+        if let Some(change) = moved {
+            return self.raft.change_membership(change, false).await.ok().map(drop);
         }
         let grace = Duration::from_millis(settings.voter_grace_ms);
         let situation = Situation {

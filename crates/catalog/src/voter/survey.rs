@@ -142,7 +142,7 @@ impl Node {
     }
 
     /// Resolves once `peer` is frozen rather than slow, for calls that are costly to start again.
-    pub(super) async fn stays_stalled(&self, peer: PeerId) {
+    pub async fn stays_stalled(&self, peer: PeerId) {
         loop {
             self.net.stalled(peer).await;
             sleep(STALL_GRACE).await;

@@ -76,8 +76,7 @@ impl Line {
 impl RaftNetworkFactory<Types> for Transport {
     type Network = Line;
 
-    async fn new_client(&mut self, target: u32, member: &BasicNode) -> Line {
-        self.0.net.learn(PeerId(target), &member.addr);
+    async fn new_client(&mut self, target: u32, _: &BasicNode) -> Line {
         Line { node: self.0.clone(), to: PeerId(target) }
     }
 }

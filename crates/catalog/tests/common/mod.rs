@@ -24,12 +24,15 @@ pub struct Peer {
 }
 
 impl Peer {
-    /// Runs on the peer's own thread, as its clients' requests would.
-    pub async fn run<T: Send + 'static, F>(&self, work: impl FnOnce(Catalog) -> F) -> T
+    /// Runs on the peer's own thread, as its clients' requests would. If the peer dies, the result is in doubt.
+    pub async fn run<T: Send + 'static, F>(&self, work: impl FnOnce(Catalog) -> F) -> Result<T, CatalogError>
     where
-        F: Future<Output = T> + Send + 'static,
+        F: Future<Output = Result<T, CatalogError>> + Send + 'static,
     {
-        self.runtime.spawn(work(self.catalog.clone())).await.expect("the peer is alive")
+        match self.runtime.spawn(work(self.catalog.clone())).await {
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            result => result.unwrap_or(Err(CatalogError::NoQuorum)),
+        }
     }
 
     pub async fn propose(&self, command: Command) -> Result<(Snapshot, Outcome), CatalogError> {
@@ -40,7 +43,7 @@ impl Peer {
     pub async fn append(&self, table: TableId) -> Result<Snapshot, CatalogError> {
         static APPENDS: AtomicU64 = AtomicU64::new(1);
         let view = self.catalog.view();
-        let group = view.groups().next().expect("a placed peer's cell has a group").id;
+        let group = view.groups().next().ok_or(CatalogError::Overloaded)?.id;
         let summary = Summary { rows: 1, lines: 1, time: None, untimed: true, hourly: true };
         let append = AppendId(APPENDS.fetch_add(1, Relaxed));
         let commit = Commit { table, group, append, born: view.snapshot(), summary, producer: None };
@@ -180,8 +183,8 @@ impl Cluster {
     }
 
     pub async fn robust(&self) {
-        let robust = async || self.bystander().run(|catalog| async move { catalog.robust().await }).await;
-        eventually(async || robust().await.then_some(())).await;
+        let robust = async || self.bystander().run(|catalog| async move { Ok(catalog.robust().await) }).await;
+        eventually(async || (robust().await == Ok(true)).then_some(())).await;
     }
 }
 
