@@ -1,15 +1,17 @@
-//! Tests of a string column against constants, made on its tags so that no string is printed.
+//! Tests of one column against constants, made on its words or tags. No string is printed, and a long
+//! list is made into a set only once.
 
 use arrow::array::BooleanArray;
 use arrow::buffer::BooleanBuffer;
+use hashbrown::HashSet;
 use layout::{ColumnId, Dictionary, Table, TextKey, Values};
 
 use crate::expr::Subnet;
 use crate::text::{FIRST_IPV4, stored};
 use crate::words::indices;
-use crate::{Batch, Comparison, Error, Expr, Input, Node, Op, Result};
+use crate::{Batch, Comparison, Error, Expr, Input, Node, Op, Result, ValueType};
 
-/// Each constant costs a pass over the tags.
+/// In a list this short, each constant gets a vectorised pass over the rows.
 const MOST_CONSTANTS: usize = 4;
 
 pub(crate) struct Probe {
@@ -21,6 +23,8 @@ pub(crate) struct Probe {
 
 enum Test {
     OneOf(Vec<String>),
+    Texts { addresses: HashSet<i64>, others: HashSet<Box<[u8]>>, ipv6: HashSet<[u8; 16]> },
+    Words(HashSet<i64>),
     Within(Subnet),
 }
 
@@ -43,8 +47,13 @@ impl Probe {
     }
 
     pub fn test(&self, batch: &Batch, table: &Table) -> Result<BooleanArray> {
-        let Input::Values(Values::Texts(texts)) = batch.input(self.column)? else {
-            return Err(Error::Mismatch);
+        let texts = match (batch.input(self.column)?, &self.test) {
+            (Input::Values(Values::Texts(texts)), _) => texts,
+            (Input::Values(Values::Words { values, nulls }), Test::Words(words)) => {
+                let found = BooleanBuffer::collect_bool(values.len(), |row| words.contains(&values[row]));
+                return Ok(BooleanArray::new(found, nulls.clone()));
+            }
+            _ => return Err(Error::Mismatch),
         };
         let (tags, labels) = (texts.tags(), table.labels.of(self.column));
         let mut found = vec![0; tags.len().div_ceil(64)];
@@ -61,6 +70,23 @@ impl Probe {
                             found[row / 64] |= u64::from(stored(texts, row) == wanted) << (row % 64);
                         }
                     }
+                }
+            }
+            Test::Words(_) => return Err(Error::Mismatch),
+            Test::Texts { addresses, others, ipv6 } => {
+                let text =
+                    |tag: u32| tag.checked_sub(1).and_then(|label| labels.text(label)).unwrap_or_default();
+                let known: Vec<bool> =
+                    (0..=labels.len() as u32).map(|tag| others.contains(text(tag).as_bytes())).collect();
+                for row in 0..tags.len() {
+                    let is_listed = match stored(texts, row) {
+                        TextKey::Tag(tag) => {
+                            known.get(tag as usize).copied().unwrap_or_else(|| addresses.contains(&tag))
+                        }
+                        TextKey::Ipv6(octets) => ipv6.contains(&octets),
+                        TextKey::Opaque(bytes) => others.contains(bytes),
+                    };
+                    found[row / 64] |= u64::from(is_listed) << (row % 64);
                 }
             }
             Test::Within(subnet) => {
@@ -94,12 +120,37 @@ impl Test {
         let (Node::Apply(op, _), [subject, constants @ ..]) = (&expr.node, expr.operands()) else {
             return None;
         };
-        let column = subject.as_column()?;
+        let source = subject.unwidened();
+        let column = source.as_column()?;
+        // A time column may come as runs.
+        if *op == Op::In
+            && constants.len() > MOST_CONSTANTS
+            && source.ty.is_integer_like()
+            && source.ty != ValueType::Timestamp
+            && source.ty.scale() == subject.ty.scale()
+        {
+            let numbers: Vec<i128> = constants.iter().map(Expr::as_number).collect::<Option<_>>()?;
+            return Some((
+                column,
+                Self::Words(numbers.into_iter().filter_map(|number| number.try_into().ok()).collect()),
+            ));
+        }
         let constants: Vec<_> =
             constants.iter().map(|each| each.as_text().map(str::to_owned)).collect::<Option<_>>()?;
         let test = match op {
             Op::Compare(Comparison::Equal) | Op::In if (1..=MOST_CONSTANTS).contains(&constants.len()) => {
                 Self::OneOf(constants)
+            }
+            Op::In if subject.ty == ValueType::Varchar => {
+                let (mut addresses, mut others, mut ipv6) = (HashSet::new(), HashSet::new(), HashSet::new());
+                for constant in &constants {
+                    match TextKey::of(constant, &Dictionary::default()) {
+                        TextKey::Tag(tag @ 1..) => addresses.insert(tag),
+                        TextKey::Ipv6(octets) => ipv6.insert(octets),
+                        _ => others.insert(constant.as_bytes().into()),
+                    };
+                }
+                Self::Texts { addresses, others, ipv6 }
             }
             Op::Call(name) if name == Subnet::FUNCTION => Self::Within(constants.first()?.parse().ok()?),
             _ => return None,

@@ -22,19 +22,20 @@ struct Entry {
     name: Digest,
     until: Instant,
     bytes: usize,
-    partial: Partial,
+    partial: Arc<Partial>,
 }
 
 impl Kept {
-    pub fn take(&self, name: Digest) -> Option<Partial> {
-        let mut entries = self.0.lock();
-        let place = entries.iter().position(|entry| entry.name == name)?;
-        entries.remove(place).map(|entry| entry.partial)
+    /// Several rounds of a query may be in flight at once, so they share it.
+    pub fn get(&self, name: Digest) -> Option<Arc<Partial>> {
+        self.0.lock().iter().find(|entry| entry.name == name).map(|entry| entry.partial.clone())
     }
 
-    pub fn put(&self, name: Digest, partial: Partial) {
+    /// Keeps it, or keeps it longer.
+    pub fn put(&self, name: Digest, partial: Arc<Partial>) {
         let until = Instant::now() + LIFETIME;
         let mut entries = self.0.lock();
+        entries.retain(|entry| entry.name != name);
         entries.push_back(Entry { name, until, bytes: partial.bytes(), partial });
         while entries.iter().map(|entry| entry.bytes).sum::<usize>() > BUDGET {
             entries.pop_front();

@@ -40,12 +40,12 @@ impl Request for Task {
 impl Task {
     pub async fn run(self, node: &Node, relay: PeerId) -> <Self as Request>::Reply {
         let name = self.name();
-        let Done { value: partial, effort } = match node.kept.take(name) {
+        let Done { value: partial, effort } = match node.kept.get(name) {
             Some(partial) => Done { value: partial, effort: Effort::default() },
             None => {
                 let table = node.table(&self.portion.share.scan, relay).await?;
                 let lead = Lead { node, task: &self, table, effort: Mutex::default() };
-                let value = lead.partial().await?;
+                let value = Arc::new(lead.partial().await?);
                 Done { value, effort: lead.effort.into_inner() }
             }
         };

@@ -24,6 +24,13 @@ use crate::{Error, Result};
 /// A longer `IN` list is searched, not compared item by item.
 const SHORT_LIST: usize = 16;
 
+/// The most that the strings computed for one batch may take.
+const MOST_TEXT_BYTES: usize = 48 << 20;
+
+pub(super) fn check_size(text_bytes: usize) -> Result<()> {
+    if text_bytes > MOST_TEXT_BYTES { Err(Error::TooLarge) } else { Ok(()) }
+}
+
 /// An array with a value for each row, or with one value that stands for all of them.
 #[derive(Clone)]
 pub(super) struct Value {
@@ -48,9 +55,16 @@ impl Value {
 
     pub fn spread(&self, rows: usize) -> Result<ArrayRef> {
         if self.constant && rows != 1 {
+            check_size(self.text_bytes(rows))?;
             return Ok(take(&self.array, &UInt32Array::from(vec![0; rows]), None)?);
         }
         Ok(self.array.clone())
+    }
+
+    /// The length of all its strings, if it is of strings.
+    pub fn text_bytes(&self, rows: usize) -> usize {
+        let bytes = self.array.as_string_opt::<i32>().map_or(0, |texts| texts.offsets().lengths().sum());
+        bytes * if self.constant { rows } else { 1 }
     }
 
     fn truths(&self, rows: usize) -> Result<BooleanArray> {
@@ -73,7 +87,12 @@ impl Source {
     pub fn decode(self) -> Result<ArrayRef> {
         match self {
             Self::Plain(array) => Ok(array),
-            Self::Coded { codes, dictionary } => gather(&dictionary, &codes),
+            Self::Coded { codes, dictionary } => {
+                if let Some(texts) = dictionary.as_string_opt::<i32>() {
+                    check_size(codes.values().iter().map(|&code| texts.value(code as usize).len()).sum())?;
+                }
+                gather(&dictionary, &codes)
+            }
         }
     }
 }
@@ -270,11 +289,15 @@ fn apply(ty: ValueType, op: &Op, operands: &[Expr], values: &[Value], rows: usiz
         (Op::In, [subject, list @ ..]) => Arc::new(is_in(subject, list, rows)?),
         (Op::Like { ignore_case: false }, [text, pattern]) => Arc::new(comparison::like(text, pattern)?),
         (Op::Like { ignore_case: true }, [text, pattern]) => Arc::new(comparison::ilike(text, pattern)?),
+        (Op::Matches { ignore_case }, [text, _]) if let Some(pattern) = operands[1].as_text() => {
+            Arc::new(regexp::regexp_is_match_scalar(&strings(text)?, pattern, ignore_case.then_some("i"))?)
+        }
         (Op::Matches { ignore_case }, [text, pattern]) => {
             let flags = ignore_case.then(|| StringArray::from(vec!["i"; rows]));
             Arc::new(regexp::regexp_is_match(&strings(text)?, &strings(pattern)?, flags.as_ref())?)
         }
         (Op::Concat, [left, right]) => {
+            check_size(left.text_bytes(rows) + right.text_bytes(rows))?;
             Arc::new(concat_elements::concat_elements_utf8(&strings(left)?, &strings(right)?)?)
         }
         (Op::Floor { width, origin }, [time]) => arithmetic::floor(&time.array, *width, *origin)?,

@@ -10,7 +10,7 @@ use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
 use datafusion::logical_expr::{ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF};
 
 use super::div::Div;
-use super::evaluate::Value;
+use super::evaluate::{Value, check_size};
 use super::subnet::InSubnet;
 use super::width_bucket::WidthBucket;
 use super::{Expr, ValueType, cast};
@@ -46,6 +46,9 @@ pub(super) fn call(
 ) -> Result<ArrayRef> {
     let function = find(name)?;
     check_domain(name, values)?;
+    if ty == ValueType::Varchar {
+        check_size(most_bytes(name, values, rows))?;
+    }
     check_growth(name, values, rows)?;
     // Our types are fewer than those the planner coerced to, so the signature is consulted again.
     let ours: Vec<FieldRef> =
@@ -122,4 +125,26 @@ fn check_domain(name: &str, values: &[Value]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// About the longest that a function's strings can be, known before they are made.
+fn most_bytes(name: &str, values: &[Value], rows: usize) -> usize {
+    let number = |value: &Value| {
+        let most = value.array.as_primitive_opt::<Int64Type>().and_then(arrow::compute::max);
+        most.unwrap_or(0).max(0) as usize
+    };
+    let longest =
+        |value: &Value| value.array.as_string_opt::<i32>().and_then(|texts| texts.offsets().lengths().max());
+    match (name, values) {
+        ("repeat", [text, times]) => text.text_bytes(rows).saturating_mul(number(times)),
+        ("lpad" | "rpad", [_, length, ..]) => rows.saturating_mul(number(length)),
+        ("replace" | "regexp_replace", [text, from, to, ..]) => {
+            let shortest = if name == "replace" && from.constant { longest(from).unwrap_or(0) } else { 0 };
+            text.text_bytes(rows).saturating_mul(longest(to).unwrap_or(0).div_ceil(shortest.max(1)).max(1))
+        }
+        ("concat_ws", [separator, others @ ..]) => {
+            others.iter().map(|value| separator.text_bytes(rows) + value.text_bytes(rows)).sum()
+        }
+        _ => values.iter().map(|value| value.text_bytes(rows)).sum(),
+    }
 }

@@ -74,6 +74,8 @@ in_subnet('10.2.0.0', '10.0.0.0/15')           => false
 in_subnet('::1', '0.0.0.0/0')                  => false
 in_subnet('2001:DB8::1', '2001:db8::/32')      => true
 in_subnet('10.0.0.1', '10.0.0.0/33')           => invalid
+repeat('ab', n)                                => too large
+length(lpad('', 3) || repeat('ab', 2))         => 7
 'Z' < 'a' AND 'abc' ~ '^a.c$' AND 'É' ILIKE 'é' => true
 ";
 
@@ -94,6 +96,7 @@ fn expressions_follow_postgresql() {
                 }
             }
             Err(Error::DivisionByZero) => "division by zero".into(),
+            Err(Error::TooLarge) => "too large".into(),
             Err(Error::Overflow) => "overflow".into(),
             Err(Error::Invalid(_)) => "invalid".into(),
             Err(other) => other.to_string(),

@@ -31,7 +31,9 @@ const OTHERS: [&str; 9] = [
     "substr(name, 1, 4) || CAST(small % 3 AS VARCHAR)",
 ];
 
-const TESTS: [&str; 14] = [
+const TESTS: [&str; 16] = [
+    "small NOT IN (-2, 0, 3, 5, 8, 13, 99999999999999999999)",
+    "name IN ('', 'south', '10.1.0.1', '2001:db8::2', '2001:DB8:0::3', 'free text 0')",
     "flag",
     "small > 1",
     "small BETWEEN -1 AND 20.5",
