@@ -4,6 +4,7 @@ use std::io::ErrorKind;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
+use host::Priority;
 use layout::{ColumnId, Digest, Directory, Lane, Part, Slot, StripeId, StripeName, Symbols, WIDTH};
 use pack::Packed;
 use parking_lot::Mutex;
@@ -12,7 +13,7 @@ use crate::index::{Generation, Held};
 use crate::open::{Extent, Joined, Open};
 use crate::sealed::{Sealed, SealedFile};
 use crate::whole::check_of;
-use crate::{FragmentError, Manifest, Shared, Whole, publish};
+use crate::{FragmentError, Manifest, Shared, Store, Whole, publish};
 
 type Result<T> = std::result::Result<T, FragmentError>;
 
@@ -113,7 +114,15 @@ impl Fragment {
     pub fn whole(&self) -> Result<Whole> {
         let manifest = self.manifest()?;
         let lanes = match &self.source {
-            Source::Open(open, kept) => self.joined(open, kept, |joined| joined.compressed(self.zones()))?,
+            Source::Open(open, kept) => {
+                // One lane at a time, so that queries are not kept waiting for them all.
+                let lanes = self.joined(open, kept, |joined| joined.lanes())?.into_iter();
+                lanes
+                    .map(|lane| {
+                        self.joined(open, kept, |joined| (lane, joined.compressed(lane, self.zones())))
+                    })
+                    .collect::<Result<_>>()?
+            }
             Source::Sealed(sealed) => self.shared.read(sealed, SealedFile::lanes)?,
         };
         Ok(Whole { manifest, slot: self.slot(), directory: Arc::unwrap_or_clone(self.directory()?), lanes })
@@ -145,6 +154,26 @@ impl Fragment {
             }
         }
         Ok(read(&mut joined))
+    }
+}
+
+impl Store {
+    /// Joins new pieces ahead of the queries that would wait for it. Sealing has to do it anyway.
+    pub async fn warm(&self) {
+        const WORTH_IT: usize = 64;
+        let due = |open: &Open| {
+            let warmed = open.warmed.load(Ordering::Relaxed);
+            // One that has been pushed out of the cache would only push out another.
+            open.appends() >= warmed + WORTH_IT
+                && (warmed == 0 || self.0.caches.joined.get(open.generation).is_some())
+        };
+        let stripes: Vec<_> = self.0.index.lock().open().cloned().collect();
+        for open in stripes.into_iter().filter(|open| due(open)) {
+            open.warmed.store(open.appends(), Ordering::Relaxed);
+            if let Ok(fragment) = self.fragment(&open.name()) {
+                self.0.host.compute(Priority::Background, move || drop(fragment.directory())).await;
+            }
+        }
     }
 }
 

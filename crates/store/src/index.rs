@@ -90,15 +90,13 @@ impl Index {
         }
     }
 
+    pub fn open(&self) -> impl Iterator<Item = &Arc<Open>> {
+        self.stripes.values().filter_map(|held| if let Held::Open(open) = held { Some(open) } else { None })
+    }
+
     /// Every record that the log must keep.
     pub fn records(&self) -> Vec<Arc<Record>> {
-        let mut records: Vec<_> = self.staged.values().cloned().collect();
-        for held in self.stripes.values() {
-            if let Held::Open(open) = held {
-                records.extend(open.records());
-            }
-        }
-        records
+        self.staged.values().cloned().chain(self.open().flat_map(|open| open.records())).collect()
     }
 
     pub fn usage(&self) -> Usage {

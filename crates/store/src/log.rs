@@ -17,7 +17,7 @@ use crate::{Staged, StoreError};
 
 const DIR: &str = "log";
 const SEGMENT_BYTES: u64 = 8 << 20;
-/// No new segment is begun below this, so that sealing and the catalog still have room.
+/// Below this no segment is begun and no fragment is taken in, so that sealing and the catalog still have room.
 const RESERVE_BYTES: u64 = 64 << 20;
 
 /// A piece in the log, and what must be known of it without reading it.
@@ -76,6 +76,10 @@ fn path(segment: u64) -> String {
     format!("{DIR}/{segment:016x}")
 }
 
+pub fn check_room(disk: &dyn Disk) -> Result<(), StoreError> {
+    if disk.free_bytes()? < RESERVE_BYTES { Err(StoreError::Full) } else { Ok(()) }
+}
+
 impl Log {
     pub fn recover(disk: Arc<dyn Disk>, mut found: impl FnMut(Arc<Record>)) -> Result<Log, StoreError> {
         let mut segments = BTreeMap::new();
@@ -128,9 +132,7 @@ impl Log {
     }
 
     fn begin_segment(&mut self) -> Result<(u64, Arc<dyn File>), StoreError> {
-        if self.disk.free_bytes()? < RESERVE_BYTES {
-            return Err(StoreError::Full);
-        }
+        check_room(&*self.disk)?;
         let segment = self.next;
         self.next += 1;
         self.segments.insert(segment, 0);

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use layout::{Digest, Directory, Entry, Lane, Part, Piece, Slot, Snapshot, StripeId, StripeName, WIDTH};
 use pack::Packed;
@@ -36,15 +37,23 @@ pub struct Open {
     pub slot: Slot,
     pub generation: Generation,
     members: Mutex<Vec<Member>>,
+    /// How many appends it had when it was last joined ahead of its readers.
+    pub warmed: AtomicUsize,
 }
 
 impl Open {
     pub fn new(id: StripeId, slot: Slot, generation: Generation) -> Open {
-        Open { id, slot, generation, members: Mutex::default() }
+        Open { id, slot, generation, members: Mutex::default(), warmed: 0.into() }
     }
 
     pub fn appends(&self) -> usize {
         self.members.lock().len()
+    }
+
+    pub fn name(&self) -> StripeName {
+        let members = self.members.lock();
+        let digest = members.last().map_or(Digest::EMPTY, |last| last.digest);
+        StripeName { id: self.id, appends: members.len() as u32, digest }
     }
 
     pub fn push(&self, entry: Entry, record: Arc<Record>) {
@@ -139,11 +148,15 @@ impl Joined {
         self.packed[&lane].clone()
     }
 
-    /// The lanes that are not all zeros, packed to be kept.
-    pub fn compressed(&mut self, zones: usize) -> Vec<(Lane, Packed)> {
+    /// Those that may not be all zeros.
+    pub fn lanes(&self) -> Vec<Lane> {
+        self.lanes.keys().copied().collect()
+    }
+
+    /// A lane, packed to be kept.
+    pub fn compressed(&mut self, lane: Lane, zones: usize) -> Packed {
         self.directory(zones);
-        let lanes = self.lanes.keys().map(|&lane| (lane, self.pack(lane, Packed::compress)));
-        lanes.filter(|(_, symbols)| !symbols.is_zero()).collect()
+        self.pack(lane, Packed::compress)
     }
 
     fn pack(&self, lane: Lane, pack: fn(&[i64]) -> Packed) -> Packed {

@@ -10,9 +10,11 @@ use std::sync::atomic::Ordering;
 
 use host::{Disk, Priority};
 use layout::{StripeId, StripeName};
+use pack::Packed;
 
 use crate::envelope::Unreadable;
 use crate::index::{Held, Index};
+use crate::log::check_room;
 use crate::sealed::{self, SealedFile};
 use crate::{FragmentError, Shared, Store, StoreError, Whole};
 
@@ -67,9 +69,23 @@ impl Store {
     }
 
     /// Publishes a copied or rebuilt fragment in place of whatever is here of its stripe.
-    pub async fn install(&self, whole: Whole) -> Result<(), StoreError> {
-        let stripe = whole.manifest.name.id;
-        let encode = move || whole.is_authentic().then(|| sealed::encode(&whole));
+    pub async fn install(&self, mut whole: Whole) -> Result<(), StoreError> {
+        let (stripe, disk) = (whole.manifest.name.id, self.0.host.disk().clone());
+        self.0
+            .host
+            .blocking(move || check_room(&*disk))
+            .await
+            .inspect_err(|error| self.note_trouble(error))?;
+        let encode = move || {
+            whole.is_authentic().then(|| {
+                // Rebuilt lanes were packed for speed.
+                whole
+                    .lanes
+                    .iter_mut()
+                    .for_each(|(_, symbols)| *symbols = Packed::compress(&symbols.to_vec()));
+                sealed::encode(&whole)
+            })
+        };
         let bytes = self.0.host.compute(Priority::Background, encode).await.ok_or(StoreError::WrongDigest)?;
         self.publish(stripe, bytes).await
     }
@@ -90,7 +106,11 @@ impl Store {
             shared.set(stripe, Some(Held::Sealed(Arc::new(file.describe(generation)))));
             Ok(())
         };
-        self.0.host.blocking(publish).await
+        self.0.host.blocking(publish).await.inspect_err(|error| self.note_trouble(error))
+    }
+
+    fn note_trouble(&self, error: &StoreError) {
+        self.0.queue.lock().trouble = Some(error.clone());
     }
 
     /// Whether a reader has named the stripe since this was last asked.

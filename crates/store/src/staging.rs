@@ -17,7 +17,7 @@ pub struct Queue {
     bytes: usize,
     writing: bool,
     /// Why the last write failed, if it did.
-    trouble: Option<StoreError>,
+    pub trouble: Option<StoreError>,
 }
 
 impl Store {

@@ -11,7 +11,7 @@ use catalog::View;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use layout::StripeId;
+use layout::{PARITY, StripeId};
 use tokio::time::{Instant, sleep_until};
 
 use super::chore::Chore;
@@ -56,8 +56,10 @@ impl Member {
     }
 
     pub async fn run(mut self) {
-        let (mut views, mut damage) = (self.peer.0.catalog.watch(), self.peer.0.store.damaged());
-        let (mut abandoned, mut tidying) = (Abandoned::default(), FuturesUnordered::new());
+        let store = self.peer.0.store.clone();
+        let (mut views, mut damage) = (self.peer.0.catalog.watch(), store.damaged());
+        let (mut tidying, mut warming) = (FuturesUnordered::new(), FuturesUnordered::new());
+        let mut abandoned = Abandoned::default();
         let (mut looked, mut tick) = (Instant::now(), Instant::now());
         loop {
             let new_view = async {
@@ -69,12 +71,16 @@ impl Member {
                 () = sleep_until(tick) => {
                     tick = Instant::now() + TICK;
                     self.follow();
-                    let commands = abandoned.sweep(&self.peer.0.store, &self.view, Instant::now());
+                    let commands = abandoned.sweep(&store, &self.view, Instant::now());
+                    if warming.is_empty() {
+                        warming.push(store.warm());
+                    }
                     if tidying.is_empty() {
                         tidying.push(self.peer.clone().tidy(commands));
                     }
                 }
                 Some(()) = tidying.next() => {}
+                Some(()) = warming.next() => {}
                 Some((stripe, outcome)) = self.running.next() => self.finished(stripe, outcome),
                 Ok(()) = damage.changed() => self.review_store(),
                 Ok(()) = new_view => {
@@ -132,7 +138,7 @@ impl Member {
             }
         }
         due.retain(|&(_, (kind, most))| busy[kind] < most);
-        due.sort_by_cached_key(|&(id, _)| Reverse(self.members_down(id)));
+        due.sort_by_cached_key(|&(id, _)| Reverse(self.danger(id)));
         let linger = self.linger();
         for (id, (kind, most)) in due {
             let task = self.tasks.get_mut(&id).expect("it was just listed");
@@ -149,9 +155,11 @@ impl Member {
         }
     }
 
-    fn members_down(&self, id: StripeId) -> usize {
+    /// How many members are down. With too many it cannot be rebuilt now, and must not keep the others waiting.
+    fn danger(&self, id: StripeId) -> Option<usize> {
         let group = self.view.stripe(id).and_then(|stripe| self.view.group(stripe.group));
-        group.iter().flat_map(|group| &group.members).filter(|&&member| !self.view.is_up(member)).count()
+        Some(group?.members.iter().filter(|&&member| !self.view.is_up(member)).count())
+            .filter(|&down| down <= PARITY)
     }
 
     /// If the same chore is still needed it waits, whether it failed or the view has yet to show its effect.

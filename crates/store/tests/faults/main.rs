@@ -151,6 +151,16 @@ async fn a_full_disk_refuses_loses_nothing_and_recovers() {
 }
 
 #[tokio::test]
+async fn warming_reads_the_new_pieces_ahead_of_the_query() {
+    let (disk, sample) = (MemoryDisk::new(), Sample::new(1, 4, &[5; 70]));
+    let store = open(&disk).await;
+    sample.commit(&store).await;
+    store.warm().await;
+    disk.names.lock().values().for_each(|file| file.written.lock().clear());
+    sample.read(&store, 70).unwrap();
+}
+
+#[tokio::test]
 async fn dropping_unclaimed_pieces_spares_those_in_a_stripe() {
     let (disk, committed, abandoned) =
         (MemoryDisk::new(), Sample::new(1, 0, &[30]), Sample::new(2, 0, &[5, 5]));
