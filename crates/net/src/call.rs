@@ -116,6 +116,12 @@ impl Net {
         *self.0.observer.write() = Some(Arc::new(observer));
     }
 
+    /// For fuzzing: handles these bytes as if `from` had sent them, and says whether they made a request. Unlike
+    /// on a connection, a panic of the handler is the caller's.
+    pub async fn replay(&self, from: PeerId, name: &str, payload: &[u8]) -> bool {
+        self.clone().dispatch(from, [&Method::named(name).0, payload].concat()).await.is_ok()
+    }
+
     /// Dropping the future cancels the handler. A call to oneself is neither encoded nor sent.
     pub async fn call<R: Request>(&self, peer: PeerId, request: R) -> Result<R::Reply, NetError> {
         self.call_counting(peer, request, |_| ()).await

@@ -31,8 +31,12 @@ pub(crate) struct Method(pub [u8; 4]);
 
 impl Method {
     pub(crate) fn of<R: Request>() -> Self {
+        Self::named(R::NAME)
+    }
+
+    pub(crate) fn named(name: &str) -> Self {
         let step = |hash: u32, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193);
-        Self(R::NAME.bytes().fold(0x811c_9dc5, step).to_le_bytes())
+        Self(name.bytes().fold(0x811c_9dc5, step).to_le_bytes())
     }
 }
 

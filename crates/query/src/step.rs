@@ -294,6 +294,8 @@ impl Filter {
 impl Fold {
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
         let Fold { portion, rows, numbers, groups, measures } = self;
+        // States are sized by this number before they are weighed.
+        within_memory(groups.saturating_mul(size_of::<u64>()))?;
         let table = node.table(&portion.share.scan, asker).await?;
         let columns = portion.needs(&table).columns(arguments(&measures));
         let fold = move |source: &Source, rows: Rows| {
