@@ -46,12 +46,6 @@ impl Waits {
     }
 }
 
-async fn latest(catalog: &Catalog) -> Result<layout::Snapshot, shardcount_catalog::CatalogError> {
-    static FROM_LEADER: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::args().any(|it| it == "--from-leader"));
-    if *FROM_LEADER { catalog.latest_from_leader().await } else { catalog.latest().await }
-}
-
 fn cpu() -> Duration {
     let usage = getrusage(UsageWho::RUSAGE_SELF).unwrap();
     Duration::from_micros((usage.user_time() + usage.system_time()).num_microseconds() as u64)
@@ -72,7 +66,7 @@ async fn load(name: &str, peers: Vec<Peer>, table: TableId, rate: usize) {
         if tick % 5 == 0 {
             let (peer, reads) = (peers[tick / 5 % peers.len()].clone(), reads.clone());
             let read = |catalog: Catalog| async move {
-                reads.time(async { catalog.view_at(latest(&catalog).await?, None).await }).await;
+                reads.time(async { catalog.view_at(catalog.latest().await?, None).await }).await;
                 Ok(())
             };
             tasks.push(tokio::spawn(async move { peer.run(read).await.unwrap() }));

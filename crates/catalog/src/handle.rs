@@ -83,11 +83,6 @@ impl Catalog {
         .await
     }
 
-    /// [`Catalog::latest`] by Raft's usual linearizable read, for comparison.
-    pub async fn latest_from_leader(&self) -> Result<Snapshot, CatalogError> {
-        within(READ_LIMIT, self.0.read_from_leader()).await
-    }
-
     /// What this peer knows now, which is the empty view until it has been placed in a cell.
     pub fn view(&self) -> Arc<View> {
         self.0.feed.view()

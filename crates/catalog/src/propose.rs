@@ -92,38 +92,8 @@ impl Request for WhoLeads {
     const NAME: &'static str = "catalog.who_leads";
 }
 
-#[derive(Serialize, Deserialize)]
-struct ReadIndex;
-
-impl Request for ReadIndex {
-    type Reply = Snapshot;
-    const NAME: &'static str = "catalog.read_index";
-}
-
 impl Node {
-    pub async fn read_from_leader(&self) -> Snapshot {
-        loop {
-            let known = *self.outbox.leader.lock();
-            let leader = match known {
-                Some(leader) => leader,
-                None => self.who_leads().await,
-            };
-            *self.outbox.leader.lock() = Some(leader);
-            tokio::select! {
-                reply = self.call(leader, ReadIndex) => match reply {
-                    Some(snapshot) => return snapshot,
-                    None => {
-                        *self.outbox.leader.lock() = None;
-                        sleep(RETRY).await;
-                    }
-                },
-                successor = self.successor_of(leader) => *self.outbox.leader.lock() = Some(successor),
-            }
-        }
-    }
-
     pub fn start_outbox(self: &Arc<Self>, [own, relayed]: [mpsc::Receiver<Pending>; 2]) {
-        self.serve(|node, _, ReadIndex| async move { node.voter()?.read_index().await });
         self.serve(|node, _, WhoLeads| async move { node.voter()?.leader() });
         self.serve(|node, _, Submit { proposals, relay }| async move {
             let receipts = match relay {

@@ -182,11 +182,6 @@ impl Voter {
         }
     }
 
-    pub async fn read_index(&self) -> Option<Snapshot> {
-        self.raft.ensure_linearizable(openraft::ReadPolicy::ReadIndex).await.ok()?;
-        Some(Snapshot(self.replica.progress().0.index))
-    }
-
     /// Commits a new entry, if this is the leader of a majority.
     async fn write(&self, proposals: &[Proposal]) -> Option<(LogId, Vec<Verdict>)> {
         let written = within(WRITE_LIMIT, self.raft.client_write(Batch::of(proposals))).await.ok()?.ok()?;
