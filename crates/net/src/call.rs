@@ -13,6 +13,9 @@ use crate::connection::Outcome;
 use crate::frame::{self, MAX_MESSAGE_BYTES, Method, Refusal};
 use crate::{Net, PeerId};
 
+/// Most messages are encoded without their buffer growing.
+const USUAL_BYTES: usize = 1024;
+
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
     /// Names the request on the wire. A change of its encoding needs a new name.
@@ -90,7 +93,7 @@ impl<R: Request> Handler for Typed<R> {
 
     fn handle(&self, from: PeerId, payload: &[u8]) -> Result<BoxFuture<'static, Outcome>, Refusal> {
         let request = postcard::from_bytes(payload).map_err(|_| Refusal::Garbled)?;
-        Ok(self.0(from, request).map(|reply| encode(&reply, Vec::with_capacity(64))).boxed())
+        Ok(self.0(from, request).map(|reply| encode(&reply, Vec::with_capacity(USUAL_BYTES))).boxed())
     }
 }
 
@@ -148,7 +151,7 @@ impl Net {
             let handler = handler.downcast::<Typed<R>>().map_err(|_| NetError::NotServed(peer))?;
             return Ok(handler.0(peer, request).await);
         }
-        let mut message = Vec::with_capacity(128);
+        let mut message = Vec::with_capacity(USUAL_BYTES);
         message.extend(Method::of::<R>().0);
         let message = encode(&request, message).map_err(|refusal| NetError::refused(peer, refusal))?;
         drop(request);

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep_until};
 
 use crate::connection::Connection;
@@ -85,43 +86,85 @@ impl Net {
             return std::future::pending().await;
         }
         let link = self.link(peer);
-        // Most calls end within the first wait, and cost no ping.
-        let mut wake = Instant::now() + LEAST_PATIENCE / 2;
-        let mut excused = Duration::ZERO;
-        while self.health(peer) == Health::Up {
-            sleep_until(wake).await;
-            let late = wake.elapsed();
-            // If this process was held up, so perhaps was the other, and its answer may lie unread.
-            excused = if late > TIMER_SLACK && excused.is_zero() {
-                late.min(MOST_PATIENCE / 4)
-            } else {
-                Duration::ZERO
-            };
-            tokio::task::yield_now().await;
-            match link.next_look(self) {
-                Some(time) => (wake, excused) = (time, Duration::ZERO),
-                None if excused.is_zero() => return link.suspect(self),
-                None => wake = Instant::now() + excused,
+        let unwell = link.unwell.notified();
+        if let Some(_waiter) = Waiter::join(self, &link) {
+            unwell.await;
+        }
+    }
+
+    /// Watches every link that has waiters. One task and one timer do it, so that a backlog of waiters adds
+    /// nothing to the load that caused it.
+    pub(crate) async fn watch(self, mut wanted: UnboundedReceiver<Arc<Link>>) {
+        let (mut links, mut excused) = (Vec::new(), false);
+        let mut pause = Duration::ZERO;
+        loop {
+            if links.is_empty() {
+                links.extend(wanted.recv().await);
             }
+            let wake = Instant::now() + pause.max(LEAST_PATIENCE / 4);
+            sleep_until(wake).await;
+            let (late, patience) = (wake.elapsed(), self.patience());
+            // If this process was held up, so perhaps were the others, and their answers may lie unread.
+            excused = late > TIMER_SLACK && !excused;
+            pause = if excused { late.min(MOST_PATIENCE / 4) } else { patience / 4 };
+            tokio::task::yield_now().await;
+            links.extend(std::iter::from_fn(|| wanted.try_recv().ok()));
+            links.retain(|link| link.look(&self, patience, excused));
         }
     }
 }
 
-impl Link {
-    /// Pings if that is due, and says when to look again. `None` if the answer is overdue.
-    fn next_look(self: &Arc<Self>, net: &Net) -> Option<Instant> {
-        let (now, patience) = (Instant::now(), net.patience());
-        let mut state = self.state.lock();
-        self.want(net, &mut state);
-        let connection = state.current.clone()?;
-        if state.asked.is_none() && now >= state.heard + patience / 2 {
-            connection.ping();
-            state.asked = Some(now);
+/// Keeps a link watched.
+struct Waiter<'a>(&'a Link);
+
+impl<'a> Waiter<'a> {
+    /// `None` if there is nothing to wait for.
+    fn join(net: &Net, link: &'a Arc<Link>) -> Option<Self> {
+        let mut state = link.state.lock();
+        link.want(net, &mut state);
+        if state.health != Health::Up || state.current.is_none() {
+            return None;
         }
-        let Some(asked) = state.asked else { return Some(state.heard + patience / 2) };
-        let due = asked + if state.is_connected() { patience } else { patience * DIAL_FACTOR };
-        // An answer does not wake the waiter, so it looks in between to keep the pings coming.
-        (now < due).then(|| due.min(now + patience / 2))
+        if state.waiters == 0 {
+            state.awaited = Instant::now();
+        }
+        state.waiters += 1;
+        if !std::mem::replace(&mut state.watched, true) {
+            net.0.to_watch.send(link.clone()).ok();
+        }
+        Some(Self(link))
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().waiters -= 1;
+    }
+}
+
+impl Link {
+    /// Pings or suspects the peer if that is due. Says whether anyone still waits.
+    fn look(self: &Arc<Self>, net: &Net, patience: Duration, excused: bool) -> bool {
+        let mut state = self.state.lock();
+        state.watched = state.waiters > 0;
+        if !state.watched {
+            return false;
+        }
+        self.want(net, &mut state);
+        let allowed = if state.is_connected() { patience } else { patience * DIAL_FACTOR };
+        match (&state.current, state.asked) {
+            // Most calls end within half a patience, and cost no ping.
+            (Some(connection), None) if state.heard.max(state.awaited).elapsed() >= patience / 2 => {
+                connection.ping();
+                state.asked = Some(Instant::now());
+            }
+            (_, Some(asked)) if asked.elapsed() >= allowed && !excused => {
+                drop(state);
+                self.suspect(net);
+            }
+            _ => {}
+        }
+        true
     }
 
     pub(crate) fn heard(&self, net: &Net) {
@@ -153,6 +196,7 @@ impl Link {
         let mut state = self.state.lock();
         if state.health == Health::Up && state.asked.is_some() {
             state.health = Health::Suspect;
+            self.unwell.notify_waiters();
             net.0.stalls.fetch_add(1, Relaxed);
         }
     }

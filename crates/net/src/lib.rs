@@ -25,7 +25,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use host::Host;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 
 pub use call::{Meter, NetError, Received, Request};
 pub use frame::MAX_MESSAGE_BYTES;
@@ -72,6 +72,8 @@ struct Shared {
     handlers: RwLock<BTreeMap<frame::Method, Arc<dyn call::Handler>>>,
     observer: RwLock<Option<call::Observer>>,
     patience: Mutex<health::Patience>,
+    /// Holds each link once at most.
+    to_watch: mpsc::UnboundedSender<Arc<link::Link>>,
     stopped: watch::Sender<bool>,
     bytes_sent: AtomicU64,
     bytes_received: AtomicU64,
@@ -86,6 +88,7 @@ impl Net {
         let tls = tls.transpose().map_err(io::Error::other)?;
         let listener = host.network().listen(&config.listen).await?;
         let address = config.advertise.map_or_else(|| listener.address(), Ok)?;
+        let (to_watch, watched) = mpsc::unbounded_channel();
         let net = Self(Arc::new(Shared {
             hello: handshake::Hello { id: config.id, incarnation: host.random(), address },
             host,
@@ -94,6 +97,7 @@ impl Net {
             handlers: RwLock::default(),
             observer: RwLock::default(),
             patience: Mutex::default(),
+            to_watch,
             stopped: watch::Sender::new(false),
             bytes_sent: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),
@@ -101,6 +105,7 @@ impl Net {
             open: AtomicUsize::new(0),
         }));
         net.spawn(host::vital(net.clone().accept(listener)));
+        net.spawn(host::vital(net.clone().watch(watched)));
         Ok(net)
     }
 

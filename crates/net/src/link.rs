@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::connection::{Call, Connection};
@@ -26,6 +27,8 @@ const HOPEFUL_DIAL: Duration = Duration::from_millis(250);
 pub(crate) struct Link {
     pub peer: PeerId,
     pub state: Mutex<State>,
+    /// Notified whenever it stops being Up.
+    pub unwell: Notify,
 }
 
 pub(crate) struct State {
@@ -33,6 +36,10 @@ pub(crate) struct State {
     pub heard: Instant,
     /// When a ping or a dial went out that nothing has answered yet.
     pub asked: Option<Instant>,
+    /// How many wait for it to stall, since when anyone has, and whether the watcher knows.
+    pub waiters: usize,
+    pub awaited: Instant,
+    pub watched: bool,
     pub current: Option<Arc<Connection>>,
     /// Those that have a socket. `current` is not among them while it is being dialled.
     open: Vec<Arc<Connection>>,
@@ -73,6 +80,7 @@ impl Net {
         let link = self.link(peer);
         let mut state = link.state.lock();
         (state.revoked, state.health) = (true, Health::Down);
+        link.unwell.notify_waiters();
         let current = state.current.take();
         state.open.iter().chain(&current).for_each(|connection| connection.close(NetError::Lost(peer)));
     }
@@ -89,6 +97,9 @@ impl Link {
             health: Health::Up,
             heard: Instant::now(),
             asked: None,
+            waiters: 0,
+            awaited: Instant::now(),
+            watched: false,
             current: None,
             open: Vec::new(),
             address: None,
@@ -98,7 +109,7 @@ impl Link {
             probing: false,
             revoked: false,
         };
-        Arc::new(Self { peer, state: Mutex::new(state) })
+        Arc::new(Self { peer, state: Mutex::new(state), unwell: Notify::new() })
     }
 
     pub(crate) fn is_revoked(&self) -> bool {
@@ -223,6 +234,7 @@ impl Drop for Attempt {
         let mut start_probing = false;
         if state.uses(&self.connection) {
             (state.current, state.asked, state.health) = (None, None, Health::Down);
+            self.link.unwell.notify_waiters();
             start_probing = !std::mem::replace(&mut state.probing, true);
         }
         drop(state);
