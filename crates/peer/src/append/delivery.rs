@@ -4,6 +4,7 @@
 //! as soon as a member stalls. A new detour, which costs a stripe and a move later, waits a moment longer unless
 //! the member is known to be gone. Nobody is ever sent two different slots.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::{Command, Group, Members, Outcome, View, seats};
@@ -12,21 +13,17 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use layout::{AppendId, GroupId, Piece, Slot, SlotSet, Snapshot, TableId, WIDTH};
 use net::{Health, PeerId};
-use store::Staged;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use super::choice;
 use super::piece::Put;
 use crate::Peer;
 
+/// An older delivery looks round less often, so that a backlog does not burn the time it waits for.
 const TICK: Duration = Duration::from_millis(20);
 /// Most stalls are over sooner.
 const BEFORE_DETOUR: Duration = Duration::from_millis(100);
 const BETWEEN_DETOURS: Duration = Duration::from_millis(250);
-/// A live member lags once it has taken this long, and `LAG_FACTOR` times as long as the tenth fastest.
-const LAG: Duration = Duration::from_millis(400);
-const LAG_FACTOR: u32 = 4;
-const SHUN: Duration = Duration::from_secs(5);
 /// How long to go on with no attempt whose members are all alive, and how long at all.
 const WITHOUT_HOPE: Duration = Duration::from_secs(2);
 const IN_ALL: Duration = Duration::from_secs(25);
@@ -49,10 +46,6 @@ impl Attempt {
     fn awaited(&self) -> impl Iterator<Item = PeerId> {
         seats(&self.members).filter(|&(_, slot)| !self.synced.contains(slot)).map(|(peer, _)| peer)
     }
-
-    fn lags(&self) -> bool {
-        self.tenth_took.is_some_and(|tenth| self.started.elapsed() > LAG.max(tenth * LAG_FACTOR))
-    }
 }
 
 enum Event {
@@ -69,7 +62,7 @@ enum Event {
 pub(super) struct Delivery<'a> {
     peer: &'a Peer,
     table: TableId,
-    pieces: [Piece; WIDTH],
+    pieces: [Arc<Piece>; WIDTH],
     lot: u64,
     attempts: Vec<Attempt>,
     events: FuturesUnordered<BoxFuture<'a, Event>>,
@@ -91,7 +84,7 @@ impl<'a> Delivery<'a> {
         Self {
             peer,
             table,
-            pieces,
+            pieces: pieces.map(Arc::new),
             lot,
             attempts: Vec::new(),
             events: FuturesUnordered::new(),
@@ -113,7 +106,7 @@ impl<'a> Delivery<'a> {
             if self.hopeful.elapsed() > WITHOUT_HOPE || self.started.elapsed() > IN_ALL {
                 return None;
             }
-            let mut tick = std::pin::pin!(sleep_until(Instant::now() + TICK));
+            let mut tick = std::pin::pin!(sleep(TICK.max(self.started.elapsed() / 8)));
             loop {
                 let event = tokio::select! {
                     biased;
@@ -128,6 +121,7 @@ impl<'a> Delivery<'a> {
                             attempt.tenth_took = Some(attempt.started.elapsed());
                         } else if attempt.synced.len() == WIDTH {
                             attempt.over = true;
+                            self.peer.0.writer.laggards.lock().note_attempt(attempt.started.elapsed());
                             return Some(*attempt);
                         }
                     }
@@ -152,16 +146,14 @@ impl<'a> Delivery<'a> {
         for attempt in self.attempts.iter().filter(|attempt| !attempt.over) {
             if attempt.awaited().all(|member| net.health(member) == Health::Up) {
                 self.hopeful = now;
-                if !attempt.lags() {
+                let lags = attempt.tenth_took.is_some_and(|tenth| {
+                    let awaited: Vec<_> = attempt.awaited().collect();
+                    self.peer.0.writer.laggards.lock().judge(&awaited, now - attempt.started, tenth)
+                });
+                if !lags {
                     self.untroubled = now;
                     return;
                 }
-                self.peer
-                    .0
-                    .writer
-                    .shunned
-                    .lock()
-                    .extend(attempt.awaited().map(|member| (member, now + SHUN)));
             }
         }
         let view = self.peer.0.catalog.view();
@@ -203,13 +195,12 @@ impl<'a> Delivery<'a> {
     }
 
     fn unwell(&self, view: &View, peers: impl Iterator<Item = PeerId>) -> Vec<PeerId> {
-        let mut shunned = self.peer.0.writer.shunned.lock();
-        shunned.retain(|_, until| Instant::now() < *until);
+        let laggards = self.peer.0.writer.laggards.lock();
         let well = |peer: &PeerId| {
             view.peer(*peer).is_some_and(|peer| peer.is_eligible())
                 && self.peer.0.net.health(*peer) == Health::Up
                 && !self.failed.contains(peer)
-                && !shunned.contains_key(peer)
+                && !laggards.is_shunned(*peer)
         };
         peers.filter(|peer| !well(peer)).collect()
     }
@@ -219,14 +210,12 @@ impl<'a> Delivery<'a> {
         let (parts, attempt) = (&*self.peer.0, self.attempts.len());
         let append = AppendId(parts.host.random());
         for ((member, slot), piece) in seats(&group.members).zip(self.pieces.clone()) {
-            let put = parts
-                .net
-                .call(member, Put(Staged { append, table: self.table, group: group.id, born, piece }));
+            let put = parts.net.call(member, Put { append, table: self.table, group: group.id, born, piece });
             let watch = parts.net.stalled(member).then(|()| std::future::pending());
             let event = async move {
                 let reply = tokio::select! { biased; reply = put => reply, never = watch => never };
                 if reply == Ok(false) {
-                    parts.writer.shunned.lock().insert(member, Instant::now() + SHUN);
+                    parts.writer.laggards.lock().shun(member);
                 }
                 Event::Put { attempt, member, slot, synced: reply == Ok(true) }
             };

@@ -7,11 +7,11 @@
 mod choice;
 mod delivery;
 mod labels;
+mod laggards;
 mod piece;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +19,6 @@ use arrow::array::RecordBatch;
 use catalog::{Command, Commit, Outcome, Refusal};
 use host::Priority;
 use layout::{AppendId, Encoded, GroupId, Snapshot, Summary, Table};
-use net::PeerId;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
@@ -28,7 +27,7 @@ use self::delivery::{Attempt, Delivery};
 pub(crate) use self::piece::serve_pieces;
 use crate::{Error, Peer};
 
-const MAX_IN_FLIGHT: usize = 2048;
+const MAX_IN_FLIGHT: usize = 256;
 /// A batch this small is worked on in about the time that handing it to another thread would take.
 const INLINE_ROWS: usize = 200;
 const INLINE_BYTES: usize = 256 << 10;
@@ -46,8 +45,7 @@ pub struct Ack {
 pub(crate) struct Writer {
     in_flight: Semaphore,
     labels: labels::Admitter,
-    /// Members that lately failed to sync a piece or lagged far behind, and until when they are avoided.
-    shunned: Mutex<BTreeMap<PeerId, Instant>>,
+    laggards: Mutex<laggards::Laggards>,
 }
 
 impl Default for Writer {
@@ -55,7 +53,7 @@ impl Default for Writer {
         Self {
             in_flight: Semaphore::new(MAX_IN_FLIGHT),
             labels: Default::default(),
-            shunned: Mutex::default(),
+            laggards: Mutex::default(),
         }
     }
 }
