@@ -214,6 +214,11 @@ impl Schema {
         &self.index
     }
 
+    /// Whether decoding the column's values may need the directory.
+    pub fn is_read_by_zone(&self, id: ColumnId) -> bool {
+        self.time == Some(id) || self.column(id).ty == Type::Varchar
+    }
+
     pub fn families_of(&self, columns: &[ColumnId]) -> FamilySet {
         columns.iter().map(|&id| self.column(id).family).collect()
     }

@@ -178,20 +178,14 @@ impl SliceData {
     pub fn values(&self, stripe: usize, column: ColumnId, rows: &Selection) -> Result<Values> {
         match self.fetched.get(&(stripe, column)) {
             Some(Shown::Rows(values)) => self.among(stripe, values, rows),
-            _ if rows.is_empty() => Ok(Values::read(
-                &self.table,
-                column,
-                &Symbols::default(),
-                &Directory::default(),
-                &Selection::none(0),
-            )?),
-            _ => Ok(Values::read(
-                &self.table,
-                column,
-                &self.symbols(stripe, column)?,
-                &*self.directory(stripe)?,
-                rows,
-            )?),
+            _ if rows.is_empty() => {
+                let (symbols, directory) = Default::default();
+                Ok(Values::read(&self.table, column, &symbols, &directory, &Selection::none(0))?)
+            }
+            _ => {
+                let (symbols, directory) = (self.symbols(stripe, column)?, self.zones_for(stripe, column)?);
+                Ok(Values::read(&self.table, column, &symbols, &directory, rows)?)
+            }
         }
     }
 
@@ -208,11 +202,16 @@ impl SliceData {
             Some(Shown::Rows(values)) => rows.narrow(&self.among(stripe, values, rows)?.between(lo, hi)),
             _ if rows.is_empty() => {}
             _ => {
-                let (symbols, directory) = (self.symbols(stripe, column)?, self.directory(stripe)?);
+                let (symbols, directory) = (self.symbols(stripe, column)?, self.zones_for(stripe, column)?);
                 layout::retain_between(&self.table, column, &symbols, &directory, lo, hi, rows)?;
             }
         }
         Ok(())
+    }
+
+    /// A directory may have to be read and unpacked, and most columns have no use for it.
+    fn zones_for(&self, stripe: usize, column: ColumnId) -> Result<Arc<Directory>> {
+        if self.table.schema.is_read_by_zone(column) { self.directory(stripe) } else { Ok(Arc::default()) }
     }
 
     fn symbols(&self, stripe: usize, column: ColumnId) -> Result<Symbols> {
