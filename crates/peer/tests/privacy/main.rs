@@ -1,0 +1,242 @@
+//! Invariant 1 on a running cluster: no peer ever stores or receives a complete record.
+
+mod spy;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
+use bytes::Bytes;
+use host::Host;
+use layout::Type;
+use net::PeerId;
+use parking_lot::Mutex;
+use query::Route;
+use shardcount_peer::{Answer, Config, Options, Peer, Role, Settings, Status};
+use spy::{Haul, LETTERS, Secrets, Spy};
+use tokio::time::{sleep, timeout};
+
+/// Tables of four, three and two families, each with questions that cross them.
+///
+/// None sums a bare column: the sum of a group of one row is that row's cell, a limit that has its own
+/// test below. So a cell that turns up in any message here was sent raw.
+const TABLES: [(&str, &str, &[&str]); 3] = [
+    (
+        "four",
+        "a BIGINT, b BIGINT, c VARCHAR, d BIGINT",
+        &[
+            "SELECT a % 3, sum(b % 1000) FROM four WHERE c > 'A' AND d > 0 GROUP BY 1",
+            "SELECT sum(a - b), sum(b - d), sum(a - d) FROM four",
+            "SELECT count(*) FROM four WHERE a < b OR length(c) > 3",
+            "SELECT b % 2, d % 2, count(c) FROM four WHERE a % 16 = 0 OR d % 16 = 0 GROUP BY 1, 2",
+        ],
+    ),
+    (
+        "three",
+        "a BIGINT, b VARCHAR, c BIGINT",
+        &[
+            "SELECT a % 3, sum(c % 1000) FROM three WHERE b > 'A' GROUP BY 1",
+            "SELECT sum(a - c), sum(a % 9 + length(b)), sum(c % 9 + length(b)) FROM three",
+        ],
+    ),
+    (
+        "two",
+        "a BIGINT, b VARCHAR",
+        &[
+            "SELECT a % 3, count(*) FROM two WHERE b > 'A' GROUP BY 1",
+            "SELECT length(b), sum(a % 1000) FROM two GROUP BY 1",
+        ],
+    ),
+];
+
+struct Watched {
+    peer: Peer,
+    inbox: Arc<Mutex<Vec<(&'static str, Bytes)>>>,
+    spy: Spy,
+}
+
+struct Cluster {
+    peers: Vec<Watched>,
+    secrets: Secrets,
+    dir: tempfile::TempDir,
+}
+
+impl Cluster {
+    async fn start(size: u32, grace_ms: u64) -> Cluster {
+        let dir = tempfile::tempdir().unwrap();
+        // Below the ports that the system hands out, one of which could be taken between here and the start.
+        let dice = Host::real(dir.path());
+        let bind = || std::net::TcpListener::bind(("127.0.0.1", 10_000 + dice.random() as u16 % 22_000));
+        let ports: Vec<_> = std::iter::repeat_with(bind).take(1000).flatten().take(size as usize).collect();
+        let seeds: Vec<_> =
+            (0..).map(PeerId).zip(ports.iter().map(|port| port.local_addr().unwrap().to_string())).collect();
+        let catalog = catalog::Settings { expected_peers: size, stripe_rows: 300, ..Default::default() };
+        let mut peers = Vec::new();
+        for ((id, listen), port) in seeds.iter().cloned().zip(ports) {
+            let config = Config {
+                id,
+                listen,
+                advertise: None,
+                seeds: seeds.clone(),
+                domain: id.to_string(),
+                credentials: None,
+                admin_token: "unused".into(),
+                settings: Settings { catalog, grace_ms, ..Settings::default() },
+            };
+            drop(port);
+            let peer = Peer::start(config, Host::real(dir.path().join(id.0.to_string()))).await.unwrap();
+            let inbox = Arc::new(Mutex::new(Vec::new()));
+            let received = inbox.clone();
+            peer.net().on_frame(move |frame| {
+                received.lock().push((frame.name, Bytes::copy_from_slice(frame.payload)))
+            });
+            peers.push(Watched { peer, inbox, spy: Spy::default() });
+        }
+        let cluster = Cluster { peers, secrets: Secrets::default(), dir };
+        cluster.until(|status| status.groups > 0 && status.catalog.robust).await;
+        cluster
+    }
+
+    async fn until(&self, reached: impl Fn(&Status) -> bool) {
+        let wait = async {
+            while !self.peers[0].peer.status().await.is_ok_and(|status| reached(&status)) {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        timeout(Duration::from_secs(120), wait).await.expect("the cluster settles");
+    }
+
+    async fn sql(&self, text: &str, route: Option<Route>) -> Answer {
+        let options =
+            Options { routing: query::Options { route, ..Default::default() }, ..Options::default() };
+        self.peers[0]
+            .peer
+            .sql(Role::Admin, text, options)
+            .await
+            .unwrap_or_else(|error| panic!("{text}: {error}"))
+    }
+
+    /// Lone rows and short lines of every length, in a stripe that seals and in one that stays open.
+    async fn load(&mut self) {
+        for (number, (name, columns, _)) in TABLES.into_iter().enumerate() {
+            self.sql(&format!("CREATE TABLE {name} ({columns})"), None).await;
+            let sizes = [1, 1, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 400, 1, 1, 2, 200];
+            for (append, rows) in sizes.into_iter().enumerate() {
+                let peer = &self.peers[append % self.peers.len()].peer;
+                let table = peer.table(name).await.unwrap();
+                let columns = self.secrets.invent(number, rows, table.schema.columns().len());
+                let array = |(values, column): (Vec<i64>, &layout::Column)| -> ArrayRef {
+                    let text =
+                        |value: &i64| String::from_utf8(value.to_le_bytes()[..LETTERS].into()).unwrap();
+                    match column.ty {
+                        Type::Varchar => Arc::new(StringArray::from_iter_values(values.iter().map(text))),
+                        _ => Arc::new(Int64Array::from(values)),
+                    }
+                };
+                let arrays = columns.into_iter().zip(table.schema.columns()).map(array).collect();
+                peer.append(&table, RecordBatch::try_new(table.schema.arrow(), arrays).unwrap(), None)
+                    .await
+                    .unwrap();
+            }
+        }
+    }
+
+    /// Says whether any of it took the rebuilt route.
+    async fn ask_everything(&self, route: Option<Route>) -> bool {
+        let mut rebuilt = false;
+        for question in TABLES.iter().flat_map(|table| table.2) {
+            rebuilt |= self.sql(question, route).await.stats.routes.contains(&"rebuilt");
+        }
+        rebuilt
+    }
+
+    /// Each peer's haul so far, by table.
+    fn hauls(&mut self) -> [Vec<Haul>; TABLES.len()] {
+        for (id, Watched { inbox, spy, .. }) in self.peers.iter_mut().enumerate() {
+            let frames = std::mem::take(&mut *inbox.lock());
+            frames.into_iter().for_each(|(name, frame)| spy.read(&self.secrets, name, frame));
+            spy.read_dir(&self.secrets, &self.dir.path().join(id.to_string()));
+        }
+        std::array::from_fn(|table| {
+            self.peers.iter().map(|peer| peer.spy.haul(&self.secrets, table)).collect()
+        })
+    }
+
+    /// Returns how many cells of each table the peers know between them, counting repeats.
+    #[track_caller]
+    fn assert_no_complete_record(&mut self) -> [usize; TABLES.len()] {
+        self.hauls().map(|hauls| {
+            let complete: Vec<_> = hauls.iter().flat_map(|haul| &haul.complete_records).collect();
+            assert!(complete.is_empty(), "{complete:?}");
+            hauls.iter().map(|haul| haul.cells).sum()
+        })
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn no_peer_ever_has_a_complete_record() {
+    let mut cluster = Cluster::start(14, 3_600_000).await;
+    cluster.load().await;
+    let stored = cluster.assert_no_complete_record();
+    assert!(stored[0] >= 4 * 672 && stored[1] >= 3 * 672 && stored[2] >= 2 * 672, "the spies missed cells");
+
+    cluster.until(|status| status.stripes.unsealed < status.stripes.total).await;
+    cluster.ask_everything(None).await;
+    let queried = cluster.assert_no_complete_record();
+    assert!(queried[0] > stored[0] && queried[1] > stored[1], "the spies missed the fetched columns");
+
+    assert!(cluster.ask_everything(Some(Route::Rebuilt)).await);
+    cluster.assert_no_complete_record();
+
+    for dead in [2, 5, 9, 12] {
+        cluster.peers[dead].peer.net().shutdown();
+        assert!(cluster.ask_everything(None).await);
+    }
+    let rebuilt = cluster.assert_no_complete_record();
+    assert!(rebuilt[0] > queried[0] && rebuilt[1] > queried[1], "the spies missed the rebuilding");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn repair_gives_nobody_a_complete_record() {
+    let mut cluster = Cluster::start(17, 500).await;
+    cluster.load().await;
+    let stored = cluster.assert_no_complete_record();
+    for dead in [3, 8, 11] {
+        cluster.peers[dead].peer.net().shutdown();
+    }
+    cluster.until(|status| status.peers.up == 14 && status.stripes.degraded == 0).await;
+    let repaired = cluster.assert_no_complete_record();
+    assert!(
+        repaired.iter().zip(stored).all(|(&after, before)| after > before),
+        "the spies missed the repair"
+    );
+    cluster.ask_everything(Some(Route::Rebuilt)).await;
+    cluster.assert_no_complete_record();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn the_spy_catches_leaks() {
+    let mut cluster = Cluster::start(14, 3_600_000).await;
+    cluster.load().await;
+    cluster.assert_no_complete_record();
+    let complete = |hauls: &[Haul]| hauls.iter().map(|haul| haul.complete_records.len()).sum::<usize>();
+
+    // The documented exception: one expression names every family.
+    cluster.sql("SELECT count(*) FROM three WHERE a + length(b) > c", None).await;
+    assert_eq!(cluster.hauls().map(|hauls| complete(&hauls) > 0), [false, true, false]);
+
+    // One peer is given all the others' disks.
+    let mut thief = Spy::default();
+    thief.read_dir(&cluster.secrets, cluster.dir.path());
+    assert!((0..TABLES.len()).all(|table| thief.haul(&cluster.secrets, table).complete_records.len() == 672));
+}
+
+/// A known limit, which docs/privacy.md states: whoever merges aggregates of single rows reads those rows.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn aggregates_of_single_rows_do_reveal_them() {
+    let mut cluster = Cluster::start(14, 3_600_000).await;
+    cluster.load().await;
+    cluster.sql("SELECT a, sum(b), max(c), sum(d) FROM four GROUP BY a", None).await;
+    let [four, ..] = cluster.hauls();
+    assert!(four.iter().any(|haul| !haul.complete_records.is_empty()));
+}

@@ -1,0 +1,59 @@
+# Rebuilding a slice
+
+## The problem
+
+When a holder is dead or frozen, non-linear work needs its slice from ten other members. That is on the path of the
+slowest queries, moves ten times the data, and must show nobody a family that they are blind to.
+
+## Decoding a family, or a ring
+
+- **Decoding.** One of the family's parity slots asks ten members at once for their packed lanes, and decodes.
+- **A ring.** Ten members each add their weighted symbols to a sum that starts as the stand-in's random mask. Nobody sees
+  another slice, so any peer may stand in. But masked sums do not compress, and the hops are in sequence.
+
+`cargo run --release --example rebuilding`: one slice of 20 stripes of 250,000 rows (500,000 values of 20 bits), 16
+peers in one process, TLS on loopback, the machine shared with compilers. Ranges are over four or five runs; the last
+column is one run.
+
+| | decoding | ring | ring with 128-bit words, a stripe at a time (12fbf26) |
+| --- | --- | --- | --- |
+| holder dead, all rows | 15 to 38 ms | 51 to 144 ms | 268 ms |
+| bytes a row | 23.3 | 110 | 480 |
+| holder dead, 1% of the rows | 4 to 11 ms | 51 to 104 ms | 195 ms |
+| bytes a selected row | 35 | 149 | 519 |
+| holder has just frozen, all rows | 47 to 64 ms | 168 to 316 ms | 386 ms |
+| the same question again | 0.1 ms | 0.1 ms | 0.1 ms |
+
+Fetching from a live holder takes 2 to 10 ms and 2.5 bytes a row. About 30 ms of the frozen case is noticing the stall.
+
+Decoding wins everywhere, and a frozen member breaks a ring's lap where it only delays one of a decoder's calls. So the
+ring is kept just for tables of two families, where decoding would complete records. A *tree* of unmasked partial sums
+was not built: its inner peers see raw leaves, so it would need the same masks.
+
+The ring's first form spent 16 bytes on every symbol of every lane that the type allowed, NULL flags included. Words are
+now as wide as the type needs. They could be far narrower if members said how wide their values are, but for a lone row
+that tells the stand-in something about a slice that it may not see.
+
+## Asking ten, not thirteen
+
+Asking every survivor costs 30% more bytes, just when the group is short of a member. So ten are asked, and another
+whenever one fails, lacks a stripe, or stalls. A slow disk answers pings, so once half have replied, the rest get as long
+again (20 ms at least) before spares are asked. A hedged call is never abandoned for a stall alone, as it may be the tenth.
+With nobody left to ask, silent members get one second, and then the read fails. This was not measured against asking all.
+
+Each stripe is decoded from its own ten. Four members that each lack *different* stripes would otherwise, with one more
+loss, leave no ten that have everything.
+
+## Like replies
+
+Each stripe's part of a reply has a stamp: the group, the slot that the stored fragment says it is, and a digest of the
+request and of the version that the store served. The asker works out the same from the catalog's name, and the content
+can be reached only through that comparison. A test replays a reply for another stripe of the same shape. With the
+comparison removed, it decodes to plausible wrong numbers with no error.
+
+## The cache
+
+Whole rebuilt columns are kept, 48 MiB of them, for a minute after their last use, and concurrent queries share one
+rebuild. Scans cycle through the same stripes, and under least-recently-used eviction a scan larger than the cache would
+never hit. So a full cache gives up only entries idle for 10 s, and otherwise admits nothing. Selections of under a
+quarter of a stripe are rebuilt by themselves and not kept. That threshold is a guess, between invariant 2 and reuse.
