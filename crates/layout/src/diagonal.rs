@@ -56,7 +56,7 @@ impl Diagonal {
         std::array::from_fn(|parity| self.slot(family, Position((DATA + parity) as u8)))
     }
 
-    /// The families of `slice` whose raw values `slot` may receive.
+    /// The families of `slice` whose raw values `slot` may receive. It is blind to the rest.
     pub fn sees(self, slot: Slot, slice: Slice) -> FamilySet {
         static SIGHT: [OnceLock<[[FamilySet; WIDTH]; DATA]>; MAX_FAMILIES + 1] =
             [const { OnceLock::new() }; MAX_FAMILIES + 1];
@@ -66,12 +66,6 @@ impl Diagonal {
         };
         let sight = SIGHT[self.families()].get_or_init(|| std::array::from_fn(of_slice));
         sight[usize::from(slice.0)][usize::from(slot.0)]
-    }
-
-    /// A family that `slot` never receives for `slice`. With two families it may be blind to the
-    /// other as well, so choose slots by [`Diagonal::sees`].
-    pub fn blind(self, slot: Slot, slice: Slice) -> Family {
-        self.all().without(self.sees(slot, slice)).iter().next().expect("no slot sees every family")
     }
 
     /// Whether `slot` may be sent ten positions of `family`, which shows it every slice.

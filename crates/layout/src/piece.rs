@@ -18,16 +18,6 @@ pub struct Piece {
     pub digests: [Digest; WIDTH],
 }
 
-impl Piece {
-    /// Checks that the symbols are those that were encoded for this slot.
-    pub fn verify(&self) -> Result<(), Error> {
-        let written = self.digests.get(usize::from(self.slot.0)).ok_or(Error::Malformed)?;
-        let lanes = self.lanes.iter().map(|(lane, symbols)| (*lane, symbols));
-        let found = content_digest(self.slot, &self.directory, lanes)?;
-        if found == Digest::EMPTY.mix(written.0) { Ok(()) } else { Err(Error::Malformed) }
-    }
-}
-
 /// Recomputes, from a fragment's lanes, the [`Digest::mix`] of its pieces' digests in order.
 pub fn content_digest<'a>(
     slot: Slot,

@@ -56,6 +56,11 @@ fn sent<T: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug>(value: &T
     received
 }
 
+fn is_as_written(Piece { slot, directory, lanes, digests }: &Piece) -> bool {
+    let found = content_digest(*slot, directory, lanes.iter().map(|(lane, symbols)| (*lane, symbols)));
+    digests.get(usize::from(slot.0)).is_some_and(|written| found == Ok(Digest::EMPTY.mix(written.0)))
+}
+
 #[derive(Default)]
 struct Fragment {
     directory: Directory,
@@ -145,7 +150,7 @@ fn check(appends: &[Vec<Row>]) {
     for (snapshot, rows) in appends.iter().enumerate() {
         let encoded = encode(&table, &batch(&table, rows)).unwrap();
         for (fragment, piece) in fragments.iter_mut().zip(&encoded.pieces) {
-            piece.verify().unwrap();
+            assert!(is_as_written(piece));
             fragment.join(&sent(piece), Snapshot(snapshot as u64));
         }
         summary.merge(&encoded.summary);
@@ -228,7 +233,7 @@ proptest! {
         let piece = encode(&table, &batch(&table, &[row])).unwrap().pieces[0].clone();
         let mut bytes = postcard::to_stdvec(&piece).unwrap();
         *place.get_mut(&mut bytes) = byte;
-        if let Ok(damaged) = postcard::from_bytes::<Piece>(&bytes) && damaged.verify().is_ok() {
+        if let Ok(damaged) = postcard::from_bytes::<Piece>(&bytes) && is_as_written(&damaged) {
             prop_assert_eq!(damaged.lanes, piece.lanes);
         }
     }

@@ -18,7 +18,7 @@ fn a_slot_sees_what_it_stores_and_never_everything() {
     for diagonal in (2..=MAX_FAMILIES).map(Diagonal::new) {
         for (slot, slice) in places() {
             let sees = diagonal.sees(slot, slice);
-            assert!(!sees.contains(diagonal.blind(slot, slice)));
+            assert_ne!(sees, diagonal.all());
             for family in diagonal.all().iter() {
                 assert_eq!(diagonal.slot(family, diagonal.position(family, slot)), slot);
                 if diagonal.holder(family, slice) == slot || diagonal.may_decode(slot, family) {
@@ -71,7 +71,9 @@ fn parity_completes_no_record_however_short_the_line() {
 #[test]
 fn who_is_blind_to_what_never_changes() {
     let blind = |families, slice| -> [u8; WIDTH] {
-        std::array::from_fn(|slot| Diagonal::new(families).blind(Slot(slot as u8), Slice(slice)).0)
+        let diagonal = Diagonal::new(families);
+        let unseen = |slot| diagonal.all().without(diagonal.sees(Slot(slot as u8), Slice(slice)));
+        std::array::from_fn(|slot| unseen(slot).iter().next().unwrap().0)
     };
     assert_eq!(blind(3, 0), [2, 0, 0, 2, 0, 1, 1, 0, 1, 0, 2, 1, 2, 1]);
     assert_eq!(blind(4, 7), [3, 2, 0, 0, 3, 3, 1, 1, 0, 0, 2, 2, 1, 3]);

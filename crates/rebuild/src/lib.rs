@@ -33,7 +33,7 @@ use store::{Fragment, FragmentError, Store};
 use tokio::sync::Semaphore;
 
 pub use scan::Scan;
-pub use sight::{blind, sees};
+pub use sight::sees;
 pub use slice::SliceData;
 
 /// How many batches a peer rebuilds at once. With the size of a batch, it bounds their memory.

@@ -16,10 +16,6 @@ pub struct Scan {
 }
 
 impl Scan {
-    pub fn digest(&self) -> Digest {
-        digest_of(self)
-    }
-
     pub fn member(&self, slot: Slot) -> PeerId {
         self.members[usize::from(slot.0)]
     }

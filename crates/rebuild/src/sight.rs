@@ -3,7 +3,7 @@
 //! A peer that has ever been given a slot of a stripe is judged by that slot, also once the stripe
 //! has moved on. Any other peer is blind to one family of the table, which its id fixes.
 
-use layout::{Digest, Family, FamilySet, Slice, Slot, StripeName, Table};
+use layout::{Digest, FamilySet, Slice, Slot, StripeName, Table};
 use net::PeerId;
 
 use crate::{Context, ReadError, Result, Scan};
@@ -11,12 +11,6 @@ use crate::{Context, ReadError, Result, Scan};
 /// The families of `slice` that `peer` may receive.
 pub fn sees(table: &Table, scan: &Scan, peer: PeerId, slice: Slice) -> FamilySet {
     sight(table, scan.slot_of(peer), peer, slice)
-}
-
-/// A family of `slice` that `peer` never receives.
-pub fn blind(table: &Table, scan: &Scan, peer: PeerId, slice: Slice) -> Family {
-    let unseen = table.schema.diagonal().all().without(sees(table, scan, peer, slice));
-    unseen.iter().next().expect("no peer sees every family")
 }
 
 fn sight(table: &Table, slot: Option<Slot>, peer: PeerId, slice: Slice) -> FamilySet {

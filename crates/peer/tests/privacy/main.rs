@@ -12,7 +12,7 @@ use layout::Type;
 use net::PeerId;
 use parking_lot::Mutex;
 use query::Route;
-use shardcount_peer::{Answer, Config, Options, Peer, Role, Settings, Status};
+use shardcount_peer::{Answer, Config, Options, Peer, Settings, Status, fingerprint};
 use spy::{Haul, LETTERS, Secrets, Spy};
 use tokio::time::{sleep, timeout};
 
@@ -80,7 +80,7 @@ impl Cluster {
                 seeds: seeds.clone(),
                 domain: id.to_string(),
                 credentials: None,
-                admin_token: "unused".into(),
+                root_token: fingerprint("root"),
                 settings: Settings { catalog, grace_ms, ..Settings::default() },
             };
             drop(port);
@@ -107,13 +107,10 @@ impl Cluster {
     }
 
     async fn sql(&self, text: &str, route: Option<Route>) -> Answer {
+        let permit = self.peers[0].peer.authorize("root").await.unwrap();
         let options =
             Options { routing: query::Options { route, ..Default::default() }, ..Options::default() };
-        self.peers[0]
-            .peer
-            .sql(Role::Admin, text, options)
-            .await
-            .unwrap_or_else(|error| panic!("{text}: {error}"))
+        self.peers[0].peer.sql(permit, text, options).await.unwrap_or_else(|error| panic!("{text}: {error}"))
     }
 
     /// Lone rows and short lines of every length, in a stripe that seals and in one that stays open.
