@@ -48,3 +48,9 @@ It is not fixed. Masks that cancel across the ten slices would hide sums from th
 the relay, not minima, and not keys. The limit is stated in docs/privacy.md and has a test of its own. The other tests
 sum `c % 1000`, so that any cell found in any message was sent raw. (They first summed `c / 2`, and the spy still found
 `c`: it is that sum's zigzag encoding.)
+
+It then caught something worse. When default rollups arrived, rows of a four-column table turned up whole *before any
+query*: a `VARCHAR` of unique values looked like a label, so a rollup grouped by it and summed the three other families,
+one row to a group. Keeping default rollups within one family, which the default families make the useful one, was not
+enough: in two runs of five, the hourly total of a tiny stripe handed a relay the only column that it lacked. So they also
+leave out one column of that family. The price is that a table of four columns or fewer gets only counts by default.

@@ -2,9 +2,15 @@
 //!
 //! They are guesses from types and names. A wrong guess is cheap: a rollup with too many keys is
 //! abandoned at its first stripes.
+//!
+//! A group of one row shows that row to whoever merges it, blind or not, and nobody asked for these
+//! to be built. So they stay within one family and leave out one of its columns: whatever they show,
+//! a peer that is blind to any family still lacks part of the record.
+
+use std::cmp::Reverse;
 
 use aggregate::{Expr, Job, Kind, Measure};
-use layout::{Column, ColumnId, Table, Type};
+use layout::{Column, ColumnId, Family, Table, Type};
 
 use crate::Definition;
 
@@ -13,7 +19,9 @@ const MAX_KEYS: usize = 6;
 
 /// Hourly counts and sums of the quantities: in all, and by each column that looks like a label.
 pub fn defaults(table: &Table) -> Vec<(String, Definition)> {
-    let columns = || (0..).map(ColumnId).zip(table.schema.columns());
+    let families = table.schema.diagonal().all().iter().map(|family| usable(table, family));
+    let richest = families.min_by_key(|columns| Reverse(worth(columns))).unwrap_or_default();
+    let columns = || richest.iter().copied();
     let sum = |(id, _)| Measure { kind: Kind::Sum, argument: Some(Expr::column(table, id)), filter: None };
     let sums: Vec<Measure> =
         columns().filter(|(_, column)| is_quantity(column)).take(MAX_SUMS).map(sum).collect();
@@ -24,6 +32,25 @@ pub fn defaults(table: &Table) -> Vec<(String, Definition)> {
         Some((format!("{}_{name}", table.name), definition))
     };
     [("totals".to_owned(), Vec::new())].into_iter().chain(keyed).filter_map(define).collect()
+}
+
+/// A family's quantities and labels, less the last if they are all that it has to hide.
+fn usable(table: &Table, family: Family) -> Vec<(ColumnId, &Column)> {
+    let columns = table.schema.ids().zip(table.schema.columns());
+    let private =
+        columns.filter(|(id, column)| column.family == family && !table.schema.index().contains(id));
+    let (mut usable, left_out): (Vec<_>, Vec<_>) =
+        private.partition(|(_, column)| is_quantity(column) || is_label(column));
+    if left_out.is_empty() {
+        usable.pop();
+    }
+    usable
+}
+
+/// How many pairs there are of something to group by and something to count or sum.
+fn worth(columns: &[(ColumnId, &Column)]) -> usize {
+    let quantities = columns.iter().filter(|(_, column)| is_quantity(column)).count();
+    (quantities + 1) * (columns.len() - quantities + 1)
 }
 
 fn is_named(column: &Column, words: &[&str]) -> bool {
