@@ -3,6 +3,8 @@
 //!
 //!     cargo bench -p shardcount-sql
 
+#![allow(clippy::disallowed_methods, reason = "a benchmark")]
+
 #[path = "../tests/memory/mod.rs"]
 mod memory;
 
