@@ -177,3 +177,15 @@ fn approx_top_k_keeps_within_the_bound_that_it_states() {
         assert!(error <= total / 256.0);
     }
 }
+
+#[test]
+fn winners_split_between_two_tasks_are_found() {
+    for rows in (60_000..60_012).step_by(2) {
+        // Ten keys have 550 in each half. No other has more than 1,000, but most have more than 550.
+        let data = data(rows, 7, |random, row| match row % (rows as i64 / 2) {
+            key @ ..10 => (key, Some(550)),
+            _ => (row, Some(random.random_range(500..1000))),
+        });
+        run(&data, &top(query(&data, &["k"], &[(Function::Sum, "v")]), 10, true, false), 2);
+    }
+}
