@@ -33,7 +33,7 @@ const MOST_MERGED: usize = 1 << 19;
 const MOST_CANDIDATES: usize = 1 << 15;
 const CANDIDATE_BYTES: usize = 32 << 20;
 /// A task with no more than this sends it along, and if all do there is no second round.
-const WHOLE_TASK_BYTES: usize = 384 << 10;
+const WHOLE_TASK_BYTES: usize = 32 << 10;
 const WHOLE_MERGED_BYTES: usize = 4 << 20;
 /// Far more than scores lose by being doubles.
 const ROUNDING: f64 = 1e-9;
