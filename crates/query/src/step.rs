@@ -3,7 +3,7 @@
 //! What arrives is a bitmap and group numbers, and what leaves is a bitmap or aggregates. The keys
 //! that the numbers stand for stay with the lead.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use aggregate::{Accumulator, Batch, Expr, Input, Measure, Predicate, States};
 use host::Priority;
@@ -157,7 +157,8 @@ impl Portion {
             ..SMALL_STEP => Priority::Urgent,
             _ => Priority::Normal,
         };
-        let source = Source { table, columns, data };
+        let waiting = Arc::new(());
+        let source = Source { table, columns, data, awaited: Arc::downgrade(&waiting) };
         let value = node.host.compute(priority, move || work(&source, rows)).await?;
         Ok(Done { value, effort })
     }
@@ -168,6 +169,8 @@ pub(crate) struct Source {
     pub table: Arc<Table>,
     columns: Vec<ColumnId>,
     data: SliceData,
+    /// Dies with the future that waits for the work, as when a client hangs up or a hedge loses.
+    awaited: Weak<()>,
 }
 
 impl Source {
@@ -178,6 +181,9 @@ impl Source {
         rows: &Selection,
         expressions: impl IntoIterator<Item = &'e Expr>,
     ) -> Result<Batch, Failure> {
+        if self.awaited.strong_count() == 0 {
+            return Err(unable("nobody waits for this step any more"));
+        }
         let mut wanted: Vec<ColumnId> = expressions.into_iter().flat_map(Expr::columns).collect();
         wanted.sort_unstable();
         wanted.dedup();

@@ -1,5 +1,7 @@
 //! Invariant 1 on a running cluster: no peer ever stores or receives a complete record.
+//! `fuzz` borrows the cluster, whose messages can be overheard.
 
+mod fuzz;
 mod spy;
 
 use std::sync::Arc;

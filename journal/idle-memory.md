@@ -1,0 +1,17 @@
+# A peer's memory after a burst
+
+**The problem.** An idle peer may have 20 MiB. A fresh one had 5 MiB, which looked like the end of the matter. But after 1.5
+million rows and 28 queries, the median of 14 peers stayed at 75 MiB for as long as it was watched. The caches were the first
+guess, and wrong: with purging made immediate, the same peers fell to 10 MiB. mimalloc returns freed pages only while it
+allocates or frees large blocks, and an idle peer does neither.
+
+| anonymous memory of the median peer, MiB | after the burst | 10 s later | 30 s later |
+| --- | --- | --- | --- |
+| mimalloc's defaults | 75 | 75 | 75 |
+| `purge_delay` of 100 ms | 60 | 60 | 60 |
+| `purge_delay` of 0 | 28 | 10 | 10 |
+| defaults, and `collect(false)` every 3 s | 63 | 46 | 15 |
+
+One run each, on a busy machine; the last row is from a slightly later build. We took the last. Purging at once makes every
+scan fault its buffers in again; that cost was not measured, as the machine was too busy for timings. Transparent huge pages
+are off in all four.
