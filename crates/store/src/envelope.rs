@@ -19,9 +19,15 @@ pub enum Unreadable {
 }
 
 pub fn wrap(content: &impl Serialize) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(1024);
+    wrap_with(content, &[])
+}
+
+/// `rest` is further fields of the content, in postcard already.
+pub fn wrap_with(content: &impl Serialize, rest: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(64 + rest.len());
     bytes.extend([0; HEAD].into_iter().chain([VERSION]));
     let mut bytes = postcard::to_extend(content, bytes).expect("writing to memory cannot fail");
+    bytes.extend_from_slice(rest);
     let (head, body) = bytes.split_at_mut(HEAD);
     assert!(body.len() <= MAX_BODY, "a record of {} bytes could not be read back", body.len());
     head[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());

@@ -29,6 +29,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub use fragment::Fragment;
+pub use staging::Parcel;
 pub use whole::{Manifest, Whole};
 
 use crate::caches::Caches;
@@ -38,13 +39,13 @@ use crate::staging::Queue;
 
 /// A piece of an append that may yet be committed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Staged {
+pub struct Staged<P = Piece> {
     pub append: AppendId,
     pub table: TableId,
     pub group: GroupId,
     /// The snapshot that its sender knew. It can never commit once its group's floor is above this.
     pub born: Snapshot,
-    pub piece: Piece,
+    pub piece: P,
 }
 
 /// Why a fragment cannot be read here. In each case, ask another member.

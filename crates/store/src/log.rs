@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 
 use host::{Disk, File};
-use layout::{AppendId, GroupId, Slot, Snapshot};
+use layout::{AppendId, Directory, GroupId, Slot, Snapshot};
 use parking_lot::Mutex;
 
 use crate::envelope::{self, Unreadable};
@@ -42,10 +42,15 @@ struct Place {
 
 impl Record {
     /// A record that is not written yet.
-    pub fn of(staged: &Staged) -> Arc<Record> {
-        let Staged { append, group, born, ref piece, .. } = *staged;
-        let (lines, zones) = (piece.directory.lines(), piece.directory.len());
-        Arc::new(Record { append, group, born, slot: piece.slot, lines, zones, place: Mutex::new(None) })
+    pub fn new(
+        append: AppendId,
+        group: GroupId,
+        born: Snapshot,
+        slot: Slot,
+        directory: &Directory,
+    ) -> Arc<Record> {
+        let (lines, zones) = (directory.lines(), directory.len());
+        Arc::new(Record { append, group, born, slot, lines, zones, place: Mutex::new(None) })
     }
 
     fn place(&self) -> Place {
@@ -87,9 +92,9 @@ impl Log {
             let file = disk.open(&path(segment))?;
             let (mut offset, end) = (0, file.len()?);
             while let Some(len) = envelope::measure(&*file, offset, end) {
-                match envelope::open(&*file, offset, len) {
-                    Ok(staged) => {
-                        let record = Record::of(&staged);
+                match envelope::open::<Staged>(&*file, offset, len) {
+                    Ok(Staged { append, group, born, piece, .. }) => {
+                        let record = Record::new(append, group, born, piece.slot, &piece.directory);
                         *record.place.lock() = Some(Place { segment, file: file.clone(), offset, len });
                         found(record);
                     }

@@ -2,13 +2,35 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+use layout::Piece;
+use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::log::Record;
-use crate::{Shared, Staged, Store, StoreError, envelope};
+use crate::{FragmentError, Shared, Staged, Store, StoreError, envelope};
 
 /// Beyond this the disk is not keeping up, and the sender is better off with another group.
 const MAX_WAITING_BYTES: usize = 48 << 20;
+
+/// A piece in postcard, as it travels and as it is logged. Taking it apart and putting it together again would
+/// cost a member more than all else that it does for an append, so only its slot and directory, which lead, are
+/// read on the way. The lanes are checked when they are first used.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Parcel(Bytes);
+
+impl From<Piece> for Parcel {
+    fn from(piece: Piece) -> Parcel {
+        let bytes = postcard::to_extend(&piece, Vec::with_capacity(1024));
+        Parcel(bytes.expect("writing to memory cannot fail").into())
+    }
+}
+
+impl Parcel {
+    pub fn open(&self) -> Result<Piece, FragmentError> {
+        postcard::from_bytes(&self.0).map_err(|_| FragmentError::Corrupt)
+    }
+}
 
 #[derive(Default)]
 pub struct Queue {
@@ -22,9 +44,13 @@ pub struct Queue {
 
 impl Store {
     /// Returns once the piece would survive a power loss.
-    pub async fn put(&self, staged: Staged) -> Result<(), StoreError> {
-        let (record, bytes) = (Record::of(&staged), envelope::wrap(&staged));
-        drop(staged);
+    pub async fn put(&self, staged: Staged<impl Into<Parcel>>) -> Result<(), StoreError> {
+        let Staged { append, table, group, born, piece } = staged;
+        let Parcel(piece) = piece.into();
+        let (slot, directory) = postcard::from_bytes(&piece).map_err(|_| FragmentError::Corrupt)?;
+        let record = Record::new(append, group, born, slot, &directory);
+        let bytes = envelope::wrap_with(&Staged { append, table, group, born, piece: () }, &piece);
+        drop((piece, directory));
         let (done, outcome) = oneshot::channel();
         let idle = {
             let mut queue = self.0.queue.lock();

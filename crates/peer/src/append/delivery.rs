@@ -4,15 +4,15 @@
 //! as soon as a member stalls. A new detour, which costs a stripe and a move later, waits a moment longer unless
 //! the member is known to be gone. Nobody is ever sent two different slots.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::{Command, Group, Members, Outcome, View, seats};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use layout::{AppendId, GroupId, Piece, Slot, SlotSet, Snapshot, TableId, WIDTH};
+use layout::{AppendId, GroupId, Slot, SlotSet, Snapshot, TableId, WIDTH};
 use net::{Health, PeerId};
+use store::{Parcel, Staged};
 use tokio::time::{Instant, sleep};
 
 use super::choice;
@@ -62,7 +62,7 @@ enum Event {
 pub(super) struct Delivery<'a> {
     peer: &'a Peer,
     table: TableId,
-    pieces: [Arc<Piece>; WIDTH],
+    pieces: [Parcel; WIDTH],
     lot: u64,
     attempts: Vec<Attempt>,
     events: FuturesUnordered<BoxFuture<'a, Event>>,
@@ -79,12 +79,12 @@ pub(super) struct Delivery<'a> {
 }
 
 impl<'a> Delivery<'a> {
-    pub(super) fn new(peer: &'a Peer, table: TableId, pieces: [Piece; WIDTH], lot: u64) -> Self {
+    pub(super) fn new(peer: &'a Peer, table: TableId, pieces: [Parcel; WIDTH], lot: u64) -> Self {
         let now = Instant::now();
         Self {
             peer,
             table,
-            pieces: pieces.map(Arc::new),
+            pieces,
             lot,
             attempts: Vec::new(),
             events: FuturesUnordered::new(),
@@ -210,7 +210,9 @@ impl<'a> Delivery<'a> {
         let (parts, attempt) = (&*self.peer.0, self.attempts.len());
         let append = AppendId(parts.host.random());
         for ((member, slot), piece) in seats(&group.members).zip(self.pieces.clone()) {
-            let put = parts.net.call(member, Put { append, table: self.table, group: group.id, born, piece });
+            let put = parts
+                .net
+                .call(member, Put(Staged { append, table: self.table, group: group.id, born, piece }));
             let watch = parts.net.stalled(member).then(|()| std::future::pending());
             let event = async move {
                 let reply = tokio::select! { biased; reply = put => reply, never = watch => never };

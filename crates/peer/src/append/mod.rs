@@ -18,8 +18,9 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use catalog::{Command, Commit, Outcome, Refusal};
 use host::Priority;
-use layout::{AppendId, Encoded, GroupId, Snapshot, Summary, Table};
+use layout::{AppendId, GroupId, Snapshot, Summary, Table};
 use parking_lot::Mutex;
+use store::Parcel;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
@@ -81,8 +82,11 @@ impl Peer {
             return self.commit_nowhere(table, nothing, producer).await;
         }
         let labelled = self.with_labels_for(table, &rows).await;
-        let encoded = self.work_on(rows, move |rows| layout::encode(&labelled, rows)).await;
-        let Encoded { pieces, summary } = encoded.map_err(|error| Error::BadRows(error.to_string()))?;
+        let encode = move |rows: &RecordBatch| {
+            layout::encode(&labelled, rows).map(|encoded| (encoded.pieces.map(Parcel::from), encoded.summary))
+        };
+        let encoded = self.work_on(rows, encode).await;
+        let (pieces, summary) = encoded.map_err(|error| Error::BadRows(error.to_string()))?;
 
         let mut delivery = Delivery::new(self, table.id, pieces, choice::lot(&self.0.host, &producer));
         while let Some(Attempt { group, append, born, .. }) = delivery.synced().await {

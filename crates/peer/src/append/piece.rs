@@ -1,21 +1,11 @@
 //! A member's part in an append: to sync its piece. It needs no view, so a member that is behind delays nothing.
 
-use std::sync::Arc;
-
-use layout::{AppendId, GroupId, Piece, Snapshot, TableId};
 use net::{Net, Request};
 use serde::{Deserialize, Serialize};
-use store::{Staged, Store};
+use store::{Parcel, Staged, Store};
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Put {
-    pub append: AppendId,
-    pub table: TableId,
-    pub group: GroupId,
-    pub born: Snapshot,
-    /// Shared with further attempts.
-    pub piece: Arc<Piece>,
-}
+pub(super) struct Put(pub Staged<Parcel>);
 
 impl Request for Put {
     /// Whether the piece is synced.
@@ -24,8 +14,7 @@ impl Request for Put {
 }
 
 pub(crate) fn serve_pieces(net: &Net, store: Store) {
-    net.serve(move |from, Put { append, table, group, born, piece }| {
-        let staged = Staged { append, table, group, born, piece: Arc::unwrap_or_clone(piece) };
+    net.serve(move |from, Put(staged)| {
         let store = store.clone();
         async move {
             store
