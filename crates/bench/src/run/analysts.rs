@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rand::RngExt;
-use serde_json::json;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -90,8 +89,10 @@ pub async fn count_everything(stage: &Stage, now: Millis) -> Vec<Asked> {
 }
 
 async fn ask(stage: &Stage, peer: usize, question: Question, due: Instant) -> Asked {
+    let mut request = stage.query_options.clone();
+    request["sql"] = question.sql().into();
     let newest_before = stage.newest_snapshot.load(Ordering::SeqCst);
-    let (answer, attempts) = stage.client.at(peer).ask::<Answer>(&json!({ "sql": question.sql() })).await;
+    let (answer, attempts) = stage.client.at(peer).ask::<Answer>(&request).await;
     let wait = due.elapsed();
     if let Ok(answer) = &answer {
         stage.saw(answer.snapshot);

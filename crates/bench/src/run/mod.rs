@@ -35,6 +35,7 @@ use monitor::Monitor;
 struct Stage {
     world: Arc<World>,
     client: Client,
+    query_options: serde_json::Value,
     began: Instant,
     /// The logs' time at `began`.
     logs_began: Millis,
@@ -80,6 +81,7 @@ pub async fn run(settings: &Settings) -> Result<Report, Error> {
     let stage = Arc::new(Stage {
         world: Arc::new(World::new(ledger.seed)),
         client: cluster.client().with(Patience::EAGER),
+        query_options: settings.query_options(),
         began: Instant::now(),
         logs_began: ledger.now,
         newest_snapshot: ledger.entries.iter().map(|entry| entry.snapshot).max().unwrap_or(0).into(),

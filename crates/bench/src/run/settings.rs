@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use serde::Serialize;
+use serde_json::Value;
 
 use crate::error::Error;
 use crate::mix::{QUERIES, Query};
@@ -57,6 +58,12 @@ pub struct Settings {
     /// Ask only these queries or classes, separated by commas
     #[arg(long, value_name = "NAMES", value_delimiter = ',', help_heading = "Load")]
     pub only: Vec<String>,
+    /// Have every query pass over the rollups
+    #[arg(long, help_heading = "Load")]
+    pub no_rollups: bool,
+    /// Force this route wherever it can serve
+    #[arg(long, value_parser = ["coded", "two_phase", "rebuilt"], help_heading = "Load")]
+    pub route: Option<String>,
     /// Rows a second that are appended meanwhile
     #[arg(long, value_name = "ROWS", default_value = "120k", value_parser = count, help_heading = "Load")]
     pub append_rate: u64,
@@ -89,6 +96,12 @@ impl Settings {
         let chosen =
             |query: &&Query| self.only.is_empty() || self.only.iter().any(|name| matches(query, name));
         Ok(QUERIES.iter().filter(chosen).collect())
+    }
+
+    /// What goes with every query. Nothing unless asked for, as older versions refuse keys that they lack.
+    pub(super) fn query_options(&self) -> Value {
+        let route = self.route.as_deref().map(|route| ("route", Value::from(route)));
+        Value::from_iter(route.into_iter().chain(self.no_rollups.then(|| ("rollups", false.into()))))
     }
 
     pub(super) fn query_count(&self) -> usize {
