@@ -9,7 +9,7 @@ use layout::{GroupId, Slot};
 use net::PeerId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Group, Members, Stripe, View, WIDTH, seats};
+use crate::{Group, Members, PeerInfo, Stripe, View, WIDTH, seats};
 
 /// Where a stripe should go.
 #[derive(Debug, PartialEq, Eq)]
@@ -127,24 +127,32 @@ impl View {
         for &peer in self.groups().filter(|group| group.parent.is_none()).flat_map(|group| &group.members) {
             *load.entry(peer).or_default() += 1;
         }
-        for (place, slot) in Slot::all().enumerate() {
-            if members[place].is_some() {
-                continue;
-            }
-            let domains: Vec<&str> =
-                members.iter().flatten().filter_map(|&id| Some(self.peer(id)?.domain.as_str())).collect();
-            let chosen = self
-                .peers_of(self.cell)
-                .filter(|peer| peer.is_eligible() && !without.contains(&peer.id))
-                .filter(|peer| !members.contains(&Some(peer.id)) && !clashes(held, (peer.id, slot)))
-                .min_by_key(|peer| {
-                    let neighbours = domains.iter().filter(|&&domain| domain == peer.domain).count();
-                    // One who has had this slot is of no use for another, so it goes first.
-                    let fresh = !held.contains(&(peer.id, slot));
-                    let lot = xxh3_64_with_seed(&peer.id.0.to_le_bytes(), salt);
-                    (neighbours, fresh, load.get(&peer.id).copied().unwrap_or(0), lot)
-                })?;
-            members[place] = Some(chosen.id);
+        let mut crowds = BTreeMap::<&str, u32>::new();
+        for member in members.iter().flatten().filter_map(|&id| self.peer(id)) {
+            *crowds.entry(&member.domain).or_default() += 1;
+        }
+        let mut candidates: Vec<(&PeerInfo, u32)> = self
+            .peers_of(self.cell)
+            .filter(|peer| {
+                peer.is_eligible() && !without.contains(&peer.id) && !members.contains(&Some(peer.id))
+            })
+            .map(|peer| (peer, crowds.get(peer.domain.as_str()).copied().unwrap_or(0)))
+            .collect();
+        candidates.sort_by_cached_key(|(peer, _)| {
+            (load.get(&peer.id).copied(), xxh3_64_with_seed(&peer.id.0.to_le_bytes(), salt))
+        });
+        for (member, slot) in members.iter_mut().zip(Slot::all()).filter(|(member, _)| member.is_none()) {
+            let allowed =
+                candidates.iter().enumerate().filter(|(_, (peer, _))| !clashes(held, (peer.id, slot)));
+            // One who has had this slot is of no use for another, so it goes first.
+            let (best, _) =
+                allowed.min_by_key(|(_, (peer, crowd))| (*crowd, !held.contains(&(peer.id, slot))))?;
+            let (chosen, _) = candidates.remove(best);
+            candidates
+                .iter_mut()
+                .filter(|(peer, _)| peer.domain == chosen.domain)
+                .for_each(|(_, crowd)| *crowd += 1);
+            *member = Some(chosen.id);
         }
         Some(members.map(|peer| peer.expect("every slot was filled")))
     }

@@ -21,7 +21,7 @@ pub struct Settings {
     pub groups_per_peer: u32,
     /// A stripe closes once it has this many rows.
     pub stripe_rows: u64,
-    /// The first cells are formed once this many peers have joined, and all the seeds.
+    /// The first cells are formed once this many peers have joined, or none more has for a minute.
     pub expected_peers: u32,
     /// A voter that has been silent for this long is replaced.
     pub voter_grace_ms: u64,

@@ -1,6 +1,7 @@
 //! A peer's part in Raft, which is openraft's. Ours are the storage, the transport, the choice of voters,
 //! and the rule that keeps a voter that has lost its memory from breaking Raft's assumptions (`rejoin`).
 
+mod choice;
 mod image;
 mod log;
 #[cfg(test)]

@@ -1,7 +1,4 @@
 //! A voter's chores: checkpoints and, on the leader, placing new peers and keeping 9 good voters.
-//!
-//! A voter is replaced only by a learner that has caught up, and in one joint change, so that there are never
-//! fewer than 9.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,13 +10,12 @@ use net::PeerId;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{BasicNode, ChangeMembers, Instant as _};
 use tokio::time::{Instant, sleep};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Voter;
+use super::choice::{Member, PRESENT, Situation, Step};
 use crate::command::Proposal;
 use crate::node::{Node, within};
-use crate::view::Common;
-use crate::{Command, VOTERS};
+use crate::{Command, WIDTH};
 
 const TICK: Duration = Duration::from_millis(200);
 /// A checkpoint is due once the log has grown by this, and by a quarter of the last checkpoint.
@@ -27,94 +23,9 @@ const LEAST_LOG_BYTES: u64 = 1 << 20;
 /// Newcomers are placed once no more have come for this long, or after the longest wait.
 const JOINS_QUIET: Duration = Duration::from_secs(1);
 const JOINS_LONGEST: Duration = Duration::from_secs(20);
+/// The first cells are formed without the peers still expected once none has come for this long.
+const EXPECTED_LONGEST: Duration = Duration::from_secs(60);
 const CHANGE_LIMIT: Duration = Duration::from_secs(5);
-/// A learner's chance to answer, and the silence after which a voter does not count as present.
-const ENLIST_LIMIT: Duration = Duration::from_secs(5);
-const PRESENT: Duration = Duration::from_secs(1);
-
-/// The leader's knowledge of one member.
-#[derive(Clone, Copy, Debug)]
-struct Member {
-    votes: bool,
-    silent_for: Duration,
-    caught_up: bool,
-}
-
-#[derive(Debug, PartialEq, Eq)]
-enum Step {
-    Enlist(PeerId),
-    Dismiss(PeerId),
-    Promote { learner: PeerId, instead_of: Option<PeerId> },
-    HandOver(PeerId),
-}
-
-struct Situation<'a> {
-    leader: PeerId,
-    members: BTreeMap<PeerId, Member>,
-    common: &'a Common,
-    grace: Duration,
-    /// The order in which to try peers that are otherwise equal.
-    lot: u64,
-}
-
-impl Situation<'_> {
-    fn voters(&self) -> impl Iterator<Item = PeerId> + '_ {
-        self.members.iter().filter(|(_, member)| member.votes).map(|(&peer, _)| peer)
-    }
-
-    /// How many voters other than `peer` and `except` share its failure domain.
-    fn neighbours(&self, peer: PeerId, except: Option<PeerId>) -> usize {
-        let domain = |peer| self.common.peers.get(&peer).map(|peer| &peer.domain);
-        self.voters().filter(|&it| it != peer && Some(it) != except && domain(it) == domain(peer)).count()
-    }
-
-    fn is_unfit(&self, peer: PeerId) -> bool {
-        self.members[&peer].silent_for > self.grace
-            || self.common.peers.get(&peer).is_none_or(|it| it.draining || it.full)
-    }
-
-    fn next_step(&self, reachable: impl Fn(PeerId) -> bool) -> Option<Step> {
-        let short = self.voters().count() < VOTERS;
-        let unfit =
-            self.voters().filter(|&it| self.is_unfit(it)).max_by_key(|it| self.members[it].silent_for);
-        let others = || self.voters().filter(|&voter| voter != self.leader);
-        let crowded =
-            others().max_by_key(|&it| self.neighbours(it, None)).filter(|&it| self.neighbours(it, None) > 0);
-        let leaving = unfit.or(crowded).filter(|_| !short);
-        let helps = |peer| {
-            let spreads = |leaving| self.neighbours(peer, Some(leaving)) < self.neighbours(leaving, None);
-            short || unfit.is_some() || leaving.is_some_and(spreads)
-        };
-
-        if let Some((&learner, member)) = self.members.iter().find(|(_, member)| !member.votes) {
-            if !helps(learner) || member.silent_for > ENLIST_LIMIT.max(self.grace) {
-                return Some(Step::Dismiss(learner));
-            }
-            return (member.caught_up && member.silent_for < PRESENT)
-                .then_some(Step::Promote { learner, instead_of: leaving });
-        }
-        if leaving == Some(self.leader)
-            && let Some(heir) =
-                others().find(|&it| !self.is_unfit(it) && self.members[&it].silent_for < PRESENT)
-        {
-            return Some(Step::HandOver(heir));
-        }
-        if !short && leaving.is_none() {
-            return None;
-        }
-        let candidates = self
-            .common
-            .peers
-            .values()
-            .filter(|it| !it.draining && !it.full && !self.members.contains_key(&it.id));
-        // While voters are short nobody can be marked up, so the mark is only a preference then.
-        let candidates = candidates.filter(|it| (it.up || short) && helps(it.id) && reachable(it.id));
-        let lot = |peer: PeerId| xxh3_64_with_seed(&peer.0.to_le_bytes(), self.lot);
-        candidates
-            .min_by_key(|it| (!it.up, self.neighbours(it.id, leaving), lot(it.id)))
-            .map(|it| Step::Enlist(it.id))
-    }
-}
 
 /// What a leader remembers between ticks.
 #[derive(Default)]
@@ -167,10 +78,14 @@ impl Voter {
         let now = Instant::now();
         let (counted, first, last) = term.waiting.take().unwrap_or((waiting, now, now));
         let last = if counted == waiting { last } else { now };
-        if waiting == 0 || (placed == 0 && waiting < expected) {
+        let due = match placed {
+            0 => waiting >= expected || (waiting >= WIDTH && now - last >= EXPECTED_LONGEST),
+            _ => now - last >= JOINS_QUIET || now - first >= JOINS_LONGEST,
+        };
+        if waiting == 0 {
             return;
         }
-        if placed == 0 || now - last >= JOINS_QUIET || now - first >= JOINS_LONGEST {
+        if due {
             self.write(&[Proposal { id: 0, born: Snapshot(0), command: Command::Arrange }]).await;
         } else {
             term.waiting = Some((waiting, first, last));
