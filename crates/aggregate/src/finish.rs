@@ -48,7 +48,8 @@ impl Recipe {
             F::Min => &[Kind::Min],
             F::Max => &[Kind::Max],
             F::QuantileDisc(_) if ty.fits_word() => &[Kind::Ranks, Kind::Count, Kind::Min, Kind::Max],
-            F::QuantileDisc(_) | F::CountDistinct => &[Kind::Frequencies],
+            F::QuantileDisc(_) => &[Kind::Frequencies],
+            F::CountDistinct => &[Kind::Distinct],
             F::ApproxQuantile(_) => &[Kind::LogBuckets],
             F::ApproxCountDistinct => &[Kind::HyperLogLog],
             F::ApproxTopK(_) => &[Kind::Frequent],
@@ -219,7 +220,11 @@ impl Recipe {
         let (mut counts, mut locator) = (vec![0; page.partial.len()], Locator::new(&page.partial.keys)?);
         let mut pager = Pager::new(page.scatter, page.job, page.groups, Some(self.measures[0]));
         while let Some((values, _)) = pager.next().await? {
-            locator.tally(values)?.groups.iter().for_each(|&group| counts[group as usize] += 1);
+            let Tally { groups, counts: blocks, .. } = locator.tally(values)?;
+            groups
+                .iter()
+                .zip(blocks)
+                .for_each(|(&group, bits)| counts[group as usize] += u64::from(bits.count_ones()));
         }
         Ok(integers(counts))
     }

@@ -51,6 +51,8 @@ pub enum Kind {
     Ranks,
     /// A sketch of the heaviest values. The argument may be [`Op::Weighted`].
     Frequent,
+    /// The set of distinct values.
+    Distinct,
 }
 
 impl Job {

@@ -75,3 +75,29 @@ pub(crate) mod bulk {
         bytes::Bytes::deserialize(from).map(Vec::from)
     }
 }
+
+/// Counts or sets of bits. Most are often a single bit, which then takes 6 bits and not 64.
+pub(crate) mod counts {
+    use super::*;
+
+    const OTHER: u64 = 64;
+
+    #[derive(Serialize, Deserialize)]
+    struct Split(#[serde(with = "super")] Vec<u64>, #[serde(with = "super")] Vec<u64>);
+
+    pub fn serialize<S: Serializer>(counts: &[u64], to: S) -> Result<S::Ok, S::Error> {
+        let code = |count: &u64| if count.is_power_of_two() { count.trailing_zeros().into() } else { OTHER };
+        let others = counts.iter().copied().filter(|count| !count.is_power_of_two());
+        Split(counts.iter().map(code).collect(), others.collect()).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<u64>, D::Error> {
+        let Split(mut counts, others) = Split::deserialize(from)?;
+        let mut others = others.into_iter();
+        for count in &mut counts {
+            let decoded = if *count < OTHER { Some(1 << *count) } else { others.next() };
+            *count = decoded.ok_or_else(|| D::Error::custom("too few counts"))?;
+        }
+        Ok(counts)
+    }
+}

@@ -81,7 +81,7 @@ pub struct Reply {
 impl Kind {
     /// Whether a group's state stays small however many rows it has.
     pub(crate) fn is_light(self) -> bool {
-        !matches!(self, Self::Frequencies | Self::Ranks)
+        !matches!(self, Self::Frequencies | Self::Distinct | Self::Ranks)
     }
 }
 

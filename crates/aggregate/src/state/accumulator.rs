@@ -123,7 +123,9 @@ impl Accumulator {
                 let wides = wides(&argument.evaluate(batch)?.decode()?)?;
                 return self.add_wides(&Rows::new(wides.values(), wides.nulls(), numbers));
             }
-            (Kind::Frequencies | Kind::Frequent, _) => argument.words(batch, &mut self.tallier.interner)?,
+            (Kind::Frequencies | Kind::Frequent | Kind::Distinct, _) => {
+                argument.words(batch, &mut self.tallier.interner)?
+            }
             _ => argument.words(batch, &mut Hasher)?,
         };
         let Words { values, nulls } = &words;
@@ -138,10 +140,11 @@ impl Accumulator {
                 &squeeze(&weights.values, nulls.as_ref()),
             );
         }
-        self.add_words(&Rows::new(values, nulls.as_ref(), numbers), ty == ValueType::Double)
+        self.add_words(&Rows::new(values, nulls.as_ref(), numbers), ty)
     }
 
-    fn add_words(&mut self, rows: &Rows<i64>, are_doubles: bool) -> Result<()> {
+    fn add_words(&mut self, rows: &Rows<i64>, ty: ValueType) -> Result<()> {
+        let are_doubles = ty == ValueType::Double;
         let as_double = |word: i64| double(flip(word));
         match (self.kind, &mut self.state) {
             (_, State::Totals(totals)) if rows.groups.is_none() => {
@@ -172,6 +175,7 @@ impl Accumulator {
             }
             (_, State::Ranks(ranks)) => ranks.add(&rows.groups(), &rows.values),
             (Kind::Frequencies | Kind::Frequent, _) => self.tallier.add(&rows.groups(), &rows.values),
+            (Kind::Distinct, _) => self.tallier.add_members(&rows.groups(), &rows.values, !ty.fits_word()),
             (Kind::LogBuckets, _) if are_doubles => {
                 self.add_buckets(rows, |word| log_buckets::of_double(as_double(word)))
             }

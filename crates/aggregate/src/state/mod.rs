@@ -141,7 +141,7 @@ impl State {
             Kind::Min | Kind::Max if fits_word => Self::Least(Vec::new()),
             Kind::Min | Kind::Max => Self::Extremes(Vec::new()),
             Kind::HyperLogLog => Self::Sketches(Vec::new()),
-            Kind::LogBuckets | Kind::Frequencies => Self::Tally(Tally::default()),
+            Kind::LogBuckets | Kind::Frequencies | Kind::Distinct => Self::Tally(Tally::default()),
             Kind::Frequent => Self::Frequent(Box::new(Frequent::new(&Tally::default(), groups))),
             Kind::Ranks => Self::Ranks(Ranks::default()),
         };

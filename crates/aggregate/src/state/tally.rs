@@ -1,4 +1,7 @@
 //! How often each value occurs in each group, for all groups in one sparse list.
+//!
+//! The same list serves as a set. An entry is then a block of 64 neighbouring words, and in place of a
+//! count it has a bit for each. Identifiers are usually dense, so that is up to 64 times smaller.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,14 +15,15 @@ pub(crate) struct Tally {
     #[serde(with = "crate::wire")]
     pub groups: Vec<i64>,
     pub values: Column,
-    #[serde(with = "crate::wire")]
+    #[serde(with = "crate::wire::counts")]
     pub counts: Vec<u64>,
+    pub is_set: bool,
 }
 
 impl Tally {
-    fn new(pairs: Keys, counts: Vec<u64>) -> Self {
+    fn new(pairs: Keys, counts: Vec<u64>, is_set: bool) -> Self {
         let [groups, values] = <[Column; 2]>::try_from(pairs.columns).expect("pairs have two columns");
-        Self { groups: groups.words, values, counts }
+        Self { groups: groups.words, values, counts, is_set }
     }
 
     /// Only a merge joins entries that are equal.
@@ -38,6 +42,7 @@ impl Tally {
             groups: entries.iter().map(|&entry| self.groups[entry as usize]).collect(),
             values: self.values.take(entries),
             counts: entries.iter().map(|&entry| self.counts[entry as usize]).collect(),
+            is_set: self.is_set,
         }
     }
 
@@ -52,7 +57,7 @@ impl Tally {
 
     /// Each part comes with the new numbers of its groups.
     pub fn merge<'n>(parts: impl IntoIterator<Item = (Self, &'n [u32])>) -> Result<Self> {
-        let (mut union, mut counts) = (Union::new(2), Vec::new());
+        let (mut union, mut counts, mut is_set) = (Union::new(2), Vec::new(), false);
         for (mut part, numbers) in parts {
             for group in &mut part.groups {
                 *group = (*numbers.get(*group as usize).ok_or(Error::Mismatch)?).into();
@@ -60,9 +65,14 @@ impl Tally {
             let groups = Column { words: part.groups, ..Column::default() };
             let entries = union.number(&Keys::new(part.counts.len(), vec![groups, part.values]))?;
             counts.resize(union.len(), 0);
-            add_counts(&entries, &part.counts, &mut counts)?;
+            is_set |= part.is_set;
+            if part.is_set {
+                entries.iter().zip(part.counts).for_each(|(&entry, bits)| counts[entry as usize] |= bits);
+            } else {
+                add_counts(&entries, &part.counts, &mut counts)?;
+            }
         }
-        Ok(Self::new(union.finish(), counts))
+        Ok(Self::new(union.finish(), counts, is_set))
     }
 
     /// For each group, the entry that holds its `rank`th value, counting from 1 in the order of
@@ -104,12 +114,13 @@ fn add_counts(entries: &[u32], added: &[u64], counts: &mut [u64]) -> Result<()> 
 pub(crate) struct Tallier {
     pairs: Numberer,
     counts: Vec<u64>,
+    is_set: bool,
     pub interner: Interner,
 }
 
 impl Default for Tallier {
     fn default() -> Self {
-        Self { pairs: Numberer::new(2), counts: Vec::new(), interner: Interner::default() }
+        Self { pairs: Numberer::new(2), counts: Vec::new(), is_set: false, interner: Interner::default() }
     }
 }
 
@@ -125,6 +136,17 @@ impl Tallier {
         self.entries(groups, values).iter().for_each(|&entry| self.counts[entry as usize] += 1);
     }
 
+    /// Names mean nothing outside this task, so each has a block to itself.
+    pub fn add_members(&mut self, groups: &[i64], values: &[i64], has_names: bool) {
+        let is_name = |word: i64| has_names && word < 0;
+        let blocks: Vec<i64> =
+            values.iter().map(|&word| if is_name(word) { word } else { word >> 6 }).collect();
+        for (entry, &word) in self.entries(groups, &blocks).into_iter().zip(values) {
+            self.counts[entry as usize] |= 1 << if is_name(word) { 0 } else { word & 63 };
+        }
+        self.is_set = true;
+    }
+
     /// All weights together must fit a count.
     pub fn add_weighted(&mut self, groups: &[i64], values: &[i64], weights: &[u64]) {
         self.entries(groups, values)
@@ -138,7 +160,7 @@ impl Tallier {
     }
 
     pub fn finish(self) -> Tally {
-        let mut tally = Tally::new(self.pairs.finish(), self.counts);
+        let mut tally = Tally::new(self.pairs.finish(), self.counts, self.is_set);
         tally.values.heap = self.interner.heap;
         tally
     }
