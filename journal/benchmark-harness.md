@@ -51,6 +51,11 @@ Now a client that has met two silent peers waits four times longer for each furt
 
 A client does not remember that its own peer was frozen, and pays the 50 ms every time. That is the unkind reading.
 
+## Disk bytes
+
+The first report gave each phase of loading its growth on disk. It once said 0.000 for the small appends, because the bulk load's
+open stripes were sealed and shrank meanwhile. The figure is now cumulative, and the small appends alone take a run of their own.
+
 ## Larchmont's families
 
 `bytes` is the measure of most questions, so it sits with as many of their keys and filters as half the table allows. `dst_asn`

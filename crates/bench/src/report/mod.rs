@@ -96,7 +96,7 @@ pub struct Loading {
     pub usage: Usage,
     /// How long sealing and rollups went on after the last acknowledgement. At least a second.
     pub settled_after_seconds: f64,
-    /// What the phase added.
+    /// Of this phase and those before. One phase's growth would mislead, as it seals the last one's stripes.
     pub storage: Storage,
 }
 

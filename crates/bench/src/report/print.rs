@@ -111,7 +111,10 @@ impl Display for Loading {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let (rows, each, rate) =
             (HumanCount(*rows), HumanCount(rate as u64 / cores as u64), HumanCount(rate as u64));
-        writeln!(out, "{phase}: {rows} rows, {rate} a second, {each} for each of {cores} cores; {storage}")?;
+        writeln!(
+            out,
+            "{phase}: {rows} rows, {rate} a second, {each} for each of {cores} cores; so far {storage}"
+        )?;
         write!(out, "  {usage}; at rest {settled_after_seconds:.0} s later")
     }
 }

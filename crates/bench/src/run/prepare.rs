@@ -71,15 +71,12 @@ async fn measure(
     monitor: &Monitor,
     ledger: &mut Ledger,
 ) -> Result<Loading, Error> {
-    let (rows, csv_bytes, disk_bytes) = (ledger.rows(), ledger.csv_bytes(), cluster.disk_bytes());
+    let rows = ledger.rows();
     monitor.lap();
     ledger.record(load.await?);
     let (usage, loaded) = (monitor.lap(), Instant::now());
     settle(cluster).await;
-    let storage = Storage {
-        disk_bytes: cluster.disk_bytes().saturating_sub(disk_bytes),
-        csv_bytes: ledger.csv_bytes() - csv_bytes,
-    };
+    let storage = Storage { disk_bytes: cluster.disk_bytes(), csv_bytes: ledger.csv_bytes() };
     let settled_after_seconds = loaded.elapsed().as_secs_f64();
     let loading = Loading { phase, rows: ledger.rows() - rows, usage, settled_after_seconds, storage };
     eprintln!("The {phase} took {:.1} s", loading.usage.seconds);
