@@ -4,10 +4,8 @@
 //! abandoned at its first stripes.
 //!
 //! A group of one row shows that row to whoever merges it, blind or not, and nobody asked for these
-//! to be built. So they stay within one family and leave out one of its columns: whatever they show,
-//! a peer that is blind to any family still lacks part of the record.
-
-use std::cmp::Reverse;
+//! to be built. So they leave out a column of every family: whatever they show, a peer that is
+//! blind to any family still lacks part of the record.
 
 use aggregate::{Expr, Job, Kind, Measure};
 use layout::{Column, ColumnId, Family, Table, Type};
@@ -19,9 +17,10 @@ const MAX_KEYS: usize = 6;
 
 /// Hourly counts and sums of the quantities: in all, and by each column that looks like a label.
 pub fn defaults(table: &Table) -> Vec<(String, Definition)> {
-    let families = table.schema.diagonal().all().iter().map(|family| usable(table, family));
-    let richest = families.min_by_key(|columns| Reverse(worth(columns))).unwrap_or_default();
-    let columns = || richest.iter().copied();
+    let mut usable: Vec<_> =
+        table.schema.diagonal().all().iter().flat_map(|family| usable(table, family)).collect();
+    usable.sort_by_key(|(id, _)| *id);
+    let columns = || usable.iter().copied();
     let sum = |(id, _)| Measure { kind: Kind::Sum, argument: Some(Expr::column(table, id)), filter: None };
     let sums: Vec<Measure> =
         columns().filter(|(_, column)| is_quantity(column)).take(MAX_SUMS).map(sum).collect();
@@ -45,12 +44,6 @@ fn usable(table: &Table, family: Family) -> Vec<(ColumnId, &Column)> {
         usable.pop();
     }
     usable
-}
-
-/// How many pairs there are of something to group by and something to count or sum.
-fn worth(columns: &[(ColumnId, &Column)]) -> usize {
-    let quantities = columns.iter().filter(|(_, column)| is_quantity(column)).count();
-    (quantities + 1) * (columns.len() - quantities + 1)
 }
 
 fn is_named(column: &Column, words: &[&str]) -> bool {
