@@ -1,0 +1,1 @@
+"""A seeded fuzzer of schemas, data and queries, with DuckDB as the oracle. See `python -m fuzzer --help`."""

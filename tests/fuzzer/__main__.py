@@ -1,0 +1,45 @@
+"""A long run, after tests/run has built what it needs:
+
+    cd tests && ../.venv/bin/python -m fuzzer --queries 100000 --clusters 4
+"""
+import argparse
+import random
+import sys
+import tempfile
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from cluster import Cluster
+
+from .rounds import fuzz
+
+ROUND = 200  # queries
+
+
+def work(binary, seeds):
+    failed = 0
+    with tempfile.TemporaryDirectory() as directory, Cluster(binary, directory, flags=["--stripe-rows", 1500]) as cluster:
+        for seed in seeds:
+            failures = fuzz(cluster, seed, ROUND)
+            failed += len(failures)
+            print(*failures, f"seed {seed}: {ROUND - len(failures)} of {ROUND} agree", sep="\n\n", flush=True)
+    return failed
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python -m fuzzer", description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--queries", type=int, default=2000, help=f"in rounds of {ROUND}, each with a table of its own")
+    parser.add_argument("--seed", type=int, default=random.randrange(10 ** 9), help="of the first round; the others count on")
+    parser.add_argument("--clusters", type=int, default=1, help="how many to run side by side")
+    parser.add_argument("--binary", type=Path, default=Path(__file__).parents[2] / "target/release/shardcount")
+    options = parser.parse_args()
+    seeds = range(options.seed, options.seed - -options.queries // ROUND)
+    shares = [seeds[i::options.clusters] for i in range(options.clusters)]
+    with ProcessPoolExecutor(options.clusters) as pool:
+        failed = sum(pool.map(work, [options.binary.resolve()] * len(shares), shares))
+    print(f"{failed} of {len(seeds) * ROUND} queries went wrong, from seed {options.seed}")
+    sys.exit(failed > 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,18 @@
+"""A short run of the fuzzer. `python -m fuzzer` makes long ones."""
+import pytest
+
+from conftest import running
+from fuzzer.rounds import fuzz
+
+
+@pytest.fixture(scope="module")
+def cluster(binary, tmp_path_factory):
+    """With stripes so small that most tables have both sealed and open ones."""
+    with running(binary, tmp_path_factory.mktemp("cluster"), flags=["--stripe-rows", 1500]) as started:
+        yield started
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_random_queries_agree_with_duckdb(cluster, seed):
+    failures = fuzz(cluster, seed, queries=60)
+    assert not failures, "\n\n".join(failures)
