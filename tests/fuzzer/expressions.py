@@ -153,6 +153,10 @@ class Expressions:
         if column.kind == "text" and pick < 0.7:
             pattern = rng.choice(["%o%", "s%th", "10.1.%", "%1", "_o%", "", "%", "%db8%", "W___"])
             return f"({column.name} {maybe_not}{rng.choice(['LIKE', 'ILIKE'])} '{pattern}')"
+        if column.kind == "time" and pick < 0.6:
+            coarse = rng.choice([f"{column.name}::DATE", f"date_trunc('{rng.choice(['hour', 'day', 'week'])}', {column.name})"])
+            edge = column.draw(rng).replace(minute=rng.choice([0, 0, 30]), second=0, microsecond=0)
+            return f"({coarse} {rng.choice(COMPARISONS)} {literal(rng.choice([edge, edge.date()]))})"
         listed = [literal(column.draw(rng)) for _ in range(rng.choice([1, 3, 20]))] + ["NULL"] * (rng.random() < 0.1)
         return "(" + rng.choice([
             f"{column.name} {rng.choice(COMPARISONS)} {self.near(column)}",

@@ -3,6 +3,7 @@
 use layout::{ColumnId, TableId};
 use serde::{Deserialize, Serialize};
 
+use crate::expr::DAY;
 use crate::{Comparison, Expr, Node, Op, ValueType};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -98,11 +99,16 @@ impl Job {
 
 impl Between {
     fn of(subject: &Expr, how: Comparison, constant: &Expr) -> Option<Self> {
-        let (source, number) = (subject.unwidened(), constant.as_number()?);
-        let column =
-            source.as_column().filter(|_| source.ty.is_integer_like() && subject.ty == constant.ty)?;
+        let number = constant.as_number().filter(|_| subject.ty == constant.ty)?;
+        // The subject is `origin + unit * step`, and each step stands for `width` words of the source.
         let scale = |ty: ValueType| u32::from(ty.scale().unwrap_or(0));
-        let unit = 10i128.pow(scale(subject.ty) - scale(source.ty));
+        let (source, unit, width, origin) = match (&subject.node, subject.operands()) {
+            (&Node::Apply(Op::Floor { width, origin }, _), [time]) if width > 0 => (time, width.into(), width.into(), origin.into()),
+            (Node::Apply(Op::Cast { .. }, _), [time]) if (time.ty, subject.ty) == (ValueType::Timestamp, ValueType::Date) => (time, 1, DAY.into(), 0),
+            _ => (subject.unwidened(), 10i128.pow(scale(subject.ty) - scale(subject.unwidened().ty)), 1, 0),
+        };
+        let column = source.as_column().filter(|_| source.ty.is_integer_like())?;
+        let number = number - origin;
         let floor = number.div_euclid(unit);
         let ceiling = floor + i128::from(number % unit != 0);
         let (lo, hi) = match how {
@@ -113,7 +119,9 @@ impl Between {
             Comparison::AtLeast => (ceiling, i128::MAX),
             Comparison::NotEqual | Comparison::Distinct => return None,
         };
-        Some(match (lo.max(i64::MIN.into()).try_into(), hi.min(i64::MAX.into()).try_into()) {
+        let start = |step: i128| step.saturating_mul(width).saturating_add(origin);
+let (lo, hi) = (start(lo), start(hi).saturating_add(width - 1));
+Some(match (lo.max(i64::MIN.into()).try_into(), hi.min(i64::MAX.into()).try_into()) {
             (Ok(lo), Ok(hi)) => Self { column, lo, hi },
             _ => Self { column, lo: 1, hi: 0 },
         })

@@ -2,16 +2,21 @@
 
 use std::sync::Arc;
 
+use aggregate::ValueType;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::{Result, TableReference};
+use datafusion::common::{DFSchema, Result, TableReference};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, TypePlanner};
-use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
+use datafusion::logical_expr::planner::{
+    ContextProvider, ExprPlanner, PlannerResult, RawBinaryExpr, TypePlanner,
+};
+use datafusion::logical_expr::{
+    AggregateUDF, Expr, ExprSchemable, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF, cast, lit,
+};
 use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo};
 use layout::Table;
 
-use crate::typing::{HUGEINT, TIMESTAMP, decimal};
+use crate::typing::{HUGEINT, TIMESTAMP, built_in, decimal};
 use crate::{SqlError, Tables};
 
 /// A table that can be named and typed, but not scanned.
@@ -98,6 +103,28 @@ fn sorted<'a>(names: impl Iterator<Item = &'a String>) -> Vec<String> {
     let mut names: Vec<String> = names.cloned().collect();
     names.sort_unstable();
     names
+}
+
+/// The operators that the binder would refuse, before typing could see them.
+#[derive(Debug)]
+pub(crate) struct Operators;
+
+impl ExprPlanner for Operators {
+    fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        use ast::BinaryOperator::{Divide, Multiply};
+        let is_interval =
+            |expr: &Expr| matches!(expr.get_type(schema), Ok(DataType::Interval(_) | DataType::Duration(_)));
+        let double = |number| cast(number, DataType::Float64);
+        let (span, factor) = match raw.op {
+            Multiply if is_interval(&raw.left) => (raw.left, double(raw.right)),
+            Multiply if is_interval(&raw.right) => (raw.right, double(raw.left)),
+            Divide if is_interval(&raw.left) => (raw.left, lit(1.0) / double(raw.right)),
+            _ => return Ok(PlannerResult::Original(raw)),
+        };
+        Ok(PlannerResult::Planned(
+            built_in("interval_mul").call(vec![cast(span, ValueType::Interval.arrow()), factor]),
+        ))
+    }
 }
 
 /// The types that a cast may name, where they differ from DataFusion's.

@@ -11,6 +11,7 @@ use datafusion::logical_expr::{ColumnarValue, ReturnFieldArgs, ScalarFunctionArg
 
 use super::div::Div;
 use super::evaluate::{Value, check_size};
+use super::interval::IntervalMul;
 use super::subnet::InSubnet;
 use super::width_bucket::WidthBucket;
 use super::{Expr, ValueType, cast};
@@ -20,7 +21,7 @@ use crate::{Error, Result};
 static FUNCTIONS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
     let mut all = datafusion::functions::all_default_functions();
     all.extend([ScalarUDF::from(WidthBucket::new()), ScalarUDF::from(InSubnet::new())].map(Arc::new));
-    all.push(Arc::new(Div::new().into()));
+    all.extend([ScalarUDF::from(Div::new()), ScalarUDF::from(IntervalMul::new())].map(Arc::new));
     all.sort_by(|a, b| a.name().cmp(b.name()));
     all
 });

@@ -10,6 +10,7 @@ mod convert;
 mod div;
 mod evaluate;
 mod functions;
+mod interval;
 mod subnet;
 mod types;
 mod width_bucket;
@@ -23,7 +24,7 @@ pub use self::functions::functions;
 pub(crate) use self::subnet::Subnet;
 pub use self::types::ValueType;
 
-pub(crate) const DAY: i64 = 24 * HOUR;
+pub(crate) pub(crate) const DAY: i64 = 24 * HOUR;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Expr {

@@ -27,6 +27,7 @@ use datafusion::prelude::SessionConfig;
 use futures::TryStreamExt;
 
 use crate::SqlError;
+use crate::context::Operators;
 use crate::gather::Leaf;
 use crate::typing::Label;
 pub(crate) use checked::is_scalar_operation;
@@ -63,7 +64,9 @@ impl Above {
             .with_session_id(String::new())
             .with_config(config)
             .with_runtime_env(runtime)
-            .with_expr_planners(SessionStateDefaults::default_expr_planners())
+            .with_expr_planners(
+                [SessionStateDefaults::default_expr_planners(), vec![Arc::new(Operators)]].concat(),
+            )
             .with_scalar_functions([aggregate::functions(), &[Arc::new(Label::new().into())]].concat())
             .with_aggregate_functions(crate::functions::aggregate_functions())
             .with_window_functions(SessionStateDefaults::default_window_functions())

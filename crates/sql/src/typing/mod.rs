@@ -16,7 +16,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection, Union};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection, ScalarUDF, Union};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use itertools::Itertools;
@@ -43,6 +43,10 @@ pub(crate) fn check_depth(expr: &Expr) -> Result<()> {
         expr.apply_children(|operand| within(operand, depth + 1, cases))
     }
     within(expr, 1, 0).map(drop)
+}
+
+pub(crate) fn built_in(name: &str) -> &'static ScalarUDF {
+    aggregate::functions().iter().find(|function| function.name() == name).expect("it is built in")
 }
 
 /// A decimal type that cannot be taken for [`HUGEINT`].

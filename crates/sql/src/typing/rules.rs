@@ -12,7 +12,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use super::fold::fold;
-use super::{Budget, HUGEINT, LABEL, TIMESTAMP, cast_columns, decimal};
+use super::{Budget, HUGEINT, LABEL, TIMESTAMP, built_in, cast_columns, decimal};
 use crate::SqlError;
 
 const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
@@ -148,8 +148,7 @@ impl Typer<'_> {
         let integers = types.iter().all(|ty| is_integer(ty) || ty.is_null());
         let is_date = |side: usize| types[side] == DataType::Date32;
         if op == Operator::Divide && integers && types.contains(&HUGEINT) {
-            let div = aggregate::functions().iter().find(|function| function.name() == "div");
-            return self.coerce(div.expect("div is built in").call(vec![left, right]));
+            return self.coerce(built_in("div").call(vec![left, right]));
         }
         if op == Operator::Divide && !integers && types.iter().any(DataType::is_decimal) {
             // A decimal quotient would have a fixed, and often too small, number of digits.
