@@ -103,8 +103,14 @@ impl Between {
         // The subject is `origin + unit * step`, and each step stands for `width` words of the source.
         let scale = |ty: ValueType| u32::from(ty.scale().unwrap_or(0));
         let (source, unit, width, origin) = match (&subject.node, subject.operands()) {
-            (&Node::Apply(Op::Floor { width, origin }, _), [time]) if width > 0 => (time, width.into(), width.into(), origin.into()),
-            (Node::Apply(Op::Cast { .. }, _), [time]) if (time.ty, subject.ty) == (ValueType::Timestamp, ValueType::Date) => (time, 1, DAY.into(), 0),
+            (&Node::Apply(Op::Floor { width, origin }, _), [time]) if width > 0 => {
+                (time, width.into(), width.into(), origin.into())
+            }
+            (Node::Apply(Op::Cast { .. }, _), [time])
+                if (time.ty, subject.ty) == (ValueType::Timestamp, ValueType::Date) =>
+            {
+                (time, 1, DAY.into(), 0)
+            }
             _ => (subject.unwidened(), 10i128.pow(scale(subject.ty) - scale(subject.unwidened().ty)), 1, 0),
         };
         let column = source.as_column().filter(|_| source.ty.is_integer_like())?;
@@ -120,8 +126,8 @@ impl Between {
             Comparison::NotEqual | Comparison::Distinct => return None,
         };
         let start = |step: i128| step.saturating_mul(width).saturating_add(origin);
-let (lo, hi) = (start(lo), start(hi).saturating_add(width - 1));
-Some(match (lo.max(i64::MIN.into()).try_into(), hi.min(i64::MAX.into()).try_into()) {
+        let (lo, hi) = (start(lo), start(hi).saturating_add(width - 1));
+        Some(match (lo.max(i64::MIN.into()).try_into(), hi.min(i64::MAX.into()).try_into()) {
             (Ok(lo), Ok(hi)) => Self { column, lo, hi },
             _ => Self { column, lo: 1, hi: 0 },
         })

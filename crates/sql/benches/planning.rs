@@ -13,7 +13,9 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use aggregate::{Ask, Job, Reply, Result, Scatter};
+use arrow::array::RecordBatch;
 use bench::logs::World;
+use datafusion::prelude::{SessionConfig, SessionContext};
 use memory::Memory;
 use shardcount_sql::Statement;
 
@@ -62,6 +64,21 @@ fn larchmont() -> Memory {
     memory
 }
 
+/// For comparison: DataFusion as it comes, on one partition and empty tables. It lacks some of the functions.
+async fn stock(memory: &Memory, text: &str) -> Option<Vec<Duration>> {
+    let context = SessionContext::new_with_config(SessionConfig::new().with_target_partitions(1));
+    for (table, _) in &memory.tables {
+        context.register_batch(&table.name, RecordBatch::new_empty(table.schema.arrow())).ok()?;
+    }
+    let mut times = Vec::new();
+    for _ in 0..RUNS {
+        let started = Instant::now();
+        context.sql(text).await.ok()?.collect().await.ok()?;
+        times.push(started.elapsed());
+    }
+    Some(times)
+}
+
 fn median_and_p99(mut times: Vec<Duration>) -> String {
     times.sort_unstable();
     format!("{:>6} {:>6}", times[RUNS / 2].as_micros(), times[RUNS * 99 / 100].as_micros())
@@ -73,7 +90,7 @@ async fn main() {
     Memory::default().plan("SELECT 1").unwrap();
     println!("the first statement, which builds the planner: {:?}", started.elapsed());
     let memory = Arc::new(larchmont());
-    println!("{:<20} {:>5}  plan: median and p99 µs; run: the same", "query", "rows");
+    println!("{:<20} {:>5}  median and p99 in µs: planning, running, stock DataFusion", "query", "rows");
     for entry in include_str!("../../../examples/larchmont/queries.sql").split("\n\n-- ").skip(1) {
         let (title, text) = entry.split_once('\n').unwrap();
         let text = PARAMETERS.iter().fold(text.to_owned(), |text, (name, value)| text.replace(name, value));
@@ -94,6 +111,7 @@ async fn main() {
             running.push(started.elapsed());
         }
         let name = title.split(' ').next().unwrap();
-        println!("{name:<20} {rows:>5} {}  {}", median_and_p99(planning), median_and_p99(running));
+        let stock = stock(&memory, &text).await.map(median_and_p99).unwrap_or_default();
+        println!("{name:<20} {rows:>5} {}  {}  {stock}", median_and_p99(planning), median_and_p99(running));
     }
 }

@@ -57,10 +57,14 @@ pub(super) fn cast(array: &ArrayRef, from: ValueType, to: ValueType, or_null: bo
             let long = by_arrow(array, &DataType::Utf8, or_null)?;
             return Ok(map_texts(&long, |text| text.trim_end_matches('0').trim_end_matches('.')));
         }
-        (T::Varchar, T::Timestamp) => {
- Arc::new(array.as_string::<i32>().iter().map(|text| text.map(|text| with_seconds(text.trim()))).collect::<StringArray>())
-}
-(T::Varchar, _) => map_texts(array, str::trim),
+        (T::Varchar, T::Timestamp) => Arc::new(
+            array
+                .as_string::<i32>()
+                .iter()
+                .map(|text| text.map(|text| with_seconds(text.trim())))
+                .collect::<StringArray>(),
+        ),
+        (T::Varchar, _) => map_texts(array, str::trim),
         _ => array.clone(),
     };
     if from.scale().is_some() && to.scale().is_some() {
@@ -104,7 +108,9 @@ fn map_texts(array: &ArrayRef, f: impl Fn(&str) -> &str) -> ArrayRef {
 /// Arrow does not read a time that ends at its minutes, as in `2027-01-04 09:15` or `2027-01-04T09:15Z`.
 fn with_seconds(text: &str) -> Cow<'_, str> {
     match text.split_at_checked(16) {
-        Some((minutes, zone)) if minutes.as_bytes()[13] == b':' && !zone.starts_with(':') => format!("{minutes}:00{zone}").into(),
+        Some((minutes, zone)) if minutes.as_bytes()[13] == b':' && !zone.starts_with(':') => {
+            format!("{minutes}:00{zone}").into()
+        }
         _ => text.into(),
     }
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, IntervalMonthDayNanoArray};
 use arrow::compute::kernels::arity;
-use arrow::datatypes::{Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
 use arrow::datatypes::DataType;
+use arrow::datatypes::{Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
 use arrow::error::ArrowError;
 use datafusion::common::Result;
 use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDFImpl, Signature, Volatility};
@@ -46,7 +46,8 @@ impl ScalarUDFImpl for IntervalMul {
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let arrays = ColumnarValue::values_to_arrays(&call.args)?;
-        let (spans, factors) = (arrays[0].as_primitive::<IntervalMonthDayNanoType>(), arrays[1].as_primitive::<Float64Type>());
+        let (spans, factors) =
+            (arrays[0].as_primitive::<IntervalMonthDayNanoType>(), arrays[1].as_primitive::<Float64Type>());
         let scaled: IntervalMonthDayNanoArray = arity::try_binary(spans, factors, |span, factor| {
             scale(span, factor).ok_or(ArrowError::ArithmeticOverflow(String::new()))
         })?;

@@ -24,7 +24,7 @@ pub use self::functions::functions;
 pub(crate) use self::subnet::Subnet;
 pub use self::types::ValueType;
 
-pub(crate) pub(crate) const DAY: i64 = 24 * HOUR;
+pub(crate) const DAY: i64 = 24 * HOUR;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Expr {
