@@ -2,17 +2,16 @@
 import pytest
 
 from conftest import running
-from fuzzer.rounds import fuzz
+from fuzzer.rounds import FLAGS, fuzz
 
 
 @pytest.fixture(scope="module")
 def cluster(binary, tmp_path_factory):
-    """With stripes so small that most tables have both sealed and open ones."""
-    with running(binary, tmp_path_factory.mktemp("cluster"), flags=["--stripe-rows", 1500]) as started:
+    with running(binary, tmp_path_factory.mktemp("cluster"), flags=FLAGS) as started:
         yield started
 
 
 @pytest.mark.parametrize("seed", range(10))
 def test_random_queries_agree_with_duckdb(cluster, seed):
-    failures = fuzz(cluster, seed, queries=60)
+    failures, _ = fuzz(cluster, seed, queries=60)
     assert not failures, "\n\n".join(failures)

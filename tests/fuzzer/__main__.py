@@ -11,18 +11,18 @@ from pathlib import Path
 
 from cluster import Cluster
 
-from .rounds import fuzz
+from .rounds import FLAGS, fuzz
 
 ROUND = 200  # queries
 
 
 def work(binary, seeds):
     failed = 0
-    with tempfile.TemporaryDirectory() as directory, Cluster(binary, directory, flags=["--stripe-rows", 1500]) as cluster:
+    with tempfile.TemporaryDirectory() as directory, Cluster(binary, directory, flags=FLAGS) as cluster:
         for seed in seeds:
-            failures = fuzz(cluster, seed, ROUND)
+            failures, routes = fuzz(cluster, seed, ROUND)
             failed += len(failures)
-            print(*failures, f"seed {seed}: {ROUND - len(failures)} of {ROUND} agree", sep="\n\n", flush=True)
+            print(*failures, f"seed {seed}: {ROUND - len(failures)} of {ROUND} agree; {dict(routes)}", sep="\n\n", flush=True)
     return failed
 
 

@@ -15,10 +15,12 @@ class Query(NamedTuple):
 class Queries:
     def __init__(self, rng, table):
         self.rng, self.table, self.exprs = rng, table, Expressions(rng, table.columns)
+        self.rollups = []  # the keys and the aggregates of each
 
     def next(self):
         shapes = {self.plain: 10, self.top: 4, self.having: 2, self.distinct: 1, self.nested: 2, self.with_subquery: 2,
-                  self.joined: 2, self.union: 1, self.windowed: 2, self.twice: 2, self.computed: 2}
+                  self.joined: 2, self.union: 1, self.windowed: 2, self.twice: 2, self.computed: 2,
+                  self.rolled_up: 6 * len(self.rollups)}
         return self.rng.choices(list(shapes), list(shapes.values()))[0]()
 
     # Parts
@@ -69,7 +71,32 @@ class Queries:
     def direction(self):
         return self.rng.choice(["", " DESC", " DESC", " DESC NULLS LAST", " ASC NULLS FIRST"])
 
+    def rollup(self):
+        """The SELECT of a new rollup. Some of the later queries are such that it can serve them."""
+        rng, time = self.rng, self.table.time
+        exprs = Expressions(rng, [column for column in self.table.columns if column is not time])
+        keys = [exprs.any(rng.choice([0, 0, 1])) for _ in range(min(rng.randrange(3), len(self.table.columns) - 2))]
+        aggregates = ["count(*)"]
+        for number in (self.exprs.number(rng.choice([0, 0, 1])) for _ in range(3)):
+            forms = ["count({})", "approx_quantile({}, 0.9)"] + ["sum({})"] * 3 * (number.kind != "double")
+            forms += ["sum({})", "avg({})", "stddev_pop({})"] * (number.size <= 1e5)
+            aggregates.append(self.filtered(rng.choice(forms).format(number.sql)))
+        self.rollups.append((keys, aggregates))
+        bucket = [Expr(f"date_trunc('{rng.choice(['hour', 'hour', 'day'])}', {time.name})", "time")] if time else []
+        return self.select(bucket + keys, aggregates, f"FROM {self.table.name}")
+
     # Shapes
+
+    def rolled_up(self):
+        rng, time = self.rng, self.table.time
+        keys, aggregates = rng.choice(self.rollups)
+        tests = [f"{key.sql} {rng.choice(['<', '>=', '='])} {self.exprs.constant(key.kind).sql}" for key in keys]
+        if time:
+            tests += [f"{time.name} >= {self.exprs.near(time)}", f"{time.name} < {self.exprs.near(time)}"]
+            keys = [*keys, Expr(f"date_trunc('{rng.choice(['hour', 'day', 'week', 'month'])}', {time.name})", "time")]
+        tests, keys = ([part for part in parts if rng.random() < 0.5] for parts in (tests, keys))
+        source = f"FROM {self.table.name}" + (" WHERE " + " AND ".join(tests) if tests else "")
+        return Query(self.select(keys, rng.sample(aggregates, rng.randint(1, 3)), source))
 
     def plain(self, source=None):
         return Query(self.select(self.keys(), [self.aggregate() for _ in range(self.rng.randint(1, 4))], source))

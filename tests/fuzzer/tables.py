@@ -93,11 +93,12 @@ class Table:
         self.name = name
         self.columns = [Column(f"c{i}", *make(rng), nulls=rng.choice([0, 0, 0, 0.02, 0.3, 0.3, 0.99]))
                         for i, make in enumerate(makers)]
+        self.time = next((column for column in self.columns if column.kind == "time"), None)
         self.layout = self.random_layout(rng)
 
     def random_layout(self, rng):
         """FAMILY and INDEX clauses that keep the rules: no family has over half the columns, or only bounded ones."""
-        time = next((column for column in self.columns if column.kind == "time"), None)
+        time = self.time
         others = rng.sample([column for column in self.columns if column is not time], len(self.columns) - bool(time))
         if len(others) < 5 or rng.random() < 0.4:
             return []
@@ -112,8 +113,8 @@ class Table:
         sizes = rng.choices([1, 2, 9, 10, 11, 65, 300, 2000, 6000], [2, 1, 1, 1, 1, 4, 3, 2, 0.5], k=rng.randint(1, 12))
         rows = [[None if rng.random() < column.nulls else column.draw(rng) for column in self.columns]
                 for _ in range(sum(sizes))]
-        time = next((i for i, column in enumerate(self.columns) if column.kind == "time"), None)
-        if time is not None and rng.random() < 0.5:
+        if self.time and rng.random() < 0.5:
+            time = self.columns.index(self.time)
             rows.sort(key=lambda row: (row[time] or START) + timedelta(hours=30 * (rng.random() < 0.01)))
         for size in sizes:
             yield rows[:size]

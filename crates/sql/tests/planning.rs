@@ -110,7 +110,12 @@ fn hostile_statements_are_refused() {
         chain("SELECT n FROM t", |link| format!("SELECT n + n AS n FROM c{link}"), 60),
         chain("SELECT n FROM t", |link| format!("SELECT n{} AS n FROM c{link}", " + 1".repeat(30)), 60),
     ] {
-        assert!(matches!(plan(&text), Err(SqlError::TooLarge(_))), "{}", &text[..80]);
+        let refusal = plan(&text).map(drop);
+        assert!(
+            matches!(refusal, Err(SqlError::TooLarge(_) | SqlError::BadSql(_))),
+            "{}: {refusal:?}",
+            &text[..80]
+        );
     }
 }
 

@@ -118,9 +118,7 @@ impl Above {
             for rule in &self.physical_rules {
                 operators = rule.optimize(operators, self.state.config_options())?;
             }
-            // A join can produce rows for minutes without reading any. It must yield, or no timeout could stop it.
-            let yielding = |operator| Ok(Transformed::yes(Arc::new(CooperativeExec::new(operator)) as _));
-            operators = operators.transform_up(yielding)?.data;
+            operators = yield_after_joins(operators)?;
         }
         let mut stream = execute_stream(operators, self.task.clone())?;
         let (mut batches, mut rows, mut bytes) = (Vec::new(), 0, 0);
@@ -138,6 +136,21 @@ impl Above {
         }
         Ok(batches)
     }
+}
+
+/// A join can produce rows for minutes without reading any. It must yield, or no timeout could stop it.
+fn yield_after_joins(operators: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
+    // Each takes one of a task's 128 turns on the way down. With none left at the leaves, nothing would ever run.
+    const MAX_JOINS: usize = 100;
+    let mut joins = 0;
+    let yielding = operators.transform_up(|operator| {
+        if operator.children().len() < 2 {
+            return Ok(Transformed::no(operator));
+        }
+        joins += 1;
+        Ok(Transformed::yes(Arc::new(CooperativeExec::new(operator))))
+    })?;
+    if joins > MAX_JOINS { Err(SqlError::too_complex().into()) } else { Ok(yielding.data) }
 }
 
 /// Whether the plan is one straight line of operators that run as they are written, as most are.
