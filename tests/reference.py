@@ -99,7 +99,7 @@ def decode(value, kind):
         return float(value)
     form, parse = {
         "BOOLEAN": (bool, bool), "VARCHAR": (str, str), "DECIMAL": (str, Decimal), "DATE": (str, date.fromisoformat),
-        "TIMESTAMP": (str, lambda text: datetime.strptime(text if "." in text else text[:-1] + ".0Z", "%Y-%m-%dT%H:%M:%S.%fZ")),
+        "TIMESTAMP": (str, lambda text: datetime.fromisoformat(text[:-1] if text.endswith("Z") else "")),
     }.get(kind.split("(")[0], (int, int))
     assert type(value) is form, f"{value!r} is not how a {kind} is written"
     return parse(value)

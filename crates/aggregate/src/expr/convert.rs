@@ -121,7 +121,7 @@ impl Converter<'_> {
     /// Operands that must share a type, which an untyped NULL takes from the others.
     fn alike<'e>(self, operands: impl IntoIterator<Item = &'e logical::Expr>) -> Result<Vec<Expr>> {
         let operands = operands.into_iter().map(|each| self.convert(each)).collect::<Result<Vec<_>>>()?;
-        let is_null = |each: &Expr| each.node == Node::Literal(Literal::Null);
+        let is_null = |each: &Expr| *each == Expr::literal(ValueType::Boolean, Literal::Null);
         let ty = operands.iter().find(|each| !is_null(each)).unwrap_or(&operands[0]).ty;
         Ok(operands.into_iter().map(|each| if is_null(&each) { each.cast(ty) } else { each }).collect())
     }

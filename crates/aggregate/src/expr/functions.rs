@@ -50,7 +50,6 @@ pub(super) fn call(
     if ty == ValueType::Varchar {
         check_size(most_bytes(name, values, rows))?;
     }
-    check_growth(name, values, rows)?;
     // Our types are fewer than those the planner coerced to, so the signature is consulted again.
     let ours: Vec<FieldRef> =
         operands.iter().map(|each| Field::new("", each.ty.arrow(), true).into()).collect();
@@ -79,36 +78,6 @@ pub(super) fn call(
         config_options: OPTIONS.clone(),
     };
     cast::conform(&function.invoke_with_args(call)?.into_array(rows)?, ty)
-}
-
-/// A few functions make as much text as their arguments ask for, which could be all of a peer's memory.
-fn check_growth(name: &str, values: &[Value], rows: usize) -> Result<()> {
-    const MAX_BYTES: usize = 32 << 20;
-    if !matches!(name, "repeat" | "lpad" | "rpad" | "replace" | "regexp_replace") {
-        return Ok(());
-    }
-    // A text's length, or a number's value.
-    let size = |place: usize, row: usize| {
-        let Some(value) = values.get(place) else { return 0 };
-        let row = if value.constant { 0 } else { row };
-        match (value.array.as_string_opt::<i32>(), value.array.as_primitive_opt::<Int64Type>()) {
-            (Some(texts), _) => texts.value(row).len(),
-            (_, Some(numbers)) => numbers.value(row).max(0) as usize,
-            _ => 0,
-        }
-    };
-    let growth = |row: usize| match name {
-        "repeat" => size(0, row).saturating_mul(size(1, row)),
-        "lpad" | "rpad" => size(1, row),
-        "replace" => (size(0, row) / size(1, row).max(1)).saturating_mul(size(2, row)),
-        _ if values.len() > 3 => (size(0, row) + 1).saturating_mul(size(2, row)),
-        _ => size(2, row),
-    };
-    if (0..rows).map(growth).fold(0, usize::saturating_add) > MAX_BYTES {
-        Err(Error::TooLarge)
-    } else {
-        Ok(())
-    }
 }
 
 /// DataFusion answers these with NaN or an infinity, which would spoil a whole sum unnoticed.
