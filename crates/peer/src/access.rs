@@ -52,7 +52,7 @@ impl Peer {
     }
 
     /// Checks the token again, for work that has brought the view up to date since it was let in.
-    pub(crate) fn confirm(&self, permit: Permit) -> Result<(), Error> {
+    pub fn confirm(&self, permit: Permit) -> Result<(), Error> {
         self.permit(permit.token).map(drop)
     }
 

@@ -74,7 +74,7 @@ pub fn revoke(args: RevokeArgs) -> anyhow::Result<()> {
     block_on(async {
         // The thief holds that peer's certificate, and must not be handed an administrator's token.
         let client = args.connect.client_without(Some(&args.stolen))?;
-        client.post_once("/v1/peers/revoke", &json!({"peer": args.stolen})).await?;
+        client.post_once(&format!("/v1/peers/{}/revoke", args.stolen), &json!({})).await?;
         println!("{} is cut off for good, and its fragments will be rebuilt on other peers.", args.stolen);
         Ok(())
     })

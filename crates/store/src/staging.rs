@@ -13,9 +13,8 @@ use crate::{FragmentError, Shared, Staged, Store, StoreError, envelope};
 /// Beyond this the disk is not keeping up, and the sender is better off with another group.
 const MAX_WAITING_BYTES: usize = 48 << 20;
 
-/// A piece in postcard, as it travels and as it is logged. Taking it apart and putting it together again would
-/// cost a member more than all else that it does for an append, so only its slot and directory, which lead, are
-/// read on the way. The lanes are checked when they are first used.
+/// A piece in postcard, as it travels and as it is logged. Only its slot and directory, which lead, are read
+/// on the way, which saves a member dozens of allocations. The lanes are checked when they are first used.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Parcel(Bytes);
 

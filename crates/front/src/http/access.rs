@@ -1,4 +1,4 @@
-//! Tokens, invitations and revocations, as `docs/security.md` describes them.
+//! Tokens and invitations, as `docs/security.md` describes them.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,7 +27,6 @@ pub fn routes() -> Router<Arc<Front>> {
     Router::new()
         .route("/v1/tokens", get(tokens).post(create_token))
         .route("/v1/tokens/revoke", post(revoke_token))
-        .route("/v1/peers/revoke", post(revoke_peer))
         .route("/v1/invitations", post(invite))
 }
 
@@ -61,16 +60,6 @@ async fn revoke_token(State(front): State<Arc<Front>>, Bearer(permit): Bearer, b
         name: String,
     }
     front.peer.revoke_token(permit, read::<Named>(&front, body).await?.name).await?;
-    Ok(Json(json!({})))
-}
-
-async fn revoke_peer(State(front): State<Arc<Front>>, Bearer(permit): Bearer, body: Body) -> Reply {
-    #[derive(Deserialize)]
-    struct Stolen {
-        peer: String,
-    }
-    let name = read::<Stolen>(&front, body).await?.peer;
-    front.peer.revoke_peer(permit, super::members::peer_id(&name)?).await?;
     Ok(Json(json!({})))
 }
 

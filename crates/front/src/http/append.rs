@@ -53,6 +53,8 @@ pub async fn append(
     let producer = parameters.map_err(Refusal::bad_request)?.0.producer()?;
     let content = Content::of(&headers)?;
     let table = front.peer.table(&table.map_err(Refusal::bad_request)?).await?;
+    // A peer that has just started knew of no revocations until it had the table.
+    front.peer.confirm(permit)?;
 
     let growth = if matches!(content, Content::Parquet) { PARQUET_GROWTH } else { 1 };
     let (bytes, share) = front.intake.receive(body, MAX_BODY_BYTES, growth).await?;

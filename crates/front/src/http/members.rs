@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use super::error::Refusal;
 use super::{Bearer, Front};
 
-/// `POST /v1/peers/PEER/drain`, `undrain` and `remove`. Each may be sent again.
+/// `POST /v1/peers/PEER/drain`, `undrain`, `remove` and `revoke`. Each may be sent again.
 pub async fn change(
     State(front): State<Arc<Front>>,
     Bearer(permit): Bearer,
@@ -22,9 +22,10 @@ pub async fn change(
         "drain" => front.peer.drain(permit, id, true).await?,
         "undrain" => front.peer.drain(permit, id, false).await?,
         "remove" => front.peer.remove(permit, id).await.map(|()| Seats::default())?,
+        "revoke" => front.peer.revoke_peer(permit, id).await.map(|()| Seats::default())?,
         _ => {
             return Err(Refusal::bad_request(format!(
-                "cannot {action} a peer; use drain, undrain or remove"
+                "cannot {action} a peer; use drain, undrain, remove or revoke"
             )));
         }
     }))
@@ -40,7 +41,7 @@ pub async fn recover(
     Ok(Json(json!({"source": recovered.source.to_string(), "kept": recovered.kept.0, "given_up": given_up})))
 }
 
-pub fn peer_id(name: &str) -> Result<PeerId, Refusal> {
+fn peer_id(name: &str) -> Result<PeerId, Refusal> {
     let number = name.strip_prefix('p').and_then(|number| number.parse().ok());
     number.map(PeerId).ok_or_else(|| Refusal::bad_request("name the peer as status does, such as p7"))
 }
