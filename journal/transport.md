@@ -28,9 +28,9 @@ was shared with compilers; ranges are over four runs.
 
 ## Telling frozen from busy
 
-A waiter pings a peer that has been quiet for half the *patience*, and calls it stalled when the ping has gone
-unanswered for a whole one. Work runs on other threads, so a busy peer still answers. A waiter whose own timer was
-late waits that long again, since the answer may lie unread. Every peer computes for 300 ms while it is watched:
+While anyone waits for a peer, it is pinged once it has been quiet for half the *patience*, and called stalled when the
+ping has gone unanswered for a whole one. Work runs on other threads, so a busy peer still answers. A watcher whose own
+timer was late waits that long again, since the answer may lie unread. Every peer computes for 300 ms while it is watched:
 
 | patience | 14 peers, 32 cores | 15 peers on one core | 140 peers on 4 cores |
 | --- | --- | --- | --- |
@@ -40,6 +40,13 @@ late waits that long again, since the answer may lie unread. Every peer computes
 Adaptive means three times the slowest recent answer of a *typical* peer: the slowest four peers, or fifth of those
 connected, are left out, and answers count for 3 s. The price is plain in the table: on a crowded machine a real
 freeze takes as long to notice as the crowd takes to answer.
+
+Those figures are from when each waiter had its own timer. A backlog of appends, 14 waiters each, then spent its CPU
+on timers (see commit-path.md), so since 941ee9a one task watches all links every 5 ms or more. With the machine's
+load average near 90, that noticed a freeze in 37 ms (p99 44 ms), with 0 false alarms in 280, and 0 in 300 on one core.
+
+An idle cluster of 420 whole peers in three cells uses 0.07% of a core, 5.5 MiB and 2 threads for the median peer,
+and 1% of a core and 9 MiB at most.
 
 There is no estimate for each link, as TCP has. It would learn to excuse exactly the peer that should be hedged.
 

@@ -1,0 +1,80 @@
+# The commit path
+
+## The problem
+
+An acknowledgement needs 14 syncs and a commit, so any one of 14 peers can hold it up: with 4 of 28 out, 95% of groups
+are broken. The target is a p99 of 250 ms calm and 1 s rough, at 1,800 appends a second. Going round a member must not
+store an append twice, and must not show anyone a second slot of the same rows, which could complete a record.
+
+## What was built
+
+1. The receiving peer encodes once. Small batches are encoded on its I/O thread, large ones on the compute pool.
+2. It sends 14 pieces to a *home* group. A member syncs its piece and needs no view to do so.
+3. If a member stalls, fails or lags, another attempt starts beside the first, in an existing group that fits or
+   in a new detour. Whichever has 14 syncs first is proposed.
+4. Only one commit is in doubt at a time, and the next is proposed only after a final refusal. So `too_few_peers` is
+   true without any fencing, and an append without a producer is never doubled either.
+
+**The home is drawn from the producer and sequence, not chosen by health.** Picking any whole group would make fewer
+detours. But clients retry at other peers, and the benchmark's do so after 50 ms of silence, so the same rows would
+reach overlapping groups under different slots. Now every peer of a cell draws the same home, and a stand-in group
+keeps that home's members in their slots or leaves them out. A test sends one sequence to 28 peers at once past a
+hanging disk, and checks who was given what.
+
+That is not airtight. Two tries can still give one peer two slots if they go to different stand-in groups which share a
+peer from outside the home, if the home is succeeded between them, or if the client names no producer.
+
+**A replay needs no 14 peers.** If delivery fails, a commit in no group asks the catalog whether the sequence was
+committed before. It can add nothing, and returns the first reply or `stale_sequence`.
+
+## Measurements
+
+All on a 32-core machine that others kept at a load average of 85 to 190, so they are pessimistic and noisy.
+28 peers, TLS between them, syncs on.
+
+Eight producers of 65 rows, about 240 appends a second in all, one run (load 87), none refused:
+
+| | appends | median | p99 | worst |
+| --- | --- | --- | --- | --- |
+| calm | 1,437 | 12 ms | 29 ms | 39 ms |
+| one member frozen for 2 s, three in turn | 1,462 | 16 ms | 55 ms | 86 ms |
+| four frozen at once | 829 | 16 ms | 37 ms | 236 ms |
+| one killed | 651 | 15 ms | 45 ms | 63 ms |
+| the catalog's leader frozen | 1,099 | 13 ms | 50 ms | 1,285 ms |
+
+These producers wait for each reply, so a pause counts once for each: read the last column. The 4 groups had become 11.
+
+A bulk load of 1.8 million rows ran at 383,000 rows a second on 4.3 cores, or 89,000 for each core used. A small append
+costs about 2.1 to 2.3 ms of CPU over all peers, and a quarter of the rows in each hardly lowered that. The profile is flat: a third is the
+kernel, and the largest single item is cache misses in the allocator. **So Larchmont's 1,800 appends a second take
+about 4 cores.** The full rate has not been measured on a quiet machine here.
+
+## Past capacity
+
+By accident the first full-rate run had 5.7 cores' worth of a crowded machine, and it collapsed: 8,825 hedges, and the
+4 groups grew to 36. The rule "a member lags at four times the tenth fastest" is true of *some* member all the time
+when threads wait for a core. Each hedge was 14 more pieces, and each waiting piece polled its own timer.
+
+0f1eaba also compares with how long appends usually take, passes by four members at most, looks round less often as an
+append ages, and admits 256 appends on a peer, not 2,048. Before and after, side by side with about 3 cores each (the
+limit was 512 in this run):
+
+| | hedges | groups | attempts refused | acknowledged, median | p99 |
+| --- | --- | --- | --- | --- | --- |
+| before | 10,006 | 36 | 25% | 9.4 s | 48 s |
+| after | 3,561 | 14 | 1.2% | 12.2 s | 27 s |
+
+Better, and still bad: the clients' own hedges made 2.8 attempts of each append, and each is carried out in full. Refusing
+by waiting time, and not by count, is the next thing to try.
+
+## Wrong guesses
+
+- That members parsing a piece and writing it out again was a large part of the cost. Passing it as bytes (6a9f779)
+  raised small appends from 111,000 to 122,000 rows a second in one pair of runs on equal cores, and from 72,000 to 76,000
+  in another: under a tenth. What would change the cost is fewer messages: one set of pieces for all the appends that a
+  peer receives within some milliseconds. That needs a commit of several producers at once, and was not built.
+
+## Not measured
+
+A detour is not asked for at the first stall. Each one costs a stripe and a move, so a new one waits 100 ms
+unless the member is known to be gone. The 100 ms is a judgement, not a measured optimum.
