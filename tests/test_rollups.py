@@ -1,0 +1,159 @@
+"""Rollups change how fast an answer comes, and nothing else."""
+import json
+import random
+import shutil
+from datetime import datetime, timedelta
+from pathlib import Path
+
+import pytest
+
+from cluster import eventually, refused
+from conftest import running
+
+START = datetime(2027, 1, 1)
+TABLE = """CREATE TABLE {} (ts TIMESTAMP, region VARCHAR, port SMALLINT, bytes BIGINT, price DECIMAL(9, 2),
+    rtt DOUBLE, note VARCHAR, FAMILY a (region, port), FAMILY b (bytes, price), FAMILY c (ts, rtt, note))"""
+ROLLUP = """CREATE ROLLUP {0}_hourly AS SELECT date_trunc('hour', ts), region, port, sum(bytes), avg(price),
+    stddev_samp(rtt), approx_quantile(rtt, 0.5) FROM {0} GROUP BY 1, 2, 3"""
+WINDOW = "ts >= '2027-01-01 07:21:09.5' AND ts < '2027-01-03 15:44:00'"
+SERVED = [
+    "SELECT count(*), sum(bytes), count(price), avg(price) FROM {}",
+    f"SELECT region, sum(bytes), var_pop(rtt), avg(rtt) FROM {{}} WHERE {WINDOW} GROUP BY 1 ORDER BY 1",
+    "SELECT date_trunc('day', ts), port % 2, sum(price) FROM {} GROUP BY 1, 2 ORDER BY 1, 2",
+    f"SELECT extract(hour FROM ts), count(*) FILTER (WHERE region LIKE 'n%') FROM {{}} WHERE {WINDOW} GROUP BY 1 ORDER BY 1",
+    f"SELECT port, approx_quantile(rtt, 0.9) FROM {{}} WHERE {WINDOW} AND port BETWEEN 2 AND 4 GROUP BY 1 ORDER BY 1",
+    "SELECT port, sum(bytes) AS total FROM {} WHERE region IS NULL GROUP BY 1 ORDER BY total DESC LIMIT 2",
+]
+
+
+@pytest.fixture(scope="module")
+def cluster(binary, tmp_path_factory):
+    with running(binary, tmp_path_factory.mktemp("rollups"), flags=["--stripe-rows", 3000]) as started:
+        yield started
+
+
+def append(cluster, table, number):
+    """A stripe of six hours, with late rows and rows that have no time."""
+    rng = random.Random(number)
+
+    def maybe(value):
+        return "" if rng.random() < 0.03 else value
+
+    def row():
+        hours = 6 * number + rng.uniform(0, 6) - (rng.uniform(0, 24) if rng.random() < 0.02 else 0)
+        return ",".join(map(str, [
+            maybe(START + timedelta(hours=hours)), maybe(rng.choice(["north", "south", f"new{number}"])), rng.randrange(6),
+            maybe(rng.randrange(-2 ** 63, 2 ** 63)), maybe(rng.randrange(-999, 9999) / 100), maybe(rng.gauss(0, 50)), "x"]))
+
+    return cluster.deliver(table, "\n".join(["ts,region,port,bytes,price,rtt,note", *(row() for _ in range(3000))]))["snapshot"]
+
+
+def load(cluster, table, rollup_first):
+    cluster.ask(TABLE.format(table))
+    if rollup_first:
+        cluster.ask(ROLLUP.format(table))
+    snapshots = []
+    for number in range(12):
+        snapshots.append(append(cluster, table, number))
+        await_rollups(cluster)
+    if not rollup_first:
+        cluster.ask(ROLLUP.format(table))
+        await_rollups(cluster)
+    return snapshots
+
+
+def await_rollups(cluster):
+    eventually(lambda: not cluster.status()["rollups"]["pending"], "the rollups")
+    assert not cluster.status()["rollups"]["abandoned"]
+
+
+def plan(cluster, sql, **options):
+    return "\n".join(line for line, in cluster.rows(f"EXPLAIN ANALYZE {sql}", **options))
+
+
+def check(cluster, sql, served=True, snapshot=None):
+    raw = cluster.request("/v1/sql", json.dumps({"sql": sql, "snapshot": snapshot, "rollups": False}))
+    answer = cluster.ask(sql, snapshot=snapshot)
+    assert answer["rows"] == raw["rows"]
+    if served is not None:
+        assert ("by rollup" in plan(cluster, sql, snapshot=snapshot)) == served
+    if served and snapshot is None:
+        rows = answer["stats"]["rows_by_route"]
+        assert rows["coded"] >= 0.95 * sum(rows.values())
+
+
+@pytest.mark.parametrize("rollup_first", [True, False])
+def test_a_rollup_serves_coarser_questions_exactly(cluster, rollup_first):
+    table = f"logs_{rollup_first}".lower()
+    snapshots = load(cluster, table, rollup_first)
+    for sql in SERVED:
+        check(cluster, sql.format(table))
+        for snapshot in snapshots[::3]:
+            check(cluster, sql.format(table), served=None, snapshot=snapshot)
+    for sql in ["SELECT min(bytes) FROM {}", "SELECT note, count(*) FROM {} GROUP BY 1", "SELECT count(*) FROM {} WHERE bytes > 0",
+                "SELECT count(*) FROM {} WHERE extract(minute FROM ts) = 7"]:
+        check(cluster, sql.format(table), served=False)
+
+    before = cluster.ask("SELECT 1")["snapshot"]
+    cluster.deliver(table, "ts,region,port,bytes,price,rtt,note\n2027-01-02 03:00:00,north,1,5,1,1,late")
+    check(cluster, SERVED[1].format(table))
+    check(cluster, SERVED[1].format(table), snapshot=before)
+
+    cluster.ask(f"DROP ROLLUP {table}_hourly")
+    check(cluster, SERVED[1].format(table), served=False)
+
+
+def test_any_ten_members_answer_and_lost_sheets_are_mended(cluster):
+    load(cluster, "frail", rollup_first=False)
+    sql = SERVED[1].format("frail")
+    with cluster.while_frozen(0, 3, 6, 9):
+        check(cluster, sql)
+        assert "parity {" in plan(cluster, sql)
+    cluster.await_whole()
+
+    def lose_sheets(*peers):
+        cluster.kill(*peers)
+        for peer in peers:
+            shutil.rmtree(Path(cluster.peers[peer]["dir"]) / "rollups")
+        cluster.restart(*peers)
+        check(cluster, sql, served=None)
+        cluster.await_whole()
+
+    def served():
+        return "by rollup" in plan(cluster, sql)
+
+    lose_sheets(10, 11, 12, 13)
+    eventually(lambda: all(any(Path(cluster.peers[peer]["dir"]).glob("rollups/*")) for peer in range(10, 14)), "mending")
+    with cluster.while_frozen(1, 2, 4, 5):
+        eventually(served, "the mended sheets to serve")
+        check(cluster, sql)
+    cluster.await_whole()
+
+    lose_sheets(*range(6, 14))
+    eventually(served, "a rollup that was lost for good to be built again")
+    check(cluster, sql)
+
+
+def test_a_plain_table_gets_rollups_and_gives_up_those_with_too_many_keys(cluster):
+    cluster.ask("CREATE TABLE plain (ts TIMESTAMP, level VARCHAR, trace VARCHAR, size BIGINT, ratio DOUBLE, host_id INT, client_ip VARCHAR, body_text VARCHAR)")
+    rows = (f"2027-01-01 0{n % 10}:00:00,{'info' if n % 7 else 'error'},t{n},{n},0.5,1,10.0.0.1,x" for n in range(120_000))
+    cluster.deliver("plain", "\n".join(["ts,level,trace,size,ratio,host_id,client_ip,body_text", *rows]))
+    eventually(lambda: not cluster.status()["rollups"]["pending"], "the rollups")
+    assert list(cluster.status()["rollups"]["abandoned"]) == ["plain_by_trace"]
+    check(cluster, "SELECT level, sum(size) FROM plain GROUP BY 1 ORDER BY 1")
+    check(cluster, "SELECT trace, sum(size) AS total FROM plain GROUP BY 1 ORDER BY total DESC LIMIT 3", served=False)
+    cluster.ask("DROP TABLE plain")
+    assert not [name for name in cluster.status()["rollups"]["names"] if name.startswith("plain")]
+
+
+@pytest.mark.parametrize("select, why", [
+    ("region, bytes, note, count(*) FROM picky GROUP BY 1, 2, 3", "complete records"),
+    ("max(bytes) FROM picky", "add up"),
+    ("count(*) FROM picky WHERE port = 1", "WHERE"),
+    ("date_trunc('minute', ts), count(*) FROM picky GROUP BY 1", "'hour' or 'day'"),
+    ("region, count(*) FROM picky GROUP BY 1 HAVING count(*) > 1", "one SELECT"),
+])
+def test_a_rollup_that_cannot_be_kept_is_refused(cluster, select, why):
+    cluster.ask(TABLE.format("IF NOT EXISTS picky"))
+    error = refused(cluster.ask, f"CREATE ROLLUP bad AS SELECT {select}")
+    assert error.code == "bad_sql" and why in error.message
