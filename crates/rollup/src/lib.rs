@@ -10,6 +10,7 @@
 //!
 //! It does no I/O, and does not know which stripes a rollup covers.
 
+pub mod by_values;
 mod cells;
 mod defaults;
 mod definition;
