@@ -10,7 +10,6 @@
 //!
 //! It does no I/O, and does not know which stripes a rollup covers.
 
-pub mod by_values;
 mod cells;
 mod defaults;
 mod definition;
