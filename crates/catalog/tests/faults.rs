@@ -269,10 +269,30 @@ async fn clients_are_never_misled_under_random_faults() {
         told.lock().peers = everyone(&cluster);
         cluster.robust().await;
     }
+    stop(clients).await;
+    let acknowledged = told.lock().acknowledged;
+    assert!(acknowledged > 0 && rows(&cluster).await >= acknowledged);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn voters_that_came_back_under_load_can_carry_the_majority() {
+    let mut cluster = cluster().await;
+    let voters = cluster.voters().await;
+    let told = Arc::new(Mutex::new(Told { peers: vec![cluster.bystander()], ..Told::default() }));
+    let load: Vec<_> = (0..4).map(|turn| tokio::spawn(client(told.clone(), cluster.table, turn))).collect();
+    // Each half can come back only if the other, which has just done so, commits with the leader.
+    for half in [&voters[1..5], &voters[5..], &voters[1..5]] {
+        cluster.kill(half.to_vec());
+        wipe(&cluster, &half[..2]);
+        sleep(Duration::from_secs(1)).await;
+        cluster.revive(half.to_vec()).await;
+    }
+    stop(load).await;
+}
+
+async fn stop(clients: Vec<tokio::task::JoinHandle<()>>) {
     for client in clients {
         client.abort();
         assert!(client.await.unwrap_err().is_cancelled());
     }
-    let acknowledged = told.lock().acknowledged;
-    assert!(acknowledged > 0 && rows(&cluster).await >= acknowledged);
 }

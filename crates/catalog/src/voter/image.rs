@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use host::{Disk, Priority};
+use host::Disk;
 use layout::Snapshot;
 use net::{PeerId, Request};
 use openraft::{BasicNode, EntryPayload};
@@ -150,7 +150,7 @@ impl Node {
     pub(super) async fn answer_fetch(self: Arc<Self>, from: PeerId, fetch: Fetch) -> Option<(Bytes, bool)> {
         let (parcel, bytes) = if fetch.offset == 0 {
             let image = self.own_image().await.ok()??;
-            (fetch.parcel, self.host.compute(Priority::Urgent, move || files::encode(&image).into()).await)
+            (fetch.parcel, self.host.blocking(move || files::encode(&image).into()).await)
         } else {
             self.seat.parcels.0.lock().remove(&from).filter(|&(parcel, _)| parcel == fetch.parcel)?
         };
@@ -176,7 +176,7 @@ impl Node {
             };
             bytes.extend(piece);
             if last {
-                return self.host.compute(Priority::Urgent, move || postcard::from_bytes(&bytes).ok()).await;
+                return self.host.blocking(move || postcard::from_bytes(&bytes).ok()).await;
             }
         }
         None

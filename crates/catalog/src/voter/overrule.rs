@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use host::Priority;
 use layout::Snapshot;
 use net::PeerId;
 use openraft::impls::leader_id_adv::LeaderId;
@@ -52,7 +51,7 @@ impl Node {
             ledger.voters.iter().flatten().filter(|voter| !heard.contains_key(voter)).copied().collect();
         let Image { mut checkpoint, entries, .. } =
             self.fetch_image(source).await.ok_or(OverruleError::NoLog)?;
-        let replayed = self.host.compute(Priority::Urgent, move || {
+        let replayed = self.host.blocking(move || {
             entries
                 .into_iter()
                 .try_for_each(|entry| checkpoint.apply(entry).map(drop))

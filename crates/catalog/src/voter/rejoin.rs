@@ -37,6 +37,16 @@ pub(super) struct Permit {
     pub barrier: Option<LogId>,
 }
 
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Setback {
+    #[error("no leader answers, and {0}; if that is for good, run `shardcount recover`")]
+    NoLeader(Doubt),
+    #[error("the leader {0} cannot commit, and {1}; if that is for good, run `shardcount recover`")]
+    NoCommit(PeerId, Doubt),
+    #[error("the log of {0} could not be copied")]
+    NoCopy(PeerId),
+}
+
 impl Node {
     pub(super) async fn answer_barrier(self: Arc<Self>, _: PeerId, _: Barrier) -> Option<LogId> {
         Some(self.voter()?.write(&[]).await?.0)
@@ -61,19 +71,24 @@ impl Node {
         heard
     }
 
-    /// One attempt. `Ok(None)` if a peer failed meanwhile.
-    pub(super) async fn rejoin(&self) -> Result<Option<Permit>, Doubt> {
+    /// One attempt.
+    pub(super) async fn rejoin(&self) -> Result<Permit, Setback> {
         let heard = self.survey_members([]).await;
         let leaders = heard.iter().filter(|(_, standing)| standing.leads);
-        if let Some((&leader, _)) =
-            leaders.max_by_key(|(_, it)| it.ledger.as_ref().map(|it| it.vote.leader_id))
+        let leader =
+            leaders.max_by_key(|(_, it)| it.ledger.as_ref().map(|it| it.vote.leader_id)).map(|(&it, _)| it);
+        if let Some(leader) = leader
             && let Some(barrier) = self.barrier(leader).await
         {
-            let image = self.copy(leader, barrier, None).await;
-            return Ok(image.map(|image| Permit { image, barrier: Some(barrier) }));
+            let image = self.copy(leader, barrier, None).await.ok_or(Setback::NoCopy(leader))?;
+            return Ok(Permit { image, barrier: Some(barrier) });
         }
-        let (source, ledger, vote) = surely_best(&heard)?;
-        Ok(self.copy(source, ledger.last, Some(vote)).await.map(|image| Permit { image, barrier: None }))
+        let (source, ledger, vote) = surely_best(&heard).map_err(|doubt| match leader {
+            Some(leader) => Setback::NoCommit(leader, doubt),
+            None => Setback::NoLeader(doubt),
+        })?;
+        let image = self.copy(source, ledger.last, Some(vote)).await.ok_or(Setback::NoCopy(source))?;
+        Ok(Permit { image, barrier: None })
     }
 
     async fn copy(&self, source: PeerId, at_least: LogId, promised: Option<Vote>) -> Option<Image> {

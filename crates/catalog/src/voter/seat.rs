@@ -22,7 +22,7 @@ use crate::roster::ClusterId;
 use crate::state::State;
 use crate::{Settings, VOTERS};
 
-const WARN_EVERY: Duration = Duration::from_secs(10);
+const WARN_EVERY: Duration = Duration::from_secs(3);
 const AFTER_DISK_ERROR: Duration = Duration::from_secs(2);
 
 pub(crate) struct Seat {
@@ -147,13 +147,10 @@ impl Node {
                 (warned, pause) = (Instant::now(), Backoff::up_to(4 * RETRY));
             }
             match self.rejoin().await {
-                Ok(Some(permit)) => return permit,
-                Ok(None) => {}
-                Err(doubt) if warned.elapsed() > WARN_EVERY => {
+                Ok(permit) => return permit,
+                Err(setback) if warned.elapsed() > WARN_EVERY => {
                     warned = Instant::now();
-                    tracing::warn!(
-                        "the catalog has no leader, and {doubt}; if that is for good, run `shardcount recover`"
-                    );
+                    tracing::warn!("cannot vote in the catalog yet: {setback}");
                 }
                 Err(_) => self.look_for_voters().await,
             }
