@@ -98,3 +98,18 @@ def test_a_voter_is_drained_and_removed_with_one_command(start_cluster, binary):
     table.fill(2)
     cluster.kill(*cluster.healthy()[:4])
     table.check()
+
+
+def test_a_peer_whose_disk_fails_gets_no_appends_until_it_works_again(start_cluster):
+    cluster = start_cluster(peers=15, flags=["--stripe-rows", 150, "--grace-seconds", 600])
+    table = Table(cluster).fill(10)
+    log = Path(cluster.peers[9]["dir"], "log")
+    eventually(lambda: not any(log.iterdir()), "an empty log")
+    log.rmdir()
+    log.touch()  # no segment can be made under a plain file
+    eventually(lambda: table.fill(1) and cluster.status()["peers"]["full"] == ["p9"], "p9 to be listed")
+    table.fill(5).check()
+    log.unlink()
+    await_settled(cluster, "p9 to recover", lambda status: not status["peers"]["full"])
+    cluster.kill(0, 1, 2, 3)
+    table.check()

@@ -15,7 +15,7 @@ use layout::{PARITY, StripeId};
 use tokio::time::{Instant, sleep_until};
 
 use super::chore::Chore;
-use super::perform::ChoreError;
+use super::perform::{ChoreError, REPAIRS_AT_ONCE};
 use super::staged::Abandoned;
 use crate::Peer;
 
@@ -25,10 +25,10 @@ const TICK: Duration = Duration::from_secs(1);
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LAST_RETRY: Duration = Duration::from_secs(4);
 
-/// How many chores of a kind may run at once. A rebuild holds ten fragments' symbols in memory.
+/// A chore's kind, and how many of that kind may run at once.
 fn allowance(chore: Chore) -> (usize, usize) {
     match chore {
-        Chore::Acquire => (0, 2),
+        Chore::Acquire => (0, REPAIRS_AT_ONCE),
         Chore::Seal => (1, 2),
         Chore::Close | Chore::ReportSealed | Chore::ReportArrived | Chore::Discard => (2, 64),
     }

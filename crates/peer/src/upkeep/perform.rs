@@ -7,10 +7,13 @@ use catalog::{CatalogError, Command, Stripe, View};
 use layout::{GroupId, Slot, SlotSet, StripeId};
 use rebuild::Scan;
 use tokio::time::error::Elapsed;
+use tokio::time::{Instant, sleep_until};
 
 use super::chore::{Chore, Holding, Seat, chore};
 use crate::Peer;
 
+/// Each holds ten fragments' symbols in memory.
+pub(super) const REPAIRS_AT_ONCE: usize = 2;
 /// Slow helpers are replaced as it goes. This only frees the place of a repair that is stuck all the same.
 const LONGEST_REPAIR: Duration = Duration::from_secs(300);
 
@@ -96,8 +99,17 @@ impl Peer {
         let members = view.group(stripe.group).expect("a group outlives its stripes").members;
         let (table, group, stripes) = (stripe.table, stripe.group, vec![stripe.name()]);
         let scan = Scan { table, group, members, stripes, snapshot: view.snapshot() };
-        self.0.store.install(self.0.reader.rebuild_fragment(&scan, slot).await?).await?;
+        let began = Instant::now();
+        let whole = self.0.reader.rebuild_fragment(&scan, slot).await?;
+        let mib = whole.lanes.iter().map(|(_, symbols)| symbols.byte_len()).sum::<usize>() as f64
+            / f64::from(1 << 20);
+        self.0.store.install(whole).await?;
         self.0.metrics.fragments_repaired.inc();
+        // A low priority keeps repair behind this peer's queries, but not behind others on the same link or machine.
+        if members.iter().filter(|&&member| !view.is_up(member)).count() < 2 {
+            let rate = f64::from(self.0.config.settings.repair_mib_s.max(1)) / REPAIRS_AT_ONCE as f64;
+            sleep_until(began + Duration::from_secs_f64(mib / rate).min(LONGEST_REPAIR / 2)).await;
+        }
         Ok(())
     }
 
