@@ -18,6 +18,8 @@ use crate::{Node, Options, QueryId, Report};
 
 /// How many of a cell's peers are tried as its relay, before the root does that job itself.
 const RELAYS: usize = 4;
+/// How many share the merging of a long answer's pages.
+const PAGE_RELAYS: usize = 8;
 
 pub(crate) struct Root {
     node: Arc<Node>,
@@ -58,12 +60,13 @@ impl Root {
 
     async fn ask_cell(&self, view: &Arc<View>, cell: CellId, round: &Round) -> Result<Gathered, Failure> {
         let node = &*self.node;
-        if cell == view.cell() {
+        let turn = round.ask.page() % PAGE_RELAYS;
+        if cell == view.cell() && turn == 0 {
             return round.relay(node, view).await;
         }
         // Each root keeps to its own few relays, so that connections do not grow with the queries.
         let mut relays: Vec<PeerId> = peers_of(view, cell).collect();
-        let first = node.net.me().0 as usize % relays.len().max(1);
+        let first = (node.net.me().0 as usize + turn) % relays.len().max(1);
         relays.rotate_left(first);
         relays.truncate(RELAYS);
         relays.push(node.net.me());

@@ -37,7 +37,10 @@ pub enum Ask {
 
 /// A question whose reply is small, whatever the data.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Part(Question);
+pub struct Part {
+    question: Question,
+    page: usize,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Question {
@@ -58,7 +61,7 @@ enum Question {
 
 impl From<Question> for Ask {
     fn from(question: Question) -> Self {
-        Self::Part(Part(question))
+        Self::Part(Part { question, page: 0 })
     }
 }
 
@@ -66,6 +69,12 @@ impl Ask {
     /// Whether no other round can follow, so that a task need keep nothing.
     pub fn is_last(&self) -> bool {
         matches!(self, Self::All)
+    }
+
+    /// Counts the pages of a long answer from 0. Several are in flight at once, and merging is most of
+    /// their cost, so they are best merged on different peers.
+    pub fn page(&self) -> usize {
+        if let Self::Part(part) = self { part.page } else { 0 }
     }
 }
 
@@ -91,7 +100,7 @@ impl Partial {
             return Ok(Reply::default());
         }
         self.check(job)?;
-        let Ask::Part(Part(question)) = ask else { return Ok(self.clone().into()) };
+        let Ask::Part(Part { question, .. }) = ask else { return Ok(self.clone().into()) };
         match question {
             Question::Page(groups) => Ok(pages::of_groups(self, job, groups)),
             Question::Frequencies { measure, groups, values } => {

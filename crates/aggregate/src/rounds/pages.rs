@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use futures::stream::{FuturesOrdered, StreamExt};
 use serde::{Deserialize, Serialize};
 
-use super::{Question, Reply, Scatter};
+use super::{Ask, Part, Question, Reply, Scatter};
 use crate::state::Tally;
 use crate::words::indices;
 use crate::{Error, Job, Partial, Result};
@@ -16,7 +16,9 @@ use crate::{Error, Job, Partial, Result};
 /// Roughly the most that a task puts in a page, and that a merged page holds.
 const TASK_BYTES: usize = 1 << 20;
 const MERGED_BYTES: usize = 12 << 20;
-const PAGES_IN_FLIGHT: usize = 3;
+/// The pages in flight may take this much at the root, judging by the last one.
+const FLYING_BYTES: usize = 2 * MERGED_BYTES;
+const MOST_FLYING: usize = 8;
 
 /// Ends included.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -143,33 +145,48 @@ pub(crate) struct Pager<'a> {
     unasked: Vec<Hashes>,
     /// A guess at the widest range that will not be cut.
     width: u64,
+    asked: usize,
+    last_bytes: usize,
     flying: FuturesOrdered<BoxFuture<'a, (Hashes, Result<Reply>)>>,
 }
 
 impl<'a> Pager<'a> {
     pub fn new(scatter: &'a dyn Scatter, job: &'a Job, groups: &'a Groups, measure: Option<usize>) -> Self {
         let unasked = vec![if measure.is_some() { Hashes::ALL } else { groups.range }];
-        Self { scatter, job, groups, measure, unasked, width: u64::MAX, flying: FuturesOrdered::new() }
+        Self {
+            scatter,
+            job,
+            groups,
+            measure,
+            unasked,
+            width: u64::MAX,
+            asked: 0,
+            last_bytes: 0,
+            flying: FuturesOrdered::new(),
+        }
     }
 
     /// The next page, and if it is one of groups, which.
     pub async fn next(&mut self) -> Result<Option<(Partial, Groups)>> {
-        while self.flying.len() < PAGES_IN_FLIGHT
+        while self.flying.len() < (FLYING_BYTES / self.last_bytes.max(1)).clamp(1, MOST_FLYING)
             && let Some(rest) = self.unasked.pop()
         {
             let range = Hashes { last: rest.last.min(rest.first.saturating_add(self.width)), ..rest };
             self.postpone(rest, range.last);
-            let ask = match self.measure {
+            let question = match self.measure {
                 None => Question::Page(Groups { range, ..self.groups.clone() }),
                 Some(measure) => {
                     Question::Frequencies { measure, groups: self.groups.clone(), values: range }
                 }
             };
-            let (scatter, job) = (self.scatter, self.job);
-            self.flying.push_back(Box::pin(async move { (range, scatter.scatter(job, &ask.into()).await) }));
+            let (scatter, job, ask) =
+                (self.scatter, self.job, Ask::Part(Part { question, page: self.asked }));
+            self.asked += 1;
+            self.flying.push_back(Box::pin(async move { (range, scatter.scatter(job, &ask).await) }));
         }
         let Some((asked, reply)) = self.flying.next().await else { return Ok(None) };
         let reply = reply?;
+        self.last_bytes = reply.bytes();
         let range = Hashes { last: reply.cut.map_or(asked.last, |(_, last)| last), ..asked };
         if !asked.contains(range.last) {
             return Err(Error::Mismatch);

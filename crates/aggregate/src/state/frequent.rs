@@ -136,7 +136,7 @@ impl Frequent {
             (slack.saturating_sub(ranked.last().map_or(0, |last| last.0)) as f64).max(ERROR * total)
         };
         let error = top.iter().zip(slacks).zip(totals).map(error).fold(0.0, f64::max);
-        (top, error)
+        (top, error.ceil())
     }
 }
 

@@ -1,0 +1,62 @@
+# Grouping and measuring rows
+
+## The problem
+
+Every query that the code cannot serve ends in the same loop: give each selected row a group number, then add it to
+that group's states. DuckDB's 148 ms for the heavy class, on 16 threads and 100 million rows, allows about 24 ns of one
+core a row for everything, reading included. The group numbers also travel between families, so they must exist apart
+from the states. That ruled out DataFusion's aggregate operator, which also wants strings where we have tags.
+
+## What was built
+
+- Every key becomes one word. An IPv4 address is its own word; labels, IPv6 addresses and other strings are *named* by
+  negative words into a heap. A label goes by its text, not its id, because two peers may know different dictionaries.
+- The words of a row are packed into one, by ranges learnt from the data. Up to 21 bits it indexes an array; up to 64, a
+  hash table; only wider keys are compared field by field. A bucket of time is first numbered alone, so it takes 8 bits
+  and not 40.
+- Rows are looked up 256 at a time with no branch, so that cache misses overlap. A second pass inserts the rest.
+- A sum is a 64-bit add with a carry that is almost never taken. Keys and states travel bit-packed.
+
+## Measurements
+
+`cargo run --release --example kernels -- ROWS 'SELECT ...'` runs SQL over generated logs on one core, in tasks of a
+million rows. **The machine was badly overloaded throughout** (load 30 to 180 on 32 cores): the same binary varied up to
+threefold between runs, most where the data leaves the cache. Bytes and rounds do not vary.
+
+In ns for each row of the table, selected or not; 95 million rows, load about 180:
+
+| shape | filter | keys | measures |
+| --- | --- | --- | --- |
+| count, sum and mean, no keys | | 0.07 | 0.74 |
+| sum by hour (runs) | | 0.27 | 0.55 |
+| count by day and region | | 2.3 | 0.72 |
+| count, sum and mean by app and direction | | 3.1 | 3.0 |
+| sum by switch (9,000) | | 1.3 | 1.4 |
+| two `approx_quantile`s by region | | 1.8 | 4.8 |
+| count by `width_bucket` | | 3.9 | 1.1 |
+| count by region where a label is `LIKE` | 1.3 | 0.59 | 0.21 |
+| `top_subscribers` | 0.14 | 3.9 | 4.0 |
+| `top_networks` | | 2.2 | 1.5 |
+| `top_destinations` | 0.17 | 17 | 2.7 |
+| `subscribers_by_app` | | 3.1 | 7.4 |
+
+**Array or hash table.** The keys' time with the array turned off (`MOST_DIRECT_BITS = 0`); 19 million rows, two runs
+each, alternately:
+
+| keys | array | hash table only |
+| --- | --- | --- |
+| switch | 1.0, 1.3 | 3.2, 5.3 |
+| network | 2.2, 6.0 | 5.2, 7.8 |
+| subscriber | 4.5, 11.9 | 11.6, 21.0 |
+| app and direction | 2.6, 4.2 | 3.6, 7.7 |
+
+**Naming strings one at a time or in batches.** The first version (edfb10f) looked each IPv6 address up by itself, with
+three dependent cache misses. Now a batch is numbered by hash, and its bytes are compared afterwards. By `src_ip`: 76
+and 77 ns before, 46 and 56 after. For `top_destinations` we expected the same and saw nothing: 14 and 19 before, 16 and
+20 after.
+
+## What is still slow
+
+Addresses as keys. A task's table is some megabytes, and most of the time is cache misses and growing it. Partitioning a
+task's rows by hash first would keep each part in the cache; it has not been tried. Nor has the whole been measured on a
+quiet machine.
