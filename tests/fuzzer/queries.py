@@ -151,7 +151,8 @@ class Queries:
         inner = self.select(self.keys(least=1)[:1], [self.exact("int", "decimal").sql])
         frame = self.rng.choice(["", " ROWS BETWEEN 2 PRECEDING AND CURRENT ROW", " ROWS BETWEEN 1 FOLLOWING AND 3 FOLLOWING"])
         calls = [f"{name}(a0) OVER (ORDER BY k0{frame})" for name in ("sum", "min", "count")]
-        calls += [f"rank() OVER (ORDER BY a0{self.direction()}) / 2", "a0 - lag(a0) OVER (ORDER BY k0)", "sum(a0) OVER ()"]
+        calls += [f"rank() OVER (ORDER BY a0{self.direction()}) / 2", "sum(a0) OVER ()",
+                  "a0::DECIMAL(30, 4) - lag(a0) OVER (ORDER BY k0)", f"quantile_disc(a0, 0.5) OVER (ORDER BY k0{frame})"]
         return Query(f"SELECT k0, {', '.join(self.rng.sample(calls, 2))} FROM ({inner}) AS s")
 
     def twice(self):

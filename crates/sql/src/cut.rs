@@ -53,7 +53,7 @@ fn raw_rows(how: &str) -> SqlError {
 
 impl Cutter<'_> {
     /// `aggregated` says that an aggregate further up would have hidden any rows that are found here.
-    fn cut(&mut self, plan: LogicalPlan, top: Option<Top>, aggregated: bool) -> Result<LogicalPlan> {
+    fn cut(&mut self, mut plan: LogicalPlan, top: Option<Top>, aggregated: bool) -> Result<LogicalPlan> {
         if reads_rows(&plan) {
             return Err(raw_rows("this query").into());
         }
@@ -79,6 +79,11 @@ impl Cutter<'_> {
             .into());
         }
         let aggregated = aggregated || matches!(plan, LogicalPlan::Aggregate(_));
+        if let (LogicalPlan::Sort(sort), Some(top)) = (&mut plan, &top)
+            && top.order.is_empty()
+        {
+            sort.fetch = Some(top.limit.max(1));
+        }
         let top = top::below(&plan, top);
         let plan = plan.map_subqueries(|subquery| self.cut_subquery(subquery))?.data;
         Ok(plan.map_children(|input| self.cut(input, top.clone(), aggregated).map(Transformed::yes))?.data)
@@ -125,7 +130,14 @@ impl Cutter<'_> {
         let cut = expr.transform_up(|mut node| {
             let subquery = match &mut node {
                 Expr::ScalarSubquery(subquery) => subquery,
-                Expr::InSubquery(test) => &mut test.subquery,
+                Expr::InSubquery(test) => {
+                    // `IN` does not care how often a value occurs, so its subquery is as good as aggregated.
+                    let values = &mut test.subquery.subquery;
+                    if reads_rows(values) {
+                        *values = Arc::new(LogicalPlan::Distinct(Distinct::All(values.clone())));
+                    }
+                    &mut test.subquery
+                }
                 Expr::Exists(test) => &mut test.subquery,
                 Expr::SetComparison(_) => {
                     return Err(SqlError::unsupported("ANY or ALL over a table's rows").into());

@@ -36,6 +36,11 @@ pub(crate) fn is_scalar_operation(expr: &Expr) -> bool {
 pub(super) fn check_operator(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let mut computes = false;
     plan.apply_expressions(|expr| {
+        if expr.exists(|node| Ok(subquery(node).is_some() && !matches!(node, Expr::ScalarSubquery(_))))? {
+            return Err(
+                SqlError::unsupported("IN or EXISTS with a subquery, outside WHERE and HAVING,").into()
+            );
+        }
         computes = computes || expr.exists(|node| Ok(is_scalar_operation(node)))?;
         Ok(TreeNodeRecursion::Continue)
     })?;

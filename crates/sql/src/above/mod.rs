@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use aggregate::Finished;
-use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::compute::{CastOptions, cast_with_options};
+use arrow::array::{RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::compute::{CastOptions, cast_with_options, take_record_batch};
 use async_trait::async_trait;
 use datafusion::catalog::Session;
 use datafusion::common::Result;
@@ -35,7 +35,7 @@ pub(crate) use checked::is_scalar_operation;
 const MAX_ROWS: usize = 1_000_000;
 /// For the sorts, joins and groups of all the queries of which this peer is the root; and for each answer.
 const MEMORY_BYTES: usize = 128 << 20;
-const BATCH_ROWS: usize = 8192;
+const BATCH_ROWS: u32 = 8192;
 
 pub(crate) struct Above {
     pub state: SessionState,
@@ -189,8 +189,17 @@ impl ExtensionPlanner for Gathered {
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
         let all =
             RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &options)?;
-        let batches =
-            (0..rows).step_by(BATCH_ROWS).map(|start| all.slice(start, BATCH_ROWS.min(rows - start)));
-        Ok(Some(MemorySourceConfig::try_new_exec(&[batches.collect()], schema.clone(), None)?))
+        Ok(Some(MemorySourceConfig::try_new_exec(&[split(all)?], schema.clone(), None)?))
     }
+}
+
+/// Copies, not slices: DataFusion charges an operator for the whole of every buffer that a slice points into.
+fn split(all: RecordBatch) -> Result<Vec<RecordBatch>> {
+    if all.num_rows() <= BATCH_ROWS as usize {
+        return Ok(vec![all]);
+    }
+    let rows = all.num_rows() as u32;
+    let part =
+        |start| take_record_batch(&all, &UInt32Array::from_iter_values(start..rows.min(start + BATCH_ROWS)));
+    Ok((0..rows).step_by(BATCH_ROWS as usize).map(part).collect::<Result<_, _>>()?)
 }

@@ -136,6 +136,7 @@ fn respell_call(call: &mut Function) -> Option<Expr> {
             list.args.insert(0, Unnamed(Argument::Expr(call.within_group.remove(0).expr)));
             call.name = Ident::new("quantile_disc").into();
         }
+        ("sign", ..) => call.name = Ident::new("signum").into(),
         ("mod", [Unnamed(Argument::Expr(a)), Unnamed(Argument::Expr(b))], []) => {
             return Some(Expr::BinaryOp {
                 left: Box::new(take(a)),

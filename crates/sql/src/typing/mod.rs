@@ -6,6 +6,7 @@
 
 mod fold;
 mod label;
+mod pattern;
 mod rules;
 
 use std::cell::Cell;

@@ -12,6 +12,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use super::fold::fold;
+use super::pattern::strftime;
 use super::{Budget, HUGEINT, LABEL, TIMESTAMP, built_in, cast_columns, decimal};
 use crate::SqlError;
 
@@ -86,6 +87,14 @@ impl Typer<'_> {
 
     fn unify(&self, operands: Vec<&mut Expr>) -> Result<()> {
         let types = operands.iter().map(|operand| self.type_of(operand)).collect::<Result<Vec<_>>>()?;
+        // Only a literal in quotes may stand for a number.
+        let is_text =
+            |(operand, ty): (&&mut Expr, &DataType)| ty.is_string() && operand.as_literal().is_none();
+        if types.iter().any(DataType::is_numeric) && operands.iter().zip(&types).any(is_text) {
+            return Err(
+                SqlError::BadSql("a VARCHAR cannot be used as a number; cast one of them".into()).into()
+            );
+        }
         if let Some(ty) = common_type(&types) {
             for operand in operands {
                 *operand = self.cast(take(operand), &ty)?;
@@ -201,6 +210,11 @@ impl Typer<'_> {
                     }
                 }
             }
+            ("to_char", [_, Expr::Literal(ScalarValue::Utf8(Some(pattern)), _)]) => {
+                *pattern = strftime(pattern)
+                    .ok_or_else(|| SqlError::unsupported(format!("the pattern '{pattern}'")))?;
+            }
+            ("to_char", _) => return Err(SqlError::unsupported("to_char with no constant pattern").into()),
             // These two fields include their fraction.
             ("date_part", [Expr::Literal(ScalarValue::Utf8(Some(field)), _), _]) => {
                 let per_unit = match field.to_ascii_lowercase().trim_end_matches('s') {
