@@ -11,6 +11,8 @@ use crate::zoning::Zoning;
 use crate::{Directory, Error, Lane, Symbols, Texts};
 
 const WORD_BYTES: usize = 7;
+/// Zones that start within this many lines are unpacked together: a small append's has only seven.
+const STRETCH: usize = 1024;
 
 /// The heap lane, slice after slice, and where each zone's words end.
 pub(crate) fn deal(texts: &Texts, zoning: &Zoning) -> (Vec<i64>, Vec<u32>) {
@@ -35,15 +37,18 @@ pub(crate) fn read(
     directory: &Directory,
     selection: &Selection,
 ) -> Result<Vec<u8>, Error> {
-    let (mut heap, mut tags, mut words, mut bytes) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-    for (number, zone) in
-        directory.zones().enumerate().take_while(|(_, zone)| zone.lines.start < selection.len())
-    {
-        let lines = zone.lines.start..zone.lines.end.min(selection.len());
-        if selection.count_range(lines.clone()) == 0 {
-            continue;
+    let (mut heap, mut tags, mut words) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut bytes, mut starts) = (Vec::new(), Vec::new());
+    let mut numbers = directory.zones_of(selection).map(|(number, _)| number).peekable();
+    while let Some(first) = numbers.next() {
+        let (first_line, mut last) = (directory.zone(first).lines.start, first);
+        while let Some(next) =
+            numbers.next_if(|&next| directory.zone(next).lines.start < first_line + STRETCH)
+        {
+            last = next;
         }
-        let span = directory.span(lane, number..number + 1);
+        let span = directory.span(lane, first..last + 1);
+        let lines = first_line..directory.zone(last).lines.end.min(selection.len());
         if span.is_empty() {
             continue;
         }
@@ -54,18 +59,35 @@ pub(crate) fn read(
                 return Err(Error::Malformed);
             }
             words.clear();
-            symbols.high.decode(span, &mut words);
+            symbols.high.decode(span.clone(), &mut words);
             for (bytes, word) in bytes.as_chunks_mut::<WORD_BYTES>().0.iter_mut().zip(&words) {
                 bytes.copy_from_slice(&word.to_le_bytes()[..WORD_BYTES]);
             }
         }
         tags.clear();
         symbols.low.decode(lines.clone(), &mut tags);
-        let mut rest = &bytes[..];
-        for (line, &tag) in lines.zip(&tags).filter(|(_, tag)| **tag < 0) {
-            let own = rest.split_off(..heap_len(tag)).ok_or(Error::Malformed)?;
-            if selection.contains(line) {
-                heap.extend_from_slice(own);
+
+        starts.clear();
+        for number in first..=last {
+            let own = directory.span(lane, number..number + 1);
+            let mut at = (own.start - span.start) * WORD_BYTES;
+            let tags = &tags[starts.len()..(directory.zone(number).lines.end - first_line).min(tags.len())];
+            starts.extend(tags.iter().map(|&tag| {
+                let start = at;
+                at = at.saturating_add(heap_len(tag));
+                start
+            }));
+            if at > (own.end - span.start) * WORD_BYTES {
+                return Err(Error::Malformed);
+            }
+        }
+        for (word, (tags, starts)) in tags.chunks(64).zip(starts.chunks(64)).enumerate() {
+            let mut wanted = tags.iter().rev().fold(0u64, |bits, &tag| bits << 1 | u64::from(tag < 0));
+            wanted &= selection.word_at(first_line + word * 64);
+            while wanted != 0 {
+                let line = wanted.trailing_zeros() as usize;
+                heap.extend_from_slice(&bytes[starts[line]..][..heap_len(tags[line])]);
+                wanted &= wanted - 1;
             }
         }
     }

@@ -111,17 +111,15 @@ pub fn retain_between(
     Ok(())
 }
 
-/// The zones, cut off at the selection's length.
+/// The zones in which the selection has a line.
 fn zones_under<'a>(
     directory: &'a Directory,
-    selection: &Selection,
+    selection: &'a Selection,
 ) -> Result<impl Iterator<Item = Zone> + use<'a>, Error> {
-    let len = selection.len();
-    if directory.lines() < len {
+    if directory.lines() < selection.len() {
         return Err(Error::Malformed);
     }
-    let zones = directory.zones().take_while(move |zone| zone.lines.start < len);
-    Ok(zones.map(move |zone| Zone { lines: zone.lines.start..zone.lines.end.min(len), ..zone }))
+    Ok(directory.zones_of(selection).map(|(_, zone)| zone))
 }
 
 fn covering(lane: &Packed, selection: &Selection) -> Result<Packed, Error> {

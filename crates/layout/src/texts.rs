@@ -81,11 +81,8 @@ impl<'a> TextKey<'a> {
 
 /// How many bytes of the heap a tag owns.
 pub(crate) fn heap_len(tag: i64) -> usize {
-    match tag {
-        0.. => 0,
-        IPV6 => 16,
-        _ => (-1 - tag) as usize,
-    }
+    // No branch: addresses of both kinds come in no order.
+    std::hint::select_unpredictable(tag == IPV6, 16, (-1 - tag).max(0) as usize)
 }
 
 /// The standard parser takes only the printed form: it refuses leading zeros.

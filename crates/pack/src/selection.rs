@@ -101,6 +101,24 @@ impl Selection {
         ones(&self.words)
     }
 
+    /// The 64 lines from `line` on, as a word.
+    #[inline]
+    pub fn word_at(&self, line: usize) -> u64 {
+        let word = |index| u128::from(self.words.get(index).copied().unwrap_or(0));
+        ((word(line / 64 + 1) << 64 | word(line / 64)) >> (line % 64)) as u64
+    }
+
+    /// The first selected line from `line` on.
+    #[inline]
+    pub fn next_from(&self, line: usize) -> Option<usize> {
+        let rest = self.words.get(line / 64)? >> (line % 64);
+        if rest != 0 {
+            return Some(line + rest.trailing_zeros() as usize);
+        }
+        let index = (line / 64 + 1..self.words.len()).find(|&index| self.words[index] != 0)?;
+        Some(index * 64 + self.words[index].trailing_zeros() as usize)
+    }
+
     /// Keeps some of the selected lines. `keep` has one bit for each of them, in order.
     pub fn narrow(&mut self, keep: &[u64]) {
         let mut taken = 0;

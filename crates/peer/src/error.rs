@@ -34,6 +34,10 @@ pub enum Error {
     #[error("14 peers could not be reached and this attempt will never be visible; send it again")]
     TooFewPeers,
     #[error(
+        "every peer that may see the columns of this expression or GROUP BY together is out; bring one back, or name fewer families"
+    )]
+    NoMeetingPlace,
+    #[error(
         "some rows have fewer than 10 fragments within reach; bring peers back, or ask about other times"
     )]
     RangeUnavailable(Vec<LostRange>),
@@ -58,7 +62,7 @@ impl Error {
             Self::StaleSequence { .. } => "stale_sequence",
             Self::TooLarge(_) => "too_large",
             Self::Overloaded => "overloaded",
-            Self::TooFewPeers => "too_few_peers",
+            Self::TooFewPeers | Self::NoMeetingPlace => "too_few_peers",
             Self::RangeUnavailable(_) => "range_unavailable",
             Self::NoQuorum => "no_quorum",
             Self::Timeout => "timeout",
@@ -94,6 +98,7 @@ impl From<QueryError> for Error {
             QueryError::Sql(error) => error.into(),
             QueryError::Unavailable(ranges) => Self::RangeUnavailable(ranges),
             QueryError::Catalog(error) => error.into(),
+            QueryError::NoMeetingPlace => Self::NoMeetingPlace,
             QueryError::Overloaded => Self::Overloaded,
         }
     }

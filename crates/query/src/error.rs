@@ -16,6 +16,9 @@ pub enum QueryError {
     /// Stripes that the query needs have fewer than ten reachable fragments.
     #[error("{} time ranges cannot be read", .0.len())]
     Unavailable(Vec<LostRange>),
+    /// Every peer that may see an expression's families together is out (invariant 1).
+    #[error("no live peer may see these columns together")]
+    NoMeetingPlace,
     /// The catalog could not be read.
     #[error(transparent)]
     Catalog(#[from] CatalogError),
@@ -58,6 +61,8 @@ pub(crate) enum Failure {
     Data(aggregate::Error),
     /// Give up: the table has been dropped meanwhile.
     Dropped,
+    /// Give up: see [`QueryError::NoMeetingPlace`].
+    NoMeetingPlace,
     /// Ask another peer: this one is alive, but lacks these stripes.
     Missing(Vec<StripeId>),
     /// Ask another peer: this one is out of reach, behind, or could not reach others.
@@ -66,7 +71,7 @@ pub(crate) enum Failure {
 
 impl Failure {
     pub(crate) fn is_final(&self) -> bool {
-        matches!(self, Self::Data(_) | Self::Dropped)
+        matches!(self, Self::Data(_) | Self::Dropped | Self::NoMeetingPlace)
     }
 }
 

@@ -13,7 +13,6 @@ use crate::ballot::{Shortfall, first_ten};
 use crate::coded::{Linear, Sum};
 use crate::error::Failure;
 use crate::gathered::Gathered;
-use crate::hedge::first_of;
 use crate::relay::Relay;
 use crate::report::Decoding;
 use crate::rollups::{Cover, Covered};
@@ -76,7 +75,7 @@ impl<'a> Attempt<'a> {
         // A task that fails for want of members says less than the roll call does, so wait for that.
         let tasks = async {
             match self.tasks(&stripes).await {
-                Err(failure) if failure.is_final() => Err(failure.into()),
+                Err(failure @ (Failure::Data(_) | Failure::Dropped)) => Err(failure.into()),
                 outcome => Ok(outcome),
             }
         };
@@ -98,8 +97,9 @@ impl<'a> Attempt<'a> {
             Covered::All => return None,
             covered => covered == Covered::Hole,
         };
-        let window = self.relay.bounds.time.zip(stripe.summary.time);
-        Some(Cut { ragged: holed || window.is_some_and(|(window, time)| !contains(window, time)), holed })
+        let Summary { time, untimed, .. } = stripe.summary;
+        let cuts = |window| untimed || time.is_some_and(|time| !contains(window, time));
+        Some(Cut { ragged: holed || self.relay.bounds.time.is_some_and(cuts), holed })
     }
 
     fn share(&self, stripes: &[(&Wanted, Cut)]) -> Share {
@@ -212,7 +212,7 @@ impl<'a> Attempt<'a> {
             let call = node.net.call_metered(lead, task, &meter);
             async { call.await? }
         };
-        let done = first_of(node, leads, ask).await?;
+        let done = place::run_at(node, steps.anchor, leads, ask).await?;
         let mut report = Report::default();
         report.count(if done.effort.rebuilt { Route::Rebuilt } else { Route::TwoPhase }, done.effort.rows);
         report.network_bytes = done.effort.network_bytes + meter.total();

@@ -7,6 +7,8 @@ use layout::{Family, FamilySet, Slot, Table};
 use net::{Health, PeerId};
 
 use crate::Node;
+use crate::error::Failure;
+use crate::hedge::first_of;
 use crate::step::Portion;
 
 /// An expression over all families but one has too few places in its group to survive any four
@@ -49,4 +51,22 @@ pub(crate) fn candidates(
         peers.extend(crate::relay::peers_of(&view, view.cell()).filter(fit).take(OUTSIDERS));
     }
     peers
+}
+
+/// Runs a step over `families` at the first of its `candidates` that answers.
+pub(crate) async fn run_at<T, F>(
+    node: &Node,
+    families: FamilySet,
+    candidates: Vec<PeerId>,
+    ask: impl Fn(PeerId, &[PeerId]) -> F,
+) -> Result<T, Failure>
+where
+    F: Future<Output = Result<T, Failure>>,
+{
+    let outcome = first_of(node, candidates.clone(), ask).await;
+    let all_out = || candidates.iter().all(|&peer| node.net.health(peer) != Health::Up);
+    match outcome {
+        Err(Failure::Unable) if families.len() > 1 && all_out() => Err(Failure::NoMeetingPlace),
+        outcome => outcome,
+    }
 }

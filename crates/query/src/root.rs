@@ -98,6 +98,7 @@ impl Scatter for Root {
             self.round(job, ask).await.map_err(|failure| match failure {
                 Failure::Data(error) => error,
                 Failure::Dropped => self.abort(SqlError::UnknownTable(self.table_name(job)).into()),
+                Failure::NoMeetingPlace => self.abort(QueryError::NoMeetingPlace),
                 Failure::Missing(_) | Failure::Unable => self.abort(QueryError::Overloaded),
             })?;
         if !lost.is_empty() {

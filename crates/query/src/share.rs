@@ -30,7 +30,7 @@ pub(crate) enum Grain {
 /// How the job's time window cuts one stripe.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Cut {
-    /// Some of its rows may be outside the window, or inside the hole.
+    /// Some of its rows may be outside the window, as those with no time are, or inside the hole.
     pub ragged: bool,
     /// A rollup answers for its rows in the hole.
     pub holed: bool,
@@ -111,8 +111,21 @@ impl Share {
         })
     }
 
-    /// The lines in which `slice` has a row of a zone whose reach is `wanted`.
-    pub fn lines(
+    /// The lines of `slice` that are left to its task.
+    pub fn task_lines(&self, stripe: usize, directory: &Directory, zones: usize, slice: Slice) -> Selection {
+        let whole = !self.cuts[stripe].ragged && self.coded.is_none() && self.bounds.index.is_empty();
+        if whole && zones == directory.len() && directory.zones_at(self.scan.snapshot) == zones {
+            return directory.filled(slice).clone();
+        }
+        self.lines(stripe, directory, zones, slice, |reach| reach != Reach::Coded)
+    }
+
+    /// The lines of `slice` whose times must be looked at.
+    pub fn edge_lines(&self, stripe: usize, directory: &Directory, zones: usize, slice: Slice) -> Selection {
+        self.lines(stripe, directory, zones, slice, |reach| reach == Reach::Edge)
+    }
+
+    fn lines(
         &self,
         stripe: usize,
         directory: &Directory,

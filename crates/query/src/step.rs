@@ -14,7 +14,7 @@ use rebuild::SliceData;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Failure, unable};
-use crate::share::{Reach, Share, hour_of};
+use crate::share::{Share, hour_of};
 use crate::steps::{Needs, Test};
 use crate::{Node, Options, Route};
 
@@ -131,8 +131,10 @@ impl Portion {
                     return Ok(Selection::none(fragment.lines()));
                 }
                 let directory = fragment.directory().map_err(unable)?;
-                let wanted = |reach| if edges { reach == Reach::Edge } else { reach != Reach::Coded };
-                Ok(share.lines(stripe, &directory, fragment.zones(), slice, wanted))
+                Ok(match edges {
+                    true => share.edge_lines(stripe, &directory, fragment.zones(), slice),
+                    false => share.task_lines(stripe, &directory, fragment.zones(), slice),
+                })
             };
             local.fragments.iter().enumerate().map(lines).collect()
         };
@@ -202,12 +204,8 @@ impl Source {
 fn hours(directory: &Directory, rows: &Selection) -> Input {
     let (mut values, mut ends) = (Vec::new(), Vec::new());
     let mut seen = 0;
-    for zone in directory.zones().take_while(|zone| zone.lines.end <= rows.len()) {
-        let selected = rows.count_range(zone.lines) as u32;
-        if selected == 0 {
-            continue;
-        }
-        seen += selected;
+    for (_, zone) in directory.zones_of(rows) {
+        seen += rows.count_range(zone.lines) as u32;
         let hour = zone.time.map(|(lo, _)| hour_of(lo));
         if values.last() == Some(&hour) {
             ends.pop();

@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::ballot::digest_of;
 use crate::error::{Failure, unable};
-use crate::hedge::first_of;
 use crate::step::{self, Done, Effort, Filter, Fold, Portion, Rows, Source, Trim};
 use crate::steps::{Steps, Tally, Test};
 use crate::{Node, QueryId, place};
@@ -227,7 +226,7 @@ impl Lead<'_> {
             let call = self.node.net.call_metered(peer, request(self.task.portion.without(out)), &meter);
             async { call.await? }
         };
-        let done = first_of(self.node, self.candidates(families), ask).await?;
+        let done = place::run_at(self.node, families, self.candidates(families), ask).await?;
         let mut effort = self.effort.lock();
         effort.add(done.effort);
         effort.network_bytes += meter.total();

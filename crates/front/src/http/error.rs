@@ -69,7 +69,9 @@ fn status(error: &Error) -> StatusCode {
         Error::StaleSequence { .. } => StatusCode::CONFLICT,
         Error::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
         Error::Overloaded => StatusCode::TOO_MANY_REQUESTS,
-        Error::TooFewPeers | Error::RangeUnavailable(_) | Error::NoQuorum => StatusCode::SERVICE_UNAVAILABLE,
+        Error::TooFewPeers | Error::NoMeetingPlace | Error::RangeUnavailable(_) | Error::NoQuorum => {
+            StatusCode::SERVICE_UNAVAILABLE
+        }
         Error::Timeout => StatusCode::GATEWAY_TIMEOUT,
     }
 }

@@ -56,7 +56,7 @@ pub fn refusal(error: &Error) -> Backend {
         Error::TooLarge(_) => "54000",
         Error::Overloaded => "53000",
         Error::RangeUnavailable(_) => "58030",
-        Error::TooFewPeers | Error::NoQuorum => "57P03",
+        Error::TooFewPeers | Error::NoMeetingPlace | Error::NoQuorum => "57P03",
         Error::Timeout => "57014",
     };
     // A NUL would end the message early, and the client would lose its place in the stream.

@@ -44,7 +44,7 @@ fn from_steps(steps: Vec<Step>) -> impl Iterator<Item = Option<(i64, i64)>> {
 }
 
 impl From<Directory> for Wire {
-    fn from(Directory { zones, index, heaps }: Directory) -> Wire {
+    fn from(Directory { zones, index, heaps, .. }: Directory) -> Wire {
         let snapshots = zones.iter().filter(|zone| zone.starts_append).map(|zone| zone.snapshot.0);
         let in_minutes = |(lo, hi): (i64, i64)| (lo.div_euclid(MINUTE), hi.div_euclid(MINUTE));
         let words =
@@ -101,6 +101,6 @@ impl TryFrom<Wire> for Directory {
         }
         let index =
             wire.index.into_iter().map(|(id, steps)| (id, from_steps(steps).map(Span::new).collect()));
-        Ok(Directory { zones, index: index.collect(), heaps })
+        Ok(Directory { zones, index: index.collect(), heaps, ..Directory::default() })
     }
 }
