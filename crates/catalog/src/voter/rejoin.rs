@@ -40,11 +40,11 @@ pub(super) struct Permit {
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Setback {
     #[error("no leader answers, and {0}; if that is for good, run `shardcount recover`")]
-    NoLeader(Doubt),
+    Leaderless(Doubt),
     #[error("the leader {0} cannot commit, and {1}; if that is for good, run `shardcount recover`")]
-    NoCommit(PeerId, Doubt),
+    CannotCommit(PeerId, Doubt),
     #[error("the log of {0} could not be copied")]
-    NoCopy(PeerId),
+    CopyFailed(PeerId),
 }
 
 impl Node {
@@ -80,14 +80,14 @@ impl Node {
         if let Some(leader) = leader
             && let Some(barrier) = self.barrier(leader).await
         {
-            let image = self.copy(leader, barrier, None).await.ok_or(Setback::NoCopy(leader))?;
+            let image = self.copy(leader, barrier, None).await.ok_or(Setback::CopyFailed(leader))?;
             return Ok(Permit { image, barrier: Some(barrier) });
         }
         let (source, ledger, vote) = surely_best(&heard).map_err(|doubt| match leader {
-            Some(leader) => Setback::NoCommit(leader, doubt),
-            None => Setback::NoLeader(doubt),
+            Some(leader) => Setback::CannotCommit(leader, doubt),
+            None => Setback::Leaderless(doubt),
         })?;
-        let image = self.copy(source, ledger.last, Some(vote)).await.ok_or(Setback::NoCopy(source))?;
+        let image = self.copy(source, ledger.last, Some(vote)).await.ok_or(Setback::CopyFailed(source))?;
         Ok(Permit { image, barrier: None })
     }
 

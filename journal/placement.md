@@ -1,0 +1,69 @@
+# Placement: cells, homes, detours and successors
+
+The code is `crates/catalog/src/placement.rs` and `state/{cells,groups}.rs`. It is pure, and runs inside the catalog's
+state machine. A peer says only "a group without these peers", so a hundred writers that meet one slow member at once
+make one detour, not a hundred.
+
+## Groups never change
+
+A commit is valid if its group is open. With changing members it would need a version of the group, and so would every
+reply to a query. Instead a stripe moves to another group, by one mechanism for repair, draining and folding.
+
+- A **home** is an open group with no parent. A cell has `peers x groups_per_peer / 14` of them, rounded up.
+- A **detour** differs from its home only in the bad slots. Any open group that fits is reused first, and a cell keeps at
+  most 32 open detours.
+- A **successor** takes a home's place for good, and becomes the parent of it and of its detours.
+- A closed group never opens again, and is dropped with its last stripe. So a refused commit is refused for ever.
+
+## Never a second slot
+
+A peer that holds two slots of the same rows may see every family. Two ways to rule that out were weighed:
+
+| rule | what it costs |
+| --- | --- |
+| Remember slots for a home and all its descendants | One small map for each home. But every detour binds a spare peer to one slot for ever. With 16 peers, two detours use up both spares, and the next death stops appends. |
+| Remember slots for each stripe (`Stripe::past`) | Two entries for each slot that a move changes. Detours are free to use anyone, and only the stripes concerned are constrained. |
+
+The second was built; the first fell to the count above and was not. Its price is that a stripe may be unable to follow its
+home to a successor. It then stays in a closed side group. The successor is chosen to avoid that where it can. In a very
+small cluster a stripe can run out of peers that may take a slot, and stays degraded until the old member returns.
+
+The rule also covers pieces that never commit: a writer passes the slots of its earlier attempts as `held`. It cannot
+cover a client that sends the same rows again to another peer.
+
+A property test runs 300 random detours, closings, moves and abandoned moves on 16 to 39 peers. After every step it checks
+the rule, that no empty closed group is left, and that the number of homes is unchanged.
+
+## Newcomers wait
+
+The first idea was to put each joining peer into the newest cell. Machines start their 36 peers together, so a cell of 140
+would span four machines, and no group could have 14 failure domains. Moving peers between cells later would change a
+peer's view under its feet. So newcomers wait until joins have been quiet for a second, and are dealt out together, each cell
+getting its share of every domain. A new cell needs 14 newcomers from 14 domains.
+
+In the test, 1,700 peers that join machine by machine end in 12 cells of 140 to 143, with every group on 14 machines and every
+peer in 1 to 3 homes. In the benchmark, 8,972 proposed joins were in 64 cells and visible after 2.35 s, the quiet second included.
+
+## Groups for each peer
+
+From a model of the least-loaded rule (100 placements, 1,000 random outages of each), not from a running cluster:
+
+| peers | groups a peer | some group is whole with 4 out | some group has all of 5 out | a peer's fellow members |
+| --- | --- | --- | --- | --- |
+| 28 | 1 | 10% | 4.1% | 13 |
+| 28 | 2 | 19% | 7.9% | 19 |
+| 28 | 4 | 34% | 15% | 25 |
+| 140 | 1 | always | 0.002% | 13 |
+| 140 | 2 | always | 0.009% | 25 |
+| 140 | 4 | always | 0.021% | 45 |
+
+No setting spares a small cluster its detours. The risk of five out in one group grows with the number of groups, and so does
+the number of peers that share a repair. The default is 2. Its effect on the wait of queries has not been measured.
+
+## Left out
+
+- Nothing rebalances. A peer that was replaced and comes back, or one of a few that join late, gets slots only from later
+  repairs and new homes.
+- Peers that join one at a time make the cells grow, since no new cell can be formed from them.
+- If no other failure domain has a peer to give, a group takes two from one domain, and is not put right when the domain returns.
+- Appends do not spill to another cell.
