@@ -1,4 +1,4 @@
-//! Tasks' partial results, kept between the rounds of one query.
+//! Partial results, kept between the rounds of one query.
 //!
 //! A round's request describes its task in full, so losing one of these costs only time. They are
 //! named by query, and never serve another.
@@ -7,13 +7,50 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use aggregate::Partial;
+use aggregate::{Ask, Job, Partial, Reply};
+use host::Priority;
 use layout::Digest;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::Node;
+use crate::error::Failure;
+
 const BUDGET: usize = 64 << 20;
-const LIFETIME: Duration = Duration::from_secs(2);
+/// The next round comes when the slowest task of this one is done. On a peer that is overloaded that
+/// is long, and computing it all again would add to the load, so what took long is kept for long.
+const LEAST_LIFETIME: Duration = Duration::from_secs(1);
+const MOST_LIFETIME: Duration = Duration::from_secs(300);
+const LIFETIME_FACTOR: u32 = 20;
+/// A partial result this small answers in less time than it takes to wake another thread.
+const INLINE_BYTES: usize = 8 << 10;
+
+/// Puts `ask` to the partial result `name`, which `work` computes unless it has been kept. Also
+/// returns what `work` says of its cost.
+pub(crate) async fn answer<C: Default>(
+    node: &Node,
+    name: Digest,
+    job: &Arc<Job>,
+    ask: &Arc<Ask>,
+    work: impl Future<Output = Result<(Partial, C), Failure>>,
+) -> Result<(Reply, C), Failure> {
+    let started = Instant::now();
+    let ((partial, lifetime), cost) = match node.kept.get(name) {
+        Some(kept) => (kept, C::default()),
+        None => {
+            let (partial, cost) = work.await?;
+            let lifetime = (started.elapsed() * LIFETIME_FACTOR).clamp(LEAST_LIFETIME, MOST_LIFETIME);
+            ((Arc::new(partial), lifetime), cost)
+        }
+    };
+    if !ask.is_last() {
+        node.kept.put(name, partial.clone(), lifetime);
+    }
+    let (small, job, ask) = (partial.bytes() < INLINE_BYTES, job.clone(), ask.clone());
+    let answer = move || partial.answer(&job, &ask);
+    let reply = if small { answer() } else { node.host.compute(Priority::Urgent, answer).await };
+    Ok((reply?, cost))
+}
 
 #[derive(Default)]
 pub(crate) struct Kept(Arc<Mutex<VecDeque<Entry>>>);
@@ -21,22 +58,27 @@ pub(crate) struct Kept(Arc<Mutex<VecDeque<Entry>>>);
 struct Entry {
     name: Digest,
     until: Instant,
+    lifetime: Duration,
     bytes: usize,
     partial: Arc<Partial>,
 }
 
 impl Kept {
     /// Several rounds of a query may be in flight at once, so they share it.
-    pub fn get(&self, name: Digest) -> Option<Arc<Partial>> {
-        self.0.lock().iter().find(|entry| entry.name == name).map(|entry| entry.partial.clone())
+    fn get(&self, name: Digest) -> Option<(Arc<Partial>, Duration)> {
+        self.0
+            .lock()
+            .iter()
+            .find(|entry| entry.name == name)
+            .map(|entry| (entry.partial.clone(), entry.lifetime))
     }
 
     /// Keeps it, or keeps it longer.
-    pub fn put(&self, name: Digest, partial: Arc<Partial>) {
-        let until = Instant::now() + LIFETIME;
+    fn put(&self, name: Digest, partial: Arc<Partial>, lifetime: Duration) {
+        let until = Instant::now() + lifetime;
         let mut entries = self.0.lock();
         entries.retain(|entry| entry.name != name);
-        entries.push_back(Entry { name, until, bytes: partial.bytes(), partial });
+        entries.push_back(Entry { name, until, lifetime, bytes: partial.bytes(), partial });
         while entries.iter().map(|entry| entry.bytes).sum::<usize>() > BUDGET {
             entries.pop_front();
         }

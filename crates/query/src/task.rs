@@ -19,7 +19,7 @@ use crate::ballot::digest_of;
 use crate::error::{Failure, unable};
 use crate::step::{self, Done, Effort, Filter, Fold, Portion, Rows, Source, Trim};
 use crate::steps::{Steps, Tally, Test};
-use crate::{Node, QueryId, place};
+use crate::{Node, QueryId, kept, place};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Task {
@@ -38,23 +38,13 @@ impl Request for Task {
 
 impl Task {
     pub async fn run(self, node: &Node, relay: PeerId) -> <Self as Request>::Reply {
-        let name = self.name();
-        let Done { value: partial, effort } = match node.kept.get(name) {
-            Some(partial) => Done { value: partial, effort: Effort::default() },
-            None => {
-                let table = node.table(&self.portion.share.scan, relay).await?;
-                let lead = Lead { node, task: &self, table, effort: Mutex::default() };
-                let value = Arc::new(lead.partial().await?);
-                Done { value, effort: lead.effort.into_inner() }
-            }
+        let work = async {
+            let table = node.table(&self.portion.share.scan, relay).await?;
+            let lead = Lead { node, task: &self, table, effort: Mutex::default() };
+            Ok((lead.partial().await?, lead.effort.into_inner()))
         };
-        let (job, ask) = (self.job.clone(), self.ask.clone());
-        let answer = move || (partial.answer(&job, &ask), partial);
-        let (reply, partial) = node.host.compute(Priority::Urgent, answer).await;
-        if !self.ask.is_last() {
-            node.kept.put(name, partial);
-        }
-        Ok(Done { value: reply?, effort })
+        let (value, effort) = kept::answer(node, self.name(), &self.job, &self.ask, work).await?;
+        Ok(Done { value, effort })
     }
 
     /// Tells this task from all others, in whichever round it is asked.

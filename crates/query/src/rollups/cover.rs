@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use aggregate::Partial;
 use catalog::{Build, BuildId, Group, RollupId, View};
 use host::Priority;
 use layout::{Position, Slot, StripeId, Table};
@@ -12,14 +13,14 @@ use net::Meter;
 use rollup::{Cells, Definition, Fit, Sheet};
 
 use super::Read;
-use crate::ballot::{Votes, first_ten};
+use crate::ballot::{Votes, digest_of, first_ten};
 use crate::error::{Failure, unable};
 use crate::gathered::Gathered;
 use crate::group::Wanted;
 use crate::relay::{Relay, Round};
 use crate::report::Decoding;
 use crate::share::{Span, contains, overlaps};
-use crate::{Report, Route};
+use crate::{Report, Route, kept};
 
 /// One relay decodes a cell in about the time that a group's members scan this many rows.
 const ROWS_FOR_A_CELL: u64 = 50;
@@ -123,9 +124,23 @@ impl<'a> Cover<'a> {
     }
 
     pub async fn read(&self, relay: &Relay<'_>, group: &Group) -> Result<Gathered, Failure> {
-        let (fit, round, meter) = (self.candidate.fit.clone(), relay.round.clone(), Meter::default());
-        let read = Read { group: group.id, builds: self.builds.clone(), readings: fit.readings().to_vec() };
-        let votes = first_ten(relay.node, group.id, &group.members, &read, &meter).await;
+        let readings = self.candidate.fit.readings().to_vec();
+        let read = Read { group: group.id, builds: self.builds.clone(), readings };
+        let Round { query, job, ask, .. } = relay.round;
+        let name = digest_of(&(query, job, &read));
+        let (reply, report) =
+            kept::answer(relay.node, name, job, ask, self.decode(relay, group, &read)).await?;
+        Ok(Gathered::of(reply, report))
+    }
+
+    async fn decode(
+        &self,
+        relay: &Relay<'_>,
+        group: &Group,
+        read: &Read,
+    ) -> Result<(Partial, Report), Failure> {
+        let (fit, meter) = (self.candidate.fit.clone(), Meter::default());
+        let votes = first_ten(relay.node, group.id, &group.members, read, &meter).await;
         let votes = votes.map_err(|_| unable("too few members have the rollup"))?;
 
         let mut report = Report::default();
@@ -138,13 +153,10 @@ impl<'a> Cover<'a> {
             parity: votes.decoded().iter().filter(|&slot| position(slot).slice().is_none()).collect(),
             checked: votes.checked(),
         });
-        let answer = move || {
-            let (partial, rows) = fit.partial(&decode(&votes)?).map_err(unable)?;
-            Ok::<_, Failure>((partial.answer(&round.job, &round.ask)?, rows))
-        };
-        let (reply, rows) = relay.node.host.compute(Priority::Urgent, answer).await?;
+        let decode = move || fit.partial(&decode(&votes)?).map_err(unable);
+        let (partial, rows) = relay.node.host.compute(Priority::Urgent, decode).await?;
         report.count(Route::Coded, rows);
-        Ok(Gathered::of(reply, report))
+        Ok((partial, report))
     }
 }
 
