@@ -64,8 +64,21 @@ limit was 512 in this run):
 | before | 10,006 | 36 | 25% | 9.4 s | 48 s |
 | after | 3,561 | 14 | 1.2% | 12.2 s | 27 s |
 
-Better, and still bad: the clients' own hedges made 2.8 attempts of each append, and each is carried out in full. Refusing
-by waiting time, and not by count, is the next thing to try.
+Better, and still bad: the clients' own hedges made 2.8 attempts of each append, and each was carried out in full. The
+cause was that admitted appends all ran at once, so that everything on the I/O thread waited behind them, pings too.
+
+Now they wait at a *gate*, unencoded, for 3 s at most. It lets 32 deliveries run while pings are prompt, and as few as 2
+when they are slow; a detour also waits longer then. 28 peers pinned to **two cores** and offered the full rate, one run
+each:
+
+| | hedges | groups | `no_quorum` | refused | rows a second | acknowledged, median | dashboard queries, median and worst |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 256 at once | 5,662 | 36 | 3,970 | 75% | 19,700 | 13.7 s | 4.2 s, 8.5 s |
+| the gate | 62 | 4 | 0 | 57% | 21,500 | 10.9 s | 0.6 s, 1.8 s |
+
+It makes no more capacity, but the overload stays where it began: no detours, no appends in doubt, and queries go on. On
+6.1 cores of the crowded machine: 14 hedges, 4 groups, 5.4% refused, 87,000 rows a second, a median of 1.1 s. A refused
+append has still been parsed; refusing before that is the next thing to try.
 
 ## Wrong guesses
 
@@ -76,5 +89,5 @@ by waiting time, and not by count, is the next thing to try.
 
 ## Not measured
 
-A detour is not asked for at the first stall. Each one costs a stripe and a move, so a new one waits 100 ms
+A detour is not asked for at the first stall. Each one costs a stripe and a move, so a new one waits 100 ms or more
 unless the member is known to be gone. The 100 ms is a judgement, not a measured optimum.

@@ -21,8 +21,8 @@ use crate::Peer;
 
 /// An older delivery looks round less often, so that a backlog does not burn the time it waits for.
 const TICK: Duration = Duration::from_millis(20);
-/// Most stalls are over sooner.
-const BEFORE_DETOUR: Duration = Duration::from_millis(100);
+/// Most stalls are over within five times the patience, which is 100 ms while pings are prompt.
+const MOST_BEFORE_DETOUR: Duration = Duration::from_secs(1);
 const BETWEEN_DETOURS: Duration = Duration::from_millis(250);
 /// How long to go on with no attempt whose members are all alive, and how long at all.
 const WITHOUT_HOPE: Duration = Duration::from_secs(2);
@@ -188,7 +188,7 @@ impl<'a> Delivery<'a> {
         if try_home {
             self.start(home, view.snapshot());
         }
-        let due = certain || now >= self.untroubled + BEFORE_DETOUR;
+        let due = certain || now >= self.untroubled + (net.patience() * 5).min(MOST_BEFORE_DETOUR);
         if possible && due && self.next_detour.take_if(|next| now >= *next).is_some() {
             self.propose_detour(home.id, without);
         }

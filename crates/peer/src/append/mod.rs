@@ -6,6 +6,7 @@
 
 mod choice;
 mod delivery;
+mod gate;
 mod labels;
 mod laggards;
 mod piece;
@@ -21,14 +22,12 @@ use host::Priority;
 use layout::{AppendId, GroupId, Snapshot, Summary, Table};
 use parking_lot::Mutex;
 use store::Parcel;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use self::delivery::{Attempt, Delivery};
 pub(crate) use self::piece::serve_pieces;
 use crate::{Error, Peer};
 
-const MAX_IN_FLIGHT: usize = 256;
 /// A batch this small is worked on in about the time that handing it to another thread would take.
 const INLINE_ROWS: usize = 200;
 const INLINE_BYTES: usize = 256 << 10;
@@ -43,20 +42,11 @@ pub struct Ack {
 }
 
 /// What a peer's appends share.
+#[derive(Default)]
 pub(crate) struct Writer {
-    in_flight: Semaphore,
+    gate: gate::Gate,
     labels: labels::Admitter,
     laggards: Mutex<laggards::Laggards>,
-}
-
-impl Default for Writer {
-    fn default() -> Self {
-        Self {
-            in_flight: Semaphore::new(MAX_IN_FLIGHT),
-            labels: Default::default(),
-            laggards: Mutex::default(),
-        }
-    }
 }
 
 type Producer = Option<(String, u64)>;
@@ -76,7 +66,7 @@ impl Peer {
     }
 
     async fn write(&self, table: &Arc<Table>, rows: RecordBatch, producer: Producer) -> Result<Ack, Error> {
-        let _in_flight = self.0.writer.in_flight.try_acquire().map_err(|_| Error::Overloaded)?;
+        let mut pass = self.0.writer.gate.enter(self.0.net.patience()).await?;
         if rows.num_rows() == 0 {
             let nothing = Summary { rows: 0, lines: 0, time: None, untimed: false, hourly: true };
             return self.commit_nowhere(table, nothing, producer).await;
@@ -90,6 +80,7 @@ impl Peer {
 
         let mut delivery = Delivery::new(self, table.id, pieces, choice::lot(&self.0.host, &producer));
         while let Some(Attempt { group, append, born, .. }) = delivery.synced().await {
+            drop(pass.turn.take());
             let commit = Commit { table: table.id, group, append, born, summary, producer: producer.clone() };
             match self.commit(table, commit).await? {
                 Ok(ack) => return Ok(ack),
