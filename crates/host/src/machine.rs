@@ -13,7 +13,7 @@ pub enum Priority {
     /// Short work that a client waits for. It has a thread in reserve, so long work cannot shut it out.
     Urgent,
     Normal,
-    /// Work that nobody waits for. It takes half of the threads at most.
+    /// Work that nobody waits for. It takes half of the threads at most, and a quarter of one at least.
     Background,
 }
 

@@ -6,13 +6,18 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::{Job, Priority};
 
 const LINGER: Duration = Duration::from_secs(10);
+/// However busy the peer is, background work may have one thread for one part in this many of the time.
+/// Otherwise a long query would stop repair, while more peers die.
+const BACKGROUND_SHARE: u32 = 4;
+/// For how long a share that is not used can be saved up.
+const SAVINGS: Duration = Duration::from_secs(1);
 /// Planning recurses over the SQL. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 32 << 20;
 
@@ -30,6 +35,8 @@ struct State {
     queued: [VecDeque<Job>; 3],
     running: [usize; 3],
     threads: usize,
+    /// The time up to which background work has had its share.
+    share_spent_to: Option<Instant>,
 }
 
 impl State {
@@ -39,9 +46,16 @@ impl State {
         let has_core = urgent + normal + background < cores;
         // Background work never holds the only core against a query.
         let allowed = [true, urgent + normal < cores && normal + background < cores.max(2), {
-            has_core && background < cores.div_ceil(2)
+            let owed = || self.share_spent_to.is_none_or(|time| time <= Instant::now());
+            has_core && background < cores.div_ceil(2) || background == 0 && owed()
         }];
         (0..3).find(|&priority| allowed[priority] && !self.queued[priority].is_empty())
+    }
+
+    /// Work on idle cores is charged too, so the debt is capped.
+    fn charge_background(&mut self, began: Instant) {
+        let from = self.share_spent_to.unwrap_or(began).max(began.checked_sub(SAVINGS).unwrap_or(began));
+        self.share_spent_to = Some(from.min(began) + began.elapsed() * BACKGROUND_SHARE);
     }
 }
 
@@ -63,7 +77,7 @@ impl Pool {
 
 impl Shared {
     fn recruit(self: &Arc<Self>, state: &mut State) {
-        let most_threads = self.cores.max(2) + 1;
+        let most_threads = self.cores + 2;
         if state.ready(self.cores).is_none()
             || self.work_arrived.notify_one()
             || state.threads == most_threads
@@ -85,7 +99,11 @@ impl Shared {
                 let job = state.queued[priority].pop_front().expect("a ready priority has a job");
                 state.running[priority] += 1;
                 self.recruit(&mut state);
+                let began = Instant::now();
                 MutexGuard::unlocked(&mut state, job);
+                if priority == Priority::Background as usize {
+                    state.charge_background(began);
+                }
                 state.running[priority] -= 1;
             } else {
                 state.threads -= 1;
@@ -135,7 +153,26 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn queued_work_runs_by_priority_and_dropped_work_not_at_all() {
+    async fn long_work_does_not_starve_background_work() {
+        let host = one_core();
+        let _normal = occupy(&host, Priority::Normal);
+        assert_eq!(host.compute(Priority::Background, || 7).await, 7);
+    }
+
+    #[test]
+    fn background_work_that_has_had_its_share_waits_for_a_free_core() {
+        let share_spent_to = Some(Instant::now() + Duration::from_secs(3600));
+        let mut state = State { running: [0, 1, 0], share_spent_to, ..State::default() };
+        state.queued.iter_mut().skip(1).for_each(|queue| queue.push_back(Box::new(|| ())));
+        assert_eq!(state.ready(1), None);
+        state.running = [0; 3];
+        assert_eq!(state.ready(1), Some(Priority::Normal as usize));
+        state.queued[Priority::Normal as usize].clear();
+        assert_eq!(state.ready(1), Some(Priority::Background as usize));
+    }
+
+    #[tokio::test]
+    async fn dropped_work_does_not_run() {
         let host = one_core();
         let (release, _busy) = occupy(&host, Priority::Normal);
         let order = Arc::new(Mutex::new(Vec::new()));
@@ -143,12 +180,11 @@ mod tests {
             let order = order.clone();
             host.compute(priority, move || order.lock().push(name))
         };
-        let last = queue(Priority::Background, "background");
         drop(queue(Priority::Normal, "dropped"));
-        let _first = queue(Priority::Normal, "normal");
+        let last = queue(Priority::Normal, "kept");
         drop(release);
         last.await;
-        assert_eq!(*order.lock(), ["normal", "background"]);
+        assert_eq!(*order.lock(), ["kept"]);
     }
 
     #[tokio::test]
