@@ -49,6 +49,7 @@ impl Peer {
         }
         let counters = [
             ("rows_appended", "Rows acknowledged by this peer", metrics.rows_appended.get()),
+            ("rows_scanned", "Rows that steps of queries evaluated here", self.0.engine.rows_scanned()),
             ("append_hedges", "Appends sent to a further group", metrics.append_hedges.get()),
             ("fragments_repaired", "Fragments copied or rebuilt here", metrics.fragments_repaired.get()),
             ("fragments_damaged", "Fragments found damaged here", usage.damaged),

@@ -63,6 +63,8 @@ pub(crate) enum Failure {
     Dropped,
     /// Give up: see [`QueryError::NoMeetingPlace`].
     NoMeetingPlace,
+    /// Ask for less at a time: the step would take long anywhere. It got through this many stripes.
+    Lengthy { stripes: usize },
     /// Ask another peer: this one is alive, but lacks these stripes.
     Missing(Vec<StripeId>),
     /// Ask another peer: this one is out of reach, behind, or could not reach others.
@@ -71,7 +73,7 @@ pub(crate) enum Failure {
 
 impl Failure {
     pub(crate) fn is_final(&self) -> bool {
-        matches!(self, Self::Data(_) | Self::Dropped | Self::NoMeetingPlace)
+        matches!(self, Self::Data(_) | Self::Dropped | Self::Lengthy { .. } | Self::NoMeetingPlace)
     }
 }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use aggregate::Partial;
 use catalog::{Group, View};
 use futures::stream::FuturesUnordered;
-use layout::{Slice, Slot, SlotSet, StripeName, Summary};
-use net::{Health, Meter, PeerId};
+use layout::{Slice, SlotSet, StripeName, Summary};
+use net::Meter;
 use rebuild::Scan;
 
 use crate::ballot::{Shortfall, first_ten};
@@ -19,8 +19,7 @@ use crate::rollups::{Cover, Covered};
 use crate::share::{Cut, Grain, Share, contains};
 use crate::step::Portion;
 use crate::steps::{Needs, Steps};
-use crate::task::Task;
-use crate::{Report, Route, place};
+use crate::{Report, Route, pursuit};
 
 /// About how many rows one task scans. Smaller tasks cost messages and repeat their keys; larger
 /// ones leave cores idle, and lose more work to a stall.
@@ -168,6 +167,8 @@ impl<'a> Attempt<'a> {
         let steps =
             [false, true].map(|hourly| Steps::new(&round.job, Needs { schema: &table.schema, hourly }));
         let by_hour = Needs { schema: &table.schema, hourly: true }.spares_time(&round.job);
+        let avoid =
+            if self.tries == 0 { pursuit::out(node, &self.group.members) } else { SlotSet::default() };
         let tasks = FuturesUnordered::new();
         for hourly in [false, true] {
             let left = |&(stripe, cut): &(&Wanted, Cut)| self.lines_left(stripe, cut);
@@ -181,43 +182,16 @@ impl<'a> Attempt<'a> {
                         share: share.clone(),
                         slice,
                         hourly,
-                        avoid: self.out(),
+                        avoid,
+                        costly: false,
                         options: round.options,
                     };
-                    tasks.push(self.task(portion, &steps[usize::from(hourly)], spread + self.tries as usize));
+                    let steps = &steps[usize::from(hourly)];
+                    tasks.push(self.relay.pursue(portion, steps, spread + self.tries as usize));
                 }
             }
         }
         Gathered::all(tasks, node).await
-    }
-
-    /// The members that this relay knows to be out, which saves every lead finding out for itself.
-    fn out(&self) -> SlotSet {
-        let net = &self.relay.node.net;
-        let members = Slot::all().zip(self.group.members);
-        members
-            .filter(|&(_, peer)| self.tries == 0 && net.health(peer) != Health::Up)
-            .map(|(slot, _)| slot)
-            .collect()
-    }
-
-    async fn task(&self, portion: Portion, steps: &Steps, spread: usize) -> Result<Gathered, Failure> {
-        let Relay { node, round, table, .. } = self.relay;
-        let meter = Meter::default();
-        let leads = place::candidates(node, table, &portion, steps.anchor, spread);
-        let ask = |lead, out: &[PeerId]| {
-            let portion = portion.without(out);
-            let task =
-                Task { query: round.query, job: round.job.clone(), ask: round.ask.clone(), portion, spread };
-            let call = node.net.call_metered(lead, task, &meter);
-            async { call.await? }
-        };
-        let done = place::run_at(node, steps.anchor, leads, ask).await?;
-        let mut report = Report::default();
-        report.count(if done.effort.rebuilt { Route::Rebuilt } else { Route::TwoPhase }, done.effort.rows);
-        report.network_bytes = done.effort.network_bytes + meter.total();
-        report.tasks = 1;
-        Ok(Gathered::of(done.value, report))
     }
 }
 

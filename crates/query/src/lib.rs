@@ -17,7 +17,9 @@ mod gathered;
 mod group;
 mod hedge;
 mod kept;
+mod pace;
 mod place;
+mod pursuit;
 mod relay;
 mod report;
 mod rollups;
@@ -28,6 +30,7 @@ mod steps;
 mod task;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use catalog::Catalog;
 use host::Host;
@@ -74,6 +77,7 @@ struct Node {
     kept: kept::Kept,
     shelf: rollups::Shelf,
     impatience: Semaphore,
+    rows_scanned: Arc<AtomicU64>,
 }
 
 impl Node {
@@ -88,8 +92,16 @@ impl Engine {
     pub fn start(host: Host, net: Net, catalog: Catalog, reader: Reader) -> Engine {
         let impatience = Semaphore::new(hedge::IMPATIENT_HEDGES);
         let shelf = rollups::Shelf::new(host.clone());
-        let node =
-            Arc::new(Node { shelf, host, net, catalog, reader, kept: kept::Kept::default(), impatience });
+        let node = Arc::new(Node {
+            shelf,
+            host,
+            net,
+            catalog,
+            reader,
+            kept: kept::Kept::default(),
+            impatience,
+            rows_scanned: Arc::default(),
+        });
         macro_rules! serve {
             ($($request:ty),*) => {$(
                 let serving = node.clone();
@@ -103,6 +115,11 @@ impl Engine {
         serve!(rollups::Read, rollups::Put, rollups::Merge);
         tokio::spawn(host::vital(rollups::tend(node.clone())));
         Engine(node)
+    }
+
+    /// The rows that this peer's steps have evaluated for clients, whether or not the work was used.
+    pub fn rows_scanned(&self) -> u64 {
+        self.0.rows_scanned.load(Ordering::Relaxed)
     }
 
     /// Answers `query` over exactly the appends that `snapshot` contains.

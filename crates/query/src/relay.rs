@@ -2,14 +2,15 @@
 //!
 //! The relay names, from committed state, the stripes that the snapshot sees, and gives each to
 //! exactly one group. A group's replies are used only if all its work succeeded. Otherwise they are
-//! thrown away whole, and its stripes are asked for again or named as lost (invariant 6).
+//! thrown away whole, and its stripes are asked for again or named as lost (invariant 6). That is the
+//! last resort: a task that fails is first asked again by itself, in `pursuit`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use aggregate::{Ask, Job};
-use catalog::View;
+use catalog::{CellId, View};
 use code::DATA;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -30,6 +31,11 @@ use crate::{Node, Options, QueryId};
 const RETRIES: u32 = 4;
 const BACKOFF: Duration = Duration::from_millis(25);
 
+/// The first retry is at once.
+pub(crate) async fn back_off(tries: u32) {
+    tokio::time::sleep(BACKOFF * ((1 << tries) - 1)).await;
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Round {
     pub query: QueryId,
@@ -45,7 +51,7 @@ impl Request for Round {
 }
 
 /// The peers of a cell that the catalog believes to be up.
-pub(crate) fn peers_of(view: &View, cell: catalog::CellId) -> impl Iterator<Item = PeerId> {
+pub(crate) fn peers_of(view: &View, cell: CellId) -> impl Iterator<Item = PeerId> {
     view.peers_of(cell).filter(|peer| peer.up).map(|peer| peer.id)
 }
 
@@ -90,6 +96,7 @@ pub(crate) struct Relay<'a> {
     pub node: &'a Node,
     pub round: &'a Round,
     pub table: &'a Arc<Table>,
+    pub cell: CellId,
     pub bounds: Bounds,
     /// The rollups that could serve the job.
     pub rollups: Vec<Candidate>,
@@ -97,7 +104,14 @@ pub(crate) struct Relay<'a> {
 
 impl<'a> Relay<'a> {
     pub fn new(node: &'a Node, round: &'a Round, view: &View, table: &'a Arc<Table>) -> Self {
-        Relay { node, round, table, bounds: round.bounds(table), rollups: Candidate::all(view, table, round) }
+        Relay {
+            node,
+            round,
+            table,
+            cell: view.cell(),
+            bounds: round.bounds(table),
+            rollups: Candidate::all(view, table, round),
+        }
     }
 
     pub fn ask<'s>(
@@ -123,31 +137,24 @@ impl<'a> Relay<'a> {
             Ok(gathered) => return Ok(gathered),
             Err(Setback::Failed(failure)) if failure.is_final() || tries >= RETRIES => return Err(failure),
             Err(Setback::Failed(_)) => {
-                tokio::time::sleep(BACKOFF * ((1 << tries) - 1)).await;
+                back_off(tries).await;
                 None
             }
             Err(Setback::Short(shortfall)) => Some(shortfall),
         };
-        self.ask_again(view, id, wanted, shortfall, tries).await
+        self.ask_again(id, wanted, shortfall, tries).await
     }
 
     /// Follows the stripes that have moved meanwhile. If members lack different stripes, each stripe
     /// may still have its ten, so those with the same holders are asked for by themselves.
     async fn ask_again(
         &self,
-        before: &View,
         group: GroupId,
         wanted: Vec<Wanted>,
         shortfall: Option<Shortfall>,
         tries: u32,
     ) -> Result<Gathered, Failure> {
-        let catalog = &self.node.catalog;
-        // With no quorum nothing can move, and the ranges should be named all the same.
-        let now = catalog.latest().await.unwrap_or(before.snapshot()).max(before.snapshot());
-        let view = match catalog.view().cell() == before.cell() {
-            true => catalog.view_at(now, None).await?,
-            false => catalog.cell_view(before.cell(), now).await?,
-        };
+        let view = self.latest_view().await?;
         let mut shares: BTreeMap<(GroupId, Option<SlotSet>), Vec<Wanted>> = BTreeMap::new();
         let mut lost = Vec::new();
         for stripe in wanted {
@@ -164,6 +171,13 @@ impl<'a> Relay<'a> {
         let mut gathered = self.ask(&view, shares, tries + 1).await?;
         gathered.lost.extend(lost);
         Ok(gathered)
+    }
+
+    /// With no quorum nothing can move, and lost ranges should be named all the same.
+    pub async fn latest_view(&self) -> Result<Arc<View>, Failure> {
+        let catalog = &self.node.catalog;
+        let now = catalog.latest().await.unwrap_or(self.round.snapshot).max(self.round.snapshot);
+        Ok(catalog.cell_view(self.cell, now).await?)
     }
 
     fn ranges(&self, stripe: &Wanted, holders: SlotSet) -> impl Iterator<Item = LostRange> {

@@ -3,7 +3,7 @@
 //! What arrives is a bitmap and group numbers, and what leaves is a bitmap or aggregates. The keys
 //! that the numbers stand for stay with the lead.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use aggregate::{Accumulator, Batch, Expr, Input, Measure, Predicate, States};
 use host::Priority;
@@ -14,6 +14,7 @@ use rebuild::SliceData;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Failure, unable};
+use crate::pace::Pace;
 use crate::share::{Share, hour_of};
 use crate::steps::{Needs, Test};
 use crate::{Node, Options, Route};
@@ -40,6 +41,8 @@ pub(crate) struct Portion {
     pub hourly: bool,
     /// Members that are known to be out.
     pub avoid: SlotSet,
+    /// Its rows have proved slow to work on, so few of them are not a small step.
+    pub costly: bool,
     pub options: Options,
 }
 
@@ -156,11 +159,12 @@ impl Portion {
         let effort = Effort { rows: 0, network_bytes: meter.total(), rebuilt: data.rebuilt() };
         let priority = match count(&rows) {
             _ if self.options.background => Priority::Background,
-            ..SMALL_STEP => Priority::Urgent,
+            ..SMALL_STEP if !self.costly => Priority::Urgent,
             _ => Priority::Normal,
         };
-        let waiting = Arc::new(());
-        let source = Source { table, columns, data, awaited: Arc::downgrade(&waiting) };
+        let scanned = (!self.options.background).then(|| node.rows_scanned.clone());
+        let (pace, _waiting) = Pace::new(rows.len(), scanned);
+        let source = Source { table, columns, data, pace };
         let value = node.host.compute(priority, move || work(&source, rows)).await?;
         Ok(Done { value, effort })
     }
@@ -171,8 +175,7 @@ pub(crate) struct Source {
     pub table: Arc<Table>,
     columns: Vec<ColumnId>,
     data: SliceData,
-    /// Dies with the future that waits for the work, as when a client hangs up or a hedge loses.
-    awaited: Weak<()>,
+    pace: Pace,
 }
 
 impl Source {
@@ -183,9 +186,8 @@ impl Source {
         rows: &Selection,
         expressions: impl IntoIterator<Item = &'e Expr>,
     ) -> Result<Batch, Failure> {
-        if self.awaited.strong_count() == 0 {
-            return Err(unable("nobody waits for this step any more"));
-        }
+        let count = rows.count();
+        self.pace.go_on(stripe, count)?;
         let mut wanted: Vec<ColumnId> = expressions.into_iter().flat_map(Expr::columns).collect();
         wanted.sort_unstable();
         wanted.dedup();
@@ -193,10 +195,7 @@ impl Source {
             true => Ok((column, Input::Values(self.data.values(stripe, column, rows)?))),
             false => Ok((column, hours(&*self.data.directory(stripe)?, rows))),
         };
-        Ok(Batch {
-            rows: rows.count(),
-            columns: wanted.into_iter().map(input).collect::<Result<_, Failure>>()?,
-        })
+        Ok(Batch { rows: count, columns: wanted.into_iter().map(input).collect::<Result<_, Failure>>()? })
     }
 }
 
