@@ -107,11 +107,17 @@ impl Cluster {
         }
     }
 
-    fn partial(&self, job: &Job, slices: &[RecordBatch], times: &mut [Duration; 5]) -> Result<Partial> {
+    fn partial(
+        &self,
+        job: &Job,
+        ask: &Ask,
+        slices: &[RecordBatch],
+        times: &mut [Duration; 5],
+    ) -> Result<Partial> {
         assert!(job.measures.iter().all(|measure| measure.filter.is_none()), "FILTER is not timed here");
         let tests =
             job.filters.iter().map(|test| Predicate::new(test, &self.table)).collect::<Result<Vec<_>>>()?;
-        let mut grouper = Grouper::new(&job.keys, &self.table)?;
+        let mut grouper = Grouper::for_ask(job, ask, &self.table)?;
         let mut measures = job
             .measures
             .iter()
@@ -148,7 +154,7 @@ impl Scatter for Cluster {
         let Tally { partials, times, rounds, bytes } = &mut *self.tally.lock().unwrap();
         if partials.is_empty() {
             *partials =
-                self.tasks.iter().map(|task| self.partial(job, task, times)).collect::<Result<_>>()?;
+                self.tasks.iter().map(|task| self.partial(job, ask, task, times)).collect::<Result<_>>()?;
         }
         let answer = |partial: &Partial| Ok(postcard::to_stdvec(&partial.answer(job, ask)?).unwrap());
         let sent = timed(&mut times[3], || partials.iter().map(answer).collect::<Result<Vec<_>>>())?;

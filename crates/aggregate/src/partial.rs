@@ -42,7 +42,7 @@ impl Partial {
 
     pub fn merge(mut parts: Vec<Self>) -> Result<Self> {
         parts.retain(|part| !part.is_empty());
-        if parts.len() <= 1 {
+        if parts.len() <= 1 && !parts.iter().any(|part| part.keys.repeats) {
             return Ok(parts.pop().unwrap_or_default());
         }
         let measures = parts[0].states.len();
@@ -69,11 +69,14 @@ impl Partial {
         if fits { Ok(()) } else { Err(Error::Mismatch) }
     }
 
-    /// These groups, with the states of the measures that are `wanted`.
-    pub(crate) fn take(&self, groups: &[u32], wanted: impl Fn(usize) -> bool) -> Self {
+    /// These groups, each key once, with the states of the measures that are `wanted`.
+    pub(crate) fn take(&self, groups: &[u32], wanted: impl Fn(usize) -> bool) -> Result<Self> {
         let take = |(measure, state): (usize, &State)| {
             if wanted(measure) { state.take(groups, self.len()) } else { State::Withheld }
         };
-        Self { keys: self.keys.take(groups), states: self.states.iter().enumerate().map(take).collect() }
+        Self::merge(vec![Self {
+            keys: self.keys.take(groups),
+            states: self.states.iter().enumerate().map(take).collect(),
+        }])
     }
 }

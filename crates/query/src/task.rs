@@ -128,12 +128,12 @@ impl Lead<'_> {
 
     /// Numbers the rows' groups, and takes `measures` in the same pass.
     async fn number(&self, rows: Rows, measures: Vec<Measure>, send: bool) -> Result<Numbered, Failure> {
-        let job = self.task.job.clone();
+        let (job, ask) = (self.task.job.clone(), self.task.ask.clone());
         let portion = &self.task.portion;
         let columns = portion.needs(&self.table).columns(job.keys.iter().chain(step::arguments(&measures)));
         let number = move |source: &Source, rows: Rows| {
             let keyed = !job.keys.is_empty();
-            let mut grouper = Grouper::new(&job.keys, &source.table)?;
+            let mut grouper = Grouper::for_ask(&job, &ask, &source.table)?;
             let mut accumulators = step::accumulators(&measures, &source.table)?;
             let mut packed = vec![Packed::default(); rows.len()];
             let (mut numbers, mut wide) = (Vec::new(), Vec::new());

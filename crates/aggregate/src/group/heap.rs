@@ -83,6 +83,17 @@ pub(crate) struct Interner {
 }
 
 impl Interner {
+    /// One that may give an entry several names, where that is quicker.
+    pub fn forgetful() -> Self {
+        let mut index = WordIndex::hashed();
+        index.may_forget = true;
+        Self { heap: Heap::default(), index: Some(index) }
+    }
+
+    pub fn has_forgotten(&self) -> bool {
+        self.index.as_ref().is_some_and(|index| index.has_forgotten)
+    }
+
     fn name_by(&mut self, entries: &Heap, hash: fn(&[u8], u64) -> u64, attempt: u64) -> Vec<i64> {
         let hashes: Vec<u64> = entries.iter().map(|bytes| hash(bytes, attempt)).collect();
         let mut numbers = Vec::new();

@@ -2,30 +2,53 @@
 //!
 //! Rows go in small chunks, twice. The first pass only looks, and has no branch, so the processor
 //! keeps many cache misses in flight. The second inserts what the first did not find.
+//!
+//! A table that outgrows the cache costs a miss for every rare word. Where a word may have several
+//! numbers, it stops growing and remembers only recent words instead.
 
 use std::hint::select_unpredictable;
 
 const CHUNK: usize = 256;
+/// A table that may forget does so at this size, until it has given so many numbers that the
+/// repeats would cost more memory than a large table.
+const RECENT_SLOTS: usize = 1 << 14;
+const MOST_WHILE_FORGETTING: u32 = 1 << 18;
 
 /// Cells hold a number plus one, so that a fresh allocation is an empty index.
 pub(super) struct WordIndex {
     cells: Cells,
     len: u32,
+    /// The numbers below this are in no cell.
+    first: u32,
+    pub may_forget: bool,
+    /// Some word may have several numbers.
+    pub has_forgotten: bool,
 }
 
 enum Cells {
     Direct(Vec<u32>),
     /// A word's two halves, then its cell.
     Hashed(Vec<[u32; 3]>),
+    /// The same, but a word takes its first place from whatever was there.
+    Recent(Vec<[u32; 3]>),
 }
 
 impl WordIndex {
     pub fn direct(bits: u32) -> Self {
-        Self { cells: Cells::Direct(vec![0; 1 << bits]), len: 0 }
+        Self::new(Cells::Direct(vec![0; 1 << bits]))
     }
 
     pub fn hashed() -> Self {
-        Self { cells: Cells::Hashed(vec![[0; 3]; 4 * CHUNK]), len: 0 }
+        Self::new(Cells::Hashed(vec![[0; 3]; 4 * CHUNK]))
+    }
+
+    fn new(cells: Cells) -> Self {
+        Self { cells, len: 0, first: 0, may_forget: false, has_forgotten: false }
+    }
+
+    /// Goes on after `len` numbers whose words it does not know.
+    pub fn after(self, len: u32) -> Self {
+        Self { len, first: len, has_forgotten: true, ..self }
     }
 
     pub fn is_direct(&self) -> bool {
@@ -35,7 +58,7 @@ impl WordIndex {
     pub fn bytes(&self) -> usize {
         match &self.cells {
             Cells::Direct(cells) => size_of_val(&cells[..]),
-            Cells::Hashed(slots) => size_of_val(&slots[..]),
+            Cells::Hashed(slots) | Cells::Recent(slots) => size_of_val(&slots[..]),
         }
     }
 
@@ -44,6 +67,12 @@ impl WordIndex {
         let (mut fresh, mut missed) = (Vec::new(), [0u8; CHUNK]);
         numbers.reserve(words.len());
         for (first, words) in (0..).step_by(CHUNK).zip(words.chunks(CHUNK)) {
+            self.make_room();
+            if let Cells::Recent(slots) = &mut self.cells {
+                let misses = number_recent(slots, &mut self.len, words, numbers, &mut missed);
+                fresh.extend(missed[..misses].iter().map(|&row| first + u32::from(row)));
+                continue;
+            }
             let start = numbers.len();
             self.look_up(words, numbers);
             let numbers = &mut numbers[start..];
@@ -70,16 +99,29 @@ impl WordIndex {
         fresh
     }
 
-    /// Gives `u32::MAX` for a word that is in neither of its first two places, and leaves room for all those.
-    fn look_up(&mut self, words: &[u64], numbers: &mut Vec<u32>) {
+    /// For a whole chunk of new words.
+    fn make_room(&mut self) {
+        let forgets = self.may_forget && self.len < MOST_WHILE_FORGETTING;
         match &mut self.cells {
+            Cells::Hashed(slots) if ((self.len - self.first) as usize + CHUNK) * 2 > slots.len() => {
+                if forgets && slots.len() == RECENT_SLOTS {
+                    (self.cells, self.has_forgotten) = (Cells::Recent(std::mem::take(slots)), true);
+                } else {
+                    grow(slots);
+                }
+            }
+            Cells::Recent(_) if !forgets => *self = Self::hashed().after(self.len),
+            _ => {}
+        }
+    }
+
+    /// Gives `u32::MAX` for a word that is in neither of its first two places.
+    fn look_up(&self, words: &[u64], numbers: &mut Vec<u32>) {
+        match &self.cells {
             Cells::Direct(cells) => {
                 numbers.extend(words.iter().map(|&word| cells[word as usize].wrapping_sub(1)))
             }
-            Cells::Hashed(slots) => {
-                if (self.len as usize + CHUNK) * 2 > slots.len() {
-                    grow(slots);
-                }
+            Cells::Hashed(slots) | Cells::Recent(slots) => {
                 numbers.extend(words.iter().map(|&word| {
                     let home = home(word, slots.len());
                     let cell = |slot: &[u32; 3]| select_unpredictable(word_in(slot) == word, slot[2], 0);
@@ -93,7 +135,7 @@ impl WordIndex {
     fn cell(&mut self, word: u64) -> &mut u32 {
         match &mut self.cells {
             Cells::Direct(cells) => &mut cells[word as usize],
-            Cells::Hashed(slots) => claim(slots, word),
+            Cells::Hashed(slots) | Cells::Recent(slots) => claim(slots, word),
         }
     }
 }
@@ -127,4 +169,26 @@ fn grow(slots: &mut Vec<[u32; 3]>) {
     let larger = vec![[0; 3]; slots.len() * factor];
     let old = std::mem::replace(slots, larger);
     old.iter().filter(|slot| slot[2] != 0).for_each(|slot| *claim(slots, word_in(slot)) = slot[2]);
+}
+
+/// Returns how many rows got new numbers, and lists them in `fresh`.
+fn number_recent(
+    slots: &mut [[u32; 3]],
+    len: &mut u32,
+    words: &[u64],
+    numbers: &mut Vec<u32>,
+    fresh: &mut [u8; CHUNK],
+) -> usize {
+    let (slots, mut new) = (&mut slots[..RECENT_SLOTS], 0);
+    numbers.extend(words.iter().enumerate().map(|(row, &word)| {
+        let slot = &mut slots[home(word, RECENT_SLOTS)];
+        let is_new = (word_in(slot) != word) | (slot[2] == 0);
+        fresh[new % CHUNK] = row as u8;
+        new += usize::from(is_new);
+        let cell = select_unpredictable(is_new, *len + new as u32, slot[2]);
+        *slot = [word as u32, (word >> 32) as u32, cell];
+        cell - 1
+    }));
+    *len += new as u32;
+    new
 }

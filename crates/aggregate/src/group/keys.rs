@@ -7,9 +7,8 @@ use arrow::array::{ArrayRef, Decimal128Array, IntervalMonthDayNanoArray, StringB
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::IntervalMonthDayNano;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::heap::{Heap, Interner};
+use super::heap::{Hasher, Heap, Interner};
 use super::numberer::Numberer;
 use crate::expr::{DAY, conform, logical};
 use crate::words::{Words, flip, mix, wide};
@@ -71,14 +70,11 @@ impl Column {
     /// Folds each row's value into its hash.
     pub fn hash_into(&self, hashes: &mut [u64]) {
         self.nulls.iter().for_each(|&row| hashes[row as usize] ^= mix(1));
-        let rows = hashes.iter_mut().zip(&self.words);
-        if self.heap.is_empty() {
-            rows.for_each(|(hash, &word)| *hash = mix(*hash ^ word as u64));
-        } else {
-            rows.for_each(|(hash, &word)| {
-                *hash = mix(*hash ^ self.heap.get(word).map_or(word as u64, xxh3_64))
-            });
+        let mut words = Cow::Borrowed(&self.words[..]);
+        if !self.heap.is_empty() {
+            self.heap.rename(words.to_mut(), &mut Hasher);
         }
+        hashes.iter_mut().zip(&*words).for_each(|(hash, &word)| *hash = mix(*hash ^ word as u64));
     }
 
     pub fn to_arrow(&self, ty: ValueType) -> Result<ArrayRef> {
@@ -120,12 +116,14 @@ impl Column {
 pub struct Keys {
     len: usize,
     pub(crate) columns: Vec<Column>,
+    /// Several groups may have one key. Only a task's own partial is ever so.
+    pub(crate) repeats: bool,
 }
 
 impl Keys {
     /// The one group of a job with no keys.
     pub fn none() -> Self {
-        Self { len: 1, columns: Vec::new() }
+        Self::new(1, Vec::new())
     }
 
     /// Groups rows whose `keys` have been evaluated already, and gives each row's group number.
@@ -153,7 +151,7 @@ impl Keys {
     }
 
     pub(crate) fn new(len: usize, columns: Vec<Column>) -> Self {
-        Self { len, columns }
+        Self { len, columns, repeats: false }
     }
 
     pub fn len(&self) -> usize {
@@ -169,7 +167,11 @@ impl Keys {
     }
 
     pub(crate) fn take(&self, groups: &[u32]) -> Self {
-        Self::new(groups.len(), self.columns.iter().map(|column| column.take(groups)).collect())
+        Self {
+            len: groups.len(),
+            columns: self.columns.iter().map(|column| column.take(groups)).collect(),
+            ..*self
+        }
     }
 
     /// For each group, a hash of its key that is the same on every peer.

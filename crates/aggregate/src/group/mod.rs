@@ -14,8 +14,9 @@ pub use self::keys::Keys;
 pub(crate) use self::keys::{Column, Union};
 pub(crate) use self::numberer::Numberer;
 use crate::batch::{Program, repeat_runs};
+use crate::state::State;
 use crate::words::Words;
-use crate::{Batch, Expr, Result, ValueType};
+use crate::{Ask, Batch, Expr, Job, Measure, Result, ValueType};
 
 pub struct Grouper {
     keys: Vec<Key>,
@@ -37,6 +38,20 @@ impl Grouper {
             Ok(Key { program: Program::new(expr, table)?, interner: Interner::default(), buckets })
         };
         Ok(Self { keys: keys.iter().map(key).collect::<Result<_>>()?, numberer: Numberer::new(keys.len()) })
+    }
+
+    /// For a partial that is first put to `ask`. If that is for the top groups, most keys will never be
+    /// looked at, so it may give a key several numbers and leave it to the answer to join them.
+    pub fn for_ask(job: &Job, ask: &Ask, table: &Arc<Table>) -> Result<Self> {
+        let mut grouper = Self::new(&job.keys, table)?;
+        let is_small = |measure: &Measure| {
+            matches!(State::new(measure, 0), State::Counts(_) | State::Totals(_) | State::Least(_))
+        };
+        if ask.is_for_leaders() && job.measures.iter().all(is_small) {
+            grouper.numberer.may_repeat = true;
+            grouper.keys.iter_mut().for_each(|key| key.interner = Interner::forgetful());
+        }
+        Ok(grouper)
     }
 
     /// Appends each row's group number. Numbers are dense, and given in order of first sight.
@@ -73,6 +88,7 @@ impl Grouper {
             return Ok(Keys::none());
         }
         let mut keys = self.numberer.finish();
+        keys.repeats |= self.keys.iter().any(|key| key.interner.has_forgotten());
         for (column, key) in keys.columns.iter_mut().zip(self.keys) {
             column.heap = key.interner.heap;
             if let Some(buckets) = key.buckets {

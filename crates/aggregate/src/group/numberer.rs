@@ -25,6 +25,9 @@ pub(crate) struct Numberer {
     index: Index,
     packings: usize,
     rows_seen: usize,
+    /// A tuple may be given several numbers, where that is quicker.
+    pub may_repeat: bool,
+    repeats: bool,
 }
 
 enum Index {
@@ -97,6 +100,8 @@ impl Numberer {
             index: Index::Packed(WordIndex::direct(0)),
             packings: 0,
             rows_seen: 0,
+            may_repeat: false,
+            repeats: false,
         }
     }
 
@@ -113,7 +118,9 @@ impl Numberer {
     }
 
     pub fn finish(self) -> Keys {
-        Keys::new(self.len, self.columns)
+        let mut keys = Keys::new(self.len, self.columns);
+        keys.repeats = self.repeats;
+        keys
     }
 
     /// Appends each row's number to `numbers`.
@@ -129,6 +136,7 @@ impl Numberer {
             if let Some(packed) = pack(&self.fields, columns, rows) {
                 let fresh = index.number(&packed, numbers);
                 self.len += fresh.len();
+                self.repeats |= index.has_forgotten;
                 for (kept, column) in self.columns.iter_mut().zip(columns) {
                     match column.nulls {
                         None => kept.words.extend(fresh.iter().map(|&row| column.values[row as usize])),
@@ -159,8 +167,13 @@ impl Numberer {
         self.index = if self.width() <= 64 {
             let mut index =
                 if self.suits_array() { WordIndex::direct(self.width()) } else { WordIndex::hashed() };
-            let packed = pack(&self.fields, &kept, self.len).expect("the fields hold all that was seen");
-            index.number(&packed, &mut Vec::new());
+            if self.repeats {
+                index = index.after(self.len as u32);
+            } else {
+                let packed = pack(&self.fields, &kept, self.len).expect("the fields hold all that was seen");
+                index.number(&packed, &mut Vec::new());
+            }
+            index.may_forget = self.may_repeat && self.width() > MOST_DIRECT_BITS;
             Index::Packed(index)
         } else {
             let mut table = HashTable::with_capacity(self.len);

@@ -21,7 +21,7 @@ use super::{Groups, Pager, Question, Reply, Scatter};
 use crate::group::Numberer;
 use crate::state::State;
 use crate::words::{Words, indices};
-use crate::{Error, Job, Partial, Result};
+use crate::{Error, Job, Keys, Partial, Result};
 
 /// How many groups a task names: at first, for each one wanted, and in the second attempt.
 const LEAST_DEPTH: usize = 1024;
@@ -35,6 +35,7 @@ const CANDIDATE_BYTES: usize = 32 << 20;
 /// A task with no more than this sends it along, and if all do there is no second round.
 const WHOLE_TASK_BYTES: usize = 32 << 10;
 const WHOLE_MERGED_BYTES: usize = 4 << 20;
+const POOLS: usize = 1 << 15;
 /// Far more than scores lose by being doubles.
 const ROUNDING: f64 = 1e-9;
 
@@ -123,32 +124,61 @@ fn nth_greatest(scores: &[f64], n: usize) -> Option<f64> {
 
 impl Leaders {
     pub fn answer(self, partial: &Partial, job: &Job) -> Result<Reply> {
-        let (scores, absent) = (self.ranking.scores(partial)?, self.ranking.absent());
-        let (named, slack) = if scores.iter().any(|score| score.is_nan()) {
-            (Vec::new(), f64::INFINITY)
-        } else {
-            let bar = self.threshold.max(nth_greatest(&scores, self.depth).unwrap_or(absent));
-            let others = scores.iter().map(|&score| if score > bar { absent } else { score });
-            (indices(&scores, |score| score > bar), others.fold(absent, f64::max))
-        };
-        let standings = Standings {
-            hashes: partial.keys.take(&named).hashes().into_iter().map(|hash| hash as i64).collect(),
-            excesses: named
-                .iter()
-                .map(|&group| round_up(self.ranking.excess(scores[group as usize], slack)))
-                .collect(),
-            slack,
+        let scores = self.ranking.scores(partial)?;
+        let is_whole = light_bytes(partial, job) <= WHOLE_TASK_BYTES;
+        let mut standings = Standings {
+            hashes: Vec::new(),
+            excesses: Vec::new(),
+            slack: f64::INFINITY,
             tasks: 1,
             ask: self,
-            is_whole: light_bytes(partial, job) <= WHOLE_TASK_BYTES,
+            is_whole,
         };
-        let sent: Vec<u32> = (0..if standings.is_whole { partial.len() as u32 } else { 0 }).collect();
-        let partial = partial.take(&sent, |measure| job.measures[measure].kind.is_light());
+        if scores.iter().all(|score| !score.is_nan()) {
+            if partial.keys.repeats {
+                let (likely, rest) = self.sift(partial, &scores)?;
+                let scores = if likely.is_empty() { Vec::new() } else { self.ranking.scores(&likely)? };
+                standings.name(&likely.keys, &scores, rest);
+            } else {
+                standings.name(&partial.keys, &scores, self.ranking.absent());
+            }
+        }
+        let sent: Vec<u32> = (0..if is_whole { partial.len() as u32 } else { 0 }).collect();
+        let partial = partial.take(&sent, |measure| job.measures[measure].kind.is_light())?;
         Ok(Reply { standings: Some(standings), ..partial.into() })
+    }
+
+    /// Where keys repeat, their scores are first pooled by hash, which bounds every key in a pool.
+    /// Returns the groups of the best pools, joined, and the most that any other key scores.
+    fn sift(self, partial: &Partial, scores: &[f64]) -> Result<(Partial, f64)> {
+        let (ranking, hashes) = (self.ranking, partial.keys.hashes());
+        let mut pools = vec![ranking.absent(); POOLS];
+        for (&hash, &score) in hashes.iter().zip(scores) {
+            let pool = &mut pools[hash as usize % POOLS];
+            *pool = ranking.combine(*pool, score.max(ranking.absent()));
+        }
+        let rest = self.bar(&pools);
+        let likely = indices(&hashes, |hash| pools[hash as usize % POOLS] > rest);
+        Ok((partial.take(&likely, |measure| measure == ranking.measure)?, rest))
+    }
+
+    /// Just those that score more are named.
+    fn bar(self, scores: &[f64]) -> f64 {
+        self.threshold.max(nth_greatest(scores, self.depth).unwrap_or(self.ranking.absent()))
     }
 }
 
 impl Standings {
+    /// Names a task's leaders. None of its keys but these scores more than `rest`.
+    fn name(&mut self, keys: &Keys, scores: &[f64], rest: f64) {
+        let bar = self.ask.bar(scores).max(rest);
+        let named = indices(scores, |score| score > bar);
+        self.slack = scores.iter().map(|&score| if score > bar { rest } else { score }).fold(rest, f64::max);
+        self.hashes = keys.take(&named).hashes().into_iter().map(|hash| hash as i64).collect();
+        let excess = |&group: &u32| round_up(self.ask.ranking.excess(scores[group as usize], self.slack));
+        self.excesses = named.iter().map(excess).collect();
+    }
+
     pub fn bytes(&self) -> usize {
         size_of_val(&self.hashes[..]) + size_of_val(&self.excesses[..])
     }

@@ -71,6 +71,10 @@ impl Ask {
         matches!(self, Self::All)
     }
 
+    pub(crate) fn is_for_leaders(&self) -> bool {
+        matches!(self, Self::Part(Part { question: Question::Leaders(_), .. }))
+    }
+
     /// Counts the pages of a long answer from 0. Several are in flight at once, and merging is most of
     /// their cost, so they are best merged on different peers.
     pub fn page(&self) -> usize {
@@ -100,9 +104,11 @@ impl Partial {
             return Ok(Reply::default());
         }
         self.check(job)?;
-        let Ask::Part(Part { question, .. }) = ask else { return Ok(self.clone().into()) };
+        let Ask::Part(Part { question, .. }) = ask else {
+            return Self::merge(vec![self.clone()]).map(Reply::from);
+        };
         match question {
-            Question::Page(groups) => Ok(pages::of_groups(self, job, groups)),
+            Question::Page(groups) => pages::of_groups(self, job, groups),
             Question::Frequencies { measure, groups, values } => {
                 pages::of_values(self, *measure, groups, *values)
             }

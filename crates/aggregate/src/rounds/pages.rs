@@ -94,12 +94,12 @@ pub(super) fn light_bytes(partial: &Partial, job: &Job) -> usize {
     partial.keys.bytes() + light.map(|(state, _)| state.bytes()).sum::<usize>()
 }
 
-pub(super) fn of_groups(partial: &Partial, job: &Job, groups: &Groups) -> Reply {
+pub(super) fn of_groups(partial: &Partial, job: &Job, groups: &Groups) -> Result<Reply> {
     let (hashes, mut last) = (partial.keys.hashes(), groups.range.last);
     let mut chosen = groups.select(&hashes);
     shorten(&mut chosen, &hashes, &mut last, light_bytes(partial, job) / partial.len(), TASK_BYTES);
-    let page = partial.take(&chosen, |measure| job.measures[measure].kind.is_light());
-    Reply { cut: Some((Axis::Keys, last)), ..page.into() }
+    let page = partial.take(&chosen, |measure| job.measures[measure].kind.is_light())?;
+    Ok(Reply { cut: Some((Axis::Keys, last)), ..page.into() })
 }
 
 pub(super) fn of_values(partial: &Partial, measure: usize, groups: &Groups, values: Hashes) -> Result<Reply> {
@@ -128,7 +128,7 @@ pub(super) fn trim(reply: &mut Reply) -> Result<()> {
     shorten(&mut chosen, &hashes, last, bytes / hashes.len().max(1), MERGED_BYTES);
     if chosen.len() < hashes.len() {
         reply.partial = match axis {
-            Axis::Keys => partial.take(&chosen, |_| true),
+            Axis::Keys => partial.take(&chosen, |_| true)?,
             Axis::Values => partial.only(partial.tally(0)?.entries(&chosen)),
         };
     }

@@ -189,3 +189,21 @@ fn winners_split_between_two_tasks_are_found() {
         run(&data, &top(query(&data, &["k"], &[(Function::Sum, "v")]), 10, true, false), 2);
     }
 }
+
+#[test]
+fn top_k_is_exact_where_tasks_let_keys_repeat() {
+    for seed in 0..18 {
+        // The last has so many keys that a task goes back to a full table. Its range also keeps growing.
+        let rows = if seed == 17 { 700_000 } else { 120_000 } + seed;
+        let data = data(rows, seed as u64, |random, row| match seed % 3 {
+            0 => (zipf(random) << 20, Some(random.random_range(-50..100))),
+            1 => ((row % 20_000) << 20, Some(zipf(random))),
+            _ if row % 1_000 == 0 => (-1 - row % 7_000, Some(9)),
+            _ => ((row / 2).pow(3), Some(random.random_range(0..70))),
+        });
+        let (key, function) =
+            (["k", "name"][seed / 3 % 2], [Function::Max, Function::Count, Function::Sum][seed / 6]);
+        let query = query(&data, &[key], &[(function, "v"), (Function::Min, "v")]);
+        run(&data, &top(query, 10, true, false), if seed == 17 { 1 } else { 3 });
+    }
+}

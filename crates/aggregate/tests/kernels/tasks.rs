@@ -94,10 +94,10 @@ impl Data {
     }
 
     /// What a task does, in batches of any size.
-    fn partial(&self, job: &Job, rows: &[u32], random: &mut StdRng) -> Result<Partial> {
+    fn partial(&self, job: &Job, ask: &Ask, rows: &[u32], random: &mut StdRng) -> Result<Partial> {
         let early = self.with_labels(&self.table, random);
         let table = Arc::new(self.with_labels(&early, random));
-        let mut grouper = Grouper::new(&job.keys, &table)?;
+        let mut grouper = Grouper::for_ask(job, ask, &table)?;
         let mut accumulators =
             job.measures.iter().map(|each| Accumulator::new(each, &table)).collect::<Result<Vec<_>>>()?;
         for rows in rows.chunks(random.random_range(rows.len() / 8 + 1..=rows.len() + 1)) {
@@ -191,7 +191,7 @@ impl<'a> Tasks<'a> {
         (futures::executor::block_on(query.run(&tasks)), tasks.state.into_inner().unwrap().2)
     }
 
-    fn cut(&self, job: &Job, random: &mut StdRng) -> Result<Vec<Partial>> {
+    fn cut(&self, job: &Job, ask: &Ask, random: &mut StdRng) -> Result<Vec<Partial>> {
         let mut rows: Vec<u32> = (0..self.data.rows() as u32).collect();
         if random.random() {
             rows.shuffle(random);
@@ -200,8 +200,8 @@ impl<'a> Tasks<'a> {
         let task = |rows: &[u32]| {
             let (first, second) = rows.split_at(if random.random() { rows.len() / 2 } else { 0 });
             Partial::merge(vec![
-                self.data.partial(job, first, random)?,
-                self.data.partial(job, second, random)?,
+                self.data.partial(job, ask, first, random)?,
+                self.data.partial(job, ask, second, random)?,
             ])
         };
         rows.chunks(size).map(task).collect()
@@ -219,7 +219,7 @@ impl Scatter for Tasks<'_> {
         let (random, cuts, traffic) = &mut *self.state.lock().unwrap();
         let (job, ask) = (send(job).0, send(ask).0);
         if cuts.len() < 2 {
-            cuts.push(self.cut(&job, random)?);
+            cuts.push(self.cut(&job, &ask, random)?);
         }
         traffic.rounds += 1;
         let mut replies = Vec::new();
