@@ -55,8 +55,29 @@ three dependent cache misses. Now a batch is numbered by hash, and its bytes are
 and 77 ns before, 46 and 56 after. For `top_destinations` we expected the same and saw nothing: 14 and 19 before, 16 and
 20 after.
 
+## Letting keys repeat
+
+`top_destinations` is the slowest query of the mix. A task's table of addresses is some megabytes, most of its keys occur
+once, and a top-k never looks at those. So for a top-k the table stops at 16,384 slots and remembers only recent keys; a
+forgotten key just gets another number. When the task answers, it pools the scores by hash, which bounds every key in a
+pool, and joins only the groups of the best pools. The protocol of top-k.md is unchanged. After 262,144 numbers the task
+goes back to a full table, to bound its memory. Keys that fit the array never repeat.
+
+Keys, measures and answers together, in ns for each row of the table; 9.5 million rows, three runs each, alternately, at
+a load of about 50:
+
+| top groups | full table | keys repeat | kept by a task, MB |
+| --- | --- | --- | --- |
+| `top_destinations` | 23, 24, 24 | 18, 19, 17 | 3.7, then 5.1 |
+| destinations of all protocols | 77, 105, 104 | 44, 61, 62 | 10, then 15 |
+| `src_ip`, where few keys are rare | 72, 102, 85 | 91, 59, 80 | 6.5, then 13 |
+
+That is less than we hoped for, and the last row gains nothing for twice the memory. The first attempt looked up and
+replaced in one loop with no branch; it took about 10 ns a lookup in a profile, presumably because each row waited for
+the stores before it. Two passes, as elsewhere, were a little quicker.
+
 ## What is still slow
 
-Addresses as keys. A task's table is some megabytes, and most of the time is cache misses and growing it. Partitioning a
-task's rows by hash first would keep each part in the cache; it has not been tried. Nor has the whole been measured on a
+Addresses as keys, even so: what remains is spread over copying, growing vectors and naming IPv6 addresses. Not tried:
+keeping only a hash for each row, and reading the winners' keys in a second scan. None of this has been measured on a
 quiet machine.

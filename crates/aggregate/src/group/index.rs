@@ -68,11 +68,7 @@ impl WordIndex {
         numbers.reserve(words.len());
         for (first, words) in (0..).step_by(CHUNK).zip(words.chunks(CHUNK)) {
             self.make_room();
-            if let Cells::Recent(slots) = &mut self.cells {
-                let misses = number_recent(slots, &mut self.len, words, numbers, &mut missed);
-                fresh.extend(missed[..misses].iter().map(|&row| first + u32::from(row)));
-                continue;
-            }
+
             let start = numbers.len();
             self.look_up(words, numbers);
             let numbers = &mut numbers[start..];
@@ -83,6 +79,17 @@ impl WordIndex {
             for (row, &number) in numbers.iter().enumerate() {
                 missed[misses % CHUNK] = row as u8;
                 misses += usize::from(number == u32::MAX);
+            }
+            if let Cells::Recent(slots) = &mut self.cells {
+                // It only writes. Looking again, for a repeat within the chunk, would chain the rows together.
+                for (number, &row) in (self.len..).zip(&missed[..misses]) {
+                    let word = words[usize::from(row)];
+                    slots[home(word, RECENT_SLOTS)] = [word as u32, (word >> 32) as u32, number + 1];
+                    numbers[usize::from(row)] = number;
+                }
+                fresh.extend(missed[..misses].iter().map(|&row| first + u32::from(row)));
+                self.len += misses as u32;
+                continue;
             }
             for &row in &missed[..misses] {
                 let next = self.len + 1;
@@ -115,13 +122,17 @@ impl WordIndex {
         }
     }
 
-    /// Gives `u32::MAX` for a word that is in neither of its first two places.
+    /// Gives `u32::MAX` for a word that is not found at once.
     fn look_up(&self, words: &[u64], numbers: &mut Vec<u32>) {
         match &self.cells {
             Cells::Direct(cells) => {
                 numbers.extend(words.iter().map(|&word| cells[word as usize].wrapping_sub(1)))
             }
-            Cells::Hashed(slots) | Cells::Recent(slots) => {
+            Cells::Recent(slots) => numbers.extend(words.iter().map(|&word| {
+                let slot = &slots[home(word, RECENT_SLOTS)];
+                select_unpredictable(word_in(slot) == word, slot[2], 0).wrapping_sub(1)
+            })),
+            Cells::Hashed(slots) => {
                 numbers.extend(words.iter().map(|&word| {
                     let home = home(word, slots.len());
                     let cell = |slot: &[u32; 3]| select_unpredictable(word_in(slot) == word, slot[2], 0);
@@ -169,26 +180,4 @@ fn grow(slots: &mut Vec<[u32; 3]>) {
     let larger = vec![[0; 3]; slots.len() * factor];
     let old = std::mem::replace(slots, larger);
     old.iter().filter(|slot| slot[2] != 0).for_each(|slot| *claim(slots, word_in(slot)) = slot[2]);
-}
-
-/// Returns how many rows got new numbers, and lists them in `fresh`.
-fn number_recent(
-    slots: &mut [[u32; 3]],
-    len: &mut u32,
-    words: &[u64],
-    numbers: &mut Vec<u32>,
-    fresh: &mut [u8; CHUNK],
-) -> usize {
-    let (slots, mut new) = (&mut slots[..RECENT_SLOTS], 0);
-    numbers.extend(words.iter().enumerate().map(|(row, &word)| {
-        let slot = &mut slots[home(word, RECENT_SLOTS)];
-        let is_new = (word_in(slot) != word) | (slot[2] == 0);
-        fresh[new % CHUNK] = row as u8;
-        new += usize::from(is_new);
-        let cell = select_unpredictable(is_new, *len + new as u32, slot[2]);
-        *slot = [word as u32, (word >> 32) as u32, cell];
-        cell - 1
-    }));
-    *len += new as u32;
-    new
 }
