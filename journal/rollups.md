@@ -45,8 +45,9 @@ kept: every member does it alone, with no traffic. Builds merge like a binary co
 What that costs:
 - An old snapshot can use only the builds that it sees whole, so once its stripes have been merged with later ones
   those rows are scanned. The answer is the same.
-- When a stripe moves to another group, its chain is dropped and built again. Moving the sheets along would be quicker,
-  but they would need the care of real data; as it is, they are never synced and never waited for.
+- A chain belongs to a *home*, and covers its detours' stripes too. At first it belonged to a group, and was dropped when a
+  stripe left. Then replacing one dead peer of 28 would have sent half of all dashboard rows back to the raw routes until
+  every stripe had moved and been rolled up again. Now the home's successor inherits the chain, and the newcomer mends its sheets.
 - A member that lacks a build mends its sheets from ten others. If five lack one, the chain starts afresh.
 
 ## Edges

@@ -157,3 +157,19 @@ def test_a_rollup_that_cannot_be_kept_is_refused(cluster, select, why):
     cluster.ask(TABLE.format("IF NOT EXISTS picky"))
     error = refused(cluster.ask, f"CREATE ROLLUP bad AS SELECT {select}")
     assert error.code == "bad_sql" and why in error.message
+
+
+def test_a_rollup_goes_on_serving_while_dead_members_are_replaced(start_cluster):
+    cluster = start_cluster(peers=18, flags=["--stripe-rows", 3000, "--grace-seconds", 1])
+    load(cluster, "moving", rollup_first=False)
+    sql = SERVED[1].format("moving")
+    cluster.kill(12, 13)
+
+    def replaced():
+        check(cluster, sql)
+        return not cluster.status()["stripes"]["degraded"]
+
+    eventually(replaced, "the dead peers' stripes to move")
+    with cluster.while_frozen(14, 15, 16, 17):
+        eventually(lambda: "by rollup" in plan(cluster, sql), "ten members with sheets")
+        check(cluster, sql, served=None)

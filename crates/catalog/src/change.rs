@@ -45,6 +45,10 @@ pub(crate) enum CellChange {
     Moving(StripeId, Option<GroupId>),
     Arrived(StripeId, SlotSet),
     Rechained(Rechain),
+    ChainsInherited {
+        from: GroupId,
+        by: GroupId,
+    },
     TableDropped(TableId),
 }
 
@@ -115,8 +119,15 @@ impl Holdings {
                     stripe.group = stripe.moving_to.take().expect("fragments arrive only during a move");
                     stripe.sealed = std::mem::take(&mut stripe.arrived);
                     stripe.entries = None;
-                    self.drop_chains_with(id, left);
+                    let now = stripe.group;
+                    if self.groups[&left].home() != self.groups[&now].home() {
+                        self.drop_chains_with(id, self.groups[&left].home());
+                    }
                 }
+            }
+            CellChange::ChainsInherited { from, by } => {
+                let heir = |((home, rollup), chain)| ((if home == from { by } else { home }, rollup), chain);
+                self.chains = std::mem::take(&mut self.chains).into_iter().map(heir).collect();
             }
             CellChange::Rechained(Rechain { group, rollup, keep, ref build, .. }) => {
                 let mut chain = self.chains.remove(&(group, rollup)).unwrap_or_default();

@@ -1,8 +1,8 @@
 //! The record of rollups and their builds. The catalog knows which stripes a build covers, and nothing of
 //! what it computes.
 //!
-//! A group's builds of one rollup form a *chain*. No stripe is in two builds of a chain, and every stripe in
-//! it is closed and in that group: when one leaves, the chain is dropped and built again.
+//! A home's builds of one rollup form a *chain*. No stripe is in two builds of a chain, and every stripe in it
+//! is closed and belongs to that home, in whichever group it is. A home's successor inherits its chains.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -64,12 +64,16 @@ impl View {
         self.common.rollups.values().map(Arc::as_ref)
     }
 
+    pub fn home_of(&self, stripe: &Stripe) -> GroupId {
+        self.holdings.groups[&stripe.group].home()
+    }
+
     /// Oldest first.
     pub fn chain(&self, group: GroupId, rollup: RollupId) -> &[Arc<Build>] {
         self.holdings.chains.get(&(group, rollup)).map_or(&[], |chain| chain)
     }
 
-    /// The group's stripes that are ready to be rolled up, and have not been.
+    /// The home's stripes that are ready to be rolled up, and have not been.
     pub fn unrolled<'a>(
         &'a self,
         group: GroupId,
@@ -79,11 +83,7 @@ impl View {
             self.chain(group, rollup.id).iter().flat_map(|build| &build.stripes).collect();
         let wanted = rollup.abandoned.is_none();
         self.stripes(rollup.table).filter(move |stripe| {
-            wanted
-                && stripe.group == group
-                && stripe.closed
-                && stripe.moving_to.is_none()
-                && !done.contains(&stripe.id)
+            wanted && stripe.closed && self.home_of(stripe) == group && !done.contains(&stripe.id)
         })
     }
 
@@ -91,6 +91,6 @@ impl View {
     pub fn pending_rollups(&self) -> usize {
         let of_group =
             |group| self.rollups().map(|rollup| self.unrolled(group, rollup).count()).sum::<usize>();
-        self.groups().map(|group| of_group(group.id)).sum()
+        self.groups().filter(|group| group.parent.is_none()).map(|group| of_group(group.id)).sum()
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use aggregate::Partial;
-use catalog::{Group, View};
+use catalog::{Group, Stripe};
 use futures::stream::FuturesUnordered;
 use layout::{Slice, SlotSet, StripeName, Summary};
 use net::Meter;
@@ -15,8 +15,7 @@ use crate::error::Failure;
 use crate::gathered::Gathered;
 use crate::relay::Relay;
 use crate::report::Decoding;
-use crate::rollups::{Cover, Covered};
-use crate::share::{Cut, Grain, Share, contains};
+use crate::share::{Cut, Grain, Share, Span, contains};
 use crate::step::Portion;
 use crate::steps::{Needs, Steps};
 use crate::{Report, Route, pursuit};
@@ -30,6 +29,14 @@ const TASK_LINES: u64 = 1 << 20;
 pub(crate) struct Wanted {
     pub name: StripeName,
     pub summary: Summary,
+    /// What a rollup answers for. It is the same for all the stripes of one home that have one.
+    pub hole: Option<Span>,
+}
+
+impl Wanted {
+    pub fn new(stripe: &Stripe, name: StripeName) -> Wanted {
+        Wanted { name, summary: stripe.summary, hole: None }
+    }
 }
 
 pub(crate) enum Setback {
@@ -48,29 +55,19 @@ pub(crate) struct Attempt<'a> {
     relay: &'a Relay<'a>,
     group: &'a Group,
     linear: Option<Linear>,
-    cover: Option<Cover<'a>>,
     tries: u32,
 }
 
 impl<'a> Attempt<'a> {
-    pub fn new(
-        relay: &'a Relay<'a>,
-        view: &'a View,
-        group: &'a Group,
-        wanted: &[Wanted],
-        tries: u32,
-    ) -> Self {
+    pub fn new(relay: &'a Relay<'a>, group: &'a Group, tries: u32) -> Self {
         let round = relay.round;
         let linear =
             Linear::of(&round.job, &relay.table.schema).filter(|_| round.options.allows(Route::Coded));
-        // A later try may be at only some of the stripes, or may follow a rollup that failed.
-        let cover = (tries == 0).then(|| Cover::best(relay, view, group, wanted)).flatten();
-        Attempt { relay, group, linear, cover, tries }
+        Attempt { relay, group, linear, tries }
     }
 
     pub async fn run(self, wanted: &[Wanted]) -> Result<Gathered, Setback> {
-        let stripes: Vec<(&Wanted, Cut)> =
-            wanted.iter().filter_map(|stripe| Some((stripe, self.cut(stripe)?))).collect();
+        let stripes: Vec<(&Wanted, Cut)> = wanted.iter().map(|stripe| (stripe, self.cut(stripe))).collect();
         // A task that fails for want of members says less than the roll call does, so wait for that.
         let tasks = async {
             match self.tasks(&stripes).await {
@@ -78,27 +75,16 @@ impl<'a> Attempt<'a> {
                 outcome => Ok(outcome),
             }
         };
-        let rolled_up = async {
-            match &self.cover {
-                Some(cover) => Ok(cover.read(self.relay, self.group).await?),
-                None => Ok(Gathered::default()),
-            }
-        };
-        let (mut gathered, summed, tasks) = tokio::try_join!(rolled_up, self.sum(&stripes), tasks)?;
-        gathered.add(summed, self.relay.node).await?;
+        let (mut gathered, tasks) = tokio::try_join!(self.sum(&stripes), tasks)?;
         gathered.add(tasks?, self.relay.node).await?;
         Ok(gathered)
     }
 
-    /// `None` if a rollup answers for all that the job wants of the stripe.
-    fn cut(&self, stripe: &Wanted) -> Option<Cut> {
-        let holed = match self.cover.as_ref().map_or(Covered::Nothing, |cover| cover.of(stripe)) {
-            Covered::All => return None,
-            covered => covered == Covered::Hole,
-        };
+    fn cut(&self, stripe: &Wanted) -> Cut {
+        let holed = stripe.hole.is_some();
         let Summary { time, untimed, .. } = stripe.summary;
         let cuts = |window| untimed || time.is_some_and(|time| !contains(window, time));
-        Some(Cut { ragged: holed || self.relay.bounds.time.is_some_and(cuts), holed })
+        Cut { ragged: holed || self.relay.bounds.time.is_some_and(cuts), holed }
     }
 
     fn share(&self, stripes: &[(&Wanted, Cut)]) -> Share {
@@ -113,7 +99,7 @@ impl<'a> Attempt<'a> {
             scan,
             cuts: stripes.iter().map(|(_, cut)| *cut).collect(),
             bounds: self.relay.bounds.clone(),
-            hole: self.cover.as_ref().and_then(|cover| cover.hole),
+            hole: stripes.iter().find_map(|(stripe, _)| stripe.hole),
             coded: self.linear.as_ref().map(|linear| linear.grain),
         }
     }
@@ -121,9 +107,6 @@ impl<'a> Attempt<'a> {
     /// The coded route, or the roll call if the job is not linear.
     async fn sum(&self, stripes: &[(&Wanted, Cut)]) -> Result<Gathered, Setback> {
         let Relay { node, round, table, .. } = self.relay;
-        if stripes.is_empty() {
-            return Ok(Gathered::default());
-        }
         let (question, meter) =
             (Sum::new(self.share(stripes), &round.job, self.linear.as_ref()), Meter::default());
         let votes = first_ten(node, self.group.id, &self.group.members, &question, &meter).await;

@@ -20,11 +20,19 @@ const PATIENCE: Duration = Duration::from_millis(750);
 /// slow, and doubling them all would make it worse.
 pub(crate) const IMPATIENT_HEDGES: usize = 2;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Hedge {
+    /// For a peer that reads no disk and hedges its own calls: asking another would repeat all of them.
+    IfStalled,
+    IfStalledOrSlow,
+}
+
 /// Asks `candidates` in order, healthy ones first. The next is asked when the last fails, stalls or
 /// dawdles, and earlier ones may still win. `ask` is told whom the race has given up on so far.
 pub(crate) async fn first_of<T, F>(
     node: &Node,
     mut candidates: Vec<PeerId>,
+    hedge: Hedge,
     ask: impl Fn(PeerId, &[PeerId]) -> F,
 ) -> Result<T, Failure>
 where
@@ -49,7 +57,7 @@ where
                     decided => return decided,
                 },
                 () = &mut stalled => break,
-                permit = &mut dawdled => break permits.push(permit),
+                permit = &mut dawdled, if hedge == Hedge::IfStalledOrSlow => break permits.push(permit),
             }
         }
     }

@@ -8,7 +8,7 @@ use net::{Health, PeerId};
 
 use crate::Node;
 use crate::error::Failure;
-use crate::hedge::first_of;
+use crate::hedge::{Hedge, first_of};
 use crate::step::Portion;
 
 /// An expression over all families but one has too few places in its group to survive any four
@@ -63,7 +63,7 @@ pub(crate) async fn run_at<T, F>(
 where
     F: Future<Output = Result<T, Failure>>,
 {
-    let outcome = first_of(node, candidates.clone(), ask).await;
+    let outcome = first_of(node, candidates.clone(), Hedge::IfStalledOrSlow, ask).await;
     let all_out = || candidates.iter().all(|&peer| node.net.health(peer) != Health::Up);
     match outcome {
         Err(Failure::Unable) if families.len() > 1 && all_out() => Err(Failure::NoMeetingPlace),

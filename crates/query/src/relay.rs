@@ -23,7 +23,7 @@ use crate::ballot::Shortfall;
 use crate::error::{Failure, LostRange};
 use crate::gathered::Gathered;
 use crate::group::{Attempt, Setback, Wanted};
-use crate::rollups::Candidate;
+use crate::rollups::{Candidate, Cover};
 use crate::share::{Bounds, overlaps};
 use crate::{Node, Options, QueryId};
 
@@ -65,19 +65,23 @@ impl Round {
         let table = view.table_by_id(self.job.table).ok_or(Failure::Dropped)?;
         let relay = Relay::new(node, self, view, table);
 
-        let mut groups: BTreeMap<GroupId, Vec<Wanted>> = BTreeMap::new();
+        let mut homes: BTreeMap<GroupId, Vec<Wanted>> = BTreeMap::new();
+        let mut groups = BTreeSet::new();
         for stripe in view.stripes(table.id) {
             let in_window = |window| stripe.summary.time.is_some_and(|time| overlaps(window, time));
             if relay.bounds.time.is_none_or(in_window)
                 && let Some(name) = stripe.name_at(self.snapshot)
             {
-                groups.entry(stripe.group).or_default().push(Wanted { name, summary: stripe.summary });
+                homes.entry(view.home_of(stripe)).or_default().push(Wanted::new(stripe, name));
+                groups.insert(stripe.group);
             }
         }
-        let members = groups.keys().filter_map(|&group| view.group(group)).flat_map(|group| group.members);
+        let members =
+            groups.into_iter().filter_map(|group| view.group(group)).flat_map(|group| group.members);
         let peers_asked = members.collect::<BTreeSet<_>>().len() as u64;
 
-        let mut gathered = relay.ask(view, groups.into_iter().collect(), 0).await?;
+        let homes = homes.into_iter().map(|(home, wanted)| relay.ask_home(view, home, wanted));
+        let mut gathered = Gathered::all(homes.collect(), node).await?;
         gathered.merge(node).await?;
         gathered.lost = LostRange::coalesce(gathered.lost);
         gathered.report.peers_asked = peers_asked;
@@ -114,7 +118,37 @@ impl<'a> Relay<'a> {
         }
     }
 
-    pub fn ask<'s>(
+    /// Reads a rollup if one helps, and the stripes for the rest. If it cannot be read, the stripes
+    /// answer for everything.
+    async fn ask_home(&self, view: &View, home: GroupId, wanted: Vec<Wanted>) -> Result<Gathered, Failure> {
+        let home = view.group(home).expect("a stripe's home is in the same view");
+        if let Some(cover) = Cover::best(self, view, home, &wanted) {
+            let rest = self.scan(view, wanted.iter().filter_map(|stripe| cover.rest_of(stripe)).collect());
+            match tokio::try_join!(cover.read(self, home), rest.map(Ok)) {
+                Ok((mut gathered, rest)) => {
+                    gathered.add(rest?, self.node).await?;
+                    return Ok(gathered);
+                }
+                Err(failure) if failure.is_final() => return Err(failure),
+                Err(_) => {}
+            }
+        }
+        self.scan(view, wanted).await
+    }
+
+    /// Reads stripes, in the groups where `view` has them.
+    pub async fn scan(&self, view: &View, wanted: Vec<Wanted>) -> Result<Gathered, Failure> {
+        let mut groups: BTreeMap<GroupId, Vec<Wanted>> = BTreeMap::new();
+        for stripe in wanted {
+            groups
+                .entry(view.stripe(stripe.name.id).ok_or(Failure::Dropped)?.group)
+                .or_default()
+                .push(stripe);
+        }
+        self.ask(view, groups.into_iter().collect(), 0).await
+    }
+
+    fn ask<'s>(
         &'s self,
         view: &'s View,
         shares: Vec<(GroupId, Vec<Wanted>)>,
@@ -133,7 +167,7 @@ impl<'a> Relay<'a> {
         tries: u32,
     ) -> Result<Gathered, Failure> {
         let group = view.group(id).expect("a stripe's group is in the same view");
-        let shortfall = match Attempt::new(self, view, group, &wanted, tries).run(&wanted).await {
+        let shortfall = match Attempt::new(self, group, tries).run(&wanted).await {
             Ok(gathered) => return Ok(gathered),
             Err(Setback::Failed(failure)) if failure.is_final() || tries >= RETRIES => return Err(failure),
             Err(Setback::Failed(_)) => {

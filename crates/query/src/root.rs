@@ -12,7 +12,7 @@ use sql::SqlError;
 
 use crate::error::{Failure, LostRange, QueryError};
 use crate::gathered::Gathered;
-use crate::hedge::first_of;
+use crate::hedge::{Hedge, first_of};
 use crate::relay::{Round, peers_of};
 use crate::{Node, Options, QueryId, Report};
 
@@ -76,7 +76,7 @@ impl Root {
             true => round.relay(node, &node.catalog.cell_view(cell, self.snapshot).await?).await,
             false => node.net.call_metered(relay, round.clone(), &meter).await?,
         };
-        let mut gathered = first_of(node, relays, |relay, _| ask(relay)).await?;
+        let mut gathered = first_of(node, relays, Hedge::IfStalled, |relay, _| ask(relay)).await?;
         gathered.report.network_bytes += meter.total();
         Ok(gathered)
     }

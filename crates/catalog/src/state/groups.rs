@@ -92,6 +92,7 @@ impl State {
         for group in view.groups().filter(|group| group.home() == home.id) {
             self.update_group(group.id, |group| group.parent = Some(successor))?;
         }
+        self.change_cell(view.cell, CellChange::ChainsInherited { from: home.id, by: successor });
         self.close_detour(home.id)?;
         Ok(Outcome::Group(successor))
     }

@@ -49,11 +49,13 @@ impl State {
         let mut added = change.build.iter().flat_map(|build| &build.stripes);
         let sound = added.all(|id| {
             let here = |stripe: &crate::Stripe| {
-                stripe.closed && (stripe.table, stripe.group) == (table, change.group)
+                stripe.closed && (stripe.table, view.home_of(stripe)) == (table, change.group)
             };
             view.stripe(*id).is_some_and(here) && covered.insert(id)
         });
-        if !sound || view.group(change.group).is_none() || chain.last().map(|build| build.id) != change.after
+        if !sound
+            || view.group(change.group).is_none_or(|group| group.parent.is_some())
+            || chain.last().map(|build| build.id) != change.after
         {
             return Err(Refusal::Outdated);
         }

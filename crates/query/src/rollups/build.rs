@@ -1,4 +1,4 @@
-//! Extending, merging and mending one group's chain of one rollup.
+//! Extending, merging and mending one home's chain of one rollup.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -80,10 +80,9 @@ impl Chain<'_> {
             [] => None,
             builds => Some(self.read(Read::all_sheets(self.group.id, builds, Some(NO_TIME))).await?),
         };
-        let wanted =
-            stripes.iter().map(|stripe| Wanted { name: stripe.name(), summary: stripe.summary }).collect();
+        let wanted = stripes.iter().map(|stripe| Wanted::new(stripe, stripe.name())).collect();
         let relay = Relay::new(self.node, &round, self.view, table);
-        let mut gathered = relay.ask(self.view, vec![(self.group.id, wanted)], 0).await?;
+        let mut gathered = relay.scan(self.view, wanted).await?;
         gathered.merge(self.node).await?;
         let reply = gathered.replies.pop().filter(|_| gathered.lost.is_empty()).ok_or(Failure::Unable)?;
 
@@ -106,7 +105,7 @@ impl Chain<'_> {
         let id = BuildId(self.node.host.random());
         let put = |slot: Slot| {
             let sheets = coded.iter().map(|sheet| sheet[usize::from(position(slot).0)].clone()).collect();
-            Put(Leaf { build: id, group: self.group.id, slot, sheets })
+            Put(Leaf { build: id, slot, sheets })
         };
         let lines = self.tell_members(put).await?;
         let build = Build {
@@ -149,7 +148,7 @@ impl Chain<'_> {
             (0..count).map(sheet).collect::<Result<_, _>>()
         };
         let sheets = self.node.host.compute(Priority::Background, rebuild).await?;
-        self.node.shelf.put(Leaf { build: build.id, group: self.group.id, slot, sheets }).await
+        self.node.shelf.put(Leaf { build: build.id, slot, sheets }).await
     }
 
     /// Starts the chain afresh if five members have lost what is asked for.

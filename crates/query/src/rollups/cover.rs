@@ -1,4 +1,4 @@
-//! Choosing a rollup for one group's stripes, and reading it.
+//! Choosing a rollup for one home's stripes, and reading it.
 //!
 //! A build is read whole if the window holds all its rows, and otherwise in the *hole*: the whole
 //! buckets within the window. The stripes answer for the rest.
@@ -51,17 +51,8 @@ impl Candidate {
     }
 }
 
-/// How much of what the job wants of a stripe a rollup answers for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Covered {
-    Nothing,
-    Hole,
-    All,
-}
-
 pub(crate) struct Cover<'a> {
     candidate: &'a Candidate,
-    pub hole: Option<Span>,
     builds: Vec<(BuildId, Option<Span>)>,
     /// By id, each with the span that is read of its build.
     stripes: Vec<(StripeId, Option<Span>)>,
@@ -86,7 +77,7 @@ impl<'a> Cover<'a> {
     fn new(relay: &Relay, candidate: &'a Candidate, chain: &[Arc<Build>]) -> Cover<'a> {
         let window = relay.bounds.time;
         let hole = window.and_then(|window| candidate.definition.buckets_within(window));
-        let mut cover = Cover { candidate, hole, builds: Vec::new(), stripes: Vec::new(), cells: 0 };
+        let mut cover = Cover { candidate, builds: Vec::new(), stripes: Vec::new(), cells: 0 };
         // A build's keys are numbered on from those before it, so only a prefix can be read.
         for build in chain.iter().take_while(|build| build.last <= relay.round.snapshot) {
             let span = window.map(|window| match build.summary.time {
@@ -110,12 +101,12 @@ impl<'a> Cover<'a> {
         found.map_or(Some(NO_TIME), |place| self.stripes[place].1)
     }
 
-    pub fn of(&self, stripe: &Wanted) -> Covered {
-        match (self.span_of(stripe), stripe.summary.time) {
-            (None, _) => Covered::All,
-            (Some(span), Some(time)) if contains(span, time) => Covered::All,
-            (Some(span), Some(time)) if overlaps(span, time) => Covered::Hole,
-            _ => Covered::Nothing,
+    /// What is left for the stripe itself to answer, if anything.
+    pub fn rest_of(&self, stripe: &Wanted) -> Option<Wanted> {
+        match (self.span_of(stripe)?, stripe.summary.time) {
+            (span, Some(time)) if contains(span, time) => None,
+            (span, Some(time)) if overlaps(span, time) => Some(Wanted { hole: Some(span), ..stripe.clone() }),
+            _ => Some(stripe.clone()),
         }
     }
 

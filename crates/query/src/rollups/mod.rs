@@ -9,6 +9,6 @@ mod cover;
 mod shelf;
 mod tend;
 
-pub(crate) use cover::{Candidate, Cover, Covered};
+pub(crate) use cover::{Candidate, Cover};
 pub(crate) use shelf::{Merge, Put, Read, Shelf};
 pub(crate) use tend::tend;

@@ -22,11 +22,10 @@ use crate::share::Span;
 const DIRECTORY: &str = "rollups";
 const CACHE_BYTES: u64 = 16 << 20;
 
-/// One slot of one build.
+/// One slot of one build. It names no group: a home's successor keeps its members in their slots.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Leaf {
     pub build: BuildId,
-    pub group: GroupId,
     pub slot: Slot,
     pub sheets: Vec<Sheet>,
 }
@@ -115,7 +114,7 @@ impl Shelf {
             let leaves: Option<Vec<_>> = read.builds.iter().map(|(build, _)| shelf.get(*build)).collect();
             let leaves = leaves.ok_or(Failure::Missing(Vec::new()))?;
             let slot = leaves.first().ok_or(Failure::Unable)?.slot;
-            if leaves.iter().any(|leaf| (leaf.group, leaf.slot) != (read.group, slot)) {
+            if leaves.iter().any(|leaf| leaf.slot != slot) {
                 return Err(unable("the builds are of different slots"));
             }
             let fold = |reading: &Reading| {
@@ -196,8 +195,7 @@ impl Put {
 
 impl Merge {
     pub async fn run(self, node: &Node, from: PeerId) -> <Self as Request>::Reply {
-        let group = self.parts.group;
         let (slot, sheets) = node.shelf.read(self.parts, Priority::Background).await?;
-        Put(Leaf { build: self.into, group, slot, sheets }).run(node, from).await
+        Put(Leaf { build: self.into, slot, sheets }).run(node, from).await
     }
 }

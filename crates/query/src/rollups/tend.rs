@@ -43,7 +43,8 @@ pub(crate) async fn tend(node: Arc<Node>) {
 async fn work(node: &Node, view: &View) -> (BTreeSet<BuildId>, bool) {
     let (me, held) = (node.net.me(), node.shelf.held());
     let (mut listed, mut failed) = (BTreeSet::new(), false);
-    for (group, slot) in view.groups().filter_map(|group| Some((group, group.slot_of(me)?))) {
+    let homes = view.groups().filter(|group| group.parent.is_none());
+    for (group, slot) in homes.filter_map(|group| Some((group, group.slot_of(me)?))) {
         for rollup in view.rollups() {
             let chain = Chain { node, view, group, rollup };
             for build in chain.builds() {
