@@ -4,24 +4,21 @@
 //! So a reply counts only if it names the group, the slot and the digest that were asked for
 //! (invariant 5). Replies that have already arrived beyond the tenth are checked against the rest.
 
-use std::time::Duration;
-
 use code::{DATA, Decoder, Position, WIDTH};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use layout::{Digest, GroupId, Slot, SlotSet, StripeId};
 use net::{Health, Meter, PeerId, Request};
 use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
 
 use crate::Node;
 use crate::error::Failure;
 
-/// How long a dispensable question waits for members that have stalled.
-const PATIENCE: Duration = Duration::from_millis(50);
-
 /// Something to ask of all 14.
 pub(crate) trait Question: Request + Clone {
-    /// Whether the asker has another way, which is better than waiting for a stalled tenth member.
+    /// Whether the asker has another way. That needs ten members too, so it is better than waiting
+    /// for a stalled one only if some member that is there cannot answer this.
     const DISPENSABLE: bool;
 }
 
@@ -144,11 +141,12 @@ where
 {
     let mut count = Count::new(group, digest_of(question));
     let meters: [Meter; WIDTH] = Default::default();
+    let lacked = &CancellationToken::new();
     let mut calls: FuturesUnordered<_> = Slot::all()
         .zip(members.iter().zip(&meters))
         .map(|(slot, (&peer, meter))| async move {
             let given_up = async {
-                tokio::time::sleep(PATIENCE).await;
+                lacked.cancelled().await;
                 node.net.stalled(peer).await;
             };
             tokio::select! {
@@ -164,6 +162,9 @@ where
         && let Some((slot, reply)) = calls.next().await
     {
         count.add(slot, reply);
+        if count.shortfall.lacking > 0 {
+            lacked.cancel();
+        }
     }
     while let Some(Some((slot, reply))) = calls.next().now_or_never() {
         count.add(slot, reply);

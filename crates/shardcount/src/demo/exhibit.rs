@@ -7,13 +7,15 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, bail};
+use arrow::array::AsArray;
+use arrow::datatypes::TimestampMicrosecondType;
 use arrow::record_batch::RecordBatch;
 use arrow::util::display::array_value_to_string;
 use bench::client::{Batch, Script};
 use bench::cluster::Cluster;
 use bench::logs::{self, Append, Switches, World};
 use host::Host;
-use layout::{ColumnId, DATA, Labels, Lane, Piece, Slice, Symbols, Table, TableId, Values};
+use layout::{ColumnId, DATA, HOUR, Labels, Lane, Piece, Slice, Symbols, Table, TableId, Values};
 use pack::{Packed, Selection};
 use sql::{Planner, Statement};
 use store::Store;
@@ -31,9 +33,14 @@ pub async fn show(cluster: &Cluster, world: &World, scratch: &Path) -> anyhow::R
     let client = cluster.client();
     client.sql(&ddl).await?;
     let table = table(&ddl)?;
-    let end = world.week().end;
-    let append =
-        Append { table: logs::Table::Traffic, switches: Switches::ALL, arrival: end..end, rows: DATA as u32 };
+    let ten = |at| Append {
+        table: logs::Table::Traffic,
+        switches: Switches::ALL,
+        arrival: at..at,
+        rows: DATA as u32,
+    };
+    let append = world.week().rev().map(ten).find(|append| is_one_zone(&world.record_batch(append)));
+    let append = append.context("every append has a late record")?;
     let body = world.csv(&append).into();
     client
         .append(Batch { table: TABLE, content_type: "text/csv", body, producer: TABLE, sequence: 1 })
@@ -59,6 +66,12 @@ pub async fn show(cluster: &Cluster, world: &World, scratch: &Path) -> anyhow::R
         fs::remove_dir_all(&copy)?;
     }
     bail!("no peer has the expected mix of data and parity")
+}
+
+/// A late record would get a line of its own.
+fn is_one_zone(records: &RecordBatch) -> bool {
+    let times = records["ts"].as_primitive::<TimestampMicrosecondType>().values();
+    times.iter().all(|time| time.div_euclid(HOUR) == times[0].div_euclid(HOUR))
 }
 
 enum Held {
