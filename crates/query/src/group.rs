@@ -5,7 +5,7 @@ use std::sync::Arc;
 use aggregate::Partial;
 use catalog::{Group, Stripe};
 use futures::stream::FuturesUnordered;
-use layout::{Slice, SlotSet, StripeName, Summary};
+use layout::{Digest, PARITY, Slice, SlotSet, StripeName, Summary};
 use net::Meter;
 use rebuild::Scan;
 
@@ -23,6 +23,8 @@ use crate::{Report, Route, pursuit};
 /// About how many rows one task scans. Smaller tasks cost messages and repeat their keys; larger
 /// ones leave cores idle, and lose more work to a stall.
 const TASK_LINES: u64 = 1 << 20;
+/// A line that must be rebuilt first counts as this many.
+const REBUILDING: u64 = 3;
 
 /// A stripe that the snapshot sees.
 #[derive(Clone)]
@@ -158,9 +160,17 @@ impl<'a> Attempt<'a> {
             let alike =
                 |stripe: &&(&Wanted, Cut)| (by_hour && stripe.0.summary.hourly) == hourly && left(stripe) > 0;
             let stripes: Vec<_> = stripes.iter().filter(alike).copied().collect();
-            for (spread, part) in even_parts(&stripes, left).enumerate() {
+            let steps = &steps[usize::from(hourly)];
+            let lacks_holder = |&slice: &Slice| {
+                steps
+                    .families()
+                    .iter()
+                    .any(|family| avoid.contains(table.schema.diagonal().holder(family, slice)))
+            };
+            let (orphans, held): (Vec<Slice>, Vec<Slice>) = Slice::all().partition(lacks_holder);
+            let start = |part: &[(&Wanted, Cut)], slices: &[Slice], spread: usize| {
                 let share = Arc::new(self.share(part));
-                for slice in Slice::all() {
+                for &slice in slices {
                     let portion = Portion {
                         share: share.clone(),
                         slice,
@@ -169,10 +179,20 @@ impl<'a> Attempt<'a> {
                         costly: false,
                         options: round.options,
                     };
-                    let steps = &steps[usize::from(hourly)];
                     tasks.push(self.relay.pursue(portion, steps, spread + self.tries as usize));
                 }
+            };
+            // These take longest, so they go first and in smaller parts. A stripe always goes to the
+            // same stand-in, whatever the query, so that what has been rebuilt is found again.
+            for stand_in in (0..PARITY).filter(|_| !orphans.is_empty()) {
+                let its = |stripe: &&(&Wanted, Cut)| {
+                    Digest::EMPTY.mix(stripe.0.name.id.0).0 as usize % PARITY == stand_in
+                };
+                let stripes: Vec<_> = stripes.iter().filter(its).copied().collect();
+                even_parts(&stripes, |stripe| left(stripe) * REBUILDING)
+                    .for_each(|part| start(part, &orphans, stand_in));
             }
+            even_parts(&stripes, left).enumerate().for_each(|(spread, part)| start(part, &held, spread));
         }
         Gathered::all(tasks, node).await
     }

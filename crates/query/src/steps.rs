@@ -119,6 +119,12 @@ impl Steps {
         safe.sort_by_key(|test| (test.families.len() > 1, !exact(test), anchor.contains_all(test.families)));
         Self { safe, risky, tallies, anchor }
     }
+
+    /// The families whose holders do the bulk of the work.
+    pub fn families(&self) -> FamilySet {
+        let tested = self.safe.iter().chain(&self.risky).map(|test| test.families);
+        tested.chain(self.tallies.iter().map(|tally| tally.families)).fold(self.anchor, FamilySet::union)
+    }
 }
 
 fn test_for(tests: &mut Vec<Test>, families: FamilySet) -> &mut Test {
