@@ -1,0 +1,131 @@
+//! Switches that append and analysts who ask, each at any peer, well or not.
+
+use std::time::Duration;
+
+use layout::Snapshot;
+use net::PeerId;
+use peer::{Error, Options, Peer, Route, Status};
+
+use crate::history::{Answer, Ask, Batch, Exchange, Send};
+use crate::table::{self, Question};
+use crate::world::{Millis, TOKEN, World};
+
+const PATIENCE: Millis = 8000;
+
+async fn run_sql(peer: Peer, sql: String, options: Options) -> Result<peer::Answer, Error> {
+    let options = Options { timeout: Duration::from_millis(PATIENCE - 500), ..options };
+    peer.sql(peer.authorize(TOKEN).await?, &sql, options).await
+}
+
+impl World {
+    /// For statements that are not checked. Says whether it was answered.
+    pub async fn execute(&self, peer: PeerId, sql: &str) -> bool {
+        let reply = self.request(peer, PATIENCE, |peer| run_sql(peer, sql.into(), Options::default())).await;
+        tracing::debug!(%peer, sql, error = ?reply.as_ref().map(|reply| reply.as_ref().err()));
+        matches!(reply, Some(Ok(_)))
+    }
+
+    pub async fn status(&self, peer: PeerId) -> Option<Status> {
+        let status = self.request(peer, PATIENCE, |peer| async move { peer.status().await }).await;
+        tracing::debug!(%peer, ?status);
+        status?.ok()
+    }
+
+    pub async fn drain(&self, at: PeerId, leaving: PeerId, draining: bool) {
+        let drain =
+            |peer: Peer| async move { peer.drain(peer.authorize(TOKEN).await?, leaving, draining).await };
+        self.request(at, PATIENCE, drain).await;
+    }
+
+    pub fn new_batch(&self, producer: Option<(String, u64)>) -> usize {
+        let batches = &mut self.history.borrow_mut().batches;
+        let rows = table::invent(&self.dice, batches.len(), self.now());
+        batches.push(Batch { rows, producer, snapshot: None });
+        batches.len() - 1
+    }
+
+    /// Says whether it was acknowledged.
+    pub async fn append(&self, peer: PeerId, request: Send) -> bool {
+        let (began, patience) = (self.now(), self.dice.pick(&[300, 2000, PATIENCE]));
+        let append = |peer: Peer| {
+            let Batch { rows, producer, .. } = &self.history.borrow().batches[request.batch];
+            let (rows, producer) = (rows.clone(), producer.clone());
+            async move {
+                let table = peer.table(table::NAME).await?;
+                peer.append(&table, table::record_batch(&rows, &table), producer).await
+            }
+        };
+        let reply = self.request(peer, patience, append).await;
+        let append = Exchange { peer, time: began..self.now(), request, reply };
+        tracing::info!(?append);
+        let (mut history, ack) = (self.history.borrow_mut(), append.success().copied());
+        let known = &mut history.batches[append.request.batch].snapshot;
+        *known = known.or(ack.map(|ack| ack.snapshot));
+        history.appends.push(append);
+        ack.is_some()
+    }
+
+    /// Returns the answer's place among the history's queries, if there was one.
+    pub async fn ask(&self, peer: PeerId, request: Ask) -> Option<usize> {
+        let (began, sql) = (self.now(), request.question.sql());
+        let options = Options { snapshot: request.snapshot, routing: request.routing, ..Options::default() };
+        let reply = self.request(peer, PATIENCE, |peer| run_sql(peer, sql, options)).await;
+        let answer = |peer::Answer { snapshot, output, stats, .. }| Answer {
+            snapshot,
+            grid: table::grid(&output.batches),
+            routes: stats.routes,
+        };
+        let query =
+            Exchange { peer, time: began..self.now(), request, reply: reply.map(|it| it.map(answer)) };
+        let answered = query.success().map(|answer| answer.snapshot);
+        tracing::info!(%peer, began, ask = ?query.request, ?answered, error = ?query.error());
+        let queries = &mut self.history.borrow_mut().queries;
+        queries.push(query);
+        answered.map(|_| queries.len() - 1)
+    }
+
+    /// A switch with a name retries, gives up, leaves gaps, and sends again what was acknowledged.
+    pub async fn switch(&self, name: Option<&str>, until: Millis) {
+        let (mut sequence, mut acknowledged) = (0, Vec::new());
+        while self.now() < until {
+            sequence += self.dice.roll(1..3);
+            let batch = self.new_batch(name.map(|name| (name.into(), sequence)));
+            while self.now() < until {
+                if self.append(self.any_peer(), Send { batch, superseded: false }).await {
+                    acknowledged.push(batch);
+                    break;
+                }
+                if name.is_none() || self.dice.one_in(8) {
+                    break;
+                }
+                self.sleep(self.dice.roll(10..200)).await;
+            }
+            if name.is_some() && self.dice.one_in(6) && !acknowledged.is_empty() {
+                let recent = &acknowledged[acknowledged.len().saturating_sub(2)..];
+                let batch = self.dice.pick(recent);
+                self.append(self.any_peer(), Send { batch, superseded: Some(&batch) != recent.last() }).await;
+            }
+            self.sleep(self.dice.roll(10..900)).await;
+        }
+    }
+
+    pub async fn analyst(&self, until: Millis) {
+        while self.now() < until {
+            let routing = query::Options {
+                route: self.dice.one_in(10).then(|| self.dice.pick(&[Route::TwoPhase, Route::Rebuilt])),
+                no_rollups: self.dice.one_in(3),
+                ..Default::default()
+            };
+            let snapshot = self.dice.one_in(5).then(|| self.old_snapshot()).flatten();
+            let ask = Ask { question: Question::draw(&self.dice, self.now()), snapshot, routing };
+            self.ask(self.any_peer(), ask).await;
+            self.sleep(self.dice.roll(10..600)).await;
+        }
+    }
+
+    /// One that an append was acknowledged at, or the one before.
+    fn old_snapshot(&self) -> Option<Snapshot> {
+        let acks: Vec<_> = self.history.borrow().acks().map(|(_, ack)| ack.snapshot).collect();
+        (!acks.is_empty()).then(|| Snapshot(self.dice.pick(&acks).0 - self.dice.roll(0..2)))
+    }
+}

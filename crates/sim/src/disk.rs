@@ -1,0 +1,234 @@
+//! A disk in memory that keeps, through a power loss, what POSIX promises and a random part of the rest.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+
+use crate::dice::Dice;
+
+/// Every file's bytes, by name.
+pub type Image = BTreeMap<String, Arc<Vec<u8>>>;
+
+#[derive(Clone)]
+pub struct Disk(Arc<Mutex<State>>);
+
+struct State {
+    dice: Dice,
+    inodes: Vec<Inode>,
+    names: BTreeMap<String, usize>,
+    synced_names: BTreeMap<String, usize>,
+    /// The changes of names that no sync has covered, oldest first.
+    renames: Vec<Rename>,
+    full: bool,
+    /// The power fails after so many more changes, and this flag then goes down.
+    fuse: Option<(u64, Arc<AtomicBool>)>,
+    /// What was left when the fuse blew. The doomed process may write on until it is stopped.
+    remains: Option<Image>,
+}
+
+#[derive(Default)]
+struct Inode {
+    written: Arc<Vec<u8>>,
+    synced: Arc<Vec<u8>>,
+}
+
+/// A file is made with no `from`, and removed with no `to`.
+struct Rename {
+    from: Option<String>,
+    to: Option<String>,
+    inode: usize,
+}
+
+fn dir_of(name: &str) -> &str {
+    name.rsplit_once('/').map_or("", |(dir, _)| dir)
+}
+
+impl Rename {
+    fn apply(&self, names: &mut BTreeMap<String, usize>) {
+        self.from.iter().for_each(|name| _ = names.remove(name));
+        names.extend(self.to.clone().map(|name| (name, self.inode)));
+    }
+}
+
+impl Inode {
+    /// Its old bytes, or new ones up to some point, after which the file ends or holds zeros.
+    fn torn(&self, dice: &Dice) -> Arc<Vec<u8>> {
+        if self.written == self.synced || dice.one_in(2) {
+            return self.synced.clone();
+        }
+        let alike = self.written.iter().zip(&*self.synced).take_while(|(new, old)| new == old).count();
+        let mut bytes =
+            self.written[..dice.roll(alike as u64..self.written.len() as u64 + 1) as usize].to_vec();
+        if dice.one_in(2) {
+            bytes.resize(self.written.len(), 0);
+        }
+        Arc::new(bytes)
+    }
+}
+
+impl State {
+    /// Comes before every change, so that the power can fail between any two.
+    fn change(&mut self) {
+        if let Some((_, powered)) = self.fuse.take_if(|(changes, _)| *changes == 0) {
+            powered.store(false, Relaxed);
+            self.remains = Some(self.after_power_loss());
+        }
+        self.fuse.iter_mut().for_each(|(changes, _)| *changes -= 1);
+    }
+
+    fn room(&self) -> io::Result<()> {
+        if self.full { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn rename(&mut self, from: Option<&str>, to: Option<&str>, inode: usize) {
+        let rename = Rename { from: from.map(Into::into), to: to.map(Into::into), inode };
+        rename.apply(&mut self.names);
+        self.renames.push(rename);
+    }
+
+    fn find(&self, name: &str) -> io::Result<usize> {
+        Ok(*self.names.get(name).ok_or(ErrorKind::NotFound)?)
+    }
+
+    /// Each directory keeps its changes up to some point, whatever the others keep.
+    fn after_power_loss(&self) -> Image {
+        let (mut names, mut cut_short) = (self.synced_names.clone(), Vec::new());
+        for rename in &self.renames {
+            let dir = rename.to.as_ref().or(rename.from.as_ref()).map(|name| dir_of(name));
+            if cut_short.contains(&dir) || self.dice.one_in(4) {
+                cut_short.push(dir);
+            } else {
+                rename.apply(&mut names);
+            }
+        }
+        names.into_iter().map(|(name, inode)| (name, self.inodes[inode].torn(&self.dice))).collect()
+    }
+}
+
+impl Disk {
+    pub fn holding(image: Image, dice: Dice) -> Disk {
+        let names: BTreeMap<_, _> = image.keys().cloned().zip(0..).collect();
+        let inodes =
+            image.into_values().map(|bytes| Inode { written: bytes.clone(), synced: bytes }).collect();
+        let (synced_names, renames) = (names.clone(), Vec::new());
+        let state =
+            State { dice, inodes, names, synced_names, renames, full: false, fuse: None, remains: None };
+        Disk(Arc::new(Mutex::new(state)))
+    }
+
+    pub fn after_power_loss(&self) -> Image {
+        let state = self.0.lock();
+        state.remains.clone().unwrap_or_else(|| state.after_power_loss())
+    }
+
+    pub fn cut_power_after(&self, changes: u64, powered: Arc<AtomicBool>) {
+        self.0.lock().fuse = Some((changes, powered));
+    }
+
+    pub fn defuse(&self) {
+        self.0.lock().fuse = None;
+    }
+
+    pub fn set_full(&self, full: bool) {
+        self.0.lock().full = full;
+    }
+}
+
+impl host::Disk for Disk {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn host::File>> {
+        Ok(Arc::new(File { inode: self.0.lock().find(name)?, disk: self.clone() }))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn host::File>> {
+        let mut state = self.0.lock();
+        state.change();
+        state.room()?;
+        let inode = state.find(name).unwrap_or(state.inodes.len());
+        if inode == state.inodes.len() {
+            state.inodes.push(Inode::default());
+            state.rename(None, Some(name), inode);
+        }
+        state.inodes[inode].written = Arc::default();
+        Ok(Arc::new(File { inode, disk: self.clone() }))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.change();
+        state.find(from).map(|inode| state.rename(Some(from), Some(to), inode))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.change();
+        state.find(name).map(|inode| state.rename(Some(name), None, inode))
+    }
+
+    fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+        let state = self.0.lock();
+        let inside = state.names.keys().filter(|name| dir_of(name) == dir);
+        Ok(inside.map(|name| name[dir.len()..].trim_start_matches('/').into()).collect())
+    }
+
+    fn sync_dir(&self, dir: &str) -> io::Result<()> {
+        let state = &mut *self.0.lock();
+        state.change();
+        let inside = |rename: &mut Rename| rename.from.iter().chain(&rename.to).any(|it| dir_of(it) == dir);
+        state.renames.extract_if(.., inside).for_each(|rename| rename.apply(&mut state.synced_names));
+        Ok(())
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(if self.0.lock().full { 0 } else { u64::MAX })
+    }
+}
+
+struct File {
+    disk: Disk,
+    inode: usize,
+}
+
+impl File {
+    fn change(&self, change: impl FnOnce(&mut Inode)) {
+        let mut state = self.disk.0.lock();
+        state.change();
+        change(&mut state.inodes[self.inode]);
+    }
+}
+
+impl host::File for File {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let (state, span) = (self.disk.0.lock(), offset as usize..offset as usize + buffer.len());
+        buffer.copy_from_slice(state.inodes[self.inode].written.get(span).ok_or(ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    /// A full disk takes half.
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let room = self.disk.0.lock().room();
+        let bytes = if room.is_ok() { bytes } else { &bytes[..bytes.len() / 2] };
+        self.change(|inode| {
+            let (written, end) = (Arc::make_mut(&mut inode.written), offset as usize + bytes.len());
+            written.resize(end.max(written.len()), 0);
+            written[offset as usize..end].copy_from_slice(bytes);
+        });
+        room
+    }
+
+    fn len(&self) -> io::Result<u64> {
+        Ok(self.disk.0.lock().inodes[self.inode].written.len() as u64)
+    }
+
+    fn set_len(&self, len: u64) -> io::Result<()> {
+        self.change(|inode| Arc::make_mut(&mut inode.written).resize(len as usize, 0));
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.change(|inode| inode.synced = inode.written.clone());
+        Ok(())
+    }
+}

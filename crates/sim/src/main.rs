@@ -1,0 +1,111 @@
+//! A whole cluster of real peers in one thread, under faults, replayed exactly from a seed.
+//!
+//! `disk`, `wires` and `process` stand in for what `host` takes from a machine, and `world` steps them. `clients`
+//! and `nemesis` act on the cluster as `run` directs, and `promises` judges the `history` that the clients saw.
+//! Nothing here looks inside a peer. What that leaves unseen is in `journal/simulation.md`.
+
+#![allow(clippy::disallowed_methods, reason = "this is outside the peers")]
+
+mod clients;
+mod dice;
+mod disk;
+mod history;
+mod log;
+mod nemesis;
+mod process;
+mod promises;
+mod run;
+mod table;
+mod wires;
+mod world;
+
+use std::process::{Command, ExitCode};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::thread;
+
+use clap::Parser;
+use peer::Route;
+
+use crate::history::History;
+use crate::world::World;
+
+/// Planning recurses, and here it has no thread of its own.
+const STACK_BYTES: usize = 64 << 20;
+
+/// Runs a simulated cluster under faults, and checks its promises. Prints a line for each seed.
+#[derive(Parser)]
+struct Args {
+    seed: u64,
+    /// Run this many seeds from that one on, on all cores.
+    #[arg(long)]
+    count: Option<u64>,
+    /// Tell the story: `warn` has the faults, `info` the clients too, `debug,openraft=off` everything.
+    #[arg(long, value_name = "FILTER", conflicts_with = "count")]
+    log: Option<String>,
+}
+
+fn main() -> ExitCode {
+    let Args { seed, count, log } = Args::parse();
+    log.inspect(|filter| log::start(filter));
+    let kept = match count {
+        Some(count) => run_many(seed, count),
+        None => {
+            let run = thread::Builder::new().stack_size(STACK_BYTES).spawn(move || run_one(seed));
+            run.is_ok_and(|run| run.join().is_ok_and(|kept| kept))
+        }
+    };
+    if kept { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run_one(seed: u64) -> bool {
+    // Peers survive some panics. None should happen all the same.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        println!("seed {seed} broke no-panic: {}", panic.to_string().replace('\n', " "));
+        report(panic);
+        std::process::exit(1);
+    }));
+    let world = World::new(seed);
+    world.run(world.play());
+    let history = world.history.take();
+    let broken = promises::PROMISES.iter().filter_map(|(name, check)| Some((name, check(&history)?)));
+    let kept = broken.inspect(|(name, how)| println!("seed {seed} broke {name}: {how}")).count() == 0;
+    if kept {
+        let (seconds, traffic) = (world.now() / 1000, world.wires.lock().fingerprint());
+        println!("seed {seed} ok: seconds={seconds} {} traffic={traffic:016x}", tally(&history));
+    }
+    kept
+}
+
+/// Shows that a run which broke nothing did something.
+fn tally(history: &History) -> String {
+    let (acks, answers) = (history.acks().count(), history.answers().count());
+    let refused = history.appends.iter().filter(|append| append.was_refused()).count();
+    let errors = history.queries.iter().filter_map(|query| query.error());
+    let unavailable = errors.filter(|error| matches!(error, peer::Error::RangeUnavailable(_))).count();
+    let routes = Route::ALL.map(Route::name).map(|route| {
+        format!("{route}={}", history.answers().filter(|(_, answer)| answer.routes.contains(&route)).count())
+    });
+    format!("acks={acks} refused={refused} answers={answers} {} unavailable={unavailable}", routes.join(" "))
+}
+
+/// Each in a process of its own, just as it would be replayed.
+fn run_many(first: u64, count: u64) -> bool {
+    let (next, broken) = (AtomicU64::new(first), AtomicU64::new(0));
+    let work = || {
+        while let seed = next.fetch_add(1, Relaxed)
+            && seed < first + count
+        {
+            let status =
+                std::env::current_exe().and_then(|me| Command::new(me).arg(seed.to_string()).status());
+            if !status.as_ref().is_ok_and(|status| status.success()) {
+                println!("seed {seed} failed: {status:?}");
+                broken.fetch_add(1, Relaxed);
+            }
+        }
+    };
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    thread::scope(|scope| (0..cores).for_each(|_| drop(scope.spawn(work))));
+    println!("{} of {count} seeds failed", broken.load(Relaxed));
+    broken.into_inner() == 0
+}

@@ -1,0 +1,320 @@
+//! The faults. Any number of peers may crash, freeze or be cut off at once, but only four may have lost data.
+//!
+//! A peer stops counting among those four on the word of the cluster's own status, as it would for an operator.
+//! Each fault mends what it broke, and faults overlap freely.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use futures::future::{join, join_all};
+use futures::stream::{FuturesUnordered, StreamExt};
+use net::PeerId;
+
+use crate::dice::Dice;
+use crate::disk::Image;
+use crate::wires::{Condition, Link};
+use crate::world::{Millis, World};
+
+const MOST_LOSSES: u64 = 4;
+/// How long the others may take to notice that a peer answers again.
+const CONVALESCENCE: Millis = 1500;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Crash,
+    Pause,
+    Partition,
+    /// Some links all over the cluster are cut.
+    Fray,
+    SlowLinks,
+    SlowMachine,
+    Reset,
+    FullDisk,
+    Blackout,
+    /// Four disks are lost the moment after an acknowledgement.
+    Ambush,
+    /// A bare majority of the voters commits, and then some of it forgets.
+    Amnesia,
+    /// Four disks are lost while fragments move.
+    Drain,
+}
+
+/// What a peer comes back with.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Blow {
+    Kill,
+    PowerLoss,
+    /// The power fails between two of its next changes to the disk.
+    PowerLossWhileWriting,
+    OldDisk,
+    EmptyDisk,
+}
+
+const BLOWS: [Blow; 5] =
+    [Blow::Kill, Blow::PowerLoss, Blow::PowerLossWhileWriting, Blow::OldDisk, Blow::EmptyDisk];
+const LOSSES: [Blow; 2] = [Blow::OldDisk, Blow::EmptyDisk];
+
+pub struct Nemesis<'a> {
+    world: &'a World,
+    dice: Dice,
+    backups: RefCell<BTreeMap<PeerId, Vec<Image>>>,
+    /// The peers that have lost data, each with its impairment in the history.
+    losses: RefCell<BTreeMap<PeerId, usize>>,
+    /// The leader first, as the last status had them.
+    voters: RefCell<Vec<PeerId>>,
+}
+
+impl<'a> Nemesis<'a> {
+    pub fn new(world: &'a World) -> Self {
+        let voters = RefCell::new(world.peers().take(9).collect());
+        Nemesis { world, dice: world.dice.fork(), backups: <_>::default(), losses: <_>::default(), voters }
+    }
+
+    /// Returns once every fault is mended. A run has only some kinds, or the loud ones would drown the rest.
+    pub async fn rage(&self, until: Millis) {
+        use Fault::*;
+        let common = [Crash, Crash, Pause, Partition, Fray, SlowLinks, SlowMachine, Reset, FullDisk];
+        let kinds = common.into_iter().chain([Blackout, Ambush, Amnesia, Drain]);
+        let (kinds, gap) = (self.dice.some(self.dice.roll(2..8), kinds), self.dice.pick(&[2500, 5000, 9000]));
+        let (mut faults, mut at) = (FuturesUnordered::new(), self.dice.roll(300..3000));
+        while self.world.now() + at < until {
+            let fault = self.dice.pick(&kinds);
+            faults.push(async move {
+                self.world.sleep(at).await;
+                self.inflict(fault).await;
+            });
+            at += self.dice.roll(0..gap);
+        }
+        let faults = async { while faults.next().await.is_some() {} };
+        join(faults, self.watch(until)).await;
+    }
+
+    async fn watch(&self, until: Millis) {
+        while self.world.now() < until {
+            self.back_up();
+            let lost = self.losses.borrow().clone();
+            if let Some(status) = self.world.status(self.world.any_peer()).await {
+                let named = |name: &String| self.world.peers().find(|peer| peer.to_string() == *name);
+                let mut voters: Vec<_> = status.catalog.voters.iter().filter_map(named).collect();
+                voters.sort_by_key(|voter| Some(voter.to_string()) != status.catalog.leader);
+                self.voters.replace(voters);
+                if status.stripes.degraded == 0 && status.catalog.robust {
+                    let mut losses = self.losses.borrow_mut();
+                    let repaired = losses.extract_if(.., |peer, loss| lost.get(peer) == Some(loss));
+                    repaired.for_each(|(_, loss)| self.relieve(loss));
+                }
+            }
+            self.world.sleep(1000).await;
+        }
+    }
+
+    fn back_up(&self) {
+        for peer in self.world.peers() {
+            let image = self.world.site(peer).disk.after_power_loss();
+            self.backups.borrow_mut().entry(peer).or_default().push(image);
+        }
+    }
+
+    /// Half of the time they are voters, and then often the leader.
+    fn victims(&self, count: u64) -> Vec<PeerId> {
+        let voters = self.voters.borrow().clone();
+        match self.dice.roll(0..4) {
+            0 => voters.into_iter().take(count as usize).collect(),
+            1 => self.dice.some(count, voters),
+            _ => self.dice.some(count, self.world.peers()),
+        }
+    }
+
+    fn span(&self) -> Millis {
+        if self.dice.one_in(3) { self.dice.scale(2000) } else { self.dice.roll(500..9000) }
+    }
+
+    async fn inflict(&self, fault: Fault) {
+        let (world, dice, span) = (self.world, &self.dice, self.span());
+        let victims = self.victims(dice.pick(&[1, 1, 1, 2, 2, 3, 4, 4, 5, 7]));
+        tracing::warn!(?fault, ?victims, span);
+        let cut = Condition { cuts: 1, delay: 0 };
+        match fault {
+            Fault::Crash => self.strike_all(&victims, &BLOWS, || self.span()).await,
+            Fault::Pause => self.impairing(&victims, self.pause(&victims, span)).await,
+            Fault::Partition => {
+                self.impairing(&victims, self.worsen(self.links_of(&victims), cut, span)).await
+            }
+            Fault::Fray => {
+                let links: Vec<_> =
+                    (0..dice.scale(60)).map(|_| (world.any_peer(), world.any_peer())).collect();
+                let ends: Vec<_> = links.iter().flat_map(|&(from, to)| [from, to]).collect();
+                self.impairing(&ends, self.worsen(links, cut, span)).await;
+            }
+            Fault::SlowLinks => {
+                let slow = Condition { cuts: 0, delay: 10 + dice.scale(2000) as i64 };
+                self.impairing(&victims, self.worsen(self.links_of(&victims), slow, span)).await;
+            }
+            Fault::SlowMachine => self.impairing(&victims, self.slow_down(&victims, span)).await,
+            Fault::Reset => {
+                let reset = async { victims.iter().for_each(|&peer| world.wires.lock().reset(peer)) };
+                self.impairing(&victims, reset).await;
+            }
+            Fault::FullDisk => {
+                let disks: Vec<_> = victims.iter().map(|&peer| world.site(peer).disk.clone()).collect();
+                disks.iter().for_each(|disk| disk.set_full(true));
+                world.sleep(span).await;
+                disks.iter().for_each(|disk| disk.set_full(false));
+            }
+            Fault::Blackout => {
+                let everyone = dice.some(u64::MAX, world.peers());
+                self.strike_all(&everyone, &BLOWS[1..], || dice.scale(4000)).await;
+            }
+            Fault::Ambush => self.ambush(victims[0]).await,
+            Fault::Amnesia => self.amnesia().await,
+            Fault::Drain => self.drain(&victims, span).await,
+        }
+    }
+
+    async fn ambush(&self, straggler: PeerId) {
+        let ambush = async {
+            self.world.sleep(self.dice.scale(300)).await;
+            self.next_ack().await;
+            let (straggler, four) = ([straggler], self.victims(MOST_LOSSES));
+            let losses = self.strike_all(&four, &LOSSES, || self.span());
+            join(losses, self.strike_all(&straggler, &[Blow::PowerLoss], || self.span())).await;
+        };
+        join(self.impairing(&[straggler], self.slow_down(&[straggler], 1000)), ambush).await;
+    }
+
+    async fn amnesia(&self) {
+        let voters = self.voters.borrow().clone();
+        let (majority, ignorant) = voters.split_at(voters.len().min(5));
+        let links: Vec<_> =
+            majority.iter().flat_map(|&from| ignorant.iter().map(move |&to| (from, to))).collect();
+        self.back_up();
+        let forget = async {
+            self.worsen_until(links, Condition { cuts: 1, delay: 0 }, self.next_ack()).await;
+            let majority = self.dice.some(5, majority.iter().copied());
+            let (forgetful, absent) = majority.split_at(self.dice.roll(0..majority.len() as u64) as usize);
+            let forget = self.strike_all(forgetful, &[Blow::OldDisk], || self.dice.scale(500));
+            join(forget, self.strike_all(absent, &[Blow::PowerLoss], || self.dice.roll(3000..6000))).await;
+        };
+        self.impairing(&voters, forget).await;
+    }
+
+    async fn drain(&self, leaving: &[PeerId], span: Millis) {
+        let world = self.world;
+        join_all(leaving.iter().map(|&peer| world.drain(world.any_peer(), peer, true))).await;
+        world.sleep(self.dice.roll(0..2000)).await;
+        self.strike_all(&self.victims(MOST_LOSSES), &LOSSES, || self.span()).await;
+        world.sleep(span / 2).await;
+        join_all(leaving.iter().map(|&peer| world.drain(world.any_peer(), peer, false))).await;
+    }
+
+    /// Gives up after a while, since other faults may have stopped all appends.
+    async fn next_ack(&self) {
+        let acks = || self.world.history.borrow().acks().count();
+        let (before, limit) = (acks(), self.world.now() + 2000);
+        while acks() == before && self.world.now() < limit {
+            self.world.sleep(1).await;
+        }
+    }
+
+    async fn strike_all(&self, victims: &[PeerId], blows: &[Blow], downtime: impl Fn() -> Millis) {
+        let strikes = victims.iter().map(|&peer| self.strike(peer, self.dice.pick(blows), downtime()));
+        self.impairing(victims, join_all(strikes)).await;
+    }
+
+    async fn strike(&self, peer: PeerId, blow: Blow, downtime: Millis) {
+        let (world, dice) = (self.world, &self.dice);
+        let blow = if LOSSES.contains(&blow) && !self.may_lose(peer) { Blow::PowerLoss } else { blow };
+        tracing::warn!(%peer, ?blow, downtime);
+        match blow {
+            Blow::Kill => world.kill(peer),
+            Blow::PowerLoss => world.cut_power(peer),
+            Blow::PowerLossWhileWriting => {
+                let powered = world.site(peer).process.as_ref().map(|process| process.powered.clone());
+                powered.into_iter().for_each(|it| world.site(peer).disk.cut_power_after(dice.scale(20), it));
+                world.sleep(600).await;
+                world.cut_power(peer);
+            }
+            Blow::OldDisk => {
+                let backups = &self.backups.borrow()[&peer];
+                let age = dice.scale(backups.len() as u64 + 1) as usize;
+                world.swap_disk(peer, backups[backups.len() - 1 - age].clone());
+            }
+            Blow::EmptyDisk => world.swap_disk(peer, Image::new()),
+        }
+        world.sleep(downtime).await;
+        tracing::warn!(%peer, "starts");
+        world.start(peer);
+    }
+
+    fn may_lose(&self, peer: PeerId) -> bool {
+        let mut losses = self.losses.borrow_mut();
+        let allowed = losses.contains_key(&peer) || losses.len() < MOST_LOSSES as usize;
+        if allowed && let Some(earlier) = losses.insert(peer, self.impair(peer)) {
+            self.relieve(earlier);
+        }
+        allowed
+    }
+
+    async fn pause(&self, victims: &[PeerId], span: Millis) {
+        let set = |peer, change: fn(u32) -> u32| {
+            self.world.site(peer).process.iter_mut().for_each(|it| it.pauses = change(it.pauses));
+        };
+        victims.iter().for_each(|&peer| set(peer, |pauses| pauses + 1));
+        self.world.sleep(span).await;
+        victims.iter().for_each(|&peer| set(peer, |pauses| pauses.saturating_sub(1)));
+    }
+
+    async fn slow_down(&self, victims: &[PeerId], span: Millis) {
+        let set = |peer, by| self.world.site(peer).process.iter().for_each(|process| process.slow_down(by));
+        victims.iter().for_each(|&peer| set(peer, 20 + self.dice.scale(2000)));
+        self.world.sleep(span).await;
+        victims.iter().for_each(|&peer| set(peer, 0));
+    }
+
+    /// Those between the victims and the rest: outward, inward or both.
+    fn links_of(&self, victims: &[PeerId]) -> Vec<Link> {
+        let ways = self.dice.pick(&[0..1, 1..2, 0..2]);
+        let others = self.world.peers().filter(|peer| !victims.contains(peer));
+        let pairs = others.flat_map(|other| victims.iter().map(move |&it| [(it, other), (other, it)]));
+        pairs.flat_map(|both| both[ways.clone()].to_vec()).collect()
+    }
+
+    async fn worsen(&self, links: Vec<Link>, by: Condition, span: Millis) {
+        self.worsen_until(links, by, self.world.sleep(span)).await;
+    }
+
+    async fn worsen_until(&self, links: Vec<Link>, by: Condition, end: impl Future) {
+        links.iter().for_each(|&link| self.world.wires.lock().worsen(link, by));
+        end.await;
+        let back = Condition { cuts: -by.cuts, delay: -by.delay };
+        links.iter().for_each(|&link| self.world.wires.lock().worsen(link, back));
+    }
+
+    /// Records the victims as impaired from now until, after `fault`, they have answered again for a while.
+    async fn impairing(&self, victims: &[PeerId], fault: impl Future) {
+        let impairments: Vec<_> = victims.iter().map(|&peer| (peer, self.impair(peer))).collect();
+        fault.await;
+        let recover = async |(peer, impairment)| {
+            let answers = async {
+                while !self.world.execute(peer, "SELECT 1").await {
+                    self.world.sleep(500).await;
+                }
+            };
+            // A peer that never answers again is for the end of the run to report.
+            if self.world.within(30_000, answers).await.is_some() {
+                self.relieve(impairment);
+            }
+        };
+        join_all(impairments.into_iter().map(recover)).await;
+    }
+
+    fn impair(&self, peer: PeerId) -> usize {
+        let impairments = &mut self.world.history.borrow_mut().impairments;
+        impairments.push((peer, self.world.now()..Millis::MAX));
+        impairments.len() - 1
+    }
+
+    fn relieve(&self, impairment: usize) {
+        self.world.history.borrow_mut().impairments[impairment].1.end = self.world.now() + CONVALESCENCE;
+    }
+}

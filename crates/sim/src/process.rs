@@ -1,0 +1,117 @@
+//! One life of one peer: the real [`Peer`], on a runtime of its own whose clock moves only when it is stepped.
+//! So a pause is not being stepped, and a crash is being dropped.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
+
+use host::{Host, Job, Priority};
+use peer::{Config, Peer};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, advance, sleep};
+
+use crate::dice::Dice;
+use crate::disk::Disk;
+use crate::wires::Port;
+use crate::world::Millis;
+
+pub struct Process {
+    runtime: Runtime,
+    peer: Arc<OnceLock<Peer>>,
+    machine: Arc<Machine>,
+    /// How far its clock has got.
+    clock: Millis,
+    /// How many faults keep it frozen.
+    pub pauses: u32,
+    pub powered: Arc<AtomicBool>,
+}
+
+impl Process {
+    pub fn start(config: Config, disk: Disk, port: Port, dice: Dice, now: Millis) -> Process {
+        let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
+        let runtime = runtime.expect("a runtime without threads or sockets needs nothing");
+        let machine = Arc::new(Machine {
+            runtime: runtime.handle().clone(),
+            started: runtime.block_on(async { Instant::now() }),
+            // Clocks disagree by up to a day.
+            wall_clock: SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000 + dice.roll(0..86_400)),
+            sloth: AtomicU64::new(0),
+            dice,
+        });
+        let (peer, powered) = (Arc::new(OnceLock::new()), port.powered.clone());
+        let (started, host) = (peer.clone(), Host::new(Arc::new(disk), Arc::new(port), machine.clone()));
+        runtime.spawn(async move {
+            _ = started.set(Peer::start(config, host).await.expect("a peer starts on any disk"));
+        });
+        Process { runtime, peer, machine, clock: now, pauses: 0, powered }
+    }
+
+    /// Runs from `from` to `to`. The time of a pause passes at once, with every timer in it overdue.
+    pub fn step(&mut self, from: Millis, to: Millis) {
+        if self.pauses == 0 {
+            let missed = from - std::mem::replace(&mut self.clock, to);
+            self.runtime.block_on(async {
+                if missed > 0 {
+                    advance(Duration::from_millis(missed)).await;
+                }
+                sleep(Duration::from_millis(to - from)).await;
+            });
+        }
+    }
+
+    /// `None` while the peer is starting. The task gives `None` if the power failed before it could reply.
+    pub fn serve<F>(&self, request: impl FnOnce(Peer) -> F) -> Option<JoinHandle<Option<F::Output>>>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let (reply, powered) = (request(self.peer.get()?.clone()), self.powered.clone());
+        Some(self.runtime.spawn(async move { Some(reply.await).filter(|_| powered.load(Relaxed)) }))
+    }
+
+    /// Makes each piece of work for the disk or the processor take up to this much longer.
+    pub fn slow_down(&self, by: Millis) {
+        self.machine.sloth.store(by, Relaxed);
+    }
+}
+
+/// Work that would go to another thread runs whole, on this one, some time later and in any order.
+struct Machine {
+    runtime: Handle,
+    dice: Dice,
+    started: Instant,
+    wall_clock: SystemTime,
+    sloth: AtomicU64,
+}
+
+impl Machine {
+    fn run_within(&self, limit: Millis, job: Job) {
+        let wait = self.dice.scale(limit) + self.dice.roll(0..self.sloth.load(Relaxed) + 1);
+        self.runtime.spawn(async move {
+            sleep(Duration::from_millis(wait)).await;
+            job();
+        });
+    }
+}
+
+impl host::Machine for Machine {
+    fn random(&self) -> u64 {
+        self.dice.word()
+    }
+
+    fn wall_clock(&self) -> SystemTime {
+        self.wall_clock + self.started.elapsed()
+    }
+
+    fn cores(&self) -> usize {
+        2
+    }
+
+    fn run_blocking(&self, job: Job) {
+        self.run_within(12, job);
+    }
+
+    fn run_compute(&self, priority: Priority, job: Job) {
+        self.run_within(if priority == Priority::Background { 60 } else { 4 }, job);
+    }
+}

@@ -1,0 +1,177 @@
+//! One checker for each promise. Each returns the first thing in a history that refutes it.
+
+use layout::{PARITY, Snapshot};
+use peer::Error;
+
+use crate::history::{Answer, Ask, Exchange, History};
+use crate::table::{Grid, Question};
+
+type Checker = fn(&History) -> Option<String>;
+
+pub const PROMISES: [(&str, Checker); 11] = [
+    ("durable", durable),
+    ("exact", exact),
+    ("fresh", fresh),
+    ("monotonic", monotonic),
+    ("never-partial", never_partial),
+    ("refusals", refusals),
+    ("atomic", atomic),
+    ("safe-retries", safe_retries),
+    ("old-snapshots", old_snapshots),
+    ("errors", errors),
+    ("live", |history| history.stuck.clone()),
+];
+
+fn describe(query: &Exchange<Ask, Answer>) -> String {
+    let Exchange { peer, time, request, .. } = query;
+    format!("`{}` at {peer} in {time:?} ms", request.question.sql())
+}
+
+/// With the snapshot and the batch of each acknowledgement, and every census of the whole table.
+fn refute_by_census(history: &History, wrong: impl Fn(Snapshot, usize, &Answer) -> bool) -> Option<String> {
+    let mut censuses = history.answers().filter(|(query, _)| query.request.question == Question::CENSUS);
+    censuses.find_map(|(query, census)| {
+        let (append, _) = history.acks().find(|(it, ack)| wrong(ack.snapshot, it.request.batch, census))?;
+        let rows = census.rows_of(append.request.batch);
+        Some(format!("{} has {rows} rows at {} of {append:?}", describe(query), census.snapshot))
+    })
+}
+
+/// What was acknowledged is there in the end, and is readable while at most four peers are impaired.
+fn durable(history: &History) -> Option<String> {
+    let lost = history.last_census.as_ref().and_then(|census| {
+        let (append, _) = history.acks().find(|(append, _)| census.rows_of(append.request.batch) == 0)?;
+        Some(format!("the last census lacks {append:?}"))
+    });
+    lost.or_else(|| {
+        history.queries.iter().find_map(|query| {
+            let Error::RangeUnavailable(ranges) = query.error()? else { return None };
+            let impaired = history.impaired_during(&query.time);
+            // An impaired peer may reach nobody. Once all is mended, lost disks are the only impairments.
+            let cut_off = impaired.contains(&query.peer);
+            (impaired.len() <= PARITY && !cut_off)
+                .then(|| format!("{} names {ranges:?} with only {impaired:?} impaired", describe(query)))
+        })
+    })
+}
+
+/// Without a last census, nobody knows when the appends in doubt were committed, or whether.
+fn exact(history: &History) -> Option<String> {
+    let mut in_doubt = history
+        .appends
+        .iter()
+        .filter(|append| !append.was_refused() && history.batches[append.request.batch].snapshot.is_none());
+    let unknown =
+        in_doubt.by_ref().map(|append| append.time.start).min().filter(|_| history.last_census.is_none());
+    let mut known = history.answers().filter(|(query, _)| unknown.is_none_or(|from| query.time.end < from));
+    known.find_map(|(query, Answer { snapshot, grid, routes })| {
+        let truth = query.request.question.answer(history.rows_at(*snapshot));
+        let first_beyond = |one: &Grid, other: &Grid| one.iter().find(|line| !other.contains(line)).cloned();
+        (*grid != truth).then(|| {
+            let (got, wanted) = (first_beyond(grid, &truth), first_beyond(&truth, grid));
+            format!("{} by {routes:?} at {snapshot} has {got:?}, not {wanted:?}", describe(query))
+        })
+    })
+}
+
+/// No answer that names no snapshot is below one of these that was given out before it was asked for.
+fn never_below(history: &History, given: &[(u64, Snapshot)]) -> Option<String> {
+    history.answers().filter(|(query, _)| query.request.snapshot.is_none()).find_map(|(query, answer)| {
+        let (when, higher) =
+            given.iter().find(|(when, it)| *when < query.time.start && *it > answer.snapshot)?;
+        Some(format!("{} is at {}, and {higher} was out at {when} ms", describe(query), answer.snapshot))
+    })
+}
+
+fn fresh(history: &History) -> Option<String> {
+    never_below(history, &Vec::from_iter(history.acks().map(|(it, ack)| (it.time.end, ack.snapshot))))
+}
+
+/// Across all clients, as the interface promises.
+fn monotonic(history: &History) -> Option<String> {
+    never_below(
+        history,
+        &Vec::from_iter(history.answers().map(|(it, answer)| (it.time.end, answer.snapshot))),
+    )
+}
+
+/// No census leaves out an append, and a query that fails names some rows that were sent.
+fn never_partial(history: &History) -> Option<String> {
+    let left_out =
+        |snapshot, batch, census: &Answer| snapshot <= census.snapshot && census.rows_of(batch) == 0;
+    refute_by_census(history, left_out).or_else(|| {
+        history.queries.iter().find_map(|query| {
+            let Error::RangeUnavailable(ranges) = query.error()? else { return None };
+            let sound = |range: &peer::LostRange| {
+                let (Some((from, to)), window) = (range.time, &query.request.question.window) else {
+                    return false;
+                };
+                history.batches.iter().flat_map(|batch| &batch.rows).any(|row| (from..=to).contains(&row.ts))
+                    && window.as_ref().is_none_or(|window| from < window.end && window.start <= to)
+                    && usize::from(range.reachable) < layout::DATA
+            };
+            (ranges.is_empty() || !ranges.iter().all(sound))
+                .then(|| format!("{} names {ranges:?}", describe(query)))
+        })
+    })
+}
+
+fn refusals(history: &History) -> Option<String> {
+    let census = history.last_census.as_ref()?;
+    let refused = |&batch: &usize| history.attempts(batch).all(Exchange::was_refused);
+    let batch = (0..history.batches.len()).filter(refused).find(|&batch| census.rows_of(batch) > 0)?;
+    Some(format!("the last census has {:?}", Vec::from_iter(history.attempts(batch))))
+}
+
+fn atomic(history: &History) -> Option<String> {
+    let size = |batch: usize| history.batches[batch].rows.len();
+    let miscounted = history.acks().find(|(append, ack)| ack.rows != size(append.request.batch) as u64);
+    miscounted.map(|(append, _)| format!("{append:?} has the wrong count")).or_else(|| {
+        refute_by_census(history, |snapshot, batch, census| match census.rows_of(batch) {
+            0 => false,
+            rows => rows < size(batch) || census.snapshot < snapshot,
+        })
+    })
+}
+
+fn safe_retries(history: &History) -> Option<String> {
+    let wrong = history.appends.iter().find(|append| {
+        let batch = &history.batches[append.request.batch];
+        let committed_later = |latest| {
+            let sequence =
+                batch.producer.clone().filter(|(_, own)| *own < latest).map(|(name, _)| (name, latest));
+            sequence.is_some() && history.batches.iter().any(|later| later.producer == sequence)
+        };
+        match &append.reply {
+            Some(Ok(ack)) => append.request.superseded || Some(ack.snapshot) != batch.snapshot,
+            Some(Err(Error::StaleSequence { latest })) => !committed_later(*latest),
+            _ => false,
+        }
+    });
+    let twice = |_, batch: usize, census: &Answer| census.rows_of(batch) > history.batches[batch].rows.len();
+    wrong.map(|append| format!("{append:?}")).or_else(|| refute_by_census(history, twice))
+}
+
+/// That an old answer never changes is part of [`exact`].
+fn old_snapshots(history: &History) -> Option<String> {
+    history.queries.iter().find_map(|query| {
+        let asked = query.request.snapshot?;
+        let moved = query.success().is_some_and(|answer| answer.snapshot != asked);
+        (moved || matches!(query.error(), Some(Error::UnknownSnapshot { .. })))
+            .then(|| format!("{} for {asked} got {:?}", describe(query), query.reply))
+    })
+}
+
+/// Faults never make a sound request look like the client's mistake.
+fn errors(history: &History) -> Option<String> {
+    let of_append = history.appends.iter().find(|append| {
+        use Error::*;
+        !matches!(append.error(), None | Some(NoQuorum | Overloaded | TooFewPeers | StaleSequence { .. }))
+    });
+    let of_query = history.queries.iter().find(|query| {
+        use Error::*;
+        !matches!(query.error(), None | Some(NoQuorum | Overloaded | Timeout | RangeUnavailable(_)))
+    });
+    let of_query = of_query.map(|query| format!("{} got {:?}", describe(query), query.error()));
+    of_append.map(|append| format!("{append:?}")).or(of_query)
+}

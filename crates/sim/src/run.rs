@@ -1,0 +1,121 @@
+//! One seed from start to end: found a cluster, load it under faults, let it heal, and read everything back.
+
+use futures::future::{join_all, join3};
+use layout::Snapshot;
+use net::PeerId;
+
+use crate::history::{Answer, Ask, Send};
+use crate::nemesis::Nemesis;
+use crate::table::{DDL, Question};
+use crate::world::{Millis, World};
+
+/// For each thing that must happen while no fault is in force.
+const LIMIT: Millis = 60_000;
+
+impl World {
+    pub async fn play(&self) {
+        let outcome = async {
+            self.found().await?;
+            // A long run outlasts the peers' slower timers, which fold detours and drop unclaimed pieces.
+            let until = self.now() + if self.dice.one_in(12) { 70_000 } else { 16_000 };
+            let switches = [Some("north"), Some("south"), None].map(|name| self.switch(name, until));
+            let analysts = [(); 3].map(|()| self.analyst(until));
+            join3(join_all(switches), join_all(analysts), Nemesis::new(self).rage(until)).await;
+            self.read_back().await
+        };
+        let stuck = outcome.await.err();
+        self.history.borrow_mut().stuck = stuck;
+    }
+
+    async fn eventually<T>(&self, what: &str, attempt: impl AsyncFn() -> Option<T>) -> Result<T, String> {
+        let attempts = async {
+            loop {
+                match attempt().await {
+                    Some(done) => return done,
+                    None => self.sleep(500).await,
+                }
+            }
+        };
+        self.within(LIMIT, attempts).await.ok_or_else(|| format!("waited in vain until {what}"))
+    }
+
+    async fn found(&self) -> Result<(), String> {
+        let start = async |peer| {
+            self.sleep(self.dice.scale(300)).await;
+            self.start(peer);
+        };
+        join_all(self.peers().map(start)).await;
+        for ddl in DDL {
+            self.eventually(ddl, async || self.execute(self.any_peer(), ddl).await.then_some(())).await?;
+        }
+        self.whole().await
+    }
+
+    async fn whole(&self) -> Result<(), String> {
+        let whole = async || {
+            let status = self.status(self.any_peer()).await?;
+            let peers = status.peers.up == self.peers().count() && status.peers.full.is_empty();
+            let stripes = status.stripes.degraded + status.stripes.moving + status.rollups.pending == 0;
+            (peers && stripes && status.catalog.robust).then_some(())
+        };
+        self.eventually("all peers are up, and all stripes whole and rolled up", whole).await
+    }
+
+    async fn answer(
+        &self,
+        peer: PeerId,
+        question: Question,
+        snapshot: Option<Snapshot>,
+    ) -> Result<Answer, String> {
+        let ask = Ask { question, snapshot, routing: Default::default() };
+        let query =
+            self.eventually(&format!("{peer} answers"), async || self.ask(peer, ask.clone()).await).await?;
+        Ok(self.history.borrow().queries[query].success().expect("it was answered").clone())
+    }
+
+    async fn read_back(&self) -> Result<(), String> {
+        tracing::warn!("all faults are mended");
+        self.answer(self.any_peer(), Question::CENSUS, None).await?;
+        self.whole().await?;
+        let append = async || {
+            let batch = self.new_batch(None);
+            self.append(self.any_peer(), Send { batch, superseded: false }).await.then_some(())
+        };
+        self.eventually("an append is acknowledged", append).await?;
+        let shapes = Question::SHAPES.into_iter().cycle();
+        let answers = self
+            .peers()
+            .zip(shapes)
+            .map(|(it, shape)| self.answer(it, Question { shape, window: None }, None));
+        join_all(answers).await.into_iter().try_for_each(|answer| answer.map(drop))?;
+
+        let census = self.answer(self.any_peer(), Question::CENSUS, None).await?;
+        let batches = self.history.borrow().batches.len();
+        for batch in (0..batches).filter(|&batch| census.rows_of(batch) > 0) {
+            if self.history.borrow().batches[batch].snapshot.is_none() {
+                let snapshot = self.first_snapshot_with(batch).await?;
+                self.history.borrow_mut().batches[batch].snapshot = Some(snapshot);
+            }
+        }
+        self.history.borrow_mut().last_census = Some(census);
+        Ok(())
+    }
+
+    /// For a batch that was committed but never acknowledged. The answers on the way are checked like any other.
+    async fn first_snapshot_with(&self, batch: usize) -> Result<Snapshot, String> {
+        loop {
+            let (mut without, mut with) = (0, u64::MAX);
+            for (query, answer) in self.history.borrow().answers() {
+                match answer.rows_of(batch) {
+                    _ if query.request.question != Question::CENSUS => {}
+                    0 => without = without.max(answer.snapshot.0),
+                    _ => with = with.min(answer.snapshot.0),
+                }
+            }
+            if without + 1 >= with {
+                return Ok(Snapshot(with));
+            }
+            self.answer(self.any_peer(), Question::CENSUS, Some(Snapshot(without.midpoint(with)))).await?;
+        }
+    }
+}

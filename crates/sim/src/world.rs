@@ -1,0 +1,201 @@
+//! The cluster and its clock. Peers take turns to run for a step, and between steps the network delivers and
+//! the clients and faults act. All of it happens on one thread, in an order that only the seed decides.
+
+use std::cell::{Cell, RefCell, RefMut};
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll, Waker};
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::{Either, select};
+use futures::stream::{FuturesUnordered, StreamExt};
+use net::PeerId;
+use parking_lot::Mutex;
+use peer::{Config, Peer, Settings};
+
+use crate::dice::Dice;
+use crate::disk::{Disk, Image};
+use crate::history::History;
+use crate::process::Process;
+use crate::wires::{Port, Wires};
+
+pub type Millis = u64;
+
+pub const TOKEN: &str = "simulated";
+/// The step after one in which nothing arrived. It saves time, and delays the next message by this at most.
+const IDLE_STEP: Millis = 4;
+
+pub struct Site {
+    config: Config,
+    pub disk: Disk,
+    pub process: Option<Process>,
+}
+
+pub struct World {
+    pub dice: Dice,
+    pub wires: Arc<Mutex<Wires>>,
+    pub history: RefCell<History>,
+    sites: Vec<RefCell<Site>>,
+    now: Cell<Millis>,
+    sleepers: RefCell<BTreeMap<Millis, Vec<oneshot::Sender<()>>>>,
+}
+
+/// Everything is hurried, so that a few seconds see stripes sealed, peers given up and fragments deleted.
+fn settings(dice: &Dice, peers: u32) -> Settings {
+    let catalog = catalog::Settings {
+        expected_peers: peers,
+        cell_size: 15,
+        groups_per_peer: dice.pick(&[1, 1, 2]),
+        stripe_rows: dice.pick(&[150, 600, 3000]),
+        voter_grace_ms: dice.pick(&[1500, 4000, 10_000]),
+        rewrite_ms: dice.pick(&[3000, 600_000]),
+        ..Default::default()
+    };
+    Settings {
+        catalog,
+        grace_ms: dice.pick(&[3000, 3000, 8000]),
+        stripe_age_ms: dice.pick(&[3000, 10_000]),
+        linger_ms: dice.pick(&[0, 500, 5000]),
+        scrub_ms: 30_000,
+        ..Settings::default()
+    }
+}
+
+impl World {
+    pub fn new(seed: u64) -> World {
+        let dice = Dice::new(seed);
+        // Thirty make two cells, and so queries with relays.
+        let peers = dice.pick(&[14, 14, 14, 15, 15, 16, 16, 17, 18, 18, 18, 30]);
+        let settings = settings(&dice, peers);
+        tracing::info!(peers, ?settings);
+        let site = |id: u32| {
+            let config = Config {
+                id: PeerId(id),
+                listen: id.to_string(),
+                advertise: None,
+                seeds: (0..14).map(|seed| (PeerId(seed), seed.to_string())).collect(),
+                domain: id.to_string(),
+                credentials: None,
+                root_token: peer::fingerprint(TOKEN),
+                settings,
+            };
+            RefCell::new(Site { config, disk: Disk::holding(Image::new(), dice.fork()), process: None })
+        };
+        let (sites, wires) = ((0..peers).map(site).collect(), Arc::new(Mutex::new(Wires::new(dice.fork()))));
+        World { dice, wires, sites, history: <_>::default(), now: Cell::new(0), sleepers: <_>::default() }
+    }
+
+    pub fn now(&self) -> Millis {
+        self.now.get()
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = PeerId> + use<> {
+        (0..self.sites.len() as u32).map(PeerId)
+    }
+
+    pub fn any_peer(&self) -> PeerId {
+        PeerId(self.dice.roll(0..self.sites.len() as u64) as u32)
+    }
+
+    pub fn site(&self, peer: PeerId) -> RefMut<'_, Site> {
+        self.sites[peer.0 as usize].borrow_mut()
+    }
+
+    /// Does nothing if the peer runs.
+    pub fn start(&self, peer: PeerId) {
+        let Site { config, disk, process } = &mut *self.site(peer);
+        self.wires.lock().power_on(peer);
+        process.get_or_insert_with(|| {
+            let port = Port { wires: self.wires.clone(), peer, powered: Arc::new(AtomicBool::new(true)) };
+            Process::start(config.clone(), disk.clone(), port, self.dice.fork(), self.now())
+        });
+    }
+
+    /// The machine stays up, so unsynced writes are kept and connections are closed.
+    pub fn kill(&self, peer: PeerId) {
+        let mut site = self.site(peer);
+        site.disk.defuse();
+        site.process = None;
+        self.wires.lock().unplug(peer, true);
+    }
+
+    pub fn cut_power(&self, peer: PeerId) {
+        let remains = self.site(peer).disk.after_power_loss();
+        self.swap_disk(peer, remains);
+    }
+
+    /// Cuts the power first.
+    pub fn swap_disk(&self, peer: PeerId, image: Image) {
+        self.kill(peer);
+        self.wires.lock().unplug(peer, false);
+        self.site(peer).disk = Disk::holding(image, self.dice.fork());
+    }
+
+    pub async fn sleep(&self, span: Millis) {
+        let (wake, woken) = oneshot::channel();
+        self.sleepers.borrow_mut().entry(self.now() + span).or_default().push(wake);
+        _ = woken.await;
+    }
+
+    pub async fn within<T>(&self, limit: Millis, work: impl Future<Output = T>) -> Option<T> {
+        match select(pin!(work), pin!(self.sleep(limit))).await {
+            Either::Left((done, _)) => Some(done),
+            Either::Right(_) => None,
+        }
+    }
+
+    /// A client's request. `None` if the peer is down, dies, or takes over `patience`; it may then still be
+    /// carried out.
+    pub async fn request<F>(
+        &self,
+        peer: PeerId,
+        patience: Millis,
+        request: impl FnOnce(Peer) -> F,
+    ) -> Option<F::Output>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let mut task = self.site(peer).process.as_ref()?.serve(request)?;
+        let reply = self.within(patience, &mut task).await;
+        // The peer may or may not notice that its client has hung up.
+        if reply.is_none() && self.dice.one_in(2) {
+            task.abort();
+        }
+        reply?.ok()?
+    }
+
+    pub fn run<T>(&self, script: impl Future<Output = T>) -> T {
+        // This polls the script only when something has woken it.
+        let mut script: FuturesUnordered<_> = [script].into_iter().collect();
+        loop {
+            if let Poll::Ready(done) = script.next().poll_unpin(&mut Context::from_waker(Waker::noop())) {
+                return done.expect("the script is there until it ends");
+            }
+            self.step();
+        }
+    }
+
+    fn step(&self) {
+        let from = self.now();
+        let to = from + if self.wires.lock().deliver(from) { 1 } else { IDLE_STEP };
+        for peer in self.peers() {
+            let powered = self.site(peer).process.as_mut().is_none_or(|process| {
+                let _span = tracing::error_span!("peer", %peer).entered();
+                process.step(from, to);
+                process.powered.load(Relaxed)
+            });
+            if !powered {
+                self.cut_power(peer);
+            }
+        }
+        self.now.set(to);
+        crate::log::set_time(to);
+        let mut sleepers = self.sleepers.borrow_mut();
+        while let Some(due) = sleepers.first_entry().filter(|due| *due.key() <= to) {
+            due.remove().into_iter().for_each(|wake| _ = wake.send(()));
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! Runs the simulation as its users do. `tests/plant.py` shows that it can fail.
+
+use std::process::Command;
+
+/// About half a minute's work, whatever the machine.
+const SEEDS_PER_CORE: usize = 25;
+
+/// The line of each seed, in order.
+fn simulate(first: usize, count: usize) -> Vec<String> {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_simulate"));
+    let output = command.args([first.to_string(), format!("--count={count}")]).output().unwrap();
+    let text = String::from_utf8(output.stdout).unwrap();
+    let (mut kept, rest): (Vec<_>, Vec<_>) =
+        text.lines().map(String::from).partition(|it| it.contains(" ok: "));
+    assert!(output.status.success(), "{rest:#?}\nto see one again: simulate SEED --log info,openraft=off");
+    assert_eq!(kept.len(), count);
+    kept.sort();
+    kept
+}
+
+#[test]
+fn every_promise_holds_under_faults() {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let lines = simulate(0, (SEEDS_PER_CORE * cores).clamp(50, 400));
+    for seen in ["acks", "refused", "coded", "two_phase", "rebuilt", "unavailable"] {
+        assert!(lines.iter().any(|line| !line.contains(&format!(" {seen}=0 "))), "no run had any {seen}");
+    }
+}
+
+/// A line ends in a hash of every byte that crossed the network, and of when it arrived.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_seed_replays_byte_for_byte() {
+    assert_eq!(simulate(1000, 12), simulate(1000, 12));
+}

@@ -1,0 +1,175 @@
+#!/usr/bin/env python3
+"""Shows that the simulation catches bugs: tests/plant.py [BUG ...]
+
+It plants all of them in a copy of the source, each behind a switch, and builds that once. Then for each it runs
+seeds until one breaks a promise that the bug should break, and that seed must pass with the switch off.
+"""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+MOST_SEEDS = 1000
+
+# For each bug, the promises that it should break, and its edits: a file, some text in it, and what that becomes.
+# In the new text, `@` is the old text and `ON` is the switch.
+BUGS = {
+    "ack-at-13": (
+        {"durable"},
+        [("peer/src/append/delivery.rs", "attempt.synced.len() == WIDTH", "@ - usize::from(ON)")],
+    ),
+    "skipped-sync": (
+        {"durable"},
+        [("store/src/log.rs", "file.sync()?;", "if !ON { @ }")],
+    ),
+    # A member that lacks a stripe's last appends answers from the version that it has.
+    "mixed-versions": (
+        {"exact"},
+        [
+            (
+                "rebuild/src/lib.rs",
+                ".or_else(extended)",
+                """@.or_else(|error| {
+                    let stripe = view.stripe(name.id).filter(|_| ON).ok_or(error)?;
+                    let entries = stripe.entries(0).ok_or(error)?.take(name.appends as usize);
+                    let versions = entries.filter_map(|entry| stripe.name_at(entry.snapshot));
+                    versions.filter_map(|older| self.store.fragment(&older).ok()).last().ok_or(error)
+                })""",
+            ),
+            ("query/src/coded.rs", "(sums.hour, sums.rows, sums.lanes.len())", "if ON { (sums.hour, 0, 0) } else { @ }"),
+        ],
+    ),
+    # One member answers a raw sum from its sheet of a rollup: the same rows, and another codeword.
+    "rollup-with-raw": (
+        {"exact"},
+        [
+            (
+                "query/src/coded.rs",
+                "let body = match self.share.coded {",
+                """let (mut shift, whole) = (0, self.share.coded == Some(Grain::Whole) && self.share.bounds.time.is_none());
+                if ON && whole && slot == layout::Slot(3) {
+                    let view = node.catalog.view();
+                    for build in view.rollups().flat_map(|rollup| view.chain(group, rollup.id)) {
+                        let rolled: Vec<_> = local.fragments.iter().filter(|it| build.stripes.contains(&it.name().id)).collect();
+                        if let Some(leaf) = node.shelf.get(build.id).filter(|_| rolled.len() == build.stripes.len()) {
+                            let raw = |it: &&Fragment| it.lane(self.lanes[0]).map_or(0, |lane| lane.sum(0..it.lines()));
+                            shift += leaf.sheets[0].last_counter() - rolled.iter().map(raw).sum::<i128>();
+                        }
+                    }
+                }
+                let mut body = match self.share.coded {""",
+            ),
+            (
+                "query/src/coded.rs",
+                "Ok(Vote { group, slot, digest, body })",
+                "body.iter_mut().flat_map(|sums| &mut sums.lanes).take(1).for_each(|sum| *sum += shift); @",
+            ),
+            ("query/src/rollups/shelf.rs", "fn get(&self, build: BuildId)", "pub @"),
+            (
+                "rollup/src/sheet.rs",
+                "pub fn lines(&self)",
+                "pub fn last_counter(&self) -> i128 { self.lanes[self.lanes.len() - LIMBS].sum(0..self.lines()) } @",
+            ),
+        ],
+    ),
+    # The lead that was hedged against answers after all, and is counted too.
+    "hedge-twice": (
+        {"exact"},
+        [
+            (
+                "query/src/pursuit.rs",
+                "let done = place::run_at(node, steps.anchor, leads, ask).await?;",
+                """let (first, hedged) = (leads.first().copied(), std::sync::atomic::AtomicBool::new(false));
+                let watched = |lead, out: &[PeerId]| {
+                    hedged.fetch_or(!out.is_empty(), std::sync::atomic::Ordering::Relaxed);
+                    ask(lead, out)
+                };
+                let mut done = place::run_at(node, steps.anchor, leads, watched).await?;
+                if let Some(first) = first.filter(|_| ON && hedged.into_inner()) && let Ok(late) = ask(first, &[]).await {
+                    done.value = aggregate::Reply::merge(vec![done.value, late.value])?;
+                }""",
+            )
+        ],
+    ),
+    # A voter resumes from whatever its disk holds, as Raft libraries expect.
+    "old-voter-votes": (
+        {"durable", "fresh", "monotonic"},
+        [
+            (
+                "catalog/src/voter/seat.rs",
+                "match self.rejoin().await {",
+                "if ON && let Ok(Some(image)) = self.own_image().await { return Permit { image, barrier: None }; } @",
+            )
+        ],
+    ),
+    # A member that is being replaced deletes its fragment when the move begins.
+    "deleted-early": (
+        {"durable"},
+        [
+            (
+                "peer/src/upkeep/perform.rs",
+                "seat(Some(stripe.group), stripe.sealed)",
+                """if ON && stripe.moving_to.is_some_and(|to| self.slot_in(view, to).is_none()) { Seat::None } else { @ }""",
+            )
+        ],
+    ),
+}
+
+
+def planted_sources():
+    """The new text of every file that a bug touches."""
+    sources = {}
+    for bug, (_, edits) in BUGS.items():
+        switch = f'std::env::var_os("PLANTED").is_some_and(|bug| bug == "{bug}")'
+        for name, old, new in edits:
+            path = Path("crates", name)
+            text = sources.get(path) or (ROOT / path).read_text()
+            assert text.count(old) == 1, f"{bug} needs `{old}` once in {path}: plant it anew in tests/plant.py"
+            sources[path] = text.replace(old, re.sub(r"\bON\b", switch, new).replace("@", old))
+    return sources
+
+
+def build():
+    """The copy shares the real build's dependencies. What it changes gets another version, so nothing mixes."""
+    target = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
+    copy = target / "planted"
+    shutil.rmtree(copy, ignore_errors=True)
+    shutil.copytree(ROOT / "crates", copy / "crates")
+    for name in ["Cargo.toml", "Cargo.lock"]:
+        shutil.copy2(ROOT / name, copy)
+    sources = planted_sources()
+    for path, text in sources.items():
+        (copy / path).write_text(text)
+    for crate in {path.parts[1] for path in sources} | {"sim"}:
+        manifest = copy / "crates" / crate / "Cargo.toml"
+        text = manifest.read_text().replace("\nversion.workspace = true", '\nversion = "0.0.0-planted"')
+        manifest.write_text(text.replace('"simulate"', '"simulate-planted"'))
+    cargo = [os.environ.get("CARGO", "cargo"), "build", "--release", "--workspace", "--bin", "simulate-planted"]
+    subprocess.run([*cargo, "--manifest-path", copy / "Cargo.toml", "--target-dir", target], cwd=ROOT, check=True)
+    return target / "release" / "simulate-planted"
+
+
+def broken_promises(binary, bug, seed):
+    run = subprocess.run([binary, str(seed)], env={"PLANTED": bug}, capture_output=True, text=True)
+    return dict(re.findall(r"broke ([\w-]+): (.*)", run.stdout))
+
+
+def is_caught(binary, bug):
+    with ThreadPoolExecutor(os.cpu_count()) as pool:
+        for seed, broken in enumerate(pool.map(lambda seed: broken_promises(binary, bug, seed), range(MOST_SEEDS))):
+            if (expected := sorted(BUGS[bug][0] & broken.keys())) and not broken_promises(binary, "", seed):
+                print(f"{bug}: seed {seed} breaks {', '.join(broken)}\n    {broken[expected[0]]}", flush=True)
+                pool.shutdown(cancel_futures=True)
+                return True
+    print(f"{bug}: NOT CAUGHT in {MOST_SEEDS} seeds")
+    return False
+
+
+if __name__ == "__main__":
+    binary = build()
+    sys.exit(not all([is_caught(binary, bug) for bug in sys.argv[1:] or BUGS]))
