@@ -65,3 +65,11 @@ so a decimal with no fraction gets at most 37 digits, and 38 means an integer.
 
 A `HAVING` keeps a `LIMIT` from reaching the peers, and is not itself applied page by page. So over more than 64 MiB of
 groups it fails with `too_large`, even if few would pass.
+
+## The long run of the fuzzer
+
+100,000 queries on 500 random tables (seeds 5000 to 5499), on 28 peers, half of them with 1 to 4 peers frozen: 99,997
+agreed with DuckDB. The other 3 were refused as overflows, where the generator had subtracted two arbitrary integers
+without widening them; it does now. That run was made before the last changes to sorting, quantiles above an aggregate
+and `to_char`. On 14 peers the fuzzer also finds queries that get no answer while peers are out: see the end of
+"What is refused" in docs/sql.md.
