@@ -12,6 +12,10 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::{Job, Priority};
 
+const PRIORITIES: usize = 3;
+/// By priority. When the machine is full, the threads that answer pings and appends must still run at once, also
+/// other peers': one that is kept waiting looks frozen, and hedging it costs ten times the work.
+const NICENESS: [i32; PRIORITIES] = [3, 10, 13];
 const LINGER: Duration = Duration::from_secs(10);
 /// However busy the peer is, background work may have one thread for one part in this many of the time.
 /// Otherwise a long query would stop repair, while more peers die.
@@ -26,30 +30,31 @@ pub(crate) struct Pool(Arc<Shared>);
 struct Shared {
     cores: usize,
     state: Mutex<State>,
-    work_arrived: Condvar,
+    work_arrived: [Condvar; PRIORITIES],
 }
 
 /// The arrays are indexed by priority.
 #[derive(Default)]
 struct State {
-    queued: [VecDeque<Job>; 3],
-    running: [usize; 3],
-    threads: usize,
+    queued: [VecDeque<Job>; PRIORITIES],
+    running: [usize; PRIORITIES],
+    threads: [usize; PRIORITIES],
     /// The time up to which background work has had its share.
     share_spent_to: Option<Instant>,
 }
 
 impl State {
-    /// The most pressing priority that has a job and may start it.
-    fn ready(&self, cores: usize) -> Option<usize> {
+    /// Whether this priority has a job, and may start it.
+    fn is_ready(&self, priority: usize, cores: usize) -> bool {
         let [urgent, normal, background] = self.running;
-        let has_core = urgent + normal + background < cores;
+        let has_core =
+            urgent + normal + background < cores && self.queued[Priority::Normal as usize].is_empty();
         // Background work never holds the only core against a query.
         let allowed = [true, urgent + normal < cores && normal + background < cores.max(2), {
             let owed = || self.share_spent_to.is_none_or(|time| time <= Instant::now());
             has_core && background < cores.div_ceil(2) || background == 0 && owed()
         }];
-        (0..3).find(|&priority| allowed[priority] && !self.queued[priority].is_empty())
+        allowed[priority] && !self.queued[priority].is_empty()
     }
 
     /// Work on idle cores is charged too, so the debt is capped.
@@ -61,7 +66,7 @@ impl State {
 
 impl Pool {
     pub(crate) fn new(cores: usize) -> Self {
-        Self(Arc::new(Shared { cores, state: Mutex::default(), work_arrived: Condvar::new() }))
+        Self(Arc::new(Shared { cores, state: Mutex::default(), work_arrived: Default::default() }))
     }
 
     pub(crate) fn cores(&self) -> usize {
@@ -76,46 +81,59 @@ impl Pool {
 }
 
 impl Shared {
+    /// Finds a thread for each priority that has a job which may start.
     fn recruit(self: &Arc<Self>, state: &mut State) {
-        let most_threads = self.cores + 2;
-        if state.ready(self.cores).is_none()
-            || self.work_arrived.notify_one()
-            || state.threads == most_threads
-        {
-            return;
-        }
-        let shared = self.clone();
-        let thread = std::thread::Builder::new().name("compute".into()).stack_size(STACK_BYTES);
-        match thread.spawn(move || shared.work()) {
-            Ok(_) => state.threads += 1,
-            Err(error) => assert!(state.threads > 0, "cannot start any compute thread: {error}"),
-        }
-    }
-
-    fn work(self: Arc<Self>) {
-        let mut state = self.state.lock();
-        loop {
-            if let Some(priority) = self.next(&mut state) {
-                let job = state.queued[priority].pop_front().expect("a ready priority has a job");
-                state.running[priority] += 1;
-                self.recruit(&mut state);
-                let began = Instant::now();
-                MutexGuard::unlocked(&mut state, job);
-                if priority == Priority::Background as usize {
-                    state.charge_background(began);
-                }
-                state.running[priority] -= 1;
-            } else {
-                state.threads -= 1;
-                return;
+        for priority in 0..PRIORITIES {
+            if !state.is_ready(priority, self.cores)
+                || self.work_arrived[priority].notify_one()
+                || state.threads[priority] > state.running[priority]
+                || state.threads[priority] == self.cores.max(2)
+            {
+                continue;
+            }
+            let shared = self.clone();
+            let thread = std::thread::Builder::new().name("compute".into()).stack_size(STACK_BYTES);
+            match thread.spawn(move || shared.work(priority)) {
+                Ok(_) => state.threads[priority] += 1,
+                Err(error) => assert!(state.threads[priority] > 0, "cannot start a compute thread: {error}"),
             }
         }
     }
 
+    fn work(self: Arc<Self>, priority: usize) {
+        yield_to_others(NICENESS[priority]);
+        let mut state = self.state.lock();
+        while let Some(job) = self.next(&mut state, priority) {
+            state.running[priority] += 1;
+            self.recruit(&mut state);
+            let began = Instant::now();
+            MutexGuard::unlocked(&mut state, job);
+            if priority == Priority::Background as usize {
+                state.charge_background(began);
+            }
+            state.running[priority] -= 1;
+            if !state.is_ready(priority, self.cores) {
+                self.recruit(&mut state);
+            }
+        }
+        state.threads[priority] -= 1;
+    }
+
     /// Waits for a job that may start, and gives up after lingering.
-    fn next(&self, state: &mut MutexGuard<'_, State>) -> Option<usize> {
-        while state.ready(self.cores).is_none() && !self.work_arrived.wait_for(state, LINGER).timed_out() {}
-        state.ready(self.cores)
+    fn next(&self, state: &mut MutexGuard<'_, State>, priority: usize) -> Option<Job> {
+        let arrived = &self.work_arrived[priority];
+        while !state.is_ready(priority, self.cores) && !arrived.wait_for(state, LINGER).timed_out() {}
+        state.is_ready(priority, self.cores).then(|| state.queued[priority].pop_front()).flatten()
+    }
+}
+
+/// On Linux niceness is the calling thread's own, and without privileges it can only rise. That is why a
+/// thread keeps to one priority.
+#[expect(unsafe_code, reason = "neither the standard library nor nix wraps this call")]
+fn yield_to_others(niceness: i32) {
+    if cfg!(target_os = "linux") {
+        // SAFETY: it takes an integer and touches no memory. If it fails, the thread is only less polite.
+        unsafe { nix::libc::nice(niceness) };
     }
 }
 
@@ -164,11 +182,14 @@ mod tests {
         let share_spent_to = Some(Instant::now() + Duration::from_secs(3600));
         let mut state = State { running: [0, 1, 0], share_spent_to, ..State::default() };
         state.queued.iter_mut().skip(1).for_each(|queue| queue.push_back(Box::new(|| ())));
-        assert_eq!(state.ready(1), None);
+        let ready = |state: &State| {
+            (0..PRIORITIES).filter(|&priority| state.is_ready(priority, 1)).collect::<Vec<_>>()
+        };
+        assert_eq!(ready(&state), []);
         state.running = [0; 3];
-        assert_eq!(state.ready(1), Some(Priority::Normal as usize));
+        assert_eq!(ready(&state), [Priority::Normal as usize]);
         state.queued[Priority::Normal as usize].clear();
-        assert_eq!(state.ready(1), Some(Priority::Background as usize));
+        assert_eq!(ready(&state), [Priority::Background as usize]);
     }
 
     #[tokio::test]

@@ -8,17 +8,59 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use net::{Health, PeerId};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 use crate::Node;
 use crate::error::Failure;
 
-/// How long a peer that shows signs of life may take before another is asked as well. It is there
-/// for slow disks; frozen peers and slow links are noticed far sooner, by their pings.
-const PATIENCE: Duration = Duration::from_millis(750);
+/// How long a peer that shows signs of life may take, at the least, before another is asked as well. It
+/// is there for slow disks; frozen peers and slow links are noticed far sooner, by their pings.
+const LEAST_PATIENCE: Duration = Duration::from_millis(750);
+/// A call is slow only if it takes this many times as long as calls usually do.
+const SLOW_FACTOR: u32 = 10;
+/// How many calls must succeed to earn one hedge against a live peer, and how many can be saved up.
+const CALLS_FOR_A_HEDGE: u32 = 200;
+const SAVED_HEDGES: u32 = 4;
 
-/// How many hedges against live peers one peer may have under way. Under overload every call is
-/// slow, and doubling them all would make it worse.
-pub(crate) const IMPATIENT_HEDGES: usize = 2;
+/// Tells a slow peer from a slow cluster. Under overload every call is slow, and a hedge, which must
+/// rebuild what the holder has, costs several times the call. So hedges are a small share of the calls.
+pub(crate) struct Impatience(Mutex<Record>);
+
+struct Record {
+    /// A moving average of the calls that succeeded.
+    usual: Duration,
+    credit: u32,
+}
+
+impl Default for Impatience {
+    fn default() -> Self {
+        Self(Mutex::new(Record { usual: Duration::ZERO, credit: CALLS_FOR_A_HEDGE }))
+    }
+}
+
+impl Impatience {
+    fn note(&self, took: Duration) {
+        let mut record = self.0.lock();
+        record.usual = (record.usual * 15 + took) / 16;
+        record.credit = (record.credit + 1).min(CALLS_FOR_A_HEDGE * SAVED_HEDGES);
+    }
+
+    /// Resolves when a call that has just been made should be hedged. Without credit that takes long,
+    /// but it comes: a disk may hang for ever.
+    async fn run_out(&self) {
+        let began = Instant::now();
+        loop {
+            sleep(LEAST_PATIENCE).await;
+            let mut record = self.0.lock();
+            let limit = LEAST_PATIENCE.max(record.usual * SLOW_FACTOR);
+            if began.elapsed() >= limit * if record.credit < CALLS_FOR_A_HEDGE { SLOW_FACTOR } else { 1 } {
+                record.credit = record.credit.saturating_sub(CALLS_FOR_A_HEDGE);
+                return;
+            }
+        }
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Hedge {
@@ -40,15 +82,17 @@ where
 {
     candidates.sort_by_key(|&peer| node.net.health(peer) != Health::Up);
     let mut running = FuturesUnordered::new();
-    let mut permits = Vec::new();
     for (turn, &peer) in candidates.iter().enumerate() {
         let reply = ask(peer, &candidates[..turn]);
-        running.push(async move { (peer, reply.await) });
-        let mut stalled = std::pin::pin!(node.net.stalled(peer));
-        let mut dawdled = std::pin::pin!(async {
-            tokio::time::sleep(PATIENCE * (1 << turn.min(8))).await;
-            node.impatience.acquire().await
+        running.push(async move {
+            let (began, reply) = (Instant::now(), reply.await);
+            if reply.is_ok() {
+                node.impatience.note(began.elapsed());
+            }
+            (peer, reply)
         });
+        let mut stalled = std::pin::pin!(node.net.stalled(peer));
+        let mut dawdled = std::pin::pin!(node.impatience.run_out());
         loop {
             tokio::select! {
                 biased;
@@ -57,7 +101,7 @@ where
                     decided => return decided,
                 },
                 () = &mut stalled => break,
-                permit = &mut dawdled, if hedge == Hedge::IfStalledOrSlow => break permits.push(permit),
+                () = &mut dawdled, if hedge == Hedge::IfStalledOrSlow => break,
             }
         }
     }
@@ -68,4 +112,24 @@ where
         }
     }
     Err(Failure::Unable)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn wait(impatience: &Impatience) -> Duration {
+        let began = Instant::now();
+        impatience.run_out().await;
+        began.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_slow_call_is_hedged_soon_but_many_are_not() {
+        let impatience = Impatience::default();
+        assert_eq!(wait(&impatience).await, LEAST_PATIENCE);
+        assert_eq!(wait(&impatience).await, LEAST_PATIENCE * SLOW_FACTOR);
+        (0..CALLS_FOR_A_HEDGE).for_each(|_| impatience.note(Duration::from_secs(1)));
+        assert!(wait(&impatience).await > Duration::from_secs(9));
+    }
 }

@@ -39,7 +39,6 @@ use net::{Net, PeerId};
 use rebuild::{Reader, Scan};
 use serde::{Deserialize, Serialize};
 use sql::Output;
-use tokio::sync::Semaphore;
 
 use crate::error::Failure;
 pub use crate::error::{LostRange, QueryError};
@@ -76,7 +75,7 @@ struct Node {
     reader: Reader,
     kept: kept::Kept,
     shelf: rollups::Shelf,
-    impatience: Semaphore,
+    impatience: hedge::Impatience,
     rows_scanned: Arc<AtomicU64>,
 }
 
@@ -90,7 +89,7 @@ impl Node {
 
 impl Engine {
     pub fn start(host: Host, net: Net, catalog: Catalog, reader: Reader) -> Engine {
-        let impatience = Semaphore::new(hedge::IMPATIENT_HEDGES);
+        let impatience = hedge::Impatience::default();
         let shelf = rollups::Shelf::new(host.clone());
         let node = Arc::new(Node {
             shelf,
