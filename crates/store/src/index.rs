@@ -47,8 +47,9 @@ impl Index {
         self.generation
     }
 
+    /// Of two copies the first stays: a kill may have left the log's later one written but not synced.
     pub fn stage(&mut self, record: Arc<Record>) {
-        self.staged.insert(record.append, record);
+        self.staged.entry(record.append).or_insert(record);
     }
 
     pub fn extend(&mut self, stripe: StripeId, entries: impl Iterator<Item = Entry>) {

@@ -79,6 +79,34 @@ async fn power_loss_at_any_step_keeps_every_acknowledged_piece() {
 }
 
 #[tokio::test]
+async fn a_kill_while_stragglers_are_carried_over_and_then_a_power_loss_keep_them() {
+    let (sealed, straggler) = (Sample::new(1, 3, &[40_000]), Sample::new(2, 3, &[7, 9]));
+    for steps in 0.. {
+        let disk = MemoryDisk::new();
+        let store = open(&disk).await;
+        straggler.commit(&store).await;
+        sealed.commit(&store).await;
+        store.seal(&sealed.name()).await.unwrap();
+        let restart_and_tidy = async |steps| {
+            let store = open(&disk).await;
+            store.extend(straggler.name().id, &straggler.entries);
+            store.drop_staged(|_, _, _| true);
+            disk.fail_after(steps);
+            let tidied = store.tidy().await;
+            disk.fail_after(i64::MAX);
+            tidied
+        };
+        let finished = restart_and_tidy(steps).await;
+        restart_and_tidy(i64::MAX).await.unwrap();
+        let store = open(&disk.after_power_loss(false)).await;
+        assert_eq!(straggler.read(&store, 2), Ok(()), "after {steps} steps");
+        if finished.is_ok() {
+            break;
+        }
+    }
+}
+
+#[tokio::test]
 async fn any_flipped_bit_or_truncation_is_noticed_and_gives_nothing_wrong() {
     let sample = Sample::new(1, 11, &[12, 30, 21]);
     for seal in [false, true] {
