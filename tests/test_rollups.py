@@ -148,6 +148,15 @@ def test_a_plain_table_gets_rollups_and_gives_up_those_with_too_many_keys(cluste
     assert not [name for name in cluster.status()["rollups"]["names"] if name.startswith("plain")]
 
 
+def test_a_key_of_zero_does_not_answer_for_the_text_of_negative_zero(cluster):
+    cluster.ask(TABLE.format("signed"))
+    cluster.ask("CREATE ROLLUP signed_by_rtt AS SELECT rtt, count(*) FROM signed GROUP BY 1")
+    cluster.deliver("signed", "rtt\n" + "0.0\n-0.0\n" * 1500)
+    eventually(lambda: not cluster.status()["rollups"]["pending"], "the rollup")
+    check(cluster, "SELECT count(*) FROM signed WHERE rtt = 0")
+    assert cluster.rows("SELECT rtt::VARCHAR, count(*) FROM signed GROUP BY 1 ORDER BY 1") == [["-0", 1500], ["0", 1500]]
+
+
 @pytest.mark.parametrize("select, why", [
     ("region, bytes, note, count(*) FROM picky GROUP BY 1, 2, 3", "complete records"),
     ("max(bytes) FROM picky", "add up"),

@@ -54,6 +54,11 @@ impl Rewriter<'_> {
         let Node::Apply(op, operands) = &expression.node else {
             return expression.as_column().is_none().then(|| expression.clone());
         };
+        // A key of 0.0 stands for -0.0 too, and only their texts tell them apart.
+        let is_double = |operand: &Expr| operand.ty == ValueType::Double;
+        if expression.ty == ValueType::Varchar && operands.iter().any(is_double) {
+            return None;
+        }
         let operand = |operand: &Expr| match self.table.schema.time() {
             Some(time)
                 if operand.as_column() == Some(time) && self.is_constant_in_a_bucket(expression, time) =>
