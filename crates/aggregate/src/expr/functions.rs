@@ -2,8 +2,9 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
 use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Int64Type};
+use chrono::{DateTime, Datelike, NaiveDate, NaiveTime};
 use datafusion::common::ScalarValue;
 use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
@@ -47,6 +48,13 @@ pub(super) fn call(
 ) -> Result<ArrayRef> {
     let function = find(name)?;
     check_domain(name, values)?;
+    if let ("date_trunc", ValueType::Timestamp, [unit, _], [_, times]) = (name, ty, operands, values)
+        && let Some(months) = unit.as_text().and_then(months_in)
+        && !times.constant
+        && let Some(times) = times.array.as_primitive_opt()
+    {
+        return floor_to_months(times, months);
+    }
     if ty == ValueType::Varchar {
         check_size(most_bytes(name, values, rows))?;
     }
@@ -78,6 +86,22 @@ pub(super) fn call(
         config_options: OPTIONS.clone(),
     };
     cast::conform(&function.invoke_with_args(call)?.into_array(rows)?, ty)
+}
+
+fn months_in(unit: &str) -> Option<u32> {
+    let units = [("month", 1), ("quarter", 3), ("year", 12)];
+    units.into_iter().find(|(name, _)| name.eq_ignore_ascii_case(unit)).map(|(_, months)| months)
+}
+
+/// DataFusion does this in nanoseconds, and so refuses any year after 2262.
+fn floor_to_months(times: &TimestampMicrosecondArray, months: u32) -> Result<ArrayRef> {
+    let floor = |time| {
+        let time = DateTime::from_timestamp_micros(time)?;
+        let first = NaiveDate::from_ymd_opt(time.year(), time.month0() / months * months + 1, 1)?;
+        Some(first.and_time(NaiveTime::MIN).and_utc().timestamp_micros())
+    };
+    let floors: TimestampMicrosecondArray = times.try_unary(|time| floor(time).ok_or(Error::Overflow))?;
+    Ok(Arc::new(floors))
 }
 
 /// DataFusion answers these with NaN or an infinity, which would spoil a whole sum unnoticed.
