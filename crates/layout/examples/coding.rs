@@ -66,7 +66,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         for batch in batches {
             let encoded = encode(&table, batch)?;
             bytes += postcard::to_stdvec(&encoded.pieces)?.len();
-            lines += encoded.summary.lines as usize;
+            lines += encoded.pieces[0].directory.lines();
         }
         let encoding =
             time(rows * 10, || batches.iter().map(|batch| encode(&table, batch)).for_each(drop)) * 10.0;

@@ -15,6 +15,8 @@ use crate::summary::hull;
 use crate::{ColumnId, Digest, Lane, Part, Snapshot, Summary};
 
 pub const MAX_ZONE_LINES: usize = 512;
+/// This many words of strings weigh as much as a line.
+const WORDS_TO_A_LINE: usize = 8;
 pub const MINUTE: i64 = 60_000_000;
 pub const HOUR: i64 = 60 * MINUTE;
 
@@ -252,9 +254,11 @@ impl Directory {
 
     pub fn summary(&self) -> Summary {
         let within_an_hour = |(lo, hi): (i64, i64)| lo.div_euclid(HOUR) == hi.div_euclid(HOUR);
+        let heap_words: usize =
+            self.heaps.iter().filter_map(|(_, ends)| ends.last()).map(|&end| end as usize).sum();
         Summary {
             rows: self.zones().map(|zone| u64::from(zone.rows)).sum(),
-            lines: self.lines() as u64,
+            weight: self.lines().max(heap_words / WORDS_TO_A_LINE) as u64,
             time: self.zones().map(|zone| zone.time).fold(None, hull),
             untimed: self.zones().any(|zone| zone.time.is_none()),
             hourly: self.zones().all(|zone| zone.time.is_none_or(within_an_hour)),

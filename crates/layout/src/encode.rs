@@ -9,6 +9,9 @@ use crate::piece::ContentHash;
 use crate::zoning::{Zoning, bounds};
 use crate::{ColumnId, Diagonal, Error, Family, Lane, Piece, Slot, Summary, Table, Values, heap};
 
+/// A lane must fit in one message, or it could not be repaired. One string of 64 MiB does.
+const MOST_HEAP_WORDS: usize = 10_000_000;
+
 pub struct Encoded {
     /// By slot.
     pub pieces: [Piece; WIDTH],
@@ -39,7 +42,7 @@ pub fn encode(table: &Table, batch: &RecordBatch) -> Result<Encoded, Error> {
         zoning.directory.add_index(column, zones.into_iter());
     }
 
-    let mut coder = Coder::new(schema.diagonal());
+    let (mut coder, mut heap_words) = (Coder::new(schema.diagonal()), 0);
     for column in schema.ids() {
         let (values, family) = (read(column)?, schema.column(column).family);
         let [low, high, null] = Lane::of(column);
@@ -48,7 +51,8 @@ pub fn encode(table: &Table, batch: &RecordBatch) -> Result<Encoded, Error> {
                 coder.add(low, family, &zoning.deal(|_, row| texts.tags()[row]));
                 if !texts.is_all_tags() {
                     let (words, ends) = heap::deal(texts, &zoning);
-                    if words.len() > DATA * pack::MAX_LEN {
+                    heap_words += words.len() / DATA;
+                    if heap_words > MOST_HEAP_WORDS {
                         return Err(Error::TooLarge);
                     }
                     zoning.directory.add_heap(column, ends);

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub rows: u64,
-    pub lines: u64,
+    /// What a slice costs to scan or to send: its lines, or more if its strings are long.
+    pub weight: u64,
     /// Microseconds, ends included, rounded outward to the minute. `None` if no row has a time.
     pub time: Option<(i64, i64)>,
     /// Whether some rows have no time.
@@ -16,14 +17,14 @@ pub struct Summary {
 
 impl Default for Summary {
     fn default() -> Summary {
-        Summary { rows: 0, lines: 0, time: None, untimed: false, hourly: true }
+        Summary { rows: 0, weight: 0, time: None, untimed: false, hourly: true }
     }
 }
 
 impl Summary {
     pub fn merge(&mut self, other: &Summary) {
         self.rows += other.rows;
-        self.lines += other.lines;
+        self.weight += other.weight;
         self.time = hull(self.time, other.time);
         self.untimed |= other.untimed;
         self.hourly &= other.hourly;

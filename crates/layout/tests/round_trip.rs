@@ -255,7 +255,7 @@ fn hours_stay_apart_unless_that_pads_too_much() {
         |rows, gap| encode(&table, &batch(&table, &plain(rows, gap, |_| "".into()))).unwrap().summary;
     assert!(summary(5, HOUR).hourly && summary(2000, MINUTE).hourly);
     let scattered = summary(1000, HOUR);
-    assert!(!scattered.hourly && scattered.lines <= 125);
+    assert!(!scattered.hourly && scattered.weight <= 125);
     assert_eq!(summary(1, 0).time, Some((0, MINUTE - 1)));
 }
 

@@ -136,7 +136,7 @@ impl<'a> Attempt<'a> {
 
     /// About how many of a stripe's lines are left to the tasks. Zero only if none can be.
     fn lines_left(&self, stripe: &Wanted, cut: Cut) -> u64 {
-        let lines = stripe.summary.lines;
+        let lines = stripe.summary.weight;
         let edges = if cut.ragged { lines / 16 + 1 } else { 0 };
         match &self.linear {
             Some(linear) if linear.grain == Grain::Hour && !stripe.summary.hourly => lines,

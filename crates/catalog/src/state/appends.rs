@@ -10,6 +10,9 @@ use crate::{CellId, Commit, Outcome, Refusal, Stripe};
 
 /// Every peer of a cell keeps an open stripe's entries, so tiny appends close it early.
 const MOST_APPENDS: u32 = 4096;
+/// Repair and stand-ins send a lane whole, so long strings close a stripe early: at 7 MiB of them in a slice.
+/// An append that is heavier by itself is a stripe by itself.
+pub(super) const MOST_WEIGHT: u64 = 1 << 17;
 
 /// A producer's latest committed sequence and its first reply, kept for ever.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -43,6 +46,11 @@ impl State {
             if !self.group(group).is_ok_and(|group| group.open && group.floor <= born) {
                 return Err(Refusal::GroupClosed);
             }
+            if let Some(&filling) = self.filling.get(&(group, table))
+                && self.stripe(filling)?.summary.weight + summary.weight > MOST_WEIGHT
+            {
+                self.close_stripe(filling)?;
+            }
             let cell = CellId::of_group(group);
             let stripe = self.filling.get(&(group, table)).copied().unwrap_or_else(|| {
                 let stripe = StripeId(cell.id(self.next_serial()));
@@ -52,7 +60,10 @@ impl State {
             let entry = Entry { append, snapshot };
             self.change_cell(cell, CellChange::Appended { stripe, table, group, entry, summary });
             let grown = self.stripe(stripe)?;
-            if grown.summary.rows >= self.settings.stripe_rows || grown.appends >= MOST_APPENDS {
+            if grown.summary.rows >= self.settings.stripe_rows
+                || grown.summary.weight >= MOST_WEIGHT
+                || grown.appends >= MOST_APPENDS
+            {
                 self.close_stripe(stripe)?;
             }
         }

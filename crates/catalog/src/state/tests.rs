@@ -64,7 +64,7 @@ impl Script {
     }
 
     fn commit(&self, group: GroupId, rows: u64, sequence: Option<u64>) -> Command {
-        let summary = Summary { rows, lines: rows, time: None, untimed: true, hourly: true };
+        let summary = Summary { rows, weight: rows.div_ceil(10), time: None, untimed: true, hourly: true };
         let (append, born, producer) =
             (AppendId(self.ids), self.state.snapshot, sequence.map(|n| ("p".into(), n)));
         Command::Commit(Commit { table: self.table, group, append, born, summary, producer })
@@ -112,6 +112,19 @@ fn a_fleet_is_dealt_into_even_cells_and_groups_across_machines() {
         }
         assert!(view.peers_of(cell).all(|peer| (1..=3).contains(&load[&peer.id])));
     }
+}
+
+#[test]
+fn long_strings_close_a_stripe_before_its_lanes_outgrow_a_message() {
+    let (mut script, third) = (Script::small(14), appends::MOST_WEIGHT / 3);
+    for weight in [third, third, third, third, 9 * third, 1] {
+        let Command::Commit(mut commit) = script.commit(script.home().id, 1, None) else { panic!() };
+        commit.summary.weight = weight;
+        script.run(Command::Commit(commit));
+    }
+    let stripes: Vec<_> =
+        script.followed.all_stripes().map(|stripe| (stripe.appends, stripe.closed)).collect();
+    assert_eq!(stripes, [(3, true), (1, true), (1, true), (1, false)]);
 }
 
 #[test]

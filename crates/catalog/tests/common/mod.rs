@@ -44,7 +44,7 @@ impl Peer {
         static APPENDS: AtomicU64 = AtomicU64::new(1);
         let view = self.catalog.view();
         let group = view.groups().next().ok_or(CatalogError::Overloaded)?.id;
-        let summary = Summary { rows: 1, lines: 1, time: None, untimed: true, hourly: true };
+        let summary = Summary { rows: 1, weight: 1, time: None, untimed: true, hourly: true };
         let append = AppendId(APPENDS.fetch_add(1, Relaxed));
         let commit = Commit { table, group, append, born: view.snapshot(), summary, producer: None };
         match self.propose(Command::Commit(commit)).await? {

@@ -68,15 +68,17 @@ impl Peer {
     async fn write(&self, table: &Arc<Table>, rows: RecordBatch, producer: Producer) -> Result<Ack, Error> {
         let mut pass = self.0.writer.gate.enter(self.0.net.patience()).await?;
         if rows.num_rows() == 0 {
-            let nothing = Summary { rows: 0, lines: 0, time: None, untimed: false, hourly: true };
-            return self.commit_nowhere(table, nothing, producer).await;
+            return self.commit_nowhere(table, Summary::default(), producer).await;
         }
         let labelled = self.with_labels_for(table, &rows).await;
         let encode = move |rows: &RecordBatch| {
             layout::encode(&labelled, rows).map(|encoded| (encoded.pieces.map(Parcel::from), encoded.summary))
         };
         let encoded = self.work_on(rows, encode).await;
-        let (pieces, summary) = encoded.map_err(|error| Error::BadRows(error.to_string()))?;
+        let (pieces, summary) = encoded.map_err(|error| match error {
+            layout::Error::TooLarge => Error::TooLarge(format!("{error}; send them in several appends")),
+            _ => Error::BadRows(error.to_string()),
+        })?;
 
         let mut delivery = Delivery::new(self, table.id, pieces, choice::lot(&self.0.host, &producer));
         while let Some(Attempt { group, append, born, .. }) = delivery.synced().await {
