@@ -41,7 +41,7 @@ fn table_of(batch: &RecordBatch) -> Table {
 
 fn symbols(table: &Table, encoded: &Encoded, column: ColumnId, position: Position) -> Symbols {
     let slot = table.schema.diagonal().slot(table.schema.column(column).family, position);
-    let lanes = &encoded.pieces[usize::from(slot.0)].lanes;
+    let lanes = encoded.pieces[usize::from(slot.0)].lanes.unpack().expect("it was just encoded");
     let find = |lane| lanes.iter().find(|own| own.0 == lane).map(|own| Packed::compress(&own.1.to_vec()));
     Symbols::new(Lane::of(column).map(|lane| find(lane).unwrap_or_default()))
 }

@@ -1,10 +1,12 @@
 //! Turns an append's rows into 14 pieces. This is the only place where complete records are read.
 
+use std::sync::Arc;
+
 use arrow::array::RecordBatch;
 use code::{DATA, PARITY, Position, WIDTH};
-use pack::Packed;
 
 use crate::lane::{high_limb, low_limb};
+use crate::lanes::LanesWriter;
 use crate::piece::ContentHash;
 use crate::zoning::{Zoning, bounds};
 use crate::{ColumnId, Diagonal, Error, Family, Lane, Piece, Slot, Summary, Table, Values, heap};
@@ -42,7 +44,8 @@ pub fn encode(table: &Table, batch: &RecordBatch) -> Result<Encoded, Error> {
         zoning.directory.add_index(column, zones.into_iter());
     }
 
-    let (mut coder, mut heap_words) = (Coder::new(schema.diagonal()), 0);
+    let usual_bytes = schema.columns().len() * (8 + 4 * zoning.directory.lines());
+    let (mut coder, mut heap_words) = (Coder::new(schema.diagonal(), usual_bytes), 0);
     for column in schema.ids() {
         let (values, family) = (read(column)?, schema.column(column).family);
         let [low, high, null] = Lane::of(column);
@@ -76,14 +79,13 @@ pub fn encode(table: &Table, batch: &RecordBatch) -> Result<Encoded, Error> {
         }
     }
 
-    let directory = zoning.directory;
+    let directory = Arc::new(zoning.directory);
     let zones = directory.digest(0..directory.len());
     let digests = std::array::from_fn(|slot| coder.hashes[slot].finish(Slot(slot as u8), zones));
-    let pieces = std::array::from_fn(|slot| Piece {
-        slot: Slot(slot as u8),
-        directory: directory.clone(),
-        lanes: std::mem::take(&mut coder.lanes[slot]),
-        digests,
+    let mut slots = Slot::all();
+    let pieces = coder.lanes.map(|lanes| {
+        let slot = slots.next().expect("there is a slot for each");
+        Piece { slot, directory: directory.clone(), lanes: lanes.finish(), digests }
     });
     Ok(Encoded { pieces, summary: directory.summary() })
 }
@@ -91,14 +93,15 @@ pub fn encode(table: &Table, batch: &RecordBatch) -> Result<Encoded, Error> {
 /// Gathers each slot's lanes.
 struct Coder {
     diagonal: Diagonal,
-    lanes: [Vec<(Lane, Packed)>; WIDTH],
+    lanes: [LanesWriter; WIDTH],
     hashes: [ContentHash; WIDTH],
     parity: [Vec<i64>; PARITY],
 }
 
 impl Coder {
-    fn new(diagonal: Diagonal) -> Coder {
-        Coder { diagonal, lanes: Default::default(), hashes: Default::default(), parity: Default::default() }
+    fn new(diagonal: Diagonal, usual_bytes: usize) -> Coder {
+        let lanes = std::array::from_fn(|_| LanesWriter::with_capacity(usual_bytes));
+        Coder { diagonal, lanes, hashes: Default::default(), parity: Default::default() }
     }
 
     fn add_words(&mut self, column: ColumnId, family: Family, words: Vec<i64>) {
@@ -119,12 +122,9 @@ impl Coder {
         for (position, symbols) in
             Position::all().zip(data.into_iter().chain(self.parity.iter().map(|p| &p[..])))
         {
-            let packed = Packed::encode(symbols);
-            if !packed.is_zero() {
-                let slot = usize::from(self.diagonal.slot(family, position).0);
-                self.hashes[slot].add(lane, symbols);
-                self.lanes[slot].push((lane, packed));
-            }
+            let slot = usize::from(self.diagonal.slot(family, position).0);
+            self.hashes[slot].add(lane, symbols);
+            self.lanes[slot].add(lane, symbols);
         }
     }
 }

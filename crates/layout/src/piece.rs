@@ -2,18 +2,19 @@
 //!
 //! The digest is of logical symbols, so it outlives sealing and compression (invariant 3).
 
+use std::sync::Arc;
+
 use code::WIDTH;
 use pack::Packed;
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Directory, Error, Lane, Slot};
+use crate::{Digest, Directory, Error, Lane, Lanes, Slot};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
     pub slot: Slot,
-    pub directory: Directory,
-    /// In order. A lane of zeros is left out.
-    pub lanes: Vec<(Lane, Packed)>,
+    pub directory: Arc<Directory>,
+    pub lanes: Lanes,
     /// Of every slot's piece, so that any member can vouch for another's repair.
     pub digests: [Digest; WIDTH],
 }

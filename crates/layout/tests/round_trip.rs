@@ -57,6 +57,7 @@ fn sent<T: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug>(value: &T
 }
 
 fn is_as_written(Piece { slot, directory, lanes, digests }: &Piece) -> bool {
+    let Ok(lanes) = lanes.unpack() else { return false };
     let found = content_digest(*slot, directory, lanes.iter().map(|(lane, symbols)| (*lane, symbols)));
     digests.get(usize::from(slot.0)).is_some_and(|written| found == Ok(Digest::EMPTY.mix(written.0)))
 }
@@ -71,7 +72,7 @@ struct Fragment {
 impl Fragment {
     fn join(&mut self, piece: &Piece, snapshot: Snapshot) {
         let zones = self.directory.append(&piece.directory, snapshot);
-        for (lane, symbols) in &piece.lanes {
+        for (lane, symbols) in &piece.lanes.unpack().unwrap() {
             let joined = self.lanes.entry(*lane).or_default();
             joined.resize(self.directory.span(*lane, zones.clone()).start, 0);
             joined.extend(symbols.to_vec());
@@ -234,7 +235,7 @@ proptest! {
         let mut bytes = postcard::to_stdvec(&piece).unwrap();
         *place.get_mut(&mut bytes) = byte;
         if let Ok(damaged) = postcard::from_bytes::<Piece>(&bytes) && is_as_written(&damaged) {
-            prop_assert_eq!(damaged.lanes, piece.lanes);
+            prop_assert_eq!(damaged.lanes.unpack(), piece.lanes.unpack());
         }
     }
 }

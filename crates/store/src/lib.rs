@@ -132,7 +132,7 @@ impl Store {
     }
 
     /// Joins staged pieces to an open stripe, given all its entries from the first. It stops at a piece that is not
-    /// here. Entries that were given before are skipped.
+    /// here. Entries that were given before are skipped, which the iterator should be quick at.
     pub fn extend(&self, stripe: StripeId, entries: impl IntoIterator<Item = impl Borrow<Entry>>) {
         self.0.index.lock().extend(stripe, entries.into_iter().map(|entry| *entry.borrow()));
     }

@@ -113,14 +113,16 @@ pub struct Joined {
 
 impl Joined {
     fn add(&mut self, piece: &Piece, snapshot: Snapshot) -> Result<(), FragmentError> {
-        if piece.lanes.iter().any(|(lane, symbols)| symbols.len() != piece.directory.lane_len(*lane)) {
-            return Err(FragmentError::Corrupt);
+        let mut lanes = Vec::with_capacity(self.lanes.len());
+        for run in piece.lanes.runs() {
+            let run = run.ok().filter(|(lane, symbols)| symbols.count() == piece.directory.lane_len(*lane));
+            lanes.push(run.ok_or(FragmentError::Corrupt)?);
         }
         let zones = self.directory.append(&piece.directory, snapshot);
-        for (lane, symbols) in &piece.lanes {
+        for (lane, symbols) in &lanes {
             let values = self.lanes.entry(*lane).or_default();
             values.resize(self.directory.span(*lane, zones.clone()).start, 0);
-            symbols.decode(0..symbols.len(), values);
+            symbols.append_to(values);
         }
         self.digests.push(piece.digests);
         Ok(())

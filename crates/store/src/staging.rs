@@ -1,9 +1,10 @@
 //! Group commit: whatever arrives while the disk syncs one batch of pieces makes the next batch.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use layout::Piece;
+use layout::{Piece, WIDTH};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -26,6 +27,27 @@ impl From<Piece> for Parcel {
 }
 
 impl Parcel {
+    /// The pieces of one append. What they have in common is written only once.
+    pub fn all(pieces: [Piece; WIDTH]) -> [Parcel; WIDTH] {
+        fn put(bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
+            postcard::to_extend(value, bytes).expect("writing to memory cannot fail")
+        }
+        let directory = put(Vec::with_capacity(128), &pieces[0].directory);
+        let digests = put(Vec::with_capacity(10 * WIDTH), &pieces[0].digests);
+        pieces.map(|Piece { slot, lanes, .. }| {
+            let mut bytes =
+                put(Vec::with_capacity(8 + directory.len() + lanes.byte_len() + digests.len()), &slot);
+            bytes.extend_from_slice(&directory);
+            let mut bytes = put(bytes, &lanes);
+            bytes.extend_from_slice(&digests);
+            Parcel(bytes.into())
+        })
+    }
+
+    pub fn byte_len(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn open(&self) -> Result<Piece, FragmentError> {
         postcard::from_bytes(&self.0).map_err(|_| FragmentError::Corrupt)
     }
@@ -44,26 +66,47 @@ pub struct Queue {
 impl Store {
     /// Returns once the piece would survive a power loss.
     pub async fn put(&self, staged: Staged<impl Into<Parcel>>) -> Result<(), StoreError> {
-        let Staged { append, table, group, born, piece } = staged;
-        let Parcel(piece) = piece.into();
-        let (slot, directory) = postcard::from_bytes(&piece).map_err(|_| FragmentError::Corrupt)?;
-        let record = Record::new(append, group, born, slot, &directory);
-        let bytes = envelope::wrap_with(&Staged { append, table, group, born, piece: () }, &piece);
-        drop((piece, directory));
+        self.put_all(vec![staged], Duration::ZERO).await
+    }
+
+    /// An idle disk waits for `linger` first, in case more come that can share its sync.
+    pub async fn put_all(
+        &self,
+        pieces: Vec<Staged<impl Into<Parcel>>>,
+        linger: Duration,
+    ) -> Result<(), StoreError> {
+        let mut records = Vec::with_capacity(pieces.len());
+        for Staged { append, table, group, born, piece } in pieces {
+            let Parcel(piece) = piece.into();
+            let (slot, directory) = postcard::from_bytes(&piece).map_err(|_| FragmentError::Corrupt)?;
+            let bytes = envelope::wrap_with(&Staged { append, table, group, born, piece: () }, &piece);
+            records.push((Record::new(append, group, born, slot, &directory), bytes));
+        }
+        if records.is_empty() {
+            return Ok(());
+        }
         let (done, outcome) = oneshot::channel();
         let idle = {
             let mut queue = self.0.queue.lock();
             if queue.bytes > MAX_WAITING_BYTES {
                 return Err(StoreError::Busy);
             }
-            queue.bytes += bytes.len();
-            queue.records.push((record, bytes));
+            queue.bytes += records.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
+            queue.records.extend(records);
             queue.waiters.push(done);
             !std::mem::replace(&mut queue.writing, true)
         };
         if idle {
             let shared = self.0.clone();
-            drop(self.0.host.blocking(move || while shared.write_batch() {}));
+            let write = move || drop(shared.host.clone().blocking(move || while shared.write_batch() {}));
+            match linger.is_zero() {
+                true => write(),
+                // In a task of its own, since this caller may give up while others still wait.
+                false => drop(tokio::spawn(async move {
+                    tokio::time::sleep(linger).await;
+                    write();
+                })),
+            }
         }
         outcome.await.unwrap_or(Err(StoreError::Busy))
     }

@@ -82,7 +82,8 @@ enum Held {
 
 fn held(table: &Table, piece: &Piece, name: &str) -> anyhow::Result<Held> {
     let column: ColumnId = table.schema.find(name).context("the table has this column")?;
-    let lane = |wanted: Lane| match piece.lanes.iter().find(|(lane, _)| *lane == wanted) {
+    let lanes = piece.lanes.unpack()?;
+    let lane = |wanted: Lane| match lanes.iter().find(|(lane, _)| *lane == wanted) {
         Some((_, symbols)) => symbols.clone(),
         None => Packed::zeros(piece.directory.lane_len(wanted)),
     };

@@ -62,11 +62,12 @@ impl Sample {
         let mut expected = Directory::default();
         for (Staged { piece, .. }, entry) in self.staged.iter().zip(&self.entries).take(appends) {
             let zones = expected.append(&piece.directory, entry.snapshot);
+            let lanes = piece.lanes.unpack().unwrap();
             for lane in (0..3).map(ColumnId).flat_map(Lane::of) {
                 let (symbols, mut found) = (fragment.lane(lane)?, Vec::new());
                 assert_eq!(symbols.len(), directory.lane_len(lane));
                 symbols.decode(directory.span(lane, zones.clone()), &mut found);
-                let written = piece.lanes.iter().find(|(other, _)| *other == lane);
+                let written = lanes.iter().find(|(other, _)| *other == lane);
                 assert_eq!(found, written.map_or(vec![0; found.len()], |(_, symbols)| symbols.to_vec()));
             }
         }
