@@ -59,7 +59,7 @@ impl Peer {
         let revoked = access::read_revoked(&host).await;
         let net = Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await?;
         revoked.into_iter().for_each(|peer| net.revoke(peer));
-        append::serve_pieces(&net, store.clone());
+        let writer = append::Writer::start(net.clone(), store.clone());
         let catalog = catalog::Config { domain, seeds, settings: settings.catalog };
         let catalog = Catalog::start(catalog, host.clone(), net.clone()).await?;
         let reader = Reader::start(host.clone(), net.clone(), catalog.clone(), store.clone());
@@ -72,7 +72,7 @@ impl Peer {
             store,
             reader,
             engine,
-            writer: append::Writer::default(),
+            writer,
             statements: Semaphore::new(statement::MAX_RUNNING),
             metrics: metrics::Metrics::default(),
         }));

@@ -11,12 +11,11 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use layout::{AppendId, GroupId, Slot, SlotSet, Snapshot, TableId, WIDTH};
-use net::{Health, PeerId};
+use net::{Health, NetError, PeerId};
 use store::{Parcel, Staged};
 use tokio::time::{Instant, sleep};
 
 use super::choice;
-use super::piece::Put;
 use crate::Peer;
 
 /// An older delivery looks round less often, so that a backlog does not burn the time it waits for.
@@ -210,12 +209,10 @@ impl<'a> Delivery<'a> {
         let (parts, attempt) = (&*self.peer.0, self.attempts.len());
         let append = AppendId(parts.host.random());
         for ((member, slot), piece) in seats(&group.members).zip(self.pieces.clone()) {
-            let put = parts
-                .net
-                .call(member, Put(Staged { append, table: self.table, group: group.id, born, piece }));
-            let watch = parts.net.stalled(member).then(|()| std::future::pending());
+            let staged = Staged { append, table: self.table, group: group.id, born, piece };
+            let receipt = parts.writer.courier.send(member, staged);
             let event = async move {
-                let reply = tokio::select! { biased; reply = put => reply, never = watch => never };
+                let reply = receipt.await.unwrap_or(Err(NetError::Lost(member)));
                 if reply == Ok(false) {
                     parts.writer.laggards.lock().shun(member);
                 }

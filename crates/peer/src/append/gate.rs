@@ -13,8 +13,10 @@ use crate::Error;
 
 /// Waiting, being delivered, or being committed.
 const MAX_ADMITTED: usize = 256;
-/// Deliveries at once while pings are prompt. It is never under two.
+/// Large deliveries at once while pings are prompt. It is never under two.
 const WIDTH: u32 = 32;
+/// So many small ones count as a large one, since they share their messages.
+const SMALL_PER_LARGE: u32 = 4;
 const PROMPT: Duration = Duration::from_millis(20);
 const MAX_WAIT: Duration = Duration::from_secs(3);
 
@@ -31,15 +33,19 @@ pub(super) struct Pass<'a> {
 
 impl Default for Gate {
     fn default() -> Self {
-        Self { admitted: Semaphore::new(MAX_ADMITTED), delivering: Semaphore::new(WIDTH as usize) }
+        Self {
+            admitted: Semaphore::new(MAX_ADMITTED),
+            delivering: Semaphore::new((WIDTH * SMALL_PER_LARGE) as usize),
+        }
     }
 }
 
 impl Gate {
     /// `patience` is [`net::Net::patience`].
-    pub(super) async fn enter(&self, patience: Duration) -> Result<Pass<'_>, Error> {
+    pub(super) async fn enter(&self, patience: Duration, small: bool) -> Result<Pass<'_>, Error> {
         let place = self.admitted.try_acquire().map_err(|_| Error::Overloaded)?;
         let share = (patience.div_duration_f32(PROMPT) as u32).clamp(1, WIDTH / 2);
+        let share = if small { share } else { share * SMALL_PER_LARGE };
         match timeout(MAX_WAIT, self.delivering.acquire_many(share)).await {
             Ok(Ok(turn)) => Ok(Pass { _place: place, turn: Some(turn) }),
             _ => Err(Error::Overloaded),
@@ -57,8 +63,11 @@ mod tests {
     async fn the_gate_narrows_with_slow_pings_and_opens_again_at_once() {
         let gate = Gate::default();
         for (patience, expected) in [(20, 32), (80, 8), (1000, 2), (20, 32)] {
-            let passes = join_all((0..1000).map(|_| gate.enter(Duration::from_millis(patience)))).await;
-            assert_eq!(passes.iter().flatten().count(), expected);
+            for (small, expected) in [(false, expected), (true, expected * 4)] {
+                let passes =
+                    join_all((0..1000).map(|_| gate.enter(Duration::from_millis(patience), small))).await;
+                assert_eq!(passes.iter().flatten().count(), expected);
+            }
         }
     }
 }

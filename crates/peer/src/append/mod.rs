@@ -4,6 +4,7 @@
 //! members have all synced, and another only after the catalog has refused the last for good. So at most one
 //! attempt becomes visible, and after any error but `NoQuorum` none ever will.
 
+mod beat;
 mod choice;
 mod delivery;
 mod gate;
@@ -20,17 +21,17 @@ use arrow::array::RecordBatch;
 use catalog::{Command, Commit, Outcome, Refusal};
 use host::Priority;
 use layout::{AppendId, GroupId, Snapshot, Summary, Table};
+use net::Net;
 use parking_lot::Mutex;
-use store::Parcel;
-use tokio::time::{Instant, timeout};
+use store::{Parcel, Store};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use self::delivery::{Attempt, Delivery};
-pub(crate) use self::piece::serve_pieces;
 use crate::{Error, Peer};
 
-/// A batch this small is worked on in about the time that handing it to another thread would take.
-const INLINE_ROWS: usize = 200;
-const INLINE_BYTES: usize = 256 << 10;
+/// A batch this small costs less to encode than to send, or to hand to another thread.
+const SMALL_ROWS: usize = 500;
+const SMALL_BYTES: usize = 256 << 10;
 /// How long a refusal may be held back to see whether the sequence was committed earlier.
 const RECALL: Duration = Duration::from_millis(500);
 
@@ -42,11 +43,31 @@ pub struct Ack {
 }
 
 /// What a peer's appends share.
-#[derive(Default)]
 pub(crate) struct Writer {
+    beat: Arc<Mutex<beat::Beat>>,
+    courier: piece::Courier,
     gate: gate::Gate,
     labels: labels::Admitter,
     laggards: Mutex<laggards::Laggards>,
+}
+
+impl Writer {
+    /// From now on the peer takes others' pieces.
+    pub(crate) fn start(net: Net, store: Store) -> Writer {
+        let beat = Arc::<Mutex<_>>::default();
+        let courier = piece::Courier::start(net, store, beat.clone());
+        Writer {
+            beat,
+            courier,
+            gate: Default::default(),
+            labels: Default::default(),
+            laggards: Mutex::default(),
+        }
+    }
+}
+
+fn is_small(rows: &RecordBatch) -> bool {
+    rows.num_rows() <= SMALL_ROWS && rows.get_array_memory_size() <= SMALL_BYTES
 }
 
 type Producer = Option<(String, u64)>;
@@ -66,19 +87,24 @@ impl Peer {
     }
 
     async fn write(&self, table: &Arc<Table>, rows: RecordBatch, producer: Producer) -> Result<Ack, Error> {
-        let mut pass = self.0.writer.gate.enter(self.0.net.patience()).await?;
+        let small = is_small(&rows);
+        let mut pass = self.0.writer.gate.enter(self.0.net.patience(), small).await?;
         if rows.num_rows() == 0 {
             return self.commit_nowhere(table, Summary::default(), producer).await;
         }
         let labelled = self.with_labels_for(table, &rows).await;
         let encode = move |rows: &RecordBatch| {
-            layout::encode(&labelled, rows).map(|encoded| (encoded.pieces.map(Parcel::from), encoded.summary))
+            layout::encode(&labelled, rows).map(|encoded| (Parcel::all(encoded.pieces), encoded.summary))
         };
         let encoded = self.work_on(rows, encode).await;
         let (pieces, summary) = encoded.map_err(|error| match error {
             layout::Error::TooLarge => Error::TooLarge(format!("{error}; send them in several appends")),
             _ => Error::BadRows(error.to_string()),
         })?;
+        let beat = self.0.writer.beat.lock().next(self.0.host.wall_clock());
+        if let Some(beat) = beat.filter(|_| small) {
+            sleep_until(beat).await;
+        }
 
         let mut delivery = Delivery::new(self, table.id, pieces, choice::lot(&self.0.host, &producer));
         while let Some(Attempt { group, append, born, .. }) = delivery.synced().await {
@@ -127,7 +153,7 @@ impl Peer {
         rows: RecordBatch,
         work: impl FnOnce(&RecordBatch) -> T + Send + 'static,
     ) -> T {
-        if rows.num_rows() <= INLINE_ROWS && rows.get_array_memory_size() <= INLINE_BYTES {
+        if is_small(&rows) {
             return work(&rows);
         }
         self.0.host.compute(Priority::Normal, move || work(&rows)).await

@@ -1,27 +1,102 @@
-//! A member's part in an append: to sync its piece. It needs no view, so a member that is behind delays nothing.
+//! Pieces on their way to a member, and its part in an append: to sync them.
+//!
+//! The pieces that one turn of the runtime has for a member travel in one message, and fail or succeed together.
+//! A member needs no view, so one that is behind delays nothing.
 
-use net::{Net, Request};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use net::{Net, NetError, PeerId, Request};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use store::{Parcel, Staged, Store};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use super::beat::Beat;
+
+/// A larger piece travels alone, so that small ones overtake it.
+const SHARED_BYTES: usize = 16 << 10;
+/// The pieces of a beat arrive within about this part of it, and a member waits that long to sync them at once.
+const LINGER_DIVISOR: u32 = 10;
+/// Watching a member takes pings, which cost as much as the pieces. Most have been synced by now.
+const UNWATCHED: Duration = Duration::from_millis(40);
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Put(pub Staged<Parcel>);
+pub(super) struct Put(pub Vec<Staged<Parcel>>);
 
 impl Request for Put {
-    /// Whether the piece is synced.
+    /// Whether the pieces are synced.
     type Reply = bool;
-    const NAME: &'static str = "peer.put";
+    const NAME: &'static str = "peer.pieces";
 }
 
-pub(crate) fn serve_pieces(net: &Net, store: Store) {
-    net.serve(move |from, Put(staged)| {
-        let store = store.clone();
-        async move {
-            store
-                .put(staged)
-                .await
-                .inspect_err(|error| tracing::warn!(%from, %error, "cannot store a piece"))
-                .is_ok()
+type Receipt = Result<bool, NetError>;
+type Bundle = (Vec<Staged<Parcel>>, Vec<oneshot::Sender<Receipt>>);
+
+/// Its bundles are bounded by the gate.
+pub(super) struct Courier {
+    net: Net,
+    bundles: Arc<Mutex<BTreeMap<PeerId, Bundle>>>,
+}
+
+impl Courier {
+    pub(super) fn start(net: Net, store: Store, beat: Arc<Mutex<Beat>>) -> Courier {
+        net.serve(move |from, Put(pieces)| {
+            let mut beat = beat.lock();
+            let linger = beat.length() / LINGER_DIVISOR;
+            beat.note(pieces.len());
+            let store = store.clone();
+            async move {
+                let stored = store.put_all(pieces, linger).await;
+                stored.inspect_err(|error| tracing::warn!(%from, %error, "cannot store pieces")).is_ok()
+            }
+        });
+        Courier { net, bundles: Arc::default() }
+    }
+
+    /// The call is cancelled once none of its pieces' receipts is awaited.
+    pub(super) fn send(&self, member: PeerId, piece: Staged<Parcel>) -> oneshot::Receiver<Receipt> {
+        let (done, receipt) = oneshot::channel();
+        if piece.piece.byte_len() > SHARED_BYTES {
+            tokio::spawn(carry(self.net.clone(), member, (vec![piece], vec![done])));
+            return receipt;
         }
-    });
+        let mut bundles = self.bundles.lock();
+        if bundles.is_empty() {
+            let (net, bundles) = (self.net.clone(), self.bundles.clone());
+            tokio::spawn(async move {
+                tokio::task::yield_now().await;
+                for (member, bundle) in std::mem::take(&mut *bundles.lock()) {
+                    tokio::spawn(carry(net.clone(), member, bundle));
+                }
+            });
+        }
+        let (pieces, waiters) = bundles.entry(member).or_default();
+        pieces.push(piece);
+        waiters.push(done);
+        receipt
+    }
+}
+
+async fn carry(net: Net, member: PeerId, (pieces, mut waiters): Bundle) {
+    let unwanted = async {
+        for waiter in &mut waiters {
+            waiter.closed().await;
+        }
+    };
+    // Deliveries look at the member's health, which is kept fresh only while someone watches.
+    let watch = async {
+        sleep(UNWATCHED).await;
+        net.stalled(member).await;
+        std::future::pending().await
+    };
+    let receipt = tokio::select! {
+        biased;
+        receipt = net.call(member, Put(pieces)) => receipt,
+        () = unwanted => return,
+        never = watch => never,
+    };
+    waiters.into_iter().for_each(|waiter| _ = waiter.send(receipt));
 }

@@ -160,8 +160,9 @@ async fn a_hanging_disk_is_passed_by_and_no_retry_gives_anyone_a_second_slot() {
         let (given, me) = (given.clone(), peer.net().me());
         peer.net().on_frame(move |frame| {
             if frame.name == Put::NAME && !frame.is_reply {
-                let Put(staged) = postcard::from_bytes(frame.payload).unwrap();
-                given.lock().entry(me).or_default().insert(staged.piece.open().unwrap().slot);
+                let Put(pieces) = postcard::from_bytes(frame.payload).unwrap();
+                let slots = pieces.iter().map(|staged| staged.piece.open().unwrap().slot);
+                given.lock().entry(me).or_default().extend(slots);
             }
         });
     }
