@@ -171,8 +171,16 @@ pub(crate) struct Proposal {
     pub id: u64,
     /// A snapshot from before the first delivery.
     pub born: Snapshot,
+    /// Whether it has been sent before. Nobody waits for the verdict on an earlier sending.
+    pub again: bool,
     pub command: Command,
 }
 
-/// `None` for a proposal so old that its first delivery, if there was one, has been forgotten.
+impl Proposal {
+    pub fn new(id: u64, born: Snapshot, command: Command) -> Proposal {
+        Proposal { id, born, again: false, command }
+    }
+}
+
+/// `None` if the proposal's first delivery, if there was one, has been forgotten.
 pub(crate) type Verdict = Option<Outcome>;

@@ -121,7 +121,7 @@ impl Catalog {
             Command::Commit(commit) => (commit.append.0, commit.born),
             _ => (self.0.host.random(), self.view_at(Snapshot(1), None).await?.snapshot),
         };
-        let reply = self.0.outbox.send(Proposal { id, born, command })?;
+        let reply = self.0.outbox.send(Proposal::new(id, born, command))?;
         match within(PROPOSAL_LIMIT, reply).await? {
             Ok((snapshot, Some(outcome))) => Ok((snapshot, outcome)),
             _ => Err(CatalogError::NoQuorum),

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::try_join_all;
 use layout::Snapshot;
 use net::{PeerId, Request};
@@ -24,6 +25,8 @@ pub(crate) const MOST_IN_BATCH: usize = 1024;
 const BATCHES_IN_FLIGHT: usize = 3;
 /// A leader or feeder that is alive but cut off from the rest keeps a batch no longer than this.
 const HOLD_LIMIT: Duration = Duration::from_secs(2);
+/// Watching a peer takes pings, and most batches have been answered by now.
+const UNWATCHED: Duration = Duration::from_millis(60);
 
 pub(crate) type Receipt = (Snapshot, Verdict);
 
@@ -94,7 +97,11 @@ impl Request for WhoLeads {
 
 impl Node {
     pub fn start_outbox(self: &Arc<Self>, [own, relayed]: [mpsc::Receiver<Pending>; 2]) {
-        self.serve(|node, _, WhoLeads| async move { node.voter()?.leader() });
+        self.serve(|node, _, WhoLeads| async move {
+            let voter = node.voter()?;
+            voter.doubted.notify_one();
+            voter.leader()
+        });
         self.serve(|node, _, Submit { proposals, relay }| async move {
             let receipts = match relay {
                 true => node.outbox.relayed.send_all(proposals).await?,
@@ -139,6 +146,7 @@ impl Node {
             if let Some(receipts) = receipts.filter(|receipts| receipts.len() == batch.len()) {
                 return batch.into_iter().zip(receipts).for_each(|(it, receipt)| _ = it.reply.send(receipt));
             }
+            batch.iter_mut().for_each(|pending| pending.proposal.again = true);
             let failed = relay;
             relay = failed.and_then(|_| self.relay()).filter(|&next| Some(next) != failed);
         }
@@ -153,7 +161,7 @@ impl Node {
         let (receipts, leader) = tokio::select! {
             biased;
             reply = self.call(relay, Submit { proposals, relay: true }) => reply?,
-            () = self.net.stalled(relay) => return None,
+            () = sleep(UNWATCHED).then(|()| self.net.stalled(relay)) => return None,
         };
         *self.outbox.leader.lock() = leader;
         Some(receipts)
@@ -187,10 +195,11 @@ impl Node {
 
     /// Resolves if `leader` stalls and a voter names another.
     async fn successor_of(&self, leader: PeerId) -> PeerId {
+        sleep(UNWATCHED).await;
         loop {
             self.net.stalled(leader).await;
             match self.who_leads().await {
-                named if named == leader => sleep(2 * RETRY).await,
+                named if named == leader => sleep(RETRY).await,
                 successor => return successor,
             }
         }

@@ -77,7 +77,7 @@ impl State {
         std::mem::take(&mut self.changes)
     }
 
-    fn apply_once(&mut self, Proposal { id, born, command }: Proposal) -> Verdict {
+    fn apply_once(&mut self, Proposal { id, born, again, command }: Proposal) -> Verdict {
         let remembered = matches!(
             command,
             Command::Commit(_)
@@ -86,14 +86,17 @@ impl State {
                 | Command::DropTable { .. }
                 | Command::Access(_)
         );
+        // A producer's own record tells a second delivery, until a later sequence replaces it.
+        let sequenced = matches!(&command, Command::Commit(commit) if commit.producer.is_some());
         if remembered && let Some(verdict) = self.recent.recall(id, born) {
             return verdict;
         }
         let outcome = self.decide(command).unwrap_or_else(Outcome::Refused);
-        if remembered {
+        if remembered && !sequenced {
             self.recent.remember(id, self.snapshot, outcome);
         }
-        Some(outcome)
+        let forgotten = again && matches!(outcome, Outcome::Refused(Refusal::StaleSequence { .. }));
+        (!forgotten).then_some(outcome)
     }
 
     fn decide(&mut self, command: Command) -> Decision {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::Outcome;
 use crate::command::Verdict;
 
-/// A minute of Larchmont's commits, and 6 s at ten times that.
+/// A minute of Larchmont's commits if none named a producer, and 6 s at ten times that.
 pub(super) const CAPACITY: usize = 1 << 17;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

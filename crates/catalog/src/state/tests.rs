@@ -55,7 +55,7 @@ impl Script {
 
     fn proposal(&mut self, command: Command) -> Proposal {
         self.ids += 1;
-        Proposal { id: self.ids, born: self.state.snapshot, command }
+        Proposal::new(self.ids, self.state.snapshot, command)
     }
 
     fn run(&mut self, command: Command) -> Outcome {
@@ -149,6 +149,17 @@ fn a_producer_gets_its_first_reply_again() {
     assert_eq!(script.append(GroupId(999), 1, Some(9)), Outcome::Refused(Refusal::GroupClosed));
     assert!(matches!(script.append(group, 1, Some(9)), Outcome::Committed { rows: 1, .. }));
     assert_eq!(script.rows(), 6);
+}
+
+#[test]
+fn a_commit_sent_again_after_its_producer_has_gone_on_is_not_called_stale() {
+    let mut script = Script::small(28);
+    let group = script.home().id;
+    let commit = script.proposal(script.commit(group, 5, Some(7)));
+    let (first, again) = (script.deliver(commit.clone()), Proposal { again: true, ..commit });
+    assert_eq!(script.deliver(again.clone()), first);
+    script.append(group, 1, Some(8));
+    assert_eq!((script.deliver(again), script.rows()), (None, 6));
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod image;
 mod log;
 #[cfg(test)]
 mod model;
+mod oust;
 mod overrule;
 mod rejoin;
 mod replica;
@@ -28,7 +29,7 @@ use openraft::type_config::alias;
 use openraft::{Instant, SnapshotPolicy};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio_util::sync::CancellationToken;
 
 use self::image::Image;
@@ -54,6 +55,10 @@ const HEARTBEAT_MS: u64 = 200;
 /// openraft waits for a lease and then for a timeout, so an election starts after twice this much silence.
 const ELECTION_MS: std::ops::Range<u64> = 550..850;
 const ENTRIES_IN_FLIGHT: usize = 8;
+/// An entry costs every peer some work whatever it holds. So after one with several times this many proposals,
+/// the next waits as many times longer for its own.
+const CROWD: u64 = 2;
+const MOST_CROWDING: u64 = 4;
 const WRITE_LIMIT: Duration = Duration::from_secs(2);
 
 /// The proposals of one entry, encoded once for the log and all followers.
@@ -77,6 +82,8 @@ pub(crate) struct Voter {
     pub replica: Arc<Replica>,
     /// Proposals that wait for the next entry, if this is the leader.
     pub inbox: Queue,
+    /// Somebody has asked who leads, and so may be waiting for a leader that has stalled.
+    pub doubted: Notify,
     me: PeerId,
     raft: Raft,
     log: Log,
@@ -97,6 +104,7 @@ impl Voter {
         let timeout = ELECTION_MS.start + node.host.random() % (ELECTION_MS.end - ELECTION_MS.start);
         let config = openraft::Config {
             heartbeat_interval: HEARTBEAT_MS,
+            heartbeat_min_interval: Some(HEARTBEAT_MS * 3 / 4),
             election_timeout_min: timeout,
             election_timeout_max: timeout + 1,
             // A voter that wakes from a pause must not depose a leader that the rest are content with.
@@ -117,6 +125,7 @@ impl Voter {
         let voter = Arc::new(Voter {
             replica,
             inbox,
+            doubted: Notify::new(),
             me: node.me(),
             raft,
             log,
@@ -126,6 +135,7 @@ impl Voter {
         });
         voter.spawn(voter.clone().batch(node.clone(), waiting));
         voter.spawn(voter.clone().tend(node.clone()));
+        voter.spawn(voter.clone().oust_stalled_leaders(node.clone()));
         voter.spawn(voter.clone().keep_files_fresh());
         let ending = voter.clone();
         tokio::spawn(async move {
@@ -195,12 +205,13 @@ impl Voter {
             let (voter, node, mut batch) = (self.clone(), node.clone(), Vec::new());
             waiting.recv_many(&mut batch, 2 * MOST_IN_BATCH).await;
             let full = batch.len() == 2 * MOST_IN_BATCH;
+            let crowding = (batch.len() as u64 / CROWD).clamp(1, MOST_CROWDING);
             self.spawn(async move {
                 voter.commit(&node, batch).await;
                 drop(turn);
             });
-            let pace =
-                self.replica.read(|it| it.settings.pace_ms * it.common.cells.len().isqrt().max(1) as u64);
+            let slowing = |cells: usize| crowding.max(cells.isqrt() as u64);
+            let pace = self.replica.read(|it| it.settings.pace_ms * slowing(it.common.cells.len()));
             if !full && pace > 0 {
                 tokio::time::sleep(Duration::from_millis(pace)).await;
             }

@@ -86,7 +86,7 @@ impl Voter {
             return;
         }
         if due {
-            self.write(&[Proposal { id: 0, born: Snapshot(0), command: Command::Arrange }]).await;
+            self.write(&[Proposal::new(0, Snapshot(0), Command::Arrange)]).await;
         } else {
             term.waiting = Some((waiting, first, last));
         }

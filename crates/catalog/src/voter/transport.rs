@@ -46,7 +46,11 @@ pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, Append(it)| async move {
         Some(node.voter()?.raft.append_entries(it).await.ok()?.map_err(Into::into))
     });
-    node.serve(|node, _, Canvass(it)| async move { node.voter()?.raft.pre_vote(it).await.ok() });
+    node.serve(|node, _, Canvass(it)| async move {
+        let voter = node.voter()?;
+        voter.release(&node).await;
+        voter.raft.pre_vote(it).await.ok()
+    });
     node.serve(|node, _, Elect(it)| async move { node.voter()?.raft.vote(it).await.ok() });
     node.serve(
         |node, _, HandOver(it)| async move { node.voter()?.raft.handle_transfer_leader(it).await.ok() },

@@ -1,0 +1,58 @@
+//! An early election, for when proposals wait on a leader that has stopped answering.
+//!
+//! Raft's own timeout has to outlast the gaps between heartbeats, which an idle cluster wants long. But a peer whose
+//! proposal is stuck asks a voter who leads, and that voter can ping the leader itself. If it gets no answer it gives
+//! up the leader's *lease*, the promise not to vote for another, and canvasses. Each voter that it asks does likewise,
+//! on its own evidence. So a leader that a majority can hear is never deposed. Nothing else rests on the lease: reads
+//! do not go through the leader.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use net::PeerId;
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::TransferLeaderRequest;
+use tokio::time::{sleep, timeout};
+
+use super::Voter;
+use crate::node::Node;
+
+/// A voter that is asked for its vote pings the leader for this long.
+const HEARING: Duration = Duration::from_millis(60);
+/// A stall that is shorter than this, or than some patiences, is not worth an election.
+const BORNE: Duration = Duration::from_millis(150);
+const BORNE_PATIENCES: u32 = 4;
+/// Voters stand at random within this, so that usually one is elected before the next stands.
+const SPREAD_MS: u64 = 200;
+
+impl Voter {
+    pub(super) async fn oust_stalled_leaders(self: Arc<Self>, node: Arc<Node>) {
+        loop {
+            self.doubted.notified().await;
+            let Some(leader) = self.stalled_leader(&node).await else { continue };
+            let lot = Duration::from_millis(node.host.random() % SPREAD_MS);
+            sleep(BORNE.max(node.net.patience() * BORNE_PATIENCES) + lot).await;
+            if self.release(&node).await == Some(leader) {
+                let _ = self.raft.trigger().elect(true).await;
+            }
+        }
+    }
+
+    /// Gives up the leader's lease if it has stalled, and then says who it was.
+    pub(super) async fn release(&self, node: &Node) -> Option<PeerId> {
+        let vote = self.raft.server_metrics().borrow_watched().vote;
+        let leader = self.stalled_leader(node).await?;
+        // A transfer to the leader itself makes nobody stand, and does nothing if the vote has changed meanwhile.
+        self.raft
+            .handle_transfer_leader(TransferLeaderRequest::new(vote, leader.0, None))
+            .await
+            .ok()?
+            .ok()?;
+        Some(leader)
+    }
+
+    async fn stalled_leader(&self, node: &Node) -> Option<PeerId> {
+        let leader = self.leader().filter(|&leader| leader != self.me)?;
+        timeout(HEARING, node.net.stalled(leader)).await.ok().map(|()| leader)
+    }
+}
