@@ -35,7 +35,8 @@ class Log:
 
 
 def test_with_four_of_fourteen_frozen_a_sum_is_decoded_from_parity_in_constant_bytes(start_cluster):
-    cluster = start_cluster()
+    # The bytes do grow with the groups that hold rows, and each append draws its group by lot.
+    cluster = start_cluster(flags=["--groups-per-peer", 1])
     log, sent = Log(cluster), []
     for rows in (2_000, 198_000):
         log.append(rows)
@@ -48,7 +49,7 @@ def test_with_four_of_fourteen_frozen_a_sum_is_decoded_from_parity_in_constant_b
             log.check()
             assert "rebuilt" in cluster.ask(BY_APP)["stats"]["routes"]
         cluster.await_whole()
-    assert sent[1] < 2 * sent[0], f"a hundred times the rows took {sent} bytes"
+    assert sent[1] < 1.5 * sent[0], f"a hundred times the rows took {sent} bytes"
 
 
 def test_appends_go_on_by_detour_while_fourteen_peers_are_left(start_cluster):
