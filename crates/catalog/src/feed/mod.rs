@@ -2,7 +2,8 @@
 //!
 //! A peer always has one call waiting at its *upstream*, which answers as soon as it has something newer. So
 //! changes travel at once, a slow follower gets more of them in each reply, and an idle one costs a call
-//! every few seconds. In a large cluster only three *feeders* of each cell follow the voters.
+//! every few seconds. In a large cluster only three *feeders* of each cell follow the voters, and the others
+//! rest between calls: there are far more entries than a peer has use for.
 //!
 //! Only committed changes travel, in order and without gaps, so it does not matter who passes them on.
 //! Whoever needs a snapshot that has not come yet does not wait for its upstream, but pulls from anyone.
@@ -32,6 +33,8 @@ const LONG_POLL: Duration = Duration::from_secs(3);
 /// Up to this many peers all follow the voters, which saves a hop.
 const SMALL_CLUSTER: usize = 64;
 const FEEDERS: usize = 3;
+/// How long a peer that follows a feeder rests after each change.
+const REST: Duration = Duration::from_millis(250);
 /// Some 30 s of a cell's commits at Larchmont's rate.
 const HISTORY: usize = 1024;
 
@@ -152,6 +155,9 @@ impl Node {
                     pause = Backoff::up_to(LONG_POLL);
                     *self.feed.confirmed.lock() = Some(Instant::now());
                     self.feed.absorb(update, &self.net);
+                    if self.feeders().contains(&upstream) {
+                        sleep(REST).await;
+                    }
                 }
                 None => failed.push((upstream, Instant::now())),
             }
