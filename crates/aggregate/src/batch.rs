@@ -7,15 +7,15 @@ use std::borrow::Cow;
 use std::iter::repeat_n;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{ArrayRef, AsArray, StringArray, StringBuilder};
+use arrow::array::{ArrayRef, AsArray, StringArray};
 use arrow::buffer::NullBuffer;
 use layout::{ColumnId, Table, Texts, Values};
 
 use crate::expr::{Frame, Source, holds};
 use crate::group::Namer;
 use crate::probe::Probe;
-use crate::text::{Speller, stored};
-use crate::words::{Words, span};
+use crate::text::Speller;
+use crate::words::{Words, indices, span};
 use crate::{Arithmetic, Error, Expr, Node, Op, Result, ValueType};
 
 /// The selected rows of one stripe's slice.
@@ -158,14 +158,9 @@ impl Program {
         let null = labels.len() as u32 + 1;
         let mut codes: Vec<u32> = texts.tags().iter().map(|&tag| tag as u32).collect();
         if span(texts.tags()).is_some_and(|(lo, hi)| lo < 0 || hi >= null.into()) {
-            let (mut others, mut next) = (StringBuilder::new(), null);
-            for (row, _) in texts.tags().iter().enumerate().filter(|&(_, &tag)| tag as u64 >= null.into()) {
-                stored(texts, row).write(labels, &mut others)?;
-                others.append_value("");
-                next += 1;
-                codes[row] = next;
-            }
-            dictionary = arrow::compute::concat(&[&dictionary, &others.finish()])?;
+            let others = indices(texts.tags(), |tag| tag as u64 >= null.into());
+            (null + 1..).zip(&others).for_each(|(code, &row)| codes[row as usize] = code);
+            dictionary = Arc::new(texts.to_arrow_after(dictionary.as_string(), &others, labels)?);
         }
         if let Some(nulls) = texts.nulls() {
             (!nulls.inner()).set_indices().for_each(|row| codes[row] = null);

@@ -9,6 +9,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustix::buffer::spare_capacity;
+use rustix::io::{pread, retry_on_intr};
+
 /// Names are relative to the peer's directory, with `/` between parts; `""` is the directory itself.
 pub trait Disk: Send + Sync + 'static {
     /// Opens an existing file for reading and writing.
@@ -29,6 +32,11 @@ pub trait Disk: Send + Sync + 'static {
 pub trait File: Send + Sync + 'static {
     /// Fills all of `buffer`, or fails with `UnexpectedEof`.
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    /// Like [`File::read_at`], into a buffer of its own.
+    fn read(&self, len: usize, offset: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; len];
+        self.read_at(&mut bytes, offset).map(|()| bytes)
+    }
     /// Writes all of `bytes`.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn len(&self) -> io::Result<u64>;
@@ -115,6 +123,19 @@ impl File for LocalFile {
         self.0.read_exact_at(buffer, offset)
     }
 
+    /// Does not clear the buffer first.
+    fn read(&self, len: usize, offset: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::with_capacity(len);
+        while bytes.len() < len {
+            let at = offset + bytes.len() as u64;
+            if retry_on_intr(|| pread(&self.0, spare_capacity(&mut bytes), at))? == 0 {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+        }
+        bytes.truncate(len);
+        Ok(bytes)
+    }
+
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.0.write_all_at(bytes, offset)
     }
@@ -150,6 +171,8 @@ mod tests {
         file.read_at(&mut bytes, 2)?;
         assert_eq!(&bytes, b"fragment");
         assert_eq!(file.read_at(&mut bytes, 3).unwrap_err().kind(), ErrorKind::UnexpectedEof);
+        assert_eq!(file.read(4, 6)?, b"ment");
+        assert_eq!(file.read(4, 7).unwrap_err().kind(), ErrorKind::UnexpectedEof);
         Ok(())
     }
 }

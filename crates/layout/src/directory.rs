@@ -2,15 +2,16 @@
 //!
 //! Row `i` of a zone is in slice `i % 10` and line `i / 10`, so only a zone's last line is padded.
 
+mod lookup;
 mod wire;
 
 use std::ops::Range;
-use std::sync::OnceLock;
 
 use code::{DATA, Slice};
-use pack::Selection;
 use serde::{Deserialize, Serialize};
 
+use self::lookup::Lookups;
+pub use self::lookup::Period;
 use crate::summary::hull;
 use crate::{ColumnId, Digest, Lane, Part, Snapshot, Summary};
 
@@ -86,21 +87,8 @@ pub struct Directory {
     index: Vec<(ColumnId, Vec<Span>)>,
     /// Where each zone's heap words end, for the columns that have any, in order of column.
     heaps: Vec<(ColumnId, Vec<u32>)>,
-    filled: Filled,
+    lookups: Lookups,
 }
-
-/// Each slice's lines that are not padding, once someone has asked. A stripe of small appends has
-/// thousands of zones, and nearly every scan begins with this.
-#[derive(Clone, Debug, Default)]
-struct Filled(Box<[OnceLock<Selection>; DATA]>);
-
-impl PartialEq for Filled {
-    fn eq(&self, _: &Filled) -> bool {
-        true
-    }
-}
-
-impl Eq for Filled {}
 
 impl Directory {
     /// How many zones there are.
@@ -123,7 +111,10 @@ impl Directory {
 
     /// How many zones a snapshot sees.
     pub fn zones_at(&self, snapshot: Snapshot) -> usize {
-        self.zones.partition_point(|zone| zone.snapshot <= snapshot)
+        match self.zones.last() {
+            Some(last) if last.snapshot <= snapshot => self.len(),
+            _ => self.zones.partition_point(|zone| zone.snapshot <= snapshot),
+        }
     }
 
     #[inline]
@@ -134,33 +125,6 @@ impl Directory {
     #[inline]
     pub fn zones(&self) -> impl ExactSizeIterator<Item = Zone> + DoubleEndedIterator + Clone + '_ {
         self.zones.iter().map(Record::zone)
-    }
-
-    /// The zones in which `selection` has a line, with their numbers. The cost follows those zones.
-    #[inline]
-    pub fn zones_of<'a>(&'a self, selection: &'a Selection) -> impl Iterator<Item = (usize, Zone)> + 'a {
-        let (mut number, mut from) = (0, 0);
-        std::iter::from_fn(move || {
-            let line = selection.next_from(from)?;
-            let is_before = |zone: &Record| zone.first_line as usize <= line;
-            if self.zones.get(number + 1).is_some_and(is_before) {
-                // No zone is empty, so the line is at most as many zones on as it is lines.
-                let reach = self.zones.len().min(number + line - from + 1);
-                number += self.zones[number + 1..reach].partition_point(is_before);
-            }
-            let zone = self.zones.get(number)?.zone();
-            (number, from) = (number + 1, zone.lines.end);
-            Some((number - 1, Zone { lines: zone.lines.start..from.min(selection.len()), ..zone }))
-        })
-    }
-
-    /// The lines in which `slice` has a row.
-    pub fn filled(&self, slice: Slice) -> &Selection {
-        self.filled.0[usize::from(slice.0)].get_or_init(|| {
-            let mut lines = Selection::none(self.lines());
-            self.zones().for_each(|zone| lines.set_range(zone.lines_of(slice)));
-            lines
-        })
     }
 
     /// The zones of each append, in order.
@@ -217,7 +181,7 @@ impl Directory {
     pub fn append(&mut self, other: &Directory, snapshot: Snapshot) -> Range<usize> {
         let (before, lines) = (self.len(), self.lines());
         assert!(u32::try_from(lines + other.lines()).is_ok(), "a stripe has too many lines");
-        self.filled.0.fill(OnceLock::new());
+        self.lookups.forget();
         if before == 0 {
             self.index = other.index.iter().map(|(column, _)| (*column, Vec::new())).collect();
         }
@@ -248,7 +212,7 @@ impl Directory {
             zones: self.zones[..zones].to_vec(),
             index: self.index.iter().map(|(column, bounds)| (*column, bounds[..zones].to_vec())).collect(),
             heaps: heaps.filter(|(_, ends)| ends.last() > Some(&0)).collect(),
-            filled: Filled::default(),
+            lookups: Lookups::default(),
         }
     }
 
@@ -267,7 +231,7 @@ impl Directory {
 
     /// The memory that it takes.
     pub fn byte_len(&self) -> usize {
-        self.len() * (size_of::<Record>() + self.index.len() * size_of::<Span>() + self.heaps.len() * 4)
+        self.len() * (size_of::<Record>() + self.index.len() * size_of::<Span>() + self.heaps.len() * 4 + 4)
             + self.lines() / 2
     }
 

@@ -4,7 +4,7 @@
 //! padded to the longest slice's. A reader finds a row's bytes from the tags before it in its zone.
 
 use code::DATA;
-use pack::Selection;
+use pack::{Packed, Selection};
 
 use crate::texts::heap_len;
 use crate::zoning::Zoning;
@@ -36,9 +36,12 @@ pub(crate) fn read(
     symbols: &Symbols,
     directory: &Directory,
     selection: &Selection,
+    selected_tags: &[i64],
 ) -> Result<Vec<u8>, Error> {
-    let (mut heap, mut tags, mut words) = (Vec::new(), Vec::new(), Vec::new());
-    let (mut bytes, mut starts) = (Vec::new(), Vec::new());
+    let high = if symbols.high.is_zero() { &Packed::zeros(directory.lane_len(lane)) } else { &symbols.high };
+    let len = selected_tags.iter().fold(0usize, |len, &tag| len.saturating_add(heap_len(tag)));
+    let mut heap = Vec::with_capacity(len.min(high.len() * WORD_BYTES));
+    let (mut tags, mut buffer, mut starts) = (Vec::new(), Vec::new(), Vec::new());
     let mut numbers = directory.zones_of(selection).map(|(number, _)| number).peekable();
     while let Some(first) = numbers.next() {
         let (first_line, mut last) = (directory.zone(first).lines.start, first);
@@ -52,18 +55,10 @@ pub(crate) fn read(
         if span.is_empty() {
             continue;
         }
-        bytes.clear();
-        bytes.resize(span.len() * WORD_BYTES, 0);
-        if !symbols.high.is_zero() {
-            if span.end > symbols.high.len() {
-                return Err(Error::Malformed);
-            }
-            words.clear();
-            symbols.high.decode(span.clone(), &mut words);
-            for (bytes, word) in bytes.as_chunks_mut::<WORD_BYTES>().0.iter_mut().zip(&words) {
-                bytes.copy_from_slice(&word.to_le_bytes()[..WORD_BYTES]);
-            }
+        if span.end > high.len() {
+            return Err(Error::Malformed);
         }
+        let bytes = high.text(span.clone(), &mut buffer);
         tags.clear();
         symbols.low.decode(lines.clone(), &mut tags);
 
@@ -81,15 +76,22 @@ pub(crate) fn read(
                 return Err(Error::Malformed);
             }
         }
+        // Neighbours are copied together.
+        let mut pending = 0..0;
         for (word, (tags, starts)) in tags.chunks(64).zip(starts.chunks(64)).enumerate() {
             let mut wanted = tags.iter().rev().fold(0u64, |bits, &tag| bits << 1 | u64::from(tag < 0));
             wanted &= selection.word_at(first_line + word * 64);
             while wanted != 0 {
                 let line = wanted.trailing_zeros() as usize;
-                heap.extend_from_slice(&bytes[starts[line]..][..heap_len(tags[line])]);
+                if starts[line] != pending.end {
+                    heap.extend_from_slice(&bytes[pending]);
+                    pending = starts[line]..starts[line];
+                }
+                pending.end += heap_len(tags[line]);
                 wanted &= wanted - 1;
             }
         }
+        heap.extend_from_slice(&bytes[pending]);
     }
     Ok(heap)
 }

@@ -51,7 +51,7 @@ impl Values {
         let nulls = read_nulls(&symbols.null, selection)?;
         if table.schema.column(column).ty == Type::Varchar {
             let heap = if directory.has_heap(column) && any_on_heap(&values) {
-                heap::read(Lane { column, part: Part::High }, symbols, directory, selection)?
+                heap::read(Lane { column, part: Part::High }, symbols, directory, selection, &values)?
             } else {
                 Vec::new()
             };
@@ -145,6 +145,11 @@ fn read_nulls(lane: &Packed, selection: &Selection) -> Result<Option<NullBuffer>
         return Ok(None);
     }
     let flags = select(lane, selection)?;
-    let nulls = NullBuffer::new(BooleanBuffer::collect_bool(flags.len(), |row| flags[row] == 0));
+    let word = |flags: &[i64]| {
+        flags.iter().enumerate().fold(0, |word, (bit, &flag)| word | u64::from(flag == 0) << bit)
+    };
+    let (whole, rest) = flags.as_chunks::<64>();
+    let words: Vec<u64> = whole.iter().map(|flags| word(flags)).chain([word(rest)]).collect();
+    let nulls = NullBuffer::new(BooleanBuffer::new(words.into(), 0, flags.len()));
     Ok((nulls.null_count() > 0).then_some(nulls))
 }

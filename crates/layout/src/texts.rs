@@ -13,8 +13,8 @@
 use std::fmt::Write;
 use std::net::{Ipv4Addr, Ipv6Addr};
 
-use arrow::array::{StringArray, StringBuilder};
-use arrow::buffer::NullBuffer;
+use arrow::array::{Array, NullBufferBuilder, StringArray};
+use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
 
 use crate::{Dictionary, Error};
 
@@ -208,20 +208,59 @@ impl Texts {
     }
 
     pub fn to_arrow(&self, labels: &Dictionary) -> Result<StringArray, Error> {
+        let (offsets, bytes) = self.spell(0..self.len(), labels, vec![0], Vec::new())?;
+        StringArray::try_new(offsets, bytes, self.nulls.clone()).map_err(|_| Error::Malformed)
+    }
+
+    /// `known`, and after it the strings of `rows`, which are not NULL.
+    pub fn to_arrow_after(
+        &self,
+        known: &StringArray,
+        rows: &[u32],
+        labels: &Dictionary,
+    ) -> Result<StringArray, Error> {
+        let (offsets, bytes) = (known.offsets().to_vec(), known.values().to_vec());
+        let (offsets, bytes) = self.spell(rows.iter().map(|&row| row as usize), labels, offsets, bytes)?;
+        let mut nulls = NullBufferBuilder::new(known.len() + rows.len());
+        known.iter().for_each(|text| nulls.append(text.is_some()));
+        nulls.append_n_non_nulls(rows.len());
+        StringArray::try_new(offsets, bytes, nulls.finish()).map_err(|_| Error::Malformed)
+    }
+
+    /// Appends `rows` to the parts of an Arrow array, which checks them for UTF-8 all at once.
+    fn spell(
+        &self,
+        rows: impl ExactSizeIterator<Item = usize>,
+        labels: &Dictionary,
+        mut offsets: Vec<i32>,
+        mut bytes: Vec<u8>,
+    ) -> Result<(OffsetBuffer<i32>, Buffer), Error> {
         // Arrow's offsets are 32 bits, and no tag prints longer than a label.
-        if self.heap.len() + self.len() * crate::labels::MAX_LABEL_BYTES > i32::MAX as usize {
+        if bytes.len() + self.heap.len() + rows.len() * crate::labels::MAX_LABEL_BYTES > i32::MAX as usize {
             return Err(Error::TooLarge);
         }
-        let mut strings = StringBuilder::with_capacity(self.len(), self.heap.len() + 8 * self.len());
-        for row in 0..self.len() {
-            if self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
-                strings.append_null();
+        offsets.reserve(rows.len());
+        bytes.reserve(self.heap.len());
+        // Neighbours on the heap are copied together.
+        let (mut pending, mut printed) = (0..0, String::new());
+        for row in rows {
+            let tag = self.tags[row];
+            if tag < IPV6 {
+                let start = self.starts[row] as usize;
+                if start != pending.end {
+                    bytes.extend_from_slice(&self.heap[std::mem::replace(&mut pending, start..start)]);
+                }
+                pending.end += heap_len(tag);
             } else {
-                self.stored(row).write(labels, &mut strings)?;
-                strings.append_value("");
+                printed.clear();
+                self.stored(row).write(labels, &mut printed)?;
+                bytes.extend_from_slice(&self.heap[std::mem::take(&mut pending)]);
+                bytes.extend_from_slice(printed.as_bytes());
             }
+            offsets.push((bytes.len() + pending.len()) as i32);
         }
-        Ok(strings.finish())
+        bytes.extend_from_slice(&self.heap[pending]);
+        Ok((OffsetBuffer::new(offsets.into()), Buffer::from_vec(bytes)))
     }
 }
 

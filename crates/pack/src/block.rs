@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use crate::Malformed;
 use crate::frame::{Frame, Shape};
-use crate::framed::{Framed, MOST_MARKS, Marks, join};
+use crate::framed::{Framed, MOST_MARKS, Marks, Scratch, join};
 use crate::selection::{count_ones, masks, ones};
 use crate::varint::{self, Cursor};
 
@@ -78,7 +78,7 @@ impl<'a> Block<'a> {
         value.wrapping_mul(self.step.into())
     }
 
-    pub fn decode(&self, range: Range<usize>, out: &mut Vec<i64>) {
+    pub fn decode(&self, range: Range<usize>, scratch: &mut Scratch, out: &mut Vec<i64>) {
         if self.in_runs {
             return self.runs(range, |run, value| out.resize(out.len() + run.len(), self.scaled(value)));
         }
@@ -90,9 +90,9 @@ impl<'a> Block<'a> {
         } else if range.len() <= FEW {
             out.extend(range.clone().map(|index| value(self.body.offset(index))));
         } else {
-            self.body.unpacked(range.clone(), |low, high| match high {
-                None => out.extend(low.iter().map(|&low| value(low.into()))),
-                Some(high) => out.extend(low.iter().zip(high).map(|(&low, &high)| value(join(low, high)))),
+            self.body.unpacked(range.clone(), scratch, |low, high| match high {
+                None => out.extend(low[range.clone()].iter().map(|&low| value(low.into()))),
+                Some(high) => out.extend(range.clone().map(|index| value(join(low[index], high[index])))),
             });
         }
         self.marks
@@ -100,16 +100,15 @@ impl<'a> Block<'a> {
     }
 
     /// Appends the values whose bits are set in `words`.
-    pub fn select(&self, words: &[u64], out: &mut Vec<i64>) {
+    pub fn select(&self, words: &[u64], scratch: &mut Scratch, out: &mut Vec<i64>) {
         let count = count_ones(words);
         if count == self.len {
-            return self.decode(0..self.len, out);
+            return self.decode(0..self.len, scratch, out);
         }
-        let (start, ranks) = (out.len(), Ranks::new(words));
+        let (start, ranks, hull) = (out.len(), Ranks::new(words), hull(words));
         if self.in_runs {
-            return self.runs(0..self.len, |run, value| {
-                out.resize(start + ranks.before(run.end), self.scaled(value))
-            });
+            return self
+                .runs(hull, |run, value| out.resize(start + ranks.before(run.end), self.scaled(value)));
         }
         let (base, step) = (self.scaled(self.body.frame.base), u64::from(self.step));
         let value = |offset: u64| base.wrapping_add_unsigned(offset.wrapping_mul(step));
@@ -118,31 +117,33 @@ impl<'a> Block<'a> {
         if self.body.frame.width > 0 && count <= FEW {
             gather(words, out, |index| value(self.body.offset(index)));
         } else if self.body.frame.width > 0 {
-            self.body.unpacked(0..self.len, |low, high| match high {
-                None => gather(words, out, |index| value(low[index].into())),
+            self.body.unpacked(hull.clone(), scratch, |low, high| match high {
+                None => gather(words, out, |index| value(low[index % BLOCK].into())),
                 Some(high) => gather(words, out, |index| value(join(low[index], high[index]))),
             });
         }
-        self.marks.within(0..words.len() * 64, |place, value| {
+        self.marks.within(hull, |place, value| {
             if words[place / 64] >> (place % 64) & 1 == 1 {
                 out[ranks.before(place)] = self.scaled(value);
             }
         });
     }
 
-    pub fn sum(&self, range: Range<usize>) -> i128 {
+    pub fn sum(&self, range: Range<usize>, scratch: &mut Scratch) -> i128 {
         let mut marked = 0i128;
         if self.in_runs {
             self.runs(range, |run, value| marked += i128::from(value) * run.len() as i128);
             return marked.wrapping_mul(self.step.into());
         }
-        let total = |plane: &[u32]| i128::from(plane.iter().map(|&half| u64::from(half)).sum::<u64>());
+        let total = |plane: &[u32; BLOCK]| {
+            i128::from(plane[range.clone()].iter().map(|&half| u64::from(half)).sum::<u64>())
+        };
         let offsets = if self.body.frame.width == 0 {
             0
         } else if range.len() <= FEW {
             range.clone().map(|index| i128::from(self.body.offset(index))).sum()
         } else {
-            self.body.unpacked(range.clone(), |low, high| total(low) + (high.map_or(0, total) << 32))
+            self.body.unpacked(range.clone(), scratch, |low, high| total(low) + (high.map_or(0, total) << 32))
         };
         let base = i128::from(self.body.frame.base);
         self.marks.within(range.clone(), |_, value| marked += i128::from(value) - base);
@@ -150,26 +151,26 @@ impl<'a> Block<'a> {
     }
 
     /// Clears the bits of values outside `lo..=hi`, which are already divided by the step.
-    pub fn retain_between(&self, lo: i64, hi: i64, words: &mut [u64]) {
-        let mut keep = [0; BLOCK_WORDS];
+    pub fn retain_between(&self, lo: i64, hi: i64, scratch: &mut Scratch, words: &mut [u64]) {
+        let (mut keep, hull) = ([0; BLOCK_WORDS], hull(words));
         if self.in_runs {
-            self.runs(0..self.len, |run, value| {
+            self.runs(hull, |run, value| {
                 if (lo..=hi).contains(&value) {
                     masks(run, BLOCK).for_each(|(index, mask)| keep[index] |= mask);
                 }
             });
         } else {
-            keep = self.frame_between(lo, hi, words);
+            keep = self.frame_between(lo, hi, scratch, words);
             // Every exception got the verdict of offset 0, so those that differ from it are flipped.
             let base = (lo..=hi).contains(&self.body.frame.base);
-            self.marks.within(0..self.len, |place, value| {
+            self.marks.within(hull, |place, value| {
                 keep[place / 64] ^= u64::from(((lo <= value) & (value <= hi)) != base) << (place % 64);
             });
         }
         words.iter_mut().zip(keep).for_each(|(word, keep)| *word &= keep);
     }
 
-    fn frame_between(&self, lo: i64, hi: i64, wanted: &[u64]) -> [u64; BLOCK_WORDS] {
+    fn frame_between(&self, lo: i64, hi: i64, scratch: &mut Scratch, wanted: &[u64]) -> [u64; BLOCK_WORDS] {
         let frame = self.body.frame;
         let first = (i128::from(lo) - i128::from(frame.base)).max(0);
         let last = (i128::from(hi) - i128::from(frame.base)).min(frame.max_offset().into());
@@ -188,7 +189,7 @@ impl<'a> Block<'a> {
         }
         // A byte for each value, then eight bytes to eight bits by one multiplication: both loops vectorise.
         let mut flags = [0u8; BLOCK];
-        self.body.unpacked(0..self.len, |low, high| match high {
+        self.body.unpacked(hull(wanted), scratch, |low, high| match high {
             None => flags.iter_mut().zip(low).for_each(|(flag, low)| {
                 *flag = u8::from(low.wrapping_sub(first as u32) <= span as u32);
             }),
@@ -203,6 +204,16 @@ impl<'a> Block<'a> {
         }
         keep
     }
+}
+
+/// From the first set bit to the last.
+#[inline]
+fn hull(words: &[u64]) -> Range<usize> {
+    let is_set = |&word: &u64| word != 0;
+    words.iter().position(is_set).zip(words.iter().rposition(is_set)).map_or(0..0, |(first, last)| {
+        first * 64 + words[first].trailing_zeros() as usize
+            ..last * 64 + 64 - words[last].leading_zeros() as usize
+    })
 }
 
 /// Counts the set bits before any place of a block.

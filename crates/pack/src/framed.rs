@@ -32,6 +32,7 @@ impl<'a> Framed<'a> {
         }
     }
 
+    #[inline(always)]
     pub fn read(cursor: &mut Cursor<'a>, len: usize) -> Result<Self, Malformed> {
         let frame = Frame { base: cursor.signed()?, width: cursor.at_most(64)? as u8 };
         let low = Plane::read(cursor, len, frame.width.min(32))?;
@@ -44,18 +45,31 @@ impl<'a> Framed<'a> {
         join(self.low.get(index), self.high.get(index))
     }
 
-    /// Calls `scan` with the low halves of the offsets in `range`, and the high halves if there are any.
+    /// Calls `scan` with the low halves of the offsets, and the high halves if there are any. Each is at its own
+    /// place, and only those in `range` mean anything.
     #[inline]
-    pub fn unpacked<T>(&self, range: Range<usize>, scan: impl FnOnce(&[u32], Option<&[u32]>) -> T) -> T {
-        let mut low = [0; BLOCK];
-        self.low.unpack(range.clone(), &mut low);
+    pub fn unpacked<T>(
+        &self,
+        range: Range<usize>,
+        scratch: &mut Scratch,
+        scan: impl FnOnce(&[u32; BLOCK], Option<&[u32; BLOCK]>) -> T,
+    ) -> T {
+        let low = scratch.low.get_or_insert_with(|| Box::new([0; BLOCK]));
+        self.low.unpack(range.clone(), low);
         if self.frame.width <= 32 {
-            return scan(&low[range], None);
+            return scan(low, None);
         }
-        let mut high = [0; BLOCK];
-        self.high.unpack(range.clone(), &mut high);
-        scan(&low[range.clone()], Some(&high[range]))
+        let high = scratch.high.get_or_insert_with(|| Box::new([0; BLOCK]));
+        self.high.unpack(range, high);
+        scan(low, Some(high))
     }
+}
+
+/// Room to unpack in, which is cleared at most once for a whole scan.
+#[derive(Default)]
+pub struct Scratch {
+    low: Option<Box<[u32; BLOCK]>>,
+    high: Option<Box<[u32; BLOCK]>>,
 }
 
 #[inline]

@@ -5,8 +5,10 @@
 //! whoever stores or sends it. This crate knows nothing of columns, parity or types.
 
 mod block;
+mod blocks;
 mod frame;
 mod framed;
+mod outline;
 mod packed;
 mod plane;
 mod selection;
@@ -14,6 +16,7 @@ mod selection_codec;
 mod text;
 mod varint;
 
+pub use outline::Outline;
 pub use packed::Packed;
 pub use selection::Selection;
 

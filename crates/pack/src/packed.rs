@@ -10,15 +10,18 @@
 
 use std::fmt;
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::block::{BLOCK, BLOCK_WORDS, Block};
+use crate::blocks::Blocks;
 use crate::frame::{Shape, common_step};
+use crate::framed::Scratch;
+use crate::selection::is_clear;
+use crate::text::{self, Text};
 use crate::varint::{self, Cursor};
-use crate::{MAX_LEN, Malformed, Selection, text};
+use crate::{MAX_LEN, Malformed, Selection};
 
 const ZEROS: u64 = 0;
 const BLOCKS: u64 = 1;
@@ -38,38 +41,8 @@ enum Form {
     Blocks(Blocks),
     Text {
         bytes: Bytes,
-        values: Arc<[i64]>,
+        text: Text,
     },
-}
-
-#[derive(Clone)]
-struct Blocks {
-    bytes: Bytes,
-    step: u32,
-    /// Where the offsets start, and where the first block does.
-    table: u32,
-    first: u32,
-}
-
-impl Blocks {
-    fn read(&self, index: usize, len: usize) -> Result<Block<'_>, Malformed> {
-        let offsets = self.bytes[self.table as usize..self.first as usize].as_chunks().0;
-        let offset = index.checked_sub(1).map_or(self.first, |entry| u32::from_le_bytes(offsets[entry]));
-        let mut cursor = Cursor(self.bytes.get(offset as usize..).ok_or(Malformed)?);
-        Block::read(&mut cursor, (len - index * BLOCK).min(BLOCK), self.step)
-    }
-
-    fn block(&self, index: usize, len: usize) -> Block<'_> {
-        self.read(index, len).expect("every block was read when the vector was made")
-    }
-
-    /// The blocks that `range` touches, each with its part of the range.
-    fn over(&self, range: Range<usize>, len: usize) -> impl Iterator<Item = (Block<'_>, Range<usize>)> {
-        (range.start / BLOCK..range.end.div_ceil(BLOCK)).map(move |index| {
-            let start = index * BLOCK;
-            (self.block(index, len), range.start.saturating_sub(start)..(range.end - start).min(BLOCK))
-        })
-    }
 }
 
 fn header(len: usize, format: u64) -> Vec<u8> {
@@ -95,11 +68,12 @@ impl Packed {
         // Text is slower to read, so it is tried only on wide values, and has to win by a margin.
         if framed.byte_len() > values.len()
             && values.iter().any(|value| value >> 40 > 0)
-            && let Some(deflated) = text::deflate(values)
+            && let Some(text) = Text::of(values)
+            && let deflated = text.deflate()
             && deflated.len() * 4 < framed.byte_len() * 3
         {
             let bytes = [header(values.len(), TEXT), deflated].concat().into();
-            return Packed { len: values.len(), form: Form::Text { bytes, values: values.into() } };
+            return Packed { len: values.len(), form: Form::Text { bytes, text } };
         }
         framed
     }
@@ -129,10 +103,16 @@ impl Packed {
             Block::write(block, choose(block), &mut out);
         }
         let bytes = out.into_boxed_slice().into();
-        Packed {
-            form: Form::Blocks(Blocks { bytes, step, table: table as u32, first: first as u32 }),
-            ..zeros
-        }
+        let (table, first) = (table as u32, first as u32);
+        Packed::of_blocks(values.len(), Blocks { bytes, step, table, first, is_excerpt: false })
+    }
+
+    pub(crate) fn of_blocks(len: usize, blocks: Blocks) -> Packed {
+        Packed { len, form: Form::Blocks(blocks) }
+    }
+
+    pub(crate) fn blocks(&self) -> Option<&Blocks> {
+        if let Form::Blocks(blocks) = &self.form { Some(blocks) } else { None }
     }
 
     /// Checks the structure of what [`Packed::to_bytes`] gave, without copying it.
@@ -146,11 +126,11 @@ impl Packed {
                 let step = cursor.at_most(u32::MAX as usize)?.max(1) as u32;
                 let table = (bytes.len() - cursor.0.len()) as u32;
                 let first = table + cursor.take(4 * (len.div_ceil(BLOCK) - 1))?.len() as u32;
-                let blocks = Blocks { bytes, step, table, first };
-                (0..len.div_ceil(BLOCK)).try_for_each(|index| blocks.read(index, len).map(drop))?;
+                let blocks = Blocks { bytes, step, table, first, is_excerpt: false };
+                blocks.check(0..len.div_ceil(BLOCK), len)?;
                 Form::Blocks(blocks)
             }
-            TEXT => Form::Text { values: text::inflate(cursor.0, len)?, bytes },
+            TEXT => Form::Text { text: Text::inflate(cursor.0, len)?, bytes },
             _ => return Err(Malformed),
         };
         Ok(Packed { len, form })
@@ -161,6 +141,11 @@ impl Packed {
     }
 
     fn stored(&self) -> Option<&Bytes> {
+        assert!(self.blocks().is_none_or(|blocks| !blocks.is_excerpt), "an excerpt is only for scanning");
+        self.bytes()
+    }
+
+    fn bytes(&self) -> Option<&Bytes> {
         match &self.form {
             Form::Zeros => None,
             Form::Blocks(Blocks { bytes, .. }) | Form::Text { bytes, .. } => Some(bytes),
@@ -177,7 +162,7 @@ impl Packed {
 
     /// The packed size. Zeros take no room.
     pub fn byte_len(&self) -> usize {
-        self.stored().map_or(0, Bytes::len)
+        self.bytes().map_or(0, Bytes::len)
     }
 
     /// Whether every value is zero.
@@ -200,10 +185,23 @@ impl Packed {
         match &self.form {
             Form::Zeros => out.resize(out.len() + range.len(), 0),
             Form::Blocks(blocks) => {
-                blocks.over(range, self.len).for_each(|(block, part)| block.decode(part, out))
+                let scratch = &mut Scratch::default();
+                blocks.over(range, self.len).for_each(|(block, part)| block.decode(part, scratch, out))
             }
-            Form::Text { values, .. } => out.extend_from_slice(&values[range]),
+            Form::Text { text, .. } => out.extend(range.map(|index| text.word(index))),
         }
+    }
+
+    /// The low seven bytes of each value in `range`. Text is lent as it is, and the rest is put in `buffer`.
+    pub fn text<'a>(&'a self, range: Range<usize>, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+        self.check(&range);
+        if let Form::Text { text, .. } = &self.form {
+            return text.bytes(range);
+        }
+        let mut words = Vec::new();
+        self.decode(range, &mut words);
+        text::spell(&words, buffer);
+        buffer
     }
 
     pub fn to_vec(&self) -> Vec<i64> {
@@ -220,13 +218,14 @@ impl Packed {
         match &self.form {
             Form::Zeros => out.resize(out.len() + count, 0),
             Form::Blocks(blocks) => {
+                let scratch = &mut Scratch::default();
                 for (index, words) in selection.words().chunks(BLOCK_WORDS).enumerate() {
-                    if words.iter().any(|&word| word != 0) {
-                        blocks.block(index, self.len).select(words, out);
+                    if !is_clear(words) {
+                        blocks.block(index, self.len).select(words, scratch, out);
                     }
                 }
             }
-            Form::Text { values, .. } => out.extend(selection.ones().map(|line| values[line])),
+            Form::Text { text, .. } => out.extend(selection.ones().map(|line| text.word(line))),
         }
     }
 
@@ -235,9 +234,11 @@ impl Packed {
         match &self.form {
             Form::Zeros => 0,
             Form::Blocks(blocks) => {
-                blocks.over(range, self.len).fold(0, |sum, (block, part)| sum.wrapping_add(block.sum(part)))
+                let scratch = &mut Scratch::default();
+                let sums = blocks.over(range, self.len).map(|(block, part)| block.sum(part, scratch));
+                sums.fold(0, i128::wrapping_add)
             }
-            Form::Text { values, .. } => values[range].iter().copied().map(i128::from).sum(),
+            Form::Text { text, .. } => range.map(|index| i128::from(text.word(index))).sum(),
         }
     }
 
@@ -251,16 +252,17 @@ impl Packed {
                 let step = i64::from(blocks.step);
                 let (lo, hi) =
                     (lo.div_euclid(step) + i64::from(lo.rem_euclid(step) > 0), hi.div_euclid(step));
+                let scratch = &mut Scratch::default();
                 for (index, words) in selection.words_mut().chunks_mut(BLOCK_WORDS).enumerate() {
-                    if words.iter().any(|&word| word != 0) {
-                        blocks.block(index, self.len).retain_between(lo, hi, words);
+                    if !is_clear(words) {
+                        blocks.block(index, self.len).retain_between(lo, hi, scratch, words);
                     }
                 }
             }
-            Form::Text { values, .. } => {
-                for (word, values) in selection.words_mut().iter_mut().zip(values.chunks(64)) {
-                    *word &=
-                        values.iter().rev().fold(0, |keep, v| keep << 1 | u64::from((lo..=hi).contains(v)));
+            Form::Text { text, .. } => {
+                for (first, word) in (0..).step_by(64).zip(selection.words_mut()) {
+                    let values = (first..self.len.min(first + 64)).map(|index| text.word(index));
+                    *word &= values.rev().fold(0, |keep, v| keep << 1 | u64::from((lo..=hi).contains(&v)));
                 }
             }
         }

@@ -47,6 +47,7 @@ impl<'a> Plane<'a> {
         out.extend_from_slice(&pending.to_le_bytes()[..bits.div_ceil(8)]);
     }
 
+    #[inline]
     pub fn read(cursor: &mut Cursor<'a>, len: usize, width: u8) -> Result<Self, Malformed> {
         let plane = Plane { bytes: cursor.0, len, width: width.into() };
         cursor.take((len * plane.width).div_ceil(8))?;

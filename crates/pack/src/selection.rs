@@ -13,7 +13,8 @@ pub struct Selection {
 
 impl Selection {
     pub fn none(len: usize) -> Selection {
-        Selection::from_words(Vec::new(), len)
+        assert!(len <= MAX_LEN, "a selection of {len} lines is too long");
+        Selection { words: vec![0; len.div_ceil(64)], len }
     }
 
     pub fn all(len: usize) -> Selection {
@@ -51,7 +52,7 @@ impl Selection {
 
     /// Whether no line is selected.
     pub fn is_empty(&self) -> bool {
-        self.words.iter().all(|&word| word == 0)
+        self.words.chunks(32).all(is_clear)
     }
 
     pub fn is_full(&self) -> bool {
@@ -72,6 +73,11 @@ impl Selection {
     #[inline]
     pub fn set_range(&mut self, lines: Range<usize>) {
         masks(lines, self.len).for_each(|(index, mask)| self.words[index] |= mask);
+    }
+
+    #[inline]
+    pub fn clear_range(&mut self, lines: Range<usize>) {
+        masks(lines, self.len).for_each(|(index, mask)| self.words[index] &= !mask);
     }
 
     #[inline]
@@ -158,6 +164,13 @@ pub(crate) fn masks(lines: Range<usize>, len: usize) -> impl Iterator<Item = (us
     })
 }
 
+/// With no early exit, so that it vectorises.
+#[inline]
+pub(crate) fn is_clear(words: &[u64]) -> bool {
+    words.iter().fold(0, |any, word| any | word) == 0
+}
+
+#[inline]
 pub(crate) fn count_ones(words: &[u64]) -> usize {
     words.iter().map(|word| word.count_ones() as usize).sum()
 }

@@ -2,7 +2,7 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use shardcount_pack::{Packed, Selection};
+use shardcount_pack::{Outline, Packed, Selection};
 
 fn vectors() -> impl Strategy<Value = Vec<i64>> {
     let len = prop_oneof![0..20usize, 250..260usize, 1020..1030usize, 0..3500usize];
@@ -45,6 +45,22 @@ fn resent<T: serde::Serialize + serde::de::DeserializeOwned>(value: &T) -> T {
     postcard::from_bytes(&postcard::to_stdvec(value).unwrap()).unwrap()
 }
 
+fn excerpt(packed: &Packed, lines: &Selection) -> Option<Packed> {
+    let (outline, bytes) = (Outline::of(packed)?, packed.to_bytes());
+    let read = |run, room: &mut [u8]| {
+        room.copy_from_slice(&bytes[outline.bytes(run)]);
+        Ok(())
+    };
+    Some(outline.excerpt(&outline.runs(lines), read).unwrap())
+}
+
+#[test]
+#[should_panic = "an excerpt leaves it out"]
+fn an_excerpt_makes_up_no_values() {
+    let packed = Packed::encode(&(0..3000).collect::<Vec<_>>());
+    excerpt(&packed, &Selection::all(1)).unwrap().sum(2000..2001);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 
@@ -62,7 +78,10 @@ proptest! {
                 prop_assert_eq!(&out[1..], &values[range.clone()]);
                 prop_assert_eq!(packed.sum(range.clone()), values[range].iter().map(|&v| i128::from(v)).sum::<i128>());
             }
-            let mut out = vec![7];
+            let (mut out, mut buffer) = (vec![7], vec![7; 9]);
+            let spelled = values[a..].iter().flat_map(|value| value.to_le_bytes().into_iter().take(7));
+            prop_assert!(packed.text(a..values.len(), &mut buffer).iter().copied().eq(spelled));
+            let packed = excerpt(&packed, &selection(flags)).filter(|_| b % 2 == 0).unwrap_or(packed);
             packed.select(&selection(flags), &mut out);
             prop_assert!(out[1..].iter().eq(values.iter().zip(flags).filter(|pair| *pair.1).map(|pair| pair.0)));
             for (lo, hi) in [(lo, hi), (lo, lo), (i64::MIN, hi), (lo, i64::MAX)] {
@@ -86,6 +105,8 @@ proptest! {
         let mut widened = mine.clone();
         widened.set_range(range.clone());
         prop_assert!(widened.ones().eq((0..len).filter(|line| flags[*line] || range.contains(line))));
+        widened.clear_range(range.clone());
+        prop_assert!(widened.ones().eq((0..len).filter(|line| flags[*line] && !range.contains(line))));
         let kept: Vec<_> = mine.ones().zip(&keep).filter(|pair| *pair.1).map(|pair| pair.0).collect();
         mine.narrow(selection(&keep[..mine.count()]).words());
         prop_assert!(mine.ones().eq(kept));

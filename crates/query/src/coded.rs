@@ -15,6 +15,7 @@ use aggregate::{Batch, Grouper, Input, Job, Kind, Partial, Predicate, States};
 use host::Priority;
 use layout::{ColumnId, Lane, Part, Schema, Table, Type, join_sums};
 use net::{PeerId, Request};
+use pack::Selection;
 use serde::{Deserialize, Serialize};
 use store::Fragment;
 
@@ -117,10 +118,9 @@ impl Sum {
             let lacking = |_| Failure::Missing(vec![self.share.scan.stripes[stripe].id]);
             let directory = fragment.directory().map_err(lacking)?;
             runs.clear();
-            for (zone, reach) in self.share.zones(stripe, &directory, fragment.zones()) {
+            for zone in self.share.zones(stripe, &directory, fragment.zones(), &[Reach::Coded]) {
                 let hour = zone.time.filter(|_| grain == Grain::Hour).map(|(lo, _)| hour_of(lo));
                 match runs.last_mut() {
-                    _ if reach != Reach::Coded => {}
                     Some((last, lines, rows)) if *last == hour && lines.end == zone.lines.start => {
                         lines.end = zone.lines.end;
                         *rows += u64::from(zone.rows);
@@ -131,8 +131,9 @@ impl Sum {
             if runs.is_empty() {
                 continue;
             }
-            let lanes = self.lanes.iter().map(|&lane| fragment.lane(lane)).collect::<Result<Vec<_>, _>>();
-            let lanes = lanes.map_err(lacking)?;
+            let mut summed = Selection::none(fragment.lines());
+            runs.iter().for_each(|(_, lines, _)| summed.set_range(lines.clone()));
+            let lanes = fragment.excerpts(&self.lanes, &summed).map_err(lacking)?;
             for (hour, lines, rows) in runs.drain(..) {
                 let sums = hours.entry(hour).or_insert_with(|| HourSums {
                     hour,
@@ -189,7 +190,7 @@ fn group_hours(
     };
     let passing = |filter, places: &[usize]| -> aggregate::Result<Vec<usize>> {
         let bits = Predicate::new(filter, table)?.test(&batch(places))?;
-        Ok(pack::Selection::from_words(bits, places.len()).ones().collect())
+        Ok(Selection::from_words(bits, places.len()).ones().collect())
     };
     let mut places: Vec<usize> = (0..hours.len()).collect();
     for filter in &job.filters {

@@ -5,7 +5,7 @@
 //! out (invariant 6).
 
 use aggregate::Between;
-use layout::{Directory, HOUR, Slice, Zone};
+use layout::{Directory, HOUR, Period, Slice, Zone};
 use pack::Selection;
 use rebuild::Scan;
 use serde::{Deserialize, Serialize};
@@ -76,67 +76,179 @@ impl Share {
         self.hole.filter(|_| self.cuts[stripe].holed)
     }
 
-    /// The zones of a stripe that may hold rows of this share, of the `zones` that were named.
-    pub fn zones<'a>(
-        &'a self,
-        stripe: usize,
-        directory: &'a Directory,
-        zones: usize,
-    ) -> impl Iterator<Item = (Zone, Reach)> + 'a {
-        let hole = self.hole_in(stripe);
-        let visible = directory.zones_at(self.scan.snapshot).min(zones);
-        directory.zones().take(visible).enumerate().filter_map(move |(number, zone)| {
-            let edge = match (self.bounds.time, zone.time) {
-                (None, _) => false,
-                (Some(window), Some(time)) if overlaps(window, time) => match hole {
-                    Some(hole) if contains(hole, time) => return None,
-                    Some(hole) if overlaps(hole, time) => true,
-                    _ => !contains(window, time),
-                },
-                (Some(_), _) => return None,
-            };
-            let mut settled = true;
-            for range in &self.bounds.index {
-                let wanted = (range.lo, range.hi);
-                let held = directory.bounds(range.column, number).filter(|&held| overlaps(wanted, held))?;
-                settled &= contains(wanted, held) && !directory.has_nulls(range.column, number);
-            }
-            let one_hour = || zone.time.is_none_or(|(lo, hi)| hour_of(lo) == hour_of(hi));
-            let reach = match self.coded {
-                _ if edge => Reach::Edge,
-                Some(grain) if settled && (grain == Grain::Whole || one_hour()) => Reach::Coded,
-                _ => Reach::Inside,
-            };
-            Some((zone, reach))
+    /// What must be done for a zone with these times, or `None` if it has no row of this share. `settled` says that
+    /// its other bounds settle the filter.
+    fn reach(&self, stripe: usize, time: Option<Span>, settled: bool) -> Option<Reach> {
+        let edge = match (self.bounds.time, time) {
+            (None, _) => false,
+            (Some(window), Some(time)) if overlaps(window, time) => match self.hole_in(stripe) {
+                Some(hole) if contains(hole, time) => return None,
+                Some(hole) if overlaps(hole, time) => true,
+                _ => !contains(window, time),
+            },
+            (Some(_), _) => return None,
+        };
+        let one_hour = || time.is_none_or(|(lo, hi)| hour_of(lo) == hour_of(hi));
+        Some(match self.coded {
+            _ if edge => Reach::Edge,
+            Some(grain) if settled && (grain == Grain::Whole || one_hour()) => Reach::Coded,
+            _ => Reach::Inside,
         })
     }
 
-    /// The lines of `slice` that are left to its task.
-    pub fn task_lines(&self, stripe: usize, directory: &Directory, zones: usize, slice: Slice) -> Selection {
-        let whole = !self.cuts[stripe].ragged && self.coded.is_none() && self.bounds.index.is_empty();
-        if whole && zones == directory.len() && directory.zones_at(self.scan.snapshot) == zones {
-            return directory.filled(slice).clone();
+    fn reach_of_zone(&self, stripe: usize, directory: &Directory, number: usize) -> Option<Reach> {
+        let mut settled = true;
+        for range in &self.bounds.index {
+            let wanted = (range.lo, range.hi);
+            let held = directory.bounds(range.column, number).filter(|&held| overlaps(wanted, held))?;
+            settled &= contains(wanted, held) && !directory.has_nulls(range.column, number);
         }
-        self.lines(stripe, directory, zones, slice, |reach| reach != Reach::Coded)
+        self.reach(stripe, directory.zone(number).time, settled)
     }
 
-    /// The lines of `slice` whose times must be looked at.
-    pub fn edge_lines(&self, stripe: usize, directory: &Directory, zones: usize, slice: Slice) -> Selection {
-        self.lines(stripe, directory, zones, slice, |reach| reach == Reach::Edge)
+    /// Whether all or none of a period's zones are `wanted`, if its times are enough to tell.
+    fn verdict(&self, stripe: usize, period: &Period, wanted: &[Reach]) -> Option<bool> {
+        match self.reach(stripe, period.time, true) {
+            None => Some(false),
+            Some(Reach::Edge) => None,
+            Some(_) if wanted == [Reach::Edge] => Some(false),
+            Some(_) if !self.bounds.index.is_empty() => None,
+            // Its zones begin and end in the same hours as it does, so they are coded just if it would be.
+            Some(reach) => Some(wanted.contains(&reach)),
+        }
     }
 
-    fn lines(
+    /// The zones of a stripe whose reach is `wanted`, in order, of the `zones` that were named.
+    pub fn zones(&self, stripe: usize, directory: &Directory, zones: usize, wanted: &[Reach]) -> Vec<Zone> {
+        let possible =
+            directory.periods().filter(|period| self.verdict(stripe, period, wanted) != Some(false));
+        let count: usize = possible.clone().map(|period| period.zones.len()).sum();
+        let candidates = match self.bounds.index.first() {
+            Some(range) if count > directory.len() / 4 => {
+                directory.zones_overlapping(range.column, range.lo, range.hi)
+            }
+            _ if count == 0 => return Vec::new(),
+            _ => {
+                let mut candidates = Selection::none(directory.len());
+                possible.flat_map(|period| period.zones).for_each(|&number| candidates.set(number as usize));
+                candidates
+            }
+        };
+        let visible = directory.zones_at(self.scan.snapshot).min(zones);
+        let numbers = candidates.ones().take_while(|&number| number < visible);
+        let numbers = numbers.filter(|&number| self.is_wanted(stripe, directory, number, wanted));
+        numbers.map(|number| directory.zone(number)).collect()
+    }
+
+    fn is_wanted(&self, stripe: usize, directory: &Directory, number: usize, wanted: &[Reach]) -> bool {
+        self.reach_of_zone(stripe, directory, number).is_some_and(|reach| wanted.contains(&reach))
+    }
+
+    /// The lines in which `slice` has a row of one of [`Share::zones`].
+    pub fn lines(
         &self,
         stripe: usize,
         directory: &Directory,
         zones: usize,
         slice: Slice,
-        wanted: impl Fn(Reach) -> bool,
+        wanted: &[Reach],
     ) -> Selection {
-        let mut lines = Selection::none(directory.lines_before(zones));
-        for (zone, _) in self.zones(stripe, directory, zones).filter(|(_, reach)| wanted(*reach)) {
-            lines.set_range(zone.lines_of(slice));
+        let len = directory.lines_before(zones);
+        let doubtful =
+            directory.periods().filter(|period| self.verdict(stripe, period, wanted) != Some(true));
+        if doubtful.clone().map(|period| period.zones.len()).sum::<usize>() > zones / 2 {
+            let mut lines = Selection::none(len);
+            self.zones(stripe, directory, zones, wanted)
+                .iter()
+                .for_each(|zone| lines.set_range(zone.lines_of(slice)));
+            return lines;
+        }
+        // Most zones are wanted, so it is quicker to take the others away.
+        let mut lines = Selection::from_words(directory.filled(slice).words().to_vec(), len);
+        lines.clear_range(directory.lines_before(directory.zones_at(self.scan.snapshot).min(zones))..len);
+        for number in doubtful.flat_map(|period| period.zones).map(|&number| number as usize) {
+            if number < zones && !self.is_wanted(stripe, directory, number, wanted) {
+                lines.clear_range(directory.zone(number).lines);
+            }
         }
         lines
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{ArrayRef, Int64Array, RecordBatch, TimestampMicrosecondArray};
+    use layout::{ColumnId, GroupId, Labels, MINUTE, Schema, Snapshot, Table, TableId, Type};
+    use net::PeerId;
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    /// Small appends with late rows and NULLs. Some are so scattered that their zones span hours.
+    fn directory(random: &mut StdRng) -> Directory {
+        let columns =
+            [("at", Type::Timestamp), ("id", Type::BigInt)].map(|(name, ty)| (name.into(), ty, true));
+        let schema = Schema::new(columns.into(), None, vec!["id".into()]).unwrap();
+        let table = Table { id: TableId(1), name: "t".into(), schema, labels: Labels::default() };
+        let mut directory = Directory::default();
+        for append in 0..60 {
+            let (rows, late) = (random.random_range(1..70), if append % 9 == 0 { 0.9 } else { 0.02 });
+            let time = |_| match random.random_bool(late) {
+                true => random.random_bool(0.9).then(|| random.random_range(0..20 * HOUR)),
+                false => Some(20 * HOUR + 3 * append * MINUTE),
+            };
+            let times = TimestampMicrosecondArray::from_iter((0..rows).map(time));
+            let ids = (0..rows).map(|_| random.random_bool(0.99).then_some(append % 5));
+            let arrays: Vec<ArrayRef> = vec![Arc::new(times), Arc::new(Int64Array::from_iter(ids))];
+            let batch = RecordBatch::try_new(table.schema.arrow(), arrays).unwrap();
+            directory.append(
+                &layout::encode(&table, &batch).unwrap().pieces[0].directory,
+                Snapshot(append as u64),
+            );
+        }
+        directory
+    }
+
+    #[test]
+    fn skipping_by_periods_finds_what_asking_every_zone_does() {
+        let random = &mut StdRng::seed_from_u64(1);
+        let directory = directory(random);
+        for _ in 0..3000 {
+            let mut span = |unit: i64| {
+                (
+                    random.random_range(-2 * HOUR..22 * HOUR) / unit * unit,
+                    random.random_range(10 * HOUR..30 * HOUR) / unit * unit - 1,
+                )
+            };
+            let (window, hole, id) = (span(1), span(HOUR), random.random_range(0..5));
+            let range = Between { column: ColumnId(1), lo: id, hi: id + random.random_range(0..3) };
+            let share = Share {
+                scan: Scan {
+                    table: TableId(1),
+                    group: GroupId(1),
+                    members: [PeerId(0); layout::WIDTH],
+                    stripes: Vec::new(),
+                    snapshot: Snapshot(random.random_range(30..90)),
+                },
+                cuts: vec![Cut { ragged: true, holed: random.random() }],
+                bounds: Bounds {
+                    time: random.random_bool(0.9).then_some(window),
+                    index: random.random_bool(0.3).then_some(range).into_iter().collect(),
+                },
+                hole: Some(hole),
+                coded: [None, Some(Grain::Whole), Some(Grain::Hour)][random.random_range(0..3)],
+            };
+            let zones = directory.len().min(random.random_range(1..directory.len() * 3));
+            for wanted in [&[Reach::Coded][..], &[Reach::Edge], &[Reach::Inside, Reach::Edge]] {
+                let numbers = (0..zones).filter(|&number| share.is_wanted(0, &directory, number, wanted));
+                let plain = numbers.map(|number| directory.zone(number));
+                let plain: Vec<_> = plain.filter(|zone| zone.snapshot <= share.scan.snapshot).collect();
+                assert_eq!(share.zones(0, &directory, zones, wanted), plain);
+                let lines = share.lines(0, &directory, zones, Slice(7), wanted);
+                assert!(lines.ones().eq(plain.iter().flat_map(|zone| zone.lines_of(Slice(7)))));
+            }
+        }
     }
 }

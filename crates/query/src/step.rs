@@ -3,6 +3,7 @@
 //! What arrives is a bitmap and group numbers, and what leaves is a bitmap or aggregates. The keys
 //! that the numbers stand for stay with the lead.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use aggregate::{Accumulator, Batch, Expr, Input, Measure, Predicate, States};
@@ -10,12 +11,12 @@ use host::Priority;
 use layout::{ColumnId, Directory, FamilySet, Slice, Slot, SlotSet, Table};
 use net::{Meter, PeerId, Request};
 use pack::{Packed, Selection};
-use rebuild::SliceData;
+use rebuild::{Local, SliceData};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Failure, unable};
 use crate::pace::Pace;
-use crate::share::{Share, hour_of};
+use crate::share::{Reach, Share, hour_of};
 use crate::steps::{Needs, Test};
 use crate::{Node, Options, Route};
 
@@ -24,6 +25,9 @@ const STEP_BYTES: usize = 96 << 20;
 
 /// Steps over fewer rows than this go ahead of the others, so that scans do not hold up dashboards.
 const SMALL_STEP: usize = 100_000;
+
+/// What the coded route leaves to the tasks.
+const LEFT: &[Reach] = &[Reach::Inside, Reach::Edge];
 
 /// The selected lines of each stripe of a share.
 pub(crate) type Rows = Arc<Vec<Selection>>;
@@ -124,24 +128,60 @@ impl Portion {
         self.avoid.union(holders.filter(|_| !self.options.allows(Route::TwoPhase)).collect())
     }
 
-    /// The lines that this member's directories put in the portion.
-    async fn derive(&self, node: &Node, asker: PeerId, edges: bool) -> Result<Vec<Selection>, Failure> {
-        let local = node.reader.local(&self.share.scan, asker).await?;
-        let (share, slice) = (self.share.clone(), self.slice);
-        let derive = move || {
-            let lines = |(stripe, fragment): (usize, &store::Fragment)| {
-                if edges && !share.cuts[stripe].ragged {
-                    return Ok(Selection::none(fragment.lines()));
-                }
-                let directory = fragment.directory().map_err(unable)?;
-                Ok(match edges {
-                    true => share.edge_lines(stripe, &directory, fragment.zones(), slice),
-                    false => share.task_lines(stripe, &directory, fragment.zones(), slice),
-                })
-            };
-            local.fragments.iter().enumerate().map(lines).collect()
+    /// The lines that this member's directories put in the portion with a `wanted` reach.
+    fn derive(&self, local: &Local, wanted: &[Reach]) -> Result<Vec<Selection>, Failure> {
+        let lines = |(stripe, fragment): (usize, &store::Fragment)| {
+            if wanted == [Reach::Edge] && !self.share.cuts[stripe].ragged {
+                return Ok(Selection::none(fragment.lines()));
+            }
+            let directory = fragment.directory().map_err(unable)?;
+            Ok(self.share.lines(stripe, &directory, fragment.zones(), self.slice, wanted))
         };
-        node.host.compute(Priority::Urgent, derive).await
+        local.fragments.iter().enumerate().map(lines).collect()
+    }
+
+    fn priority(&self, rows: usize) -> Priority {
+        match rows {
+            _ if self.options.background => Priority::Background,
+            ..SMALL_STEP if !self.costly => Priority::Urgent,
+            _ => Priority::Normal,
+        }
+    }
+
+    fn pace(&self, node: &Node) -> (Pace, impl Send + use<>) {
+        Pace::new(self.share.cuts.len(), (!self.options.background).then(|| node.rows_scanned.clone()))
+    }
+
+    /// Like [`Portion::with_columns`], for the rows that [`Portion::derive`] finds. The effort counts them.
+    async fn with_derived<T: Send + 'static>(
+        &self,
+        node: &Node,
+        local: Local,
+        columns: Vec<ColumnId>,
+        wanted: &'static [Reach],
+        work: impl FnOnce(&Source, Rows) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<Done<T>, Failure> {
+        let (portion, table, (pace, _waiting)) = (self.clone(), local.table.clone(), self.pace(node));
+        let held = local.slice(self.slice, &columns);
+        let source = held.map(|data| Source { table: table.clone(), columns: columns.clone(), data, pace });
+        let begin = move || {
+            let rows = Arc::new(portion.derive(&local, wanted)?);
+            let found = count(&rows);
+            // A holder goes straight on with a small step, which takes less time than changing threads twice.
+            Ok::<_, Failure>(match source.filter(|_| portion.priority(found) == Priority::Urgent) {
+                Some(source) => (found, ControlFlow::Break(work(&source, rows)?)),
+                None => (found, ControlFlow::Continue((rows, work))),
+            })
+        };
+        let (found, next) = node.host.compute(Priority::Urgent, begin).await?;
+        let mut done = match next {
+            ControlFlow::Break(value) => Done { value, effort: Effort::default() },
+            ControlFlow::Continue((rows, work)) => {
+                self.with_columns(node, table, columns, rows, work).await?
+            }
+        };
+        done.effort.rows = found as u64;
+        Ok(done)
     }
 
     /// Gets `columns` of `rows` within this peer's reach, and does `work` on them on the compute pool.
@@ -157,13 +197,7 @@ impl Portion {
         let avoid = self.avoid_for(&table, self.needs(&table).families_of(columns.iter().copied()));
         let data = node.reader.slice(&self.share.scan, self.slice, &columns, &rows, avoid, &meter).await?;
         let effort = Effort { rows: 0, network_bytes: meter.total(), rebuilt: data.rebuilt() };
-        let priority = match count(&rows) {
-            _ if self.options.background => Priority::Background,
-            ..SMALL_STEP if !self.costly => Priority::Urgent,
-            _ => Priority::Normal,
-        };
-        let scanned = (!self.options.background).then(|| node.rows_scanned.clone());
-        let (pace, _waiting) = Pace::new(rows.len(), scanned);
+        let (priority, (pace, _waiting)) = (self.priority(count(&rows)), self.pace(node));
         let source = Source { table, columns, data, pace };
         let value = node.host.compute(priority, move || work(&source, rows)).await?;
         Ok(Done { value, effort })
@@ -226,44 +260,39 @@ pub(crate) fn within_memory(bytes: usize) -> Result<(), Failure> {
 impl Trim {
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
         let Trim(portion) = self;
-        let table = node.table(&portion.share.scan, asker).await?;
-        let (Some(time), Some(window)) = (table.schema.time(), portion.share.bounds.time) else {
+        let local = node.reader.local(&portion.share.scan, asker).await?;
+        let (Some(time), Some(window)) = (local.table.schema.time(), portion.share.bounds.time) else {
             return Err(unable("there is no window to trim to"));
         };
-        let edges = portion.derive(node, asker, true).await?;
         let share = portion.share.clone();
         let trim = move |source: &Source, edges: Rows| {
             let mut rejected = Arc::unwrap_or_clone(edges);
             for (stripe, lines) in rejected.iter_mut().enumerate().filter(|(_, lines)| !lines.is_empty()) {
-                let mut kept = lines.clone();
-                source.data.retain_between(stripe, time, window.0, window.1, &mut kept)?;
+                let times = source.data.values(stripe, time, lines)?;
+                let mut unwanted: Vec<u64> =
+                    times.between(window.0, window.1).iter().map(|bits| !bits).collect();
                 if let Some(hole) = share.hole_in(stripe) {
-                    let mut rolled_up = kept.clone();
-                    source.data.retain_between(stripe, time, hole.0, hole.1, &mut rolled_up)?;
-                    kept.and_not(&rolled_up);
+                    unwanted
+                        .iter_mut()
+                        .zip(times.between(hole.0, hole.1))
+                        .for_each(|(bits, more)| *bits |= more);
                 }
-                lines.and_not(&kept);
+                lines.narrow(&unwanted);
             }
             Ok(rejected)
         };
-        portion.with_columns(node, table, vec![time], Arc::new(edges), trim).await
+        let done = portion.with_derived(node, local, vec![time], &[Reach::Edge], trim).await?;
+        Ok(Done { effort: Effort { rows: 0, ..done.effort }, ..done })
     }
 }
 
 impl Filter {
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
         let Filter { portion, rows, test } = self;
-        let (rows, derived) = match rows {
-            Some(rows) => (rows, 0),
-            None => {
-                let rows = portion.derive(node, asker, false).await?;
-                let derived = count(&rows) as u64;
-                (Arc::new(rows), derived)
-            }
-        };
-        if test.ranges.is_empty() && test.filters.is_empty() {
-            let effort = Effort { rows: derived, ..Effort::default() };
-            return Ok(Done { value: Arc::unwrap_or_clone(rows), effort });
+        if test.ranges.is_empty() && test.filters.is_empty() && rows.is_none() {
+            let local = node.reader.local(&portion.share.scan, asker).await?;
+            let value = node.host.compute(Priority::Urgent, move || portion.derive(&local, LEFT)).await?;
+            return Ok(Done { effort: Effort { rows: count(&value) as u64, ..Effort::default() }, value });
         }
         let table = node.table(&portion.share.scan, asker).await?;
         let mut columns = portion.needs(&table).columns(&test.filters);
@@ -288,9 +317,11 @@ impl Filter {
             }
             Ok(rows)
         };
-        let mut done = portion.with_columns(node, table, columns, rows, filter).await?;
-        done.effort.rows = derived;
-        Ok(done)
+        let Some(rows) = rows else {
+            let local = node.reader.local(&portion.share.scan, asker).await?;
+            return portion.with_derived(node, local, columns, LEFT, filter).await;
+        };
+        portion.with_columns(node, table, columns, rows, filter).await
     }
 }
 

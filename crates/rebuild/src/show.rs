@@ -168,6 +168,7 @@ fn read_own(
     rows: &Option<Selection>,
 ) -> Option<Shown> {
     let Some(rows) = rows else { return picked(fragment, column, None).map(Shown::Lanes) };
-    let (symbols, directory) = (fragment.symbols(column).ok()?, fragment.directory().ok()?);
+    let directory = fragment.directory().ok()?;
+    let symbols = fragment.symbols_of(column, rows, directory.has_heap(column)).ok()?;
     Values::read(&context.table, column, &symbols, &directory, rows).ok().map(Shown::Rows)
 }

@@ -1,7 +1,7 @@
 //! Brings some columns of one slice within this peer's reach.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use futures::{StreamExt, stream};
 use layout::{ColumnId, Directory, Family, Slice, SlotSet, Symbols, Table, Type, Values};
@@ -11,7 +11,7 @@ use pack::Selection;
 use crate::describe::Shape;
 use crate::gather::Errand;
 use crate::show::{Show, Shown, is_dense};
-use crate::{BATCHES_AT_ONCE, Context, ReadError, Reader, Result, Scan, lacking};
+use crate::{BATCHES_AT_ONCE, Context, Local, ReadError, Reader, Result, Scan, lacking};
 
 /// A batch ends at this many stripes, or once it has this many symbols. A stand-in receives ten times those.
 pub(crate) const BATCH_STRIPES: usize = 64;
@@ -79,6 +79,22 @@ impl Reader {
         }
         drop(fetches);
         Ok(SliceData { fetched, rebuilt, ..data })
+    }
+}
+
+impl Local {
+    /// Any rows of `columns`, with no waiting, if this member stores that slice of them all.
+    pub fn slice(&self, slice: Slice, columns: &[ColumnId]) -> Option<SliceData> {
+        let schema = &self.table.schema;
+        let is_held = |&id: &ColumnId| schema.diagonal().holder(schema.column(id).family, slice) == self.slot;
+        columns.iter().all(is_held).then(|| SliceData {
+            table: self.table.clone(),
+            slice,
+            shapes: self.fragments.iter().cloned().map(Shape::Own).map(Some).collect(),
+            fetched: BTreeMap::new(),
+            sparse: BTreeMap::new(),
+            rebuilt: false,
+        })
     }
 }
 
@@ -183,7 +199,7 @@ impl SliceData {
                 Ok(Values::read(&self.table, column, &symbols, &directory, &Selection::none(0))?)
             }
             _ => {
-                let (symbols, directory) = (self.symbols(stripe, column)?, self.zones_for(stripe, column)?);
+                let (symbols, directory) = self.symbols(stripe, column, rows)?;
                 Ok(Values::read(&self.table, column, &symbols, &directory, rows)?)
             }
         }
@@ -202,25 +218,31 @@ impl SliceData {
             Some(Shown::Rows(values)) => rows.narrow(&self.among(stripe, values, rows)?.between(lo, hi)),
             _ if rows.is_empty() => {}
             _ => {
-                let (symbols, directory) = (self.symbols(stripe, column)?, self.zones_for(stripe, column)?);
+                let (symbols, directory) = self.symbols(stripe, column, rows)?;
                 layout::retain_between(&self.table, column, &symbols, &directory, lo, hi, rows)?;
             }
         }
         Ok(())
     }
 
-    /// A directory may have to be read and unpacked, and most columns have no use for it.
-    fn zones_for(&self, stripe: usize, column: ColumnId) -> Result<Arc<Directory>> {
-        if self.table.schema.is_read_by_zone(column) { self.directory(stripe) } else { Ok(Arc::default()) }
-    }
-
-    fn symbols(&self, stripe: usize, column: ColumnId) -> Result<Symbols> {
+    /// What it takes to read `rows` of a column.
+    fn symbols(
+        &self,
+        stripe: usize,
+        column: ColumnId,
+        rows: &Selection,
+    ) -> Result<(Symbols, Arc<Directory>)> {
+        static NO_ZONES: LazyLock<Arc<Directory>> = LazyLock::new(Arc::default);
+        // A directory may have to be read and unpacked, and most columns have no use for it.
+        let by_zone = self.table.schema.is_read_by_zone(column);
+        let directory = if by_zone { self.directory(stripe)? } else { NO_ZONES.clone() };
         if let Some(Shown::Lanes(symbols)) = self.fetched.get(&(stripe, column)) {
-            return Ok(symbols.clone());
+            return Ok((symbols.clone(), directory));
         }
         let fragment =
             self.own(stripe, self.table.schema.column(column).family).ok_or(ReadError::Inconsistent)?;
-        fragment.symbols(column).map_err(lacking(fragment.name()))
+        let symbols = fragment.symbols_of(column, rows, directory.has_heap(column));
+        Ok((symbols.map_err(lacking(fragment.name()))?, directory))
     }
 
     /// Picks `rows` out of the values of all the rows that were asked for.

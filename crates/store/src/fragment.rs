@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use host::Priority;
 use layout::{ColumnId, Digest, Directory, Lane, Part, Slot, StripeId, StripeName, Symbols, WIDTH};
-use pack::Packed;
+use pack::{Packed, Selection};
 use parking_lot::Mutex;
 
 use crate::index::{Generation, Held};
@@ -80,7 +80,7 @@ impl Fragment {
     pub fn lane(&self, lane: Lane) -> Result<Packed> {
         match &self.source {
             Source::Open(open, kept) => self.joined(open, kept, |joined| joined.lane(lane, self.zones())),
-            Source::Sealed(sealed) => match self.shared.read(sealed, |file| file.lane(lane))? {
+            Source::Sealed(sealed) => match self.shared.read(sealed, |file| file.lane(lane, None))? {
                 Some(symbols) => Ok(symbols),
                 None if lane.part == Part::High => Ok(Packed::zeros(self.directory()?.lane_len(lane))),
                 None => Ok(Packed::zeros(sealed.extent.lines)),
@@ -91,6 +91,26 @@ impl Fragment {
     pub fn symbols(&self, column: ColumnId) -> Result<Symbols> {
         let [low, high, null] = Lane::of(column);
         Ok(Symbols { low: self.lane(low)?, high: self.lane(high)?, null: self.lane(null)? })
+    }
+
+    /// Lanes of which only `lines` may be scanned, since no more may have been read. A lane of zeros may have any
+    /// length.
+    pub fn excerpts(&self, lanes: &[Lane], lines: &Selection) -> Result<Vec<Packed>> {
+        match &self.source {
+            Source::Open(..) => lanes.iter().map(|&lane| self.lane(lane)).collect(),
+            Source::Sealed(sealed) => self.shared.read(sealed, |file| {
+                lanes.iter().map(|&lane| Ok(file.lane(lane, Some(lines))?.unwrap_or_default())).collect()
+            }),
+        }
+    }
+
+    /// Enough of a column to read the values of `lines`. `has_heap` is the directory's word.
+    pub fn symbols_of(&self, column: ColumnId, lines: &Selection, has_heap: bool) -> Result<Symbols> {
+        // A string's bytes are found from the tags before it, and are not one symbol a line.
+        if has_heap {
+            return self.symbols(column);
+        }
+        Ok(Symbols::new(self.excerpts(&Lane::of(column), lines)?.try_into().expect("there are three")))
     }
 
     /// Every slot's digest, from when the pieces were written. A sealed stripe must be named whole.

@@ -2,14 +2,18 @@
 //!
 //! The header has each section's place and checksum, so a lane is one read, checked by itself. The file is never
 //! changed, only replaced.
+//!
+//! A scan of a few lines reads only their blocks. Blocks have no checksums on disk: they are taken from the first
+//! read of the whole lane, once that has been checked, and kept with the descriptor. No byte is ever used unchecked.
 
-use std::sync::Arc;
+use std::ops::Range;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use host::File;
 use layout::{Digest, Directory, Lane, Slot, StripeName, WIDTH};
-use pack::Packed;
+use pack::{Outline, Packed, Selection};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,6 +21,9 @@ use crate::envelope::{self, Unreadable};
 use crate::index::Generation;
 use crate::open::Extent;
 use crate::{FragmentError, Whole};
+
+/// One more read costs about as much as copying and checking this many bytes.
+const READ_BYTES: usize = 3 << 10;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Section {
@@ -83,13 +90,46 @@ pub struct SealedFile {
     header: Header,
     body: u64,
     len: u64,
+    /// For each lane of the header. `None` for one that is not made of blocks.
+    guides: Box<[OnceLock<Option<Guide>>]>,
+}
+
+/// Where a lane's blocks are, and their checksums.
+struct Guide {
+    outline: Outline,
+    checksums: Box<[u64]>,
+}
+
+impl Guide {
+    fn of(lane: &Packed) -> Option<Guide> {
+        let (outline, bytes) = (Outline::of(lane)?, lane.to_bytes());
+        let checksum = |block| xxh3_64(&bytes[outline.bytes(block..block + 1)]);
+        Some(Guide { checksums: (0..outline.blocks()).map(checksum).collect(), outline })
+    }
+
+    /// The runs of blocks to read for `lines`, unless reading the whole lane is about as quick.
+    fn runs(&self, lines: &Selection, whole: usize) -> Option<Vec<Range<usize>>> {
+        let runs = self.outline.runs(lines);
+        let cost: usize = runs.iter().map(|run| READ_BYTES + self.outline.bytes(run.clone()).len()).sum();
+        (cost < whole).then_some(runs)
+    }
+
+    fn vouches_for(&self, run: Range<usize>, bytes: &[u8]) -> bool {
+        let start = self.outline.bytes(run.clone()).start;
+        run.into_iter().all(|block| {
+            let own = self.outline.bytes(block..block + 1);
+            xxh3_64(&bytes[own.start - start..own.end - start]) == self.checksums[block]
+        })
+    }
 }
 
 impl SealedFile {
     pub fn read(file: Arc<dyn File>) -> Result<SealedFile, Unreadable> {
         let len = file.len().map_err(|_| Unreadable::Damaged)?;
         let body = envelope::measure(&*file, 0, len).ok_or(Unreadable::Damaged)?;
-        let sealed = SealedFile { header: envelope::open(&*file, 0, body)?, file, body: body as u64, len };
+        let header: Header = envelope::open(&*file, 0, body)?;
+        let guides = header.lanes.iter().map(|_| OnceLock::new()).collect();
+        let sealed = SealedFile { header, file, body: body as u64, len, guides };
         let within =
             |section: Section| section.offset.saturating_add(section.len.into()) <= len - sealed.body;
         let sound = sealed.header.lines <= pack::MAX_LEN && sealed.sections().all(within);
@@ -118,9 +158,8 @@ impl SealedFile {
     }
 
     fn section(&self, section: Section) -> Result<Bytes, FragmentError> {
-        let mut bytes = vec![0; section.len as usize];
-        match self.file.read_at(&mut bytes, self.body + section.offset) {
-            Ok(()) if xxh3_64(&bytes) == section.checksum => Ok(bytes.into()),
+        match self.file.read(section.len as usize, self.body + section.offset) {
+            Ok(bytes) if xxh3_64(&bytes) == section.checksum => Ok(bytes.into()),
             _ => Err(FragmentError::Corrupt),
         }
     }
@@ -137,10 +176,28 @@ impl SealedFile {
         Ok(self.section(self.header.checks)?.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect())
     }
 
-    /// `None` for a lane of zeros.
-    pub fn lane(&self, lane: Lane) -> Result<Option<Packed>, FragmentError> {
-        let place = self.header.lanes.binary_search_by_key(&lane, |(lane, _)| *lane).ok();
-        place.map(|place| self.packed(self.header.lanes[place].1)).transpose()
+    /// `None` for a lane of zeros. Given `lines`, it may be an excerpt that has only those.
+    pub fn lane(&self, lane: Lane, lines: Option<&Selection>) -> Result<Option<Packed>, FragmentError> {
+        let Ok(place) = self.header.lanes.binary_search_by_key(&lane, |(lane, _)| *lane) else {
+            return Ok(None);
+        };
+        let (section, guide) = (self.header.lanes[place].1, &self.guides[place]);
+        let lines = lines.filter(|_| section.len as usize > READ_BYTES);
+        if let Some((guide, lines)) = guide.get().and_then(Option::as_ref).zip(lines)
+            && let Some(runs) = guide.runs(lines, section.len as usize)
+        {
+            let read = |run: Range<usize>, bytes: &mut [u8]| {
+                let offset = self.body + section.offset + guide.outline.bytes(run.clone()).start as u64;
+                let sound = self.file.read_at(bytes, offset).is_ok() && guide.vouches_for(run, bytes);
+                if sound { Ok(()) } else { Err(pack::Malformed) }
+            };
+            return guide.outline.excerpt(&runs, read).map(Some).map_err(|_| FragmentError::Corrupt);
+        }
+        let whole = self.packed(section)?;
+        if lines.is_some() {
+            guide.get_or_init(|| Guide::of(&whole));
+        }
+        Ok(Some(whole))
     }
 
     pub fn lanes(&self) -> Result<Vec<(Lane, Packed)>, FragmentError> {

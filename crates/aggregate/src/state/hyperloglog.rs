@@ -45,16 +45,21 @@ impl HyperLogLog {
 
     #[inline]
     fn mark(&mut self, mark: u32) {
-        match self {
-            Self::Dense(registers) => {
-                let register = &mut registers[(mark >> (32 - BITS)) as usize];
-                *register = (*register).max((mark % (1 << RANK_BITS)) as u8);
-            }
-            Self::Sparse(marks) => {
-                marks.entry(place(&mark), |&known| known == mark, place).or_insert(mark);
-                if marks.len() > MOST_MARKS {
-                    self.replace(Self::Dense(vec![0; REGISTERS]));
-                }
+        let Self::Dense(registers) = self else { return self.mark_sparse(mark) };
+        let (register, rank) =
+            (&mut registers[(mark >> (32 - BITS)) as usize], (mark % (1 << RANK_BITS)) as u8);
+        // Seldom true. A store for every row would hold up the loads of the rows after it.
+        if rank > *register {
+            *register = rank;
+        }
+    }
+
+    #[inline(never)]
+    fn mark_sparse(&mut self, mark: u32) {
+        if let Self::Sparse(marks) = self {
+            marks.entry(place(&mark), |&known| known == mark, place).or_insert(mark);
+            if marks.len() > MOST_MARKS {
+                self.replace(Self::Dense(vec![0; REGISTERS]));
             }
         }
     }

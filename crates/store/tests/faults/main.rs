@@ -4,8 +4,8 @@ mod disk;
 mod fuzz;
 mod sample;
 
-use layout::{Digest, Snapshot, StripeName};
-use pack::Packed;
+use layout::{ColumnId, Digest, Lane, Snapshot, StripeName};
+use pack::{Packed, Selection};
 use shardcount_store::{FragmentError, Store, StoreError};
 
 use crate::disk::MemoryDisk;
@@ -132,6 +132,27 @@ async fn any_flipped_bit_or_truncation_is_noticed_and_gives_nothing_wrong() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn a_few_lines_are_read_by_themselves_and_checked_every_time() {
+    let (disk, sample) = (MemoryDisk::new(), Sample::new(1, 11, &[200_000]));
+    let store = open(&disk).await;
+    sample.commit(&store).await;
+    store.seal(&sample.name()).await.unwrap();
+    store.tidy().await.unwrap();
+    let (fragment, [lane, ..]) = (store.fragment(&sample.name()).unwrap(), Lane::of(ColumnId(1)));
+    let mut lines = Selection::none(fragment.lines());
+    lines.set_range(5000..5200);
+    let whole = fragment.lane(lane).unwrap();
+    let read =
+        || fragment.excerpts(&[lane], &lines).map(|lanes| (lanes[0].byte_len(), lanes[0].sum(5000..5200)));
+    assert_eq!(read(), Ok((whole.byte_len(), whole.sum(5000..5200))));
+    assert!(read().is_ok_and(|(bytes, sum)| bytes * 8 < whole.byte_len() && sum == whole.sum(5000..5200)));
+
+    let file = disk.names.lock().values().next().unwrap().clone();
+    file.written.lock().iter_mut().step_by(1000).for_each(|byte| *byte ^= 1);
+    assert_eq!((read(), store.holds(&sample.name())), (Err(FragmentError::Corrupt), false));
 }
 
 #[tokio::test]

@@ -1,0 +1,118 @@
+//! Finding zones without visiting them all: a stripe of small appends has thousands.
+//!
+//! What is kept here follows from the zones alone. It is made when someone first asks, and is never stored or sent.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use code::{DATA, Slice};
+use pack::Selection;
+
+use super::{Directory, HOUR, Record, Zone};
+use crate::ColumnId;
+use crate::summary::hull;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Lookups {
+    filled: Box<[OnceLock<Selection>; DATA]>,
+    periods: OnceLock<Periods>,
+}
+
+impl Lookups {
+    pub fn forget(&mut self) {
+        self.filled.fill(OnceLock::new());
+        self.periods.take();
+    }
+}
+
+impl PartialEq for Lookups {
+    fn eq(&self, _: &Lookups) -> bool {
+        true
+    }
+}
+
+impl Eq for Lookups {}
+
+type Time = Option<(i64, i64)>;
+
+#[derive(Clone, Debug, Default)]
+struct Periods {
+    /// Each with its part of `zones`.
+    times: Vec<(Time, Range<u32>)>,
+    zones: Vec<u32>,
+}
+
+/// The zones that begin in the same hour and end in the same hour, or those that have no time. Late rows put zones of
+/// any hour anywhere in a stripe, so bounds on runs of neighbours would rule out little.
+pub struct Period<'a> {
+    /// Holds the times of them all.
+    pub time: Time,
+    pub zones: &'a [u32],
+}
+
+impl Periods {
+    fn of(records: &[Record]) -> Periods {
+        let mut by_hours: BTreeMap<Time, (Time, Vec<u32>)> = BTreeMap::new();
+        for (number, time) in (0..).zip(records.iter().map(|record| record.time.get())) {
+            let hours = time.map(|(lo, hi)| (lo.div_euclid(HOUR), hi.div_euclid(HOUR)));
+            let (all, zones) = by_hours.entry(hours).or_default();
+            *all = hull(*all, time);
+            zones.push(number);
+        }
+        let mut periods = Periods { times: Vec::new(), zones: Vec::with_capacity(records.len()) };
+        for (time, zones) in by_hours.into_values() {
+            let start = periods.zones.len() as u32;
+            periods.zones.extend(zones);
+            periods.times.push((time, start..periods.zones.len() as u32));
+        }
+        periods
+    }
+}
+
+impl Directory {
+    /// The zones in which `selection` has a line, with their numbers. The cost follows those zones.
+    #[inline]
+    pub fn zones_of<'a>(&'a self, selection: &'a Selection) -> impl Iterator<Item = (usize, Zone)> + 'a {
+        let (mut number, mut from) = (0, 0);
+        std::iter::from_fn(move || {
+            let line = selection.next_from(from)?;
+            let is_before = |zone: &Record| zone.first_line as usize <= line;
+            if self.zones.get(number + 1).is_some_and(is_before) {
+                // No zone is empty, so the line is at most as many zones on as it is lines.
+                let reach = self.zones.len().min(number + line - from + 1);
+                number += self.zones[number + 1..reach].partition_point(is_before);
+            }
+            let zone = self.zones.get(number)?.zone();
+            (number, from) = (number + 1, zone.lines.end);
+            Some((number - 1, Zone { lines: zone.lines.start..from.min(selection.len()), ..zone }))
+        })
+    }
+
+    /// The lines in which `slice` has a row.
+    pub fn filled(&self, slice: Slice) -> &Selection {
+        self.lookups.filled[usize::from(slice.0)].get_or_init(|| {
+            let mut lines = Selection::none(self.lines());
+            self.zones().for_each(|zone| lines.set_range(zone.lines_of(slice)));
+            lines
+        })
+    }
+
+    /// Every zone is in exactly one.
+    pub fn periods(&self) -> impl Iterator<Item = Period<'_>> + Clone {
+        let Periods { times, zones } = self.lookups.periods.get_or_init(|| Periods::of(&self.zones));
+        times
+            .iter()
+            .map(|(time, own)| Period { time: *time, zones: &zones[own.start as usize..own.end as usize] })
+    }
+
+    /// A bit for each zone: whether its [`Directory::bounds`] on `column` overlap `lo..=hi`.
+    pub fn zones_overlapping(&self, column: ColumnId, lo: i64, hi: i64) -> Selection {
+        let bounds = self.index.iter().find(|(id, _)| *id == column).map_or(&[][..], |(_, bounds)| bounds);
+        let words = bounds.chunks(64).map(|bounds| {
+            let bits = bounds.iter().map(|held| u64::from(held.0.max(lo) <= held.1.min(hi)));
+            bits.enumerate().fold(0, |word, (place, bit)| word | bit << place)
+        });
+        Selection::from_words(words.collect(), self.len())
+    }
+}
