@@ -13,7 +13,7 @@ use layout::{ColumnId, Table, Texts, Values};
 
 use crate::expr::{Frame, Source, holds};
 use crate::group::Namer;
-use crate::probe::Probe;
+use crate::probe::{Probe, Sieve};
 use crate::text::Speller;
 use crate::words::{Words, indices, span};
 use crate::{Arithmetic, Error, Expr, Node, Op, Result, ValueType};
@@ -65,6 +65,12 @@ pub struct Predicate(Program);
 impl Predicate {
     pub fn new(test: &Expr, table: &Arc<Table>) -> Result<Self> {
         if test.ty == ValueType::Boolean { Program::new(test, table).map(Self) } else { Err(Error::Mismatch) }
+    }
+
+    /// If the whole test is one of a string against constants.
+    pub fn sieve(&self) -> Option<Sieve> {
+        let Program { expr, table, probes, .. } = &self.0;
+        probes.iter().find(|probe| expr.as_column() == Some(probe.output))?.sieve(table)
     }
 
     /// One bit for each row, set where the test is true.

@@ -29,5 +29,6 @@ pub use expr::{Arithmetic, Comparison, Expr, Literal, Node, Op, ValueType, funct
 pub use group::{Grouper, Keys};
 pub use job::{Between, Job, Kind, Measure};
 pub use partial::Partial;
+pub use probe::Sieve;
 pub use rounds::{Ask, Reply, Scatter};
 pub use state::{Accumulator, Counter, States};

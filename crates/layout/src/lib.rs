@@ -31,7 +31,7 @@ pub use lane::{Lane, Part, join_sums};
 pub use lanes::{Lanes, Run};
 pub use name::{Digest, Entry, StripeName};
 pub use piece::{Piece, content_digest};
-pub use read::{Symbols, retain_between};
+pub use read::{Symbols, retain_between, with_tags};
 pub use schema::{Column, Schema, SchemaError, Table, Type};
 pub use summary::Summary;
 pub use texts::{TextKey, Texts};

@@ -86,9 +86,7 @@ pub fn retain_between(
     assert!(table.schema.column(column).ty.is_integer_like(), "a range needs an integer-like column");
     let is_time = table.schema.time() == Some(column);
     if !is_time && symbols.high.is_zero() {
-        retain(&symbols.low, lo, hi, selection)?;
-        // NULL is stored as 0, so most ranges have dropped it already.
-        return if (lo..=hi).contains(&0) { retain(&symbols.null, 0, 0, selection) } else { Ok(()) };
+        return retain_low(symbols, lo, hi, selection);
     }
 
     let (mut kept, mut unsure) = (Selection::none(selection.len()), selection.clone());
@@ -109,6 +107,27 @@ pub fn retain_between(
     }
     selection.and(&kept);
     Ok(())
+}
+
+/// The selected lines of a `VARCHAR` column whose tags are in any of `ranges`, and that are not NULL. It needs no heap.
+pub fn with_tags(
+    symbols: &Symbols,
+    ranges: &[(i64, i64)],
+    selection: &Selection,
+) -> Result<Selection, Error> {
+    let mut found = Selection::none(selection.len());
+    for &(lo, hi) in ranges {
+        let mut lines = selection.clone();
+        retain_low(symbols, lo, hi, &mut lines)?;
+        found.or(&lines);
+    }
+    Ok(found)
+}
+
+fn retain_low(symbols: &Symbols, lo: i64, hi: i64, selection: &mut Selection) -> Result<(), Error> {
+    retain(&symbols.low, lo, hi, selection)?;
+    // NULL is stored as 0, so most ranges have dropped it already.
+    if (lo..=hi).contains(&0) { retain(&symbols.null, 0, 0, selection) } else { Ok(()) }
 }
 
 /// The zones in which the selection has a line.
@@ -144,12 +163,8 @@ fn read_nulls(lane: &Packed, selection: &Selection) -> Result<Option<NullBuffer>
     if lane.is_zero() {
         return Ok(None);
     }
-    let flags = select(lane, selection)?;
-    let word = |flags: &[i64]| {
-        flags.iter().enumerate().fold(0, |word, (bit, &flag)| word | u64::from(flag == 0) << bit)
-    };
-    let (whole, rest) = flags.as_chunks::<64>();
-    let words: Vec<u64> = whole.iter().map(|flags| word(flags)).chain([word(rest)]).collect();
-    let nulls = NullBuffer::new(BooleanBuffer::new(words.into(), 0, flags.len()));
+    let mut valid = selection.clone();
+    retain(lane, 0, 0, &mut valid)?;
+    let nulls = NullBuffer::new(BooleanBuffer::new(valid.among(selection).into(), 0, selection.count()));
     Ok((nulls.null_count() > 0).then_some(nulls))
 }

@@ -62,7 +62,8 @@ impl<'a> TextKey<'a> {
         u32::try_from(tag.checked_sub(FIRST_IPV4)?).ok().map(Ipv4Addr::from)
     }
 
-    pub(crate) fn tag(self) -> i64 {
+    /// Strings on the heap share theirs with all of the same length.
+    pub fn tag(self) -> i64 {
         match self {
             TextKey::Tag(tag) => tag,
             TextKey::Ipv6(_) => IPV6,

@@ -4,10 +4,12 @@
 //! bytes, so that hostile input can give wrong values but never a panic. It carries no checksum: that is the job of
 //! whoever stores or sends it. This crate knows nothing of columns, parity or types.
 
+mod bits;
 mod block;
 mod blocks;
 mod frame;
 mod framed;
+mod growing;
 mod outline;
 mod packed;
 mod plane;
@@ -16,6 +18,7 @@ mod selection_codec;
 mod text;
 mod varint;
 
+pub use growing::Growing;
 pub use outline::Outline;
 pub use packed::Packed;
 pub use selection::Selection;

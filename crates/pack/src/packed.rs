@@ -83,28 +83,41 @@ impl Packed {
         if values.iter().all(|&value| value == 0) {
             return zeros;
         }
-        let step = common_step(values);
-        let mut out = header(values.len(), BLOCKS);
-        varint::put(&mut out, step.into());
-        let table = out.len();
-        let first = table + 4 * (values.len().div_ceil(BLOCK) - 1);
-        out.resize(first, 0);
-        let mut divided = Vec::new();
-        for (index, mut block) in values.chunks(BLOCK).enumerate() {
-            if index > 0 {
-                let offset = out.len() as u32;
-                out[table + 4 * (index - 1)..][..4].copy_from_slice(&offset.to_le_bytes());
-            }
+        let (step, mut divided) = (common_step(values), Vec::new());
+        Packed::assemble(values.len(), step, values.len(), |index, out| {
+            let mut block = &values[index * BLOCK..values.len().min((index + 1) * BLOCK)];
             if step > 1 {
                 divided.clear();
                 divided.extend(block.iter().map(|value| value / i64::from(step)));
                 block = &divided;
             }
-            Block::write(block, choose(block), &mut out);
+            Block::write(block, choose(block), out);
+        })
+    }
+
+    /// `write` appends each block in turn. `room` is a guess at their bytes.
+    pub(crate) fn assemble(
+        len: usize,
+        step: u32,
+        room: usize,
+        mut write: impl FnMut(usize, &mut Vec<u8>),
+    ) -> Packed {
+        let mut out = header(len, BLOCKS);
+        varint::put(&mut out, step.into());
+        let table = out.len();
+        let first = table + 4 * (len.div_ceil(BLOCK) - 1);
+        out.reserve(first - table + room);
+        out.resize(first, 0);
+        for index in 0..len.div_ceil(BLOCK) {
+            if index > 0 {
+                let offset = out.len() as u32;
+                out[table + 4 * (index - 1)..][..4].copy_from_slice(&offset.to_le_bytes());
+            }
+            write(index, &mut out);
         }
         let bytes = out.into_boxed_slice().into();
         let (table, first) = (table as u32, first as u32);
-        Packed::of_blocks(values.len(), Blocks { bytes, step, table, first, is_excerpt: false })
+        Packed::of_blocks(len, Blocks { bytes, step, table, first, is_excerpt: false })
     }
 
     pub(crate) fn of_blocks(len: usize, blocks: Blocks) -> Packed {

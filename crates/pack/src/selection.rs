@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use crate::MAX_LEN;
+use crate::bits::{deposit, extract};
 
 /// Which of a stripe's lines are selected.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -136,20 +137,21 @@ impl Selection {
         }
         assert!(taken <= keep.len() * 64, "there are fewer bits than selected lines");
     }
-}
 
-/// Spreads the low bits of `bits` over the set bits of `mask`.
-fn deposit(mut bits: u64, mut mask: u64) -> u64 {
-    if mask == u64::MAX {
-        return bits;
+    /// One bit for each line of `others`, in order: whether it is selected here too. It undoes [`Selection::narrow`].
+    pub fn among(&self, others: &Selection) -> Vec<u64> {
+        assert_eq!(self.len, others.len, "the selections are of different stripes");
+        let mut bits = vec![0; others.count() / 64 + 2];
+        let mut filled = 0;
+        for (&mine, &theirs) in self.words.iter().zip(&others.words).filter(|(_, theirs)| **theirs != 0) {
+            let shifted = u128::from(extract(mine, theirs)) << (filled % 64);
+            bits[filled / 64] |= shifted as u64;
+            bits[filled / 64 + 1] = (shifted >> 64) as u64;
+            filled += theirs.count_ones() as usize;
+        }
+        bits.truncate(filled.div_ceil(64));
+        bits
     }
-    let mut spread = 0;
-    while mask != 0 {
-        spread |= mask & mask.wrapping_neg() & (bits & 1).wrapping_neg();
-        bits >>= 1;
-        mask &= mask - 1;
-    }
-    spread
 }
 
 /// The words that `lines` touches, each with the bits that it covers.

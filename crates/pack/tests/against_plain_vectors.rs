@@ -2,7 +2,7 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use shardcount_pack::{Outline, Packed, Selection};
+use shardcount_pack::{Growing, Outline, Packed, Selection};
 
 fn vectors() -> impl Strategy<Value = Vec<i64>> {
     let len = prop_oneof![0..20usize, 250..260usize, 1020..1030usize, 0..3500usize];
@@ -94,6 +94,22 @@ proptest! {
     }
 
     #[test]
+    fn every_prefix_of_a_growing_vector_agrees(parts in vec((vectors(), 0..1500usize), 0..4), cuts: [usize; 4]) {
+        let (mut growing, mut plain) = (Growing::default(), Vec::new());
+        for (values, gap) in parts {
+            plain.resize(plain.len() + gap * (gap % 2), 0);
+            growing.extend(plain.len(), |tail| tail.extend(&values));
+            plain.extend(values);
+        }
+        plain.resize(plain.len() + 1100, 0);
+        for len in cuts.map(|cut| cut % plain.len()).into_iter().flat_map(|len| [len, len / 1024 * 1024]) {
+            let prefix = resent(&growing.prefix(len));
+            prop_assert_eq!(prefix.to_vec(), &plain[..len]);
+            prop_assert_eq!(prefix.is_zero(), plain[..len].iter().all(|&value| value == 0));
+        }
+    }
+
+    #[test]
     fn selections_agree(flags in flags(), keep in flags(), len in 0..3500usize, cuts: [usize; 2]) {
         let flags = &flags[..len];
         let mut mine = selection(flags);
@@ -108,7 +124,9 @@ proptest! {
         widened.clear_range(range.clone());
         prop_assert!(widened.ones().eq((0..len).filter(|line| flags[*line] && !range.contains(line))));
         let kept: Vec<_> = mine.ones().zip(&keep).filter(|pair| *pair.1).map(|pair| pair.0).collect();
-        mine.narrow(selection(&keep[..mine.count()]).words());
+        let (all, keep) = (mine.clone(), selection(&keep[..mine.count()]));
+        mine.narrow(keep.words());
+        prop_assert_eq!(mine.among(&all), keep.words());
         prop_assert!(mine.ones().eq(kept));
     }
 

@@ -189,7 +189,8 @@ mod tests {
     /// Small appends with late rows and NULLs. Some are so scattered that their zones span hours.
     fn directory(random: &mut StdRng) -> Directory {
         let columns =
-            [("at", Type::Timestamp), ("id", Type::BigInt)].map(|(name, ty)| (name.into(), ty, true));
+            [("at", Type::Timestamp), ("id", Type::BigInt), ("x", Type::BigInt), ("y", Type::BigInt)];
+        let columns = columns.map(|(name, ty)| (name.into(), ty, true));
         let schema = Schema::new(columns.into(), None, vec!["id".into()]).unwrap();
         let table = Table { id: TableId(1), name: "t".into(), schema, labels: Labels::default() };
         let mut directory = Directory::default();
@@ -201,7 +202,8 @@ mod tests {
             };
             let times = TimestampMicrosecondArray::from_iter((0..rows).map(time));
             let ids = (0..rows).map(|_| random.random_bool(0.99).then_some(append % 5));
-            let arrays: Vec<ArrayRef> = vec![Arc::new(times), Arc::new(Int64Array::from_iter(ids))];
+            let ids: ArrayRef = Arc::new(Int64Array::from_iter(ids));
+            let arrays = vec![Arc::new(times), ids.clone(), ids.clone(), ids];
             let batch = RecordBatch::try_new(table.schema.arrow(), arrays).unwrap();
             directory.append(
                 &layout::encode(&table, &batch).unwrap().pieces[0].directory,

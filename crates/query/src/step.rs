@@ -6,7 +6,7 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use aggregate::{Accumulator, Batch, Expr, Input, Measure, Predicate, States};
+use aggregate::{Accumulator, Batch, Expr, Input, Measure, Predicate, Sieve, States};
 use host::Priority;
 use layout::{ColumnId, Directory, FamilySet, Slice, Slot, SlotSet, Table};
 use net::{Meter, PeerId, Request};
@@ -213,6 +213,24 @@ pub(crate) struct Source {
 }
 
 impl Source {
+    /// Returns the rows that pass for their tags alone, and leaves in `rows` those that must still be tested.
+    fn sift(
+        &self,
+        stripe: usize,
+        sieve: Option<&Sieve>,
+        rows: &mut Selection,
+    ) -> Result<Option<Selection>, Failure> {
+        let Some(Sieve { column, passing, doubtful }) = sieve.filter(|_| !rows.is_empty()) else {
+            return Ok(None);
+        };
+        self.pace.go_on(stripe, rows.count())?;
+        let found = self.data.with_tags(stripe, *column, [passing, doubtful], rows)?;
+        Ok(found.map(|[passed, doubtful]| {
+            *rows = doubtful;
+            passed
+        }))
+    }
+
     /// What `expressions` need to see of some rows of a stripe.
     pub fn batch<'e>(
         &self,
@@ -301,7 +319,8 @@ impl Filter {
         columns.dedup();
         let filter = move |source: &Source, rows: Rows| {
             let compile = |filter| Predicate::new(filter, &source.table);
-            let mut predicates = test.filters.iter().map(compile).collect::<Result<Vec<_>, _>>()?;
+            let predicates = test.filters.iter().map(compile).collect::<Result<Vec<_>, _>>()?;
+            let sieves: Vec<_> = predicates.iter().map(Predicate::sieve).collect();
             let mut rows = Arc::unwrap_or_clone(rows);
             for (stripe, lines) in rows.iter_mut().enumerate() {
                 for range in &test.ranges {
@@ -309,10 +328,12 @@ impl Filter {
                         source.data.retain_between(stripe, range.column, range.lo, range.hi, lines)?;
                     }
                 }
-                for (filter, predicate) in test.filters.iter().zip(&mut predicates) {
+                for ((filter, predicate), sieve) in test.filters.iter().zip(&predicates).zip(&sieves) {
+                    let passed = source.sift(stripe, sieve.as_ref(), lines)?;
                     if !lines.is_empty() {
                         lines.narrow(&predicate.test(&source.batch(stripe, lines, [filter])?)?);
                     }
+                    passed.iter().for_each(|passed| lines.or(passed));
                 }
             }
             Ok(rows)

@@ -225,6 +225,31 @@ impl SliceData {
         Ok(())
     }
 
+    /// For each set of ranges, the `rows` of a `VARCHAR` column whose tags are in it. `None` if the column is not here
+    /// in its packed form.
+    pub fn with_tags<const N: usize>(
+        &self,
+        stripe: usize,
+        column: ColumnId,
+        sets: [&[(i64, i64)]; N],
+        rows: &Selection,
+    ) -> Result<Option<[Selection; N]>> {
+        let symbols = match self.fetched.get(&(stripe, column)) {
+            Some(Shown::Rows(_)) => return Ok(None),
+            Some(Shown::Lanes(symbols)) => symbols.clone(),
+            None => {
+                let fragment = self.holding(stripe, column)?;
+                fragment.tags_of(column, rows).map_err(lacking(fragment.name()))?
+            }
+        };
+        let found = sets.iter().map(|ranges| layout::with_tags(&symbols, ranges, rows));
+        Ok(found.collect::<Result<Vec<_>, _>>()?.try_into().ok())
+    }
+
+    fn holding(&self, stripe: usize, column: ColumnId) -> Result<&store::Fragment> {
+        self.own(stripe, self.table.schema.column(column).family).ok_or(ReadError::Inconsistent)
+    }
+
     /// What it takes to read `rows` of a column.
     fn symbols(
         &self,
@@ -239,8 +264,7 @@ impl SliceData {
         if let Some(Shown::Lanes(symbols)) = self.fetched.get(&(stripe, column)) {
             return Ok((symbols.clone(), directory));
         }
-        let fragment =
-            self.own(stripe, self.table.schema.column(column).family).ok_or(ReadError::Inconsistent)?;
+        let fragment = self.holding(stripe, column)?;
         let symbols = fragment.symbols_of(column, rows, directory.has_heap(column));
         Ok((symbols.map_err(lacking(fragment.name()))?, directory))
     }

@@ -113,6 +113,13 @@ impl Fragment {
         Ok(Symbols::new(self.excerpts(&Lane::of(column), lines)?.try_into().expect("there are three")))
     }
 
+    /// Enough of a `VARCHAR` column to read the tags of `lines`, but not their bytes.
+    pub fn tags_of(&self, column: ColumnId, lines: &Selection) -> Result<Symbols> {
+        let [low, _, null] = Lane::of(column);
+        let [low, null] = self.excerpts(&[low, null], lines)?.try_into().expect("there are two");
+        Ok(Symbols { low, high: Packed::default(), null })
+    }
+
     /// Every slot's digest, from when the pieces were written. A sealed stripe must be named whole.
     pub fn digests(&self) -> Result<[Digest; WIDTH]> {
         self.manifest().map(|manifest| manifest.digests)
@@ -135,13 +142,9 @@ impl Fragment {
         let manifest = self.manifest()?;
         let lanes = match &self.source {
             Source::Open(open, kept) => {
-                // One lane at a time, so that queries are not kept waiting for them all.
                 let lanes = self.joined(open, kept, |joined| joined.lanes())?.into_iter();
-                lanes
-                    .map(|lane| {
-                        self.joined(open, kept, |joined| (lane, joined.compressed(lane, self.zones())))
-                    })
-                    .collect::<Result<_>>()?
+                let compressed = |lane| Ok((lane, Packed::compress(&self.lane(lane)?.to_vec())));
+                lanes.map(compressed).collect::<Result<_>>()?
             }
             Source::Sealed(sealed) => self.shared.read(sealed, SealedFile::lanes)?,
         };

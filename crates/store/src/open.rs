@@ -1,14 +1,14 @@
 //! A stripe whose pieces are still in the log.
 //!
-//! [`Open`] is only a list of records. Reading joins them into plain lanes, which are cached and extended as the
-//! stripe grows: a query pays for the pieces that are new since the last one, and for packing the lanes that it reads.
+//! [`Open`] is only a list of records. Reading joins them into lanes, which are cached and extended as the stripe
+//! grows: a query pays for the pieces that are new since the last one, and for a copy of the lanes that it reads.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
 use layout::{Digest, Directory, Entry, Lane, Part, Piece, Slot, Snapshot, StripeId, StripeName, WIDTH};
-use pack::Packed;
+use pack::{Growing, Packed};
 use parking_lot::Mutex;
 
 use crate::FragmentError;
@@ -104,7 +104,7 @@ impl Open {
 pub struct Joined {
     directory: Directory,
     /// A lane stops after the last piece in which it is not all zeros.
-    lanes: BTreeMap<Lane, Vec<i64>>,
+    lanes: BTreeMap<Lane, Growing>,
     digests: Vec<[Digest; WIDTH]>,
     /// What the last reader was given. The several reads of one query name the same prefix.
     shown: Arc<Directory>,
@@ -120,18 +120,17 @@ impl Joined {
         }
         let zones = self.directory.append(&piece.directory, snapshot);
         for (lane, symbols) in &lanes {
-            let values = self.lanes.entry(*lane).or_default();
-            values.resize(self.directory.span(*lane, zones.clone()).start, 0);
-            symbols.append_to(values);
+            let start = self.directory.span(*lane, zones.clone()).start;
+            self.lanes.entry(*lane).or_default().extend(start, |values| symbols.append_to(values));
         }
         self.digests.push(piece.digests);
         Ok(())
     }
 
     pub fn byte_len(&self) -> usize {
-        let symbols: usize = self.lanes.values().map(Vec::capacity).sum();
-        // Packed copies are at most a few bytes a symbol.
-        symbols * 10 + self.directory.byte_len() * 2 + size_of_val(&self.digests[..])
+        let symbols: usize = self.lanes.values().map(Growing::byte_len).sum();
+        // What is shown is a copy.
+        (symbols + self.directory.byte_len()) * 2 + size_of_val(&self.digests[..])
     }
 
     pub fn directory(&mut self, zones: usize) -> &Arc<Directory> {
@@ -145,7 +144,7 @@ impl Joined {
     pub fn lane(&mut self, lane: Lane, zones: usize) -> Packed {
         self.directory(zones);
         if !self.packed.contains_key(&lane) {
-            self.packed.insert(lane, self.pack(lane, Packed::encode));
+            self.packed.insert(lane, self.prefix(lane));
         }
         self.packed[&lane].clone()
     }
@@ -155,20 +154,11 @@ impl Joined {
         self.lanes.keys().copied().collect()
     }
 
-    /// A lane, packed to be kept.
-    pub fn compressed(&mut self, lane: Lane, zones: usize) -> Packed {
-        self.directory(zones);
-        self.pack(lane, Packed::compress)
-    }
-
-    fn pack(&self, lane: Lane, pack: fn(&[i64]) -> Packed) -> Packed {
+    fn prefix(&self, lane: Lane) -> Packed {
         let len = self.shown.lane_len(lane);
         let heap_begins_later = lane.part == Part::High
             && self.directory.has_heap(lane.column) != self.shown.has_heap(lane.column);
-        match self.lanes.get(&lane).filter(|_| !heap_begins_later) {
-            None => Packed::zeros(len),
-            Some(values) if values.len() >= len => pack(&values[..len]),
-            Some(values) => pack(&[&values[..], &vec![0; len - values.len()]].concat()),
-        }
+        let symbols = self.lanes.get(&lane).filter(|_| !heap_begins_later);
+        symbols.map_or(Packed::zeros(len), |symbols| symbols.prefix(len))
     }
 }
