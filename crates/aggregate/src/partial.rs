@@ -43,7 +43,9 @@ impl Partial {
     pub fn merge(mut parts: Vec<Self>) -> Result<Self> {
         parts.retain(|part| !part.is_empty());
         if parts.len() <= 1 && !parts.iter().any(|part| part.keys.repeats) {
-            return Ok(parts.pop().unwrap_or_default());
+            let mut only = parts.pop().unwrap_or_default();
+            only.states.iter_mut().for_each(State::settle);
+            return Ok(only);
         }
         let measures = parts[0].states.len();
         let mut union = Union::new(parts[0].keys.columns.len());

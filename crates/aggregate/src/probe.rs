@@ -4,7 +4,8 @@
 use arrow::array::BooleanArray;
 use arrow::buffer::BooleanBuffer;
 use hashbrown::HashSet;
-use layout::{ColumnId, Dictionary, Table, TextKey, Values};
+use layout::{ColumnId, Dictionary, Table, TextKey, Texts, Values};
+use memchr::memmem::Finder;
 
 use crate::expr::Subnet;
 use crate::text::{FIRST_IPV4, stored};
@@ -23,9 +24,15 @@ pub(crate) struct Probe {
 
 enum Test {
     OneOf(Vec<String>),
-    Texts { addresses: HashSet<i64>, others: HashSet<Box<[u8]>>, ipv6: HashSet<[u8; 16]> },
+    Texts {
+        addresses: HashSet<i64>,
+        others: HashSet<Box<[u8]>>,
+        ipv6: HashSet<[u8; 16]>,
+    },
     Words(HashSet<i64>),
     Within(Subnet),
+    /// `LIKE '%text%'`. The heap is searched in one go, and not string by string.
+    Contains(String),
 }
 
 /// What a string's tag alone says of a test, so that most rows are judged while they are still packed. Rows whose
@@ -53,7 +60,7 @@ impl Probe {
                 let (first, last) = subnet.ipv4()?;
                 (Vec::new(), vec![(*FIRST_IPV4 + i64::from(first), *FIRST_IPV4 + i64::from(last))])
             }
-            Test::Texts { .. } | Test::Words(_) => return None,
+            Test::Texts { .. } | Test::Words(_) | Test::Contains(_) => return None,
         };
         Some(Sieve { column: self.column, passing, doubtful })
     }
@@ -102,6 +109,7 @@ impl Probe {
                 }
             }
             Test::Words(_) => return Err(Error::Mismatch),
+            Test::Contains(text) => mark_containing(&mut found, texts, labels, text)?,
             Test::Texts { addresses, others, ipv6 } => {
                 let text =
                     |tag: u32| tag.checked_sub(1).and_then(|label| labels.text(label)).unwrap_or_default();
@@ -181,11 +189,38 @@ impl Test {
                 }
                 Self::Texts { addresses, others, ipv6 }
             }
+            Op::Like { ignore_case: false } => {
+                let text = constants.first()?.strip_prefix('%')?.strip_suffix('%')?;
+                let is_plain = !text.is_empty() && !text.contains(['%', '_', '\\']);
+                is_plain.then(|| Self::Contains(text.to_owned()))?
+            }
             Op::Call(name) if name == Subnet::FUNCTION => Self::Within(constants.first()?.parse().ok()?),
             _ => return None,
         };
         Some((column, test))
     }
+}
+
+fn mark_containing(bits: &mut [u64], texts: &Texts, labels: &Dictionary, wanted: &str) -> Result<()> {
+    let finder = Finder::new(wanted);
+    let find = |bytes: &[u8]| finder.find(bytes).map(|start| start..start + wanted.len());
+    texts.search(find, |row| bits[row / 64] |= 1 << (row % 64));
+
+    let (mut printed, mut by_tag) = (String::new(), vec![None; labels.len() + 1]);
+    let mut contains = |key: TextKey| {
+        printed.clear();
+        key.write(labels, &mut printed).map(|()| finder.find(printed.as_bytes()).is_some())
+    };
+    let ipv6 = TextKey::Ipv6([0; 16]).tag();
+    for (row, &tag) in texts.tags().iter().enumerate().filter(|&(_, &tag)| tag >= ipv6) {
+        let found = match by_tag.get_mut(tag as usize) {
+            Some(Some(known)) => *known,
+            Some(unknown) => *unknown.insert(contains(TextKey::Tag(tag))?),
+            None => contains(stored(texts, row))?,
+        };
+        bits[row / 64] |= u64::from(found) << (row % 64);
+    }
+    Ok(())
 }
 
 fn mark(bits: &mut [u64], tags: &[i64], test: impl Fn(i64) -> bool) {

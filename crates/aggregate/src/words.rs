@@ -183,11 +183,15 @@ pub(crate) fn gather(dictionary: &ArrayRef, codes: &UInt32Array) -> Result<Array
 
 /// Where `keep` holds. It has no branch to mispredict.
 pub(crate) fn indices<T: Copy>(values: &[T], keep: impl Fn(T) -> bool) -> Vec<u32> {
-    let (mut kept, mut len) = (vec![0; values.len()], 0);
-    for (index, &value) in (0..).zip(values) {
-        kept[len] = index;
-        len += usize::from(keep(value));
+    // In short stretches, so that only what is kept takes memory.
+    let (mut kept, mut some) = (Vec::new(), [0; 256]);
+    for (first, values) in (0..).step_by(some.len()).zip(values.chunks(some.len())) {
+        let mut len = 0;
+        for (index, &value) in (first..).zip(values) {
+            some[len % 256] = index;
+            len += usize::from(keep(value));
+        }
+        kept.extend_from_slice(&some[..len]);
     }
-    kept.truncate(len);
     kept
 }

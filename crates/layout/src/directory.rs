@@ -154,7 +154,8 @@ impl Directory {
         self.heap_ends(column).is_some()
     }
 
-    fn heap_ends(&self, column: ColumnId) -> Option<&[u32]> {
+    /// Where each zone's heap words end.
+    pub(crate) fn heap_ends(&self, column: ColumnId) -> Option<&[u32]> {
         self.heaps.iter().find(|(id, _)| *id == column).map(|(_, ends)| &ends[..])
     }
 

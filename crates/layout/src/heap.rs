@@ -8,7 +8,7 @@ use pack::{Packed, Selection};
 
 use crate::texts::heap_len;
 use crate::zoning::Zoning;
-use crate::{Directory, Error, Lane, Symbols, Texts};
+use crate::{Directory, Error, Lane, MAX_ZONE_LINES, Symbols, Texts};
 
 const WORD_BYTES: usize = 7;
 /// Zones that start within this many lines are unpacked together: a small append's has only seven.
@@ -41,7 +41,8 @@ pub(crate) fn read(
     let high = if symbols.high.is_zero() { &Packed::zeros(directory.lane_len(lane)) } else { &symbols.high };
     let len = selected_tags.iter().fold(0usize, |len, &tag| len.saturating_add(heap_len(tag)));
     let mut heap = Vec::with_capacity(len.min(high.len() * WORD_BYTES));
-    let (mut tags, mut buffer, mut starts) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut tags, mut buffer) = (Vec::new(), Vec::new());
+    let ends = directory.heap_ends(lane.column).ok_or(Error::Malformed)?;
     let mut numbers = directory.zones_of(selection).map(|(number, _)| number).peekable();
     while let Some(first) = numbers.next() {
         let (first_line, mut last) = (directory.zone(first).lines.start, first);
@@ -62,36 +63,38 @@ pub(crate) fn read(
         tags.clear();
         symbols.low.decode(lines.clone(), &mut tags);
 
-        starts.clear();
-        for number in first..=last {
-            let own = directory.span(lane, number..number + 1);
-            let mut at = (own.start - span.start) * WORD_BYTES;
-            let tags = &tags[starts.len()..(directory.zone(number).lines.end - first_line).min(tags.len())];
-            starts.extend(tags.iter().map(|&tag| {
-                let start = at;
-                at = at.saturating_add(heap_len(tag));
-                start
-            }));
-            if at > (own.end - span.start) * WORD_BYTES {
+        // Only lines that have bytes are visited. Neighbours are copied together.
+        let (mut next_zone, mut zone_end, mut own, mut pending) = (first, 0, 0..0, 0..0);
+        for line in negative(&tags) {
+            while first_line + line >= zone_end {
+                let start = ends[..next_zone].last().map_or(0, |&end| end as usize);
+                own = (start - span.start) * WORD_BYTES..(ends[next_zone] as usize - span.start) * WORD_BYTES;
+                (zone_end, next_zone) = (directory.zone(next_zone).lines.end, next_zone + 1);
+            }
+            let (start, len) = (own.start, heap_len(tags[line]));
+            if len > own.len() {
                 return Err(Error::Malformed);
             }
-        }
-        // Neighbours are copied together.
-        let mut pending = 0..0;
-        for (word, (tags, starts)) in tags.chunks(64).zip(starts.chunks(64)).enumerate() {
-            let mut wanted = tags.iter().rev().fold(0u64, |bits, &tag| bits << 1 | u64::from(tag < 0));
-            wanted &= selection.word_at(first_line + word * 64);
-            while wanted != 0 {
-                let line = wanted.trailing_zeros() as usize;
-                if starts[line] != pending.end {
+            own.start += len;
+            if selection.contains(first_line + line) {
+                if start != pending.end {
                     heap.extend_from_slice(&bytes[pending]);
-                    pending = starts[line]..starts[line];
+                    pending = start..start;
                 }
-                pending.end += heap_len(tags[line]);
-                wanted &= wanted - 1;
+                pending.end += len;
             }
         }
         heap.extend_from_slice(&bytes[pending]);
     }
     Ok(heap)
+}
+
+/// The places of the negative tags. It has no branch to mispredict.
+fn negative(tags: &[i64]) -> impl Iterator<Item = usize> {
+    let (mut places, mut count) = ([0u16; STRETCH + MAX_ZONE_LINES], 0);
+    for (place, &tag) in (0..).zip(tags) {
+        places[count] = place;
+        count += usize::from(tag < 0);
+    }
+    places.into_iter().take(count).map(usize::from)
 }

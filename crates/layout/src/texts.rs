@@ -12,6 +12,7 @@
 
 use std::fmt::Write;
 use std::net::{Ipv4Addr, Ipv6Addr};
+use std::ops::Range;
 
 use arrow::array::{Array, NullBufferBuilder, StringArray};
 use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
@@ -181,6 +182,23 @@ impl Texts {
 
     pub(crate) fn heap(&self) -> &[u8] {
         &self.heap
+    }
+
+    /// The rows on the heap that are not addresses, and in which `find` finds something. It is given the bytes of many
+    /// rows at once, so it must find the first of matches that all have one length.
+    pub fn search(&self, find: impl Fn(&[u8]) -> Option<Range<usize>>, mut found: impl FnMut(usize)) {
+        let (mut from, mut row) = (0, 0);
+        let end_of = |row: usize| self.starts.get(row + 1).map_or(self.heap.len(), |&next| next as usize);
+        while let Some(hit) = find(&self.heap[from..]).filter(|hit| !hit.is_empty()) {
+            while end_of(row) <= from + hit.start {
+                row += 1;
+            }
+            // If this match runs on into the next row, so would any later one.
+            if from + hit.end <= end_of(row) && self.tags[row] != IPV6 {
+                found(row);
+            }
+            from = end_of(row);
+        }
     }
 
     pub(crate) fn heap_of(&self, row: usize) -> &[u8] {

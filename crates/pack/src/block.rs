@@ -10,6 +10,7 @@ use std::ops::Range;
 use crate::Malformed;
 use crate::frame::{Frame, Shape};
 use crate::framed::{Framed, MOST_MARKS, Marks, Scratch, join};
+use crate::plane::Plane;
 use crate::selection::{count_ones, masks, ones};
 use crate::varint::{self, Cursor};
 
@@ -51,6 +52,18 @@ impl<'a> Block<'a> {
         }
         varint::put(out, places.len() as u64 * 2 + u64::from(matches!(shape, Shape::Runs)));
         Marks::write(&places, &marked, out);
+    }
+
+    /// Like [`Block::write`] with the quickest shape, for values that need no widening.
+    pub fn write_narrow(values: &[u32], out: &mut Vec<u8>) {
+        let (min, max) = values.iter().fold((u32::MAX, 0), |(min, max), &v| (min.min(v), max.max(v)));
+        let width = (32 - (max - min).leading_zeros()) as u8;
+        varint::put(out, varint::zigzag(min.into()));
+        out.push(width);
+        let mut offsets = [0; BLOCK];
+        offsets.iter_mut().zip(values).for_each(|(offset, value)| *offset = value - min);
+        Plane::write(&offsets[..values.len()], width, out);
+        varint::put(out, 0);
     }
 
     #[inline]
@@ -122,11 +135,7 @@ impl<'a> Block<'a> {
                 Some(high) => gather(words, out, |index| value(join(low[index], high[index]))),
             });
         }
-        self.marks.within(hull, |place, value| {
-            if words[place / 64] >> (place % 64) & 1 == 1 {
-                out[ranks.before(place)] = self.scaled(value);
-            }
-        });
+        self.marks.among(words, hull, |place, value| out[ranks.before(place)] = self.scaled(value));
     }
 
     pub fn sum(&self, range: Range<usize>, scratch: &mut Scratch) -> i128 {
@@ -163,9 +172,14 @@ impl<'a> Block<'a> {
             keep = self.frame_between(lo, hi, scratch, words);
             // Every exception got the verdict of offset 0, so those that differ from it are flipped.
             let base = (lo..=hi).contains(&self.body.frame.base);
-            self.marks.within(hull, |place, value| {
+            let flip = |place: usize, value: i64| {
                 keep[place / 64] ^= u64::from(((lo <= value) & (value <= hi)) != base) << (place % 64);
-            });
+            };
+            match self.marks.are_between(lo, hi) {
+                Some(verdict) if verdict == base => {}
+                _ if count_ones(words) > self.len / 2 => self.marks.within(hull, flip),
+                _ => self.marks.among(words, hull, flip),
+            }
         }
         words.iter_mut().zip(keep).for_each(|(word, keep)| *word &= keep);
     }

@@ -128,6 +128,35 @@ impl<'a> Marks<'a> {
         first
     }
 
+    /// Whether all the values are in `lo..=hi`, or none, if their frame is enough to tell.
+    pub fn are_between(&self, lo: i64, hi: i64) -> Option<bool> {
+        let frame = self.values.frame;
+        let (least, most) = (frame.base, frame.base.saturating_add_unsigned(frame.max_offset()));
+        if most < lo || hi < least { Some(false) } else { (lo <= least && most <= hi).then_some(true) }
+    }
+
+    /// Visits the place and value of each mark whose bit is set in `words`, all of which are in `hull`. They are picked
+    /// out first, with no branch: whether a mark is selected cannot be predicted.
+    #[inline(always)]
+    pub fn among(&self, words: &[u64], hull: Range<usize>, mut visit: impl FnMut(usize, i64)) {
+        if self.len == 0 {
+            return;
+        }
+        let mut bits = [0; BLOCK / 64];
+        bits[..words.len()].copy_from_slice(words);
+        let (mut picked, mut count) = ([0u8; MOST_MARKS + 1], 0u8);
+        let end = if hull.len() > BLOCK * 7 / 8 { self.len } else { self.before(hull.end) };
+        let start = if hull.start < BLOCK / 8 { 0 } else { self.before(hull.start) };
+        for mark in start..end {
+            let place = self.place(mark);
+            picked[usize::from(count)] = mark as u8;
+            count += (bits[place / 64] >> (place % 64) & 1) as u8;
+        }
+        for mark in picked[..count.into()].iter().map(|&mark| usize::from(mark)) {
+            visit(self.place(mark), self.value(mark));
+        }
+    }
+
     /// Visits the place and value of each mark in `range`.
     #[inline(always)]
     pub fn within(&self, range: Range<usize>, mut visit: impl FnMut(usize, i64)) {

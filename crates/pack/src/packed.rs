@@ -62,6 +62,16 @@ impl Packed {
         Packed::in_frames(values, Shape::quickest)
     }
 
+    /// Like [`Packed::encode`], without widening the values first.
+    pub fn encode_narrow(values: &[u32]) -> Packed {
+        if values.iter().all(|&value| value == 0) {
+            return Packed::zeros(values.len());
+        }
+        Packed::assemble(values.len(), 1, values.len() * 2, |index, out| {
+            Block::write_narrow(&values[index * BLOCK..values.len().min((index + 1) * BLOCK)], out)
+        })
+    }
+
     /// Packs tightly, for what is kept.
     pub fn compress(values: &[i64]) -> Packed {
         let framed = Packed::in_frames(values, Shape::cheapest);

@@ -1,9 +1,11 @@
 //! A bitmap over one stripe's lines. Bits past the end are always clear, so whole words can be counted.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use crate::MAX_LEN;
 use crate::bits::{deposit, extract};
+use crate::block::BLOCK_WORDS;
 
 /// Which of a stripe's lines are selected.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -106,6 +108,27 @@ impl Selection {
     /// The selected lines, in order.
     pub fn ones(&self) -> impl Iterator<Item = usize> + '_ {
         ones(&self.words)
+    }
+
+    /// Cuts it, between blocks, into selections of about `rows` lines. None is empty, and each may end with its last
+    /// block.
+    pub fn parts(&self, rows: usize) -> impl Iterator<Item = Cow<'_, Selection>> {
+        let (mut left, mut end) = (self.count(), 0);
+        std::iter::from_fn(move || {
+            let (start, after) = (end, left.checked_sub(1).map(|_| left.saturating_sub(rows))?);
+            // A small remainder is not worth a part of its own.
+            if start == 0 && after < rows / 2 {
+                left = 0;
+                return Some(Cow::Borrowed(self));
+            }
+            while left > if after < rows / 2 { 0 } else { after } {
+                let block = &self.words[end..self.words.len().min(end + BLOCK_WORDS)];
+                (left, end) = (left - count_ones(block), end + block.len());
+            }
+            let mut words = vec![0; end];
+            words[start..].copy_from_slice(&self.words[start..end]);
+            Some(Cow::Owned(Selection { words, len: self.len.min(end * 64) }))
+        })
     }
 
     /// The 64 lines from `line` on, as a word.

@@ -69,6 +69,8 @@ proptest! {
         let [a, b, short] = [0, 1, 2].map(|i| cuts[i] % (values.len() + 1));
         let flags = &flags[..if short % 2 == 0 { values.len() } else { short }];
         let [lo, hi] = [3, 4].map(|i| values.get(cuts[i] % (values.len() + 1)).map_or(0, |v| v.saturating_add(nudge)));
+        let narrow: Vec<u32> = values.iter().map(|&value| value as u32).collect();
+        prop_assert!(resent(&Packed::encode_narrow(&narrow)).to_vec().into_iter().eq(narrow.iter().map(|&v| i64::from(v))));
         for packed in [Packed::encode(&values), Packed::compress(&values)].iter().map(resent) {
             prop_assert_eq!(&packed.to_vec(), &values);
             prop_assert_eq!(packed.is_zero(), values.iter().all(|&value| value == 0));
@@ -118,6 +120,8 @@ proptest! {
         let [a, b] = cuts.map(|cut| cut % (len + 1));
         let range = a.min(b)..a.max(b);
         prop_assert_eq!(mine.count_range(range.clone()), flags[range.clone()].iter().filter(|&&on| on).count());
+        let parts: Vec<_> = mine.parts(a + 1).collect();
+        prop_assert!(parts.iter().all(|part| !part.is_empty()) && parts.iter().flat_map(|part| part.ones()).eq(mine.ones()));
         let mut widened = mine.clone();
         widened.set_range(range.clone());
         prop_assert!(widened.ones().eq((0..len).filter(|line| flags[*line] || range.contains(line))));

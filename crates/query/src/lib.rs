@@ -25,6 +25,7 @@ mod report;
 mod rollups;
 mod root;
 mod share;
+mod source;
 mod step;
 mod steps;
 mod task;

@@ -6,17 +6,18 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use aggregate::{Accumulator, Batch, Expr, Input, Measure, Predicate, Sieve, States};
+use aggregate::{Accumulator, Expr, Measure, States};
 use host::Priority;
-use layout::{ColumnId, Directory, FamilySet, Slice, Slot, SlotSet, Table};
+use layout::{ColumnId, FamilySet, Slice, Slot, SlotSet, Table};
 use net::{Meter, PeerId, Request};
 use pack::{Packed, Selection};
-use rebuild::{Local, SliceData};
+use rebuild::Local;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Failure, unable};
 use crate::pace::Pace;
-use crate::share::{Reach, Share, hour_of};
+use crate::share::{Reach, Share};
+use crate::source::{Source, read_by};
 use crate::steps::{Needs, Test};
 use crate::{Node, Options, Route};
 
@@ -204,70 +205,6 @@ impl Portion {
     }
 }
 
-/// Some columns of one slice.
-pub(crate) struct Source {
-    pub table: Arc<Table>,
-    columns: Vec<ColumnId>,
-    data: SliceData,
-    pace: Pace,
-}
-
-impl Source {
-    /// Returns the rows that pass for their tags alone, and leaves in `rows` those that must still be tested.
-    fn sift(
-        &self,
-        stripe: usize,
-        sieve: Option<&Sieve>,
-        rows: &mut Selection,
-    ) -> Result<Option<Selection>, Failure> {
-        let Some(Sieve { column, passing, doubtful }) = sieve.filter(|_| !rows.is_empty()) else {
-            return Ok(None);
-        };
-        self.pace.go_on(stripe, rows.count())?;
-        let found = self.data.with_tags(stripe, *column, [passing, doubtful], rows)?;
-        Ok(found.map(|[passed, doubtful]| {
-            *rows = doubtful;
-            passed
-        }))
-    }
-
-    /// What `expressions` need to see of some rows of a stripe.
-    pub fn batch<'e>(
-        &self,
-        stripe: usize,
-        rows: &Selection,
-        expressions: impl IntoIterator<Item = &'e Expr>,
-    ) -> Result<Batch, Failure> {
-        let count = rows.count();
-        self.pace.go_on(stripe, count)?;
-        let mut wanted: Vec<ColumnId> = expressions.into_iter().flat_map(Expr::columns).collect();
-        wanted.sort_unstable();
-        wanted.dedup();
-        let input = |column| match self.columns.contains(&column) {
-            true => Ok((column, Input::Values(self.data.values(stripe, column, rows)?))),
-            false => Ok((column, hours(&*self.data.directory(stripe)?, rows))),
-        };
-        Ok(Batch { rows: count, columns: wanted.into_iter().map(input).collect::<Result<_, Failure>>()? })
-    }
-}
-
-/// The time column as the directory knows it: the hour of each selected row's zone.
-fn hours(directory: &Directory, rows: &Selection) -> Input {
-    let (mut values, mut ends) = (Vec::new(), Vec::new());
-    let mut seen = 0;
-    for (_, zone) in directory.zones_of(rows) {
-        seen += rows.count_range(zone.lines) as u32;
-        let hour = zone.time.map(|(lo, _)| hour_of(lo));
-        if values.last() == Some(&hour) {
-            ends.pop();
-        } else {
-            values.push(hour);
-        }
-        ends.push(seen);
-    }
-    Input::Runs { values, ends }
-}
-
 pub(crate) fn within_memory(bytes: usize) -> Result<(), Failure> {
     if bytes > STEP_BYTES {
         return Err(aggregate::Error::TooLarge.into());
@@ -318,9 +255,8 @@ impl Filter {
         columns.sort_unstable();
         columns.dedup();
         let filter = move |source: &Source, rows: Rows| {
-            let compile = |filter| Predicate::new(filter, &source.table);
-            let predicates = test.filters.iter().map(compile).collect::<Result<Vec<_>, _>>()?;
-            let sieves: Vec<_> = predicates.iter().map(Predicate::sieve).collect();
+            let filters =
+                test.filters.iter().map(|filter| source.compile(filter)).collect::<Result<Vec<_>, _>>()?;
             let mut rows = Arc::unwrap_or_clone(rows);
             for (stripe, lines) in rows.iter_mut().enumerate() {
                 for range in &test.ranges {
@@ -328,12 +264,10 @@ impl Filter {
                         source.data.retain_between(stripe, range.column, range.lo, range.hi, lines)?;
                     }
                 }
-                for ((filter, predicate), sieve) in test.filters.iter().zip(&predicates).zip(&sieves) {
-                    let passed = source.sift(stripe, sieve.as_ref(), lines)?;
+                for filter in &filters {
                     if !lines.is_empty() {
-                        lines.narrow(&predicate.test(&source.batch(stripe, lines, [filter])?)?);
+                        source.retain(stripe, filter, lines)?;
                     }
-                    passed.iter().for_each(|passed| lines.or(passed));
                 }
             }
             Ok(rows)
@@ -355,18 +289,22 @@ impl Fold {
         let columns = portion.needs(&table).columns(arguments(&measures));
         let fold = move |source: &Source, rows: Rows| {
             let mut accumulators = accumulators(&measures, &source.table)?;
-            let (mut wide, mut narrow) = (Vec::new(), Vec::new());
+            let (wanted, mut wide, mut narrow) = (read_by(arguments(&measures)), Vec::new(), Vec::new());
             for (stripe, lines) in rows.iter().enumerate().filter(|(_, lines)| !lines.is_empty()) {
-                let batch = source.batch(stripe, lines, arguments(&measures))?;
-                if let Some(numbers) = &numbers {
-                    wide.clear();
-                    numbers[stripe].decode(0..batch.rows, &mut wide);
-                    narrow.clear();
-                    narrow.extend(wide.iter().map(|&number| number as u32));
-                }
-                for accumulator in &mut accumulators {
-                    accumulator.update(&batch, numbers.is_some().then_some(&narrow), groups)?;
-                }
+                let mut done = 0;
+                source.batches(stripe, lines, &wanted, |batch| {
+                    if let Some(numbers) = &numbers {
+                        wide.clear();
+                        numbers[stripe].decode(done..done + batch.rows, &mut wide);
+                        narrow.clear();
+                        narrow.extend(wide.iter().map(|&number| number as u32));
+                        done += batch.rows;
+                    }
+                    for accumulator in &mut accumulators {
+                        accumulator.update(batch, numbers.is_some().then_some(&narrow), groups)?;
+                    }
+                    Ok(())
+                })?;
                 within_memory(accumulators.iter().map(Accumulator::bytes).sum())?;
             }
             Ok(accumulators.into_iter().map(|accumulator| accumulator.finish(groups)).collect())

@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::ballot::digest_of;
 use crate::error::{Failure, unable};
-use crate::step::{self, Done, Effort, Filter, Fold, Portion, Rows, Source, Trim};
+use crate::source::{Source, read_by};
+use crate::step::{self, Done, Effort, Filter, Fold, Portion, Rows, Trim};
 use crate::steps::{Steps, Tally, Test};
 use crate::{Node, QueryId, kept, place};
 
@@ -136,20 +137,23 @@ impl Lead<'_> {
             let mut grouper = Grouper::for_ask(&job, &ask, &source.table)?;
             let mut accumulators = step::accumulators(&measures, &source.table)?;
             let mut packed = vec![Packed::default(); rows.len()];
-            let (mut numbers, mut wide) = (Vec::new(), Vec::new());
+            let (wanted, mut numbers) =
+                (read_by(job.keys.iter().chain(step::arguments(&measures))), Vec::new());
             for (stripe, lines) in rows.iter().enumerate().filter(|(_, lines)| !lines.is_empty()) {
-                let batch = source.batch(stripe, lines, job.keys.iter().chain(step::arguments(&measures)))?;
-                if keyed {
-                    numbers.clear();
-                    grouper.number(&batch, &mut numbers)?;
-                }
-                for accumulator in &mut accumulators {
-                    accumulator.update(&batch, keyed.then_some(&numbers), grouper.len())?;
-                }
+                numbers.clear();
+                source.batches(stripe, lines, &wanted, |batch| {
+                    let start = if send { numbers.len() } else { 0 };
+                    numbers.truncate(start);
+                    if keyed {
+                        grouper.number(batch, &mut numbers)?;
+                    }
+                    for accumulator in &mut accumulators {
+                        accumulator.update(batch, keyed.then(|| &numbers[start..]), grouper.len())?;
+                    }
+                    Ok(())
+                })?;
                 if keyed && send {
-                    wide.clear();
-                    wide.extend(numbers.iter().map(|&number| i64::from(number)));
-                    packed[stripe] = Packed::encode(&wide);
+                    packed[stripe] = Packed::encode_narrow(&numbers);
                 }
                 step::within_memory(
                     grouper.bytes() + accumulators.iter().map(Accumulator::bytes).sum::<usize>(),
@@ -228,8 +232,9 @@ impl Lead<'_> {
 fn numbers_of(some: &[Selection], all: &[Selection], numbers: &[Packed]) -> Vec<Packed> {
     let stripes = some.iter().zip(all).zip(numbers);
     let narrow = |((some, all), numbers): ((&Selection, &Selection), &Packed)| {
-        let kept = all.ones().zip(numbers.to_vec()).filter(|(line, _)| some.contains(*line));
-        Packed::encode(&kept.map(|(_, number)| number).collect::<Vec<_>>())
+        let mut kept = Vec::new();
+        numbers.select(&Selection::from_words(some.among(all), numbers.len()), &mut kept);
+        Packed::encode(&kept)
     };
     stripes.map(narrow).collect()
 }

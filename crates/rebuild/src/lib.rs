@@ -34,7 +34,7 @@ use tokio::sync::Semaphore;
 
 pub use scan::Scan;
 pub use sight::sees;
-pub use slice::SliceData;
+pub use slice::{Opened, SliceData};
 
 /// How many batches a peer rebuilds at once. With the size of a batch, it bounds their memory.
 const BATCHES_AT_ONCE: usize = 6;

@@ -192,17 +192,22 @@ impl SliceData {
 
     /// `rows` must be among those that were asked for.
     pub fn values(&self, stripe: usize, column: ColumnId, rows: &Selection) -> Result<Values> {
-        match self.fetched.get(&(stripe, column)) {
-            Some(Shown::Rows(values)) => self.among(stripe, values, rows),
-            _ if rows.is_empty() => {
-                let (symbols, directory) = Default::default();
-                Ok(Values::read(&self.table, column, &symbols, &directory, &Selection::none(0))?)
+        self.open(stripe, column, rows)?.values(rows)
+    }
+
+    /// Reads what it takes to decode `rows`, which must be among those that were asked for, in any number of parts.
+    pub fn open(&self, stripe: usize, column: ColumnId, rows: &Selection) -> Result<Opened<'_>> {
+        let form = match self.fetched.get(&(stripe, column)) {
+            Some(Shown::Rows(values)) => {
+                let asked = self.sparse.get(&stripe).filter(|asked| asked.count() == values.len());
+                Form::Rows { asked: asked.ok_or(ReadError::Inconsistent)?, values }
             }
-            _ => {
-                let (symbols, directory) = self.symbols(stripe, column, rows)?;
-                Ok(Values::read(&self.table, column, &symbols, &directory, rows)?)
-            }
-        }
+            _ if rows.is_empty() => Form::Lanes(Symbols::default(), Arc::default()),
+            _ => self
+                .symbols(stripe, column, rows)
+                .map(|(symbols, directory)| Form::Lanes(symbols, directory))?,
+        };
+        Ok(Opened { table: &self.table, column, form })
     }
 
     /// Deselects the rows whose value is NULL or outside `lo..=hi`.
@@ -215,7 +220,7 @@ impl SliceData {
         rows: &mut Selection,
     ) -> Result<()> {
         match self.fetched.get(&(stripe, column)) {
-            Some(Shown::Rows(values)) => rows.narrow(&self.among(stripe, values, rows)?.between(lo, hi)),
+            Some(Shown::Rows(_)) => rows.narrow(&self.values(stripe, column, rows)?.between(lo, hi)),
             _ if rows.is_empty() => {}
             _ => {
                 let (symbols, directory) = self.symbols(stripe, column, rows)?;
@@ -268,16 +273,36 @@ impl SliceData {
         let symbols = fragment.symbols_of(column, rows, directory.has_heap(column));
         Ok((symbols.map_err(lacking(fragment.name()))?, directory))
     }
+}
 
-    /// Picks `rows` out of the values of all the rows that were asked for.
-    fn among(&self, stripe: usize, values: &Values, rows: &Selection) -> Result<Values> {
-        let asked = self.sparse.get(&stripe).filter(|asked| asked.count() == values.len());
-        let places = asked.ok_or(ReadError::Inconsistent)?.ones().enumerate();
-        let places: Vec<_> =
-            places.filter(|&(_, line)| rows.contains(line)).map(|(place, _)| place).collect();
-        if places.len() != rows.count() {
-            return Err(ReadError::Inconsistent);
+/// Some rows of one column of one stripe, not yet decoded.
+pub struct Opened<'a> {
+    table: &'a Table,
+    column: ColumnId,
+    form: Form<'a>,
+}
+
+#[expect(clippy::large_enum_variant, reason = "there is one for each column of a step")]
+enum Form<'a> {
+    Lanes(Symbols, Arc<Directory>),
+    Rows { asked: &'a Selection, values: &'a Values },
+}
+
+impl Opened<'_> {
+    pub fn values(&self, rows: &Selection) -> Result<Values> {
+        match &self.form {
+            Form::Lanes(symbols, directory) => {
+                let rows = if rows.is_empty() { &Selection::none(0) } else { rows };
+                Ok(Values::read(self.table, self.column, symbols, directory, rows)?)
+            }
+            Form::Rows { asked, values } => {
+                let picked = Selection::from_words(rows.words().to_vec(), asked.len()).among(asked);
+                let places: Vec<_> = Selection::from_words(picked, values.len()).ones().collect();
+                if places.len() != rows.count() {
+                    return Err(ReadError::Inconsistent);
+                }
+                Ok(values.take(&places)?)
+            }
         }
-        Ok(values.take(&places)?)
     }
 }

@@ -68,9 +68,16 @@ pub(crate) trait Namer {
 /// For sketches, which never need the value back.
 pub(crate) struct Hasher;
 
+impl Hasher {
+    #[inline]
+    pub fn name(bytes: &[u8]) -> i64 {
+        xxh3_64(bytes) as i64
+    }
+}
+
 impl Namer for Hasher {
     fn names(&mut self, entries: &Heap) -> Vec<i64> {
-        entries.iter().map(|bytes| xxh3_64(bytes) as i64).collect()
+        entries.iter().map(Self::name).collect()
     }
 }
 

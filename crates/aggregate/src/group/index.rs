@@ -26,6 +26,8 @@ pub(super) struct WordIndex {
 }
 
 enum Cells {
+    /// While the numbers fit, twice as much of the array stays in the cache.
+    Short(Vec<u16>),
     Direct(Vec<u32>),
     /// A word's two halves, then its cell.
     Hashed(Vec<[u32; 3]>),
@@ -35,7 +37,7 @@ enum Cells {
 
 impl WordIndex {
     pub fn direct(bits: u32) -> Self {
-        Self::new(Cells::Direct(vec![0; 1 << bits]))
+        Self::new(Cells::Short(vec![0; 1 << bits]))
     }
 
     pub fn hashed() -> Self {
@@ -52,11 +54,12 @@ impl WordIndex {
     }
 
     pub fn is_direct(&self) -> bool {
-        matches!(self.cells, Cells::Direct(_))
+        matches!(self.cells, Cells::Short(_) | Cells::Direct(_))
     }
 
     pub fn bytes(&self) -> usize {
         match &self.cells {
+            Cells::Short(cells) => size_of_val(&cells[..]),
             Cells::Direct(cells) => size_of_val(&cells[..]),
             Cells::Hashed(slots) | Cells::Recent(slots) => size_of_val(&slots[..]),
         }
@@ -92,15 +95,12 @@ impl WordIndex {
                 continue;
             }
             for &row in &missed[..misses] {
-                let next = self.len + 1;
-                let cell = self.cell(words[usize::from(row)]);
-                if *cell == 0 {
-                    *cell = next;
+                let cell = self.cell_or(words[usize::from(row)], self.len + 1);
+                if cell > self.len {
+                    self.len = cell;
                     fresh.push(first + u32::from(row));
                 }
-                let cell = *cell;
                 numbers[usize::from(row)] = cell - 1;
-                self.len = self.len.max(cell);
             }
         }
         fresh
@@ -117,6 +117,16 @@ impl WordIndex {
                     grow(slots);
                 }
             }
+            Cells::Short(cells) if self.len as usize + CHUNK > u16::MAX.into() => {
+                // Pages with no cell in use stay untouched.
+                let mut wide = vec![0; cells.len()];
+                for (wide, cells) in wide.chunks_mut(1024).zip(cells.chunks(1024)) {
+                    if cells.iter().any(|&cell| cell != 0) {
+                        wide.iter_mut().zip(cells).for_each(|(wide, &cell)| *wide = cell.into());
+                    }
+                }
+                self.cells = Cells::Direct(wide);
+            }
             Cells::Recent(_) if !forgets => *self = Self::hashed().after(self.len),
             _ => {}
         }
@@ -125,6 +135,9 @@ impl WordIndex {
     /// Gives `u32::MAX` for a word that is not found at once.
     fn look_up(&self, words: &[u64], numbers: &mut Vec<u32>) {
         match &self.cells {
+            Cells::Short(cells) => {
+                numbers.extend(words.iter().map(|&word| u32::from(cells[word as usize]).wrapping_sub(1)))
+            }
             Cells::Direct(cells) => {
                 numbers.extend(words.iter().map(|&word| cells[word as usize].wrapping_sub(1)))
             }
@@ -142,11 +155,19 @@ impl WordIndex {
         }
     }
 
+    /// What is in the word's cell, which gets `next` if it is empty.
     #[inline]
-    fn cell(&mut self, word: u64) -> &mut u32 {
+    fn cell_or(&mut self, word: u64, next: u32) -> u32 {
+        fn fill<T: Copy + Default + PartialEq>(cell: &mut T, next: T) -> T {
+            if *cell == T::default() {
+                *cell = next;
+            }
+            *cell
+        }
         match &mut self.cells {
-            Cells::Direct(cells) => &mut cells[word as usize],
-            Cells::Hashed(slots) | Cells::Recent(slots) => claim(slots, word),
+            Cells::Short(cells) => fill(&mut cells[word as usize], next as u16).into(),
+            Cells::Direct(cells) => fill(&mut cells[word as usize], next),
+            Cells::Hashed(slots) | Cells::Recent(slots) => fill(claim(slots, word), next),
         }
     }
 }
@@ -180,4 +201,18 @@ fn grow(slots: &mut Vec<[u32; 3]>) {
     let larger = vec![[0; 3]; slots.len() * factor];
     let old = std::mem::replace(slots, larger);
     old.iter().filter(|slot| slot[2] != 0).for_each(|slot| *claim(slots, word_in(slot)) = slot[2]);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_array_keeps_its_numbers_when_they_outgrow_short_cells() {
+        let words: Vec<u64> = (0..70_000).map(|word| word * 7).collect();
+        let (mut index, mut numbers) = (WordIndex::direct(20), Vec::new());
+        assert_eq!(index.number(&words, &mut numbers).len(), words.len());
+        assert!(index.number(&words, &mut numbers).is_empty());
+        assert!(numbers.into_iter().eq((0..70_000).chain(0..70_000)));
+    }
 }

@@ -1,7 +1,8 @@
 //! The keys of some groups, by column, in a form that needs no table to understand.
 
 use std::borrow::Cow;
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, Decimal128Array, IntervalMonthDayNanoArray, StringBuilder};
 use arrow::buffer::NullBuffer;
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::heap::{Hasher, Heap, Interner};
 use super::numberer::Numberer;
 use crate::expr::{DAY, conform, logical};
-use crate::words::{Words, flip, mix, wide};
+use crate::words::{Words, flip, indices, mix, wide};
 use crate::{Error, Expr, Result, ValueType, text};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -67,12 +68,20 @@ impl Column {
         taken
     }
 
-    /// Folds each row's value into its hash.
-    pub fn hash_into(&self, hashes: &mut [u64]) {
-        self.nulls.iter().for_each(|&row| hashes[row as usize] ^= mix(1));
-        let mut words = Cow::Borrowed(&self.words[..]);
+    /// Folds the values of the rows from `first` on into their hashes.
+    pub fn hash_into(&self, first: usize, hashes: &mut [u64]) {
+        let rows = first..first + hashes.len();
+        let nulls = self.nulls[self.nulls.partition_point(|&row| (row as usize) < first)..].iter();
+        for row in nulls.map(|&row| row as usize).take_while(|row| rows.contains(row)) {
+            hashes[row - first] ^= mix(1);
+        }
+        let mut words = Cow::Borrowed(self.words.get(rows).unwrap_or_default());
         if !self.heap.is_empty() {
-            self.heap.rename(words.to_mut(), &mut Hasher);
+            let words = words.to_mut();
+            for row in indices(words, |word| word < 0) {
+                let word = &mut words[row as usize];
+                *word = Hasher::name(self.heap.get(*word).unwrap_or_default());
+            }
         }
         hashes.iter_mut().zip(&*words).for_each(|(hash, &word)| *hash = mix(*hash ^ word as u64));
     }
@@ -118,6 +127,30 @@ pub struct Keys {
     pub(crate) columns: Vec<Column>,
     /// Several groups may have one key. Only a task's own partial is ever so.
     pub(crate) repeats: bool,
+    #[serde(skip)]
+    fingerprints: Fingerprints,
+}
+
+/// The top bits of many hashes, which are taken once. They rule out most of what any later round does not want.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Fingerprints(OnceLock<Box<[u16]>>);
+
+impl Fingerprints {
+    pub fn of(hash: u64) -> u16 {
+        (hash >> 48) as u16
+    }
+
+    /// `hashes` is asked for few at a time, so that they stay in the cache.
+    pub fn get(&self, len: usize, hashes: impl Fn(Range<usize>) -> Vec<u64>) -> &[u16] {
+        const AT_ONCE: usize = 2048;
+        self.0.get_or_init(|| {
+            let mut all = Vec::with_capacity(len);
+            for first in (0..len).step_by(AT_ONCE) {
+                all.extend(hashes(first..len.min(first + AT_ONCE)).into_iter().map(Self::of));
+            }
+            all.into()
+        })
+    }
 }
 
 impl Keys {
@@ -151,7 +184,7 @@ impl Keys {
     }
 
     pub(crate) fn new(len: usize, columns: Vec<Column>) -> Self {
-        Self { len, columns, repeats: false }
+        Self { len, columns, ..Self::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -167,18 +200,23 @@ impl Keys {
     }
 
     pub(crate) fn take(&self, groups: &[u32]) -> Self {
-        Self {
-            len: groups.len(),
-            columns: self.columns.iter().map(|column| column.take(groups)).collect(),
-            ..*self
-        }
+        let columns = self.columns.iter().map(|column| column.take(groups)).collect();
+        Self { repeats: self.repeats, ..Self::new(groups.len(), columns) }
     }
 
     /// For each group, a hash of its key that is the same on every peer.
     pub(crate) fn hashes(&self) -> Vec<u64> {
-        let mut hashes = vec![0; self.len];
-        self.columns.iter().for_each(|column| column.hash_into(&mut hashes));
+        self.hashes_of(0..self.len)
+    }
+
+    fn hashes_of(&self, groups: Range<usize>) -> Vec<u64> {
+        let mut hashes = vec![0; groups.len()];
+        self.columns.iter().for_each(|column| column.hash_into(groups.start, &mut hashes));
         hashes
+    }
+
+    pub(crate) fn fingerprints(&self) -> &[u16] {
+        self.fingerprints.get(self.len, |groups| self.hashes_of(groups))
     }
 }
 

@@ -11,7 +11,7 @@ use layout::Table;
 
 pub(crate) use self::heap::{Hasher, Heap, Interner, Namer};
 pub use self::keys::Keys;
-pub(crate) use self::keys::{Column, Union};
+pub(crate) use self::keys::{Column, Fingerprints, Union};
 pub(crate) use self::numberer::Numberer;
 use crate::batch::{Program, repeat_runs};
 use crate::state::State;

@@ -19,9 +19,9 @@ use serde::{Deserialize, Serialize};
 use super::pages::light_bytes;
 use super::{Groups, Pager, Question, Reply, Scatter};
 use crate::group::Numberer;
-use crate::state::State;
+use crate::state::{State, Total};
 use crate::words::{Words, indices};
-use crate::{Error, Job, Keys, Partial, Result};
+use crate::{Error, Job, Partial, Result};
 
 /// How many groups a task names: at first, for each one wanted, and in the second attempt.
 const LEAST_DEPTH: usize = 1024;
@@ -64,24 +64,30 @@ impl Ranking {
 
     /// Greater comes first. NaN is for what cannot be bounded: sums that are not finite, and NULL
     /// if it comes first, since nothing says whether other tasks have values for that group.
-    fn scores(self, partial: &Partial) -> Result<Vec<f64>> {
+    #[inline]
+    fn score_each(self, partial: &Partial, mut visit: impl FnMut(usize, f64)) -> Result<()> {
         let null = if self.nulls_first { f64::NAN } else { f64::NEG_INFINITY };
         let sign = if self.descending { 1.0 } else { -1.0 };
         let score = |sum: f64, count: u64| if count == 0 { null } else { sign * sum };
-        Ok(match partial.states.get(self.measure).ok_or(Error::Mismatch)? {
-            State::Counts(counts) => counts.iter().map(|&count| score(count as f64, 1)).collect(),
-            State::Totals(totals) => {
-                totals.iter().map(|total| score(total.to_double(), total.count)).collect()
+        let of_total = |total: Total| score(total.to_double(), total.count);
+        let visit = |(group, score)| visit(group, score);
+        match partial.states.get(self.measure).ok_or(Error::Mismatch)? {
+            State::Counts(counts) => {
+                counts.iter().map(|&count| score(count as f64, 1)).enumerate().for_each(visit)
             }
+            State::Running(sums) => sums.totals().map(of_total).enumerate().for_each(visit),
+            State::Totals(totals) => totals.iter().copied().map(of_total).enumerate().for_each(visit),
             State::Least(least) => {
-                least.iter().map(|word| word.map_or(null, |word| -(word as f64))).collect()
+                least.iter().map(|word| word.map_or(null, |word| -(word as f64))).enumerate().for_each(visit)
             }
             State::Exact(sums) => {
                 let finite = |sum: Result<f64>| sum.ok().filter(|sum| sum.is_finite()).unwrap_or(f64::NAN);
-                sums.iter().map(|sum| score(finite(sum.value().divided(1.0, false)), sum.count)).collect()
+                let scores = sums.iter().map(|sum| score(finite(sum.value().divided(1.0, false)), sum.count));
+                scores.enumerate().for_each(visit)
             }
             _ => return Err(Error::Mismatch),
-        })
+        }
+        Ok(())
     }
 }
 
@@ -124,25 +130,26 @@ fn nth_greatest(scores: &[f64], n: usize) -> Option<f64> {
 
 impl Leaders {
     pub fn answer(self, partial: &Partial, job: &Job) -> Result<Reply> {
-        let scores = self.ranking.scores(partial)?;
         let is_whole = light_bytes(partial, job) <= WHOLE_TASK_BYTES;
-        let mut standings = Standings {
-            hashes: Vec::new(),
-            excesses: Vec::new(),
-            slack: f64::INFINITY,
+        let (sifted, rest) = match partial.keys.repeats {
+            true => self.sift(partial).map(|(likely, rest)| (Some(likely), rest))?,
+            false => (None, self.ranking.absent()),
+        };
+        let (contenders, mut podium) = (sifted.as_ref().unwrap_or(partial), Podium::new(self, rest));
+        if !contenders.is_empty() {
+            self.ranking.score_each(contenders, |group, score| podium.offer(group, score))?;
+        }
+        let (named, slack) = podium.finish();
+        let hashes =
+            contenders.keys.take(&named.iter().map(|&(group, _)| group).collect::<Vec<_>>()).hashes();
+        let standings = Standings {
+            hashes: hashes.into_iter().map(|hash| hash as i64).collect(),
+            excesses: named.iter().map(|&(_, score)| round_up(self.ranking.excess(score, slack))).collect(),
+            slack,
             tasks: 1,
             ask: self,
             is_whole,
         };
-        if scores.iter().all(|score| !score.is_nan()) {
-            if partial.keys.repeats {
-                let (likely, rest) = self.sift(partial, &scores)?;
-                let scores = if likely.is_empty() { Vec::new() } else { self.ranking.scores(&likely)? };
-                standings.name(&likely.keys, &scores, rest);
-            } else {
-                standings.name(&partial.keys, &scores, self.ranking.absent());
-            }
-        }
         let sent: Vec<u32> = (0..if is_whole { partial.len() as u32 } else { 0 }).collect();
         let partial = partial.take(&sent, |measure| job.measures[measure].kind.is_light())?;
         Ok(Reply { standings: Some(standings), ..partial.into() })
@@ -150,35 +157,67 @@ impl Leaders {
 
     /// Where keys repeat, their scores are first pooled by hash, which bounds every key in a pool.
     /// Returns the groups of the best pools, joined, and the most that any other key scores.
-    fn sift(self, partial: &Partial, scores: &[f64]) -> Result<(Partial, f64)> {
-        let (ranking, hashes) = (self.ranking, partial.keys.hashes());
-        let mut pools = vec![ranking.absent(); POOLS];
-        for (&hash, &score) in hashes.iter().zip(scores) {
-            let pool = &mut pools[hash as usize % POOLS];
+    fn sift(self, partial: &Partial) -> Result<(Partial, f64)> {
+        let (ranking, fingerprints) = (self.ranking, partial.keys.fingerprints());
+        let (mut pools, mut is_bounded) = (vec![ranking.absent(); POOLS], true);
+        ranking.score_each(partial, |group, score| {
+            let pool = &mut pools[usize::from(fingerprints[group]) % POOLS];
             *pool = ranking.combine(*pool, score.max(ranking.absent()));
-        }
-        let rest = self.bar(&pools);
-        let likely = indices(&hashes, |hash| pools[hash as usize % POOLS] > rest);
+            is_bounded &= !score.is_nan();
+        })?;
+        let mut podium = Podium::new(self, if is_bounded { ranking.absent() } else { f64::INFINITY });
+        pools.iter().enumerate().for_each(|(pool, &score)| podium.offer(pool, score));
+        let (_, rest) = podium.finish();
+        let likely = indices(fingerprints, |fingerprint| pools[usize::from(fingerprint) % POOLS] > rest);
         Ok((partial.take(&likely, |measure| measure == ranking.measure)?, rest))
     }
+}
 
-    /// Just those that score more are named.
-    fn bar(self, scores: &[f64]) -> f64 {
-        self.threshold.max(nth_greatest(scores, self.depth).unwrap_or(self.ranking.absent()))
+/// Picks a task's leaders in one pass, in which most groups cost one comparison.
+struct Podium {
+    ask: Leaders,
+    named: Vec<(u32, f64)>,
+    /// The most that a group which is not named scores. Infinite if some score has no bound.
+    slack: f64,
+}
+
+impl Podium {
+    /// None of the keys that will not be offered scores more than `rest`.
+    fn new(ask: Leaders, rest: f64) -> Self {
+        Self { ask, named: Vec::new(), slack: rest }
+    }
+
+    #[inline]
+    fn offer(&mut self, group: usize, score: f64) {
+        if score <= self.slack {
+            return;
+        }
+        if score > self.ask.threshold {
+            self.named.push((group as u32, score));
+            if self.named.len() / 2 > self.ask.depth {
+                self.cut();
+            }
+        } else {
+            self.slack = if score.is_nan() { f64::INFINITY } else { score };
+        }
+    }
+
+    fn cut(&mut self) {
+        if self.named.len() > self.ask.depth {
+            let (_, &mut (_, next), _) =
+                self.named.select_nth_unstable_by(self.ask.depth, |a, b| b.1.total_cmp(&a.1));
+            self.slack = self.slack.max(next);
+        }
+        self.named.retain(|&(_, score)| score > self.slack);
+    }
+
+    fn finish(mut self) -> (Vec<(u32, f64)>, f64) {
+        self.cut();
+        (self.named, self.slack)
     }
 }
 
 impl Standings {
-    /// Names a task's leaders. None of its keys but these scores more than `rest`.
-    fn name(&mut self, keys: &Keys, scores: &[f64], rest: f64) {
-        let bar = self.ask.bar(scores).max(rest);
-        let named = indices(scores, |score| score > bar);
-        self.slack = scores.iter().map(|&score| if score > bar { rest } else { score }).fold(rest, f64::max);
-        self.hashes = keys.take(&named).hashes().into_iter().map(|hash| hash as i64).collect();
-        let excess = |&group: &u32| round_up(self.ask.ranking.excess(scores[group as usize], self.slack));
-        self.excesses = named.iter().map(excess).collect();
-    }
-
     pub fn bytes(&self) -> usize {
         size_of_val(&self.hashes[..]) + size_of_val(&self.excesses[..])
     }
@@ -287,7 +326,8 @@ pub(crate) async fn leaders(
         {
             return Ok(None);
         }
-        let scores = ranking.scores(&candidates.partial)?;
+        let mut scores = Vec::new();
+        ranking.score_each(&candidates.partial, |_, score| scores.push(score))?;
         let bar = nth_greatest(&scores, limit - 1).unwrap_or(ranking.absent());
         let bar = bar - bar.abs() * ROUNDING;
         if standings.slack < bar {

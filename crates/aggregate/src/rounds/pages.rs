@@ -4,14 +4,17 @@
 //! cuts it short at some hash and says so; a merged page ends at the earliest cut; and the root goes
 //! on from there.
 
+use std::ops::Range;
+
 use futures::future::BoxFuture;
 use futures::stream::{FuturesOrdered, StreamExt};
 use serde::{Deserialize, Serialize};
 
 use super::{Ask, Part, Question, Reply, Scatter};
+use crate::group::Fingerprints;
 use crate::state::Tally;
 use crate::words::indices;
-use crate::{Error, Job, Partial, Result};
+use crate::{Error, Job, Keys, Partial, Result};
 
 /// Roughly the most that a task puts in a page, and that a merged page holds.
 const TASK_BYTES: usize = 1 << 20;
@@ -32,6 +35,10 @@ impl Hashes {
 
     fn contains(self, hash: u64) -> bool {
         hash.wrapping_sub(self.first) <= self.last.wrapping_sub(self.first)
+    }
+
+    fn may_contain(self, fingerprint: u16) -> bool {
+        (Fingerprints::of(self.first) <= fingerprint) & (fingerprint <= Fingerprints::of(self.last))
     }
 }
 
@@ -56,37 +63,47 @@ impl Groups {
         Self { range: Hashes::ALL, listed: Some(hashes.into_iter().map(u64::to_le_bytes).collect()) }
     }
 
-    fn select(&self, hashes: &[u64]) -> Vec<u32> {
-        let Some(listed) = &self.listed else { return indices(hashes, |hash| self.range.contains(hash)) };
-        // Most groups are not listed, and a sieve tells so without a search.
-        let mut listed: Vec<u64> = listed.iter().copied().map(u64::from_le_bytes).collect();
+    /// Which of `keys` these are, each with its hash.
+    fn select(&self, keys: &Keys) -> Vec<(u32, u64)> {
+        let mut listed: Vec<u64> = self.listed.iter().flatten().copied().map(u64::from_le_bytes).collect();
         listed.sort_unstable();
-        let mut sieve = vec![false; (listed.len() * 32).next_power_of_two()];
-        let mask = sieve.len() - 1;
-        listed.iter().for_each(|&hash| sieve[hash as usize & mask] = true);
-        let mut groups = indices(hashes, |hash| sieve[hash as usize & mask]);
-        let is_listed = |hash: u64| self.range.contains(hash) && listed.binary_search(&hash).is_ok();
-        groups.retain(|&group| is_listed(hashes[group as usize]));
-        groups
+        let likely = if self.listed.is_some() && keys.len() > listed.len() {
+            let mut sieve = [0u64; 1 << 10];
+            let bit = |fingerprint: u16| (usize::from(fingerprint / 64), 1 << (fingerprint % 64));
+            listed.iter().map(|&hash| bit(Fingerprints::of(hash))).for_each(|(word, bit)| sieve[word] |= bit);
+            indices(keys.fingerprints(), |fingerprint| sieve[bit(fingerprint).0] & bit(fingerprint).1 != 0)
+        } else {
+            indices(keys.fingerprints(), |fingerprint| self.range.may_contain(fingerprint))
+        };
+        let is_wanted = |hash: u64| {
+            self.range.contains(hash) && (self.listed.is_none() || listed.binary_search(&hash).is_ok())
+        };
+        let hashes = keys.take(&likely).hashes();
+        likely.into_iter().zip(hashes).filter(|&(_, hash)| is_wanted(hash)).collect()
     }
 }
 
 /// Drops the chosen rows with the greatest hashes until the rest fit, and lowers `last` to match.
-fn shorten(chosen: &mut Vec<u32>, hashes: &[u64], last: &mut u64, bytes_each: usize, room: usize) {
+fn shorten(mut chosen: Vec<(u32, u64)>, last: &mut u64, bytes_each: usize, room: usize) -> Vec<u32> {
     let most = (room / bytes_each.max(1)).max(1);
     if chosen.len() > most {
-        let mut theirs: Vec<u64> = chosen.iter().map(|&row| hashes[row as usize]).collect();
+        let mut theirs: Vec<u64> = chosen.iter().map(|&(_, hash)| hash).collect();
         *last = *theirs.select_nth_unstable(most - 1).1;
-        chosen.retain(|&row| hashes[row as usize] <= *last);
+        chosen.retain(|&(_, hash)| hash <= *last);
     }
+    chosen.into_iter().map(|(row, _)| row).collect()
 }
 
-fn value_hashes(tally: &Tally, key_hashes: &[u64]) -> Result<Vec<u64>> {
-    let of_group = |&group: &i64| key_hashes.get(group as usize).copied();
+fn check_groups(tally: &Tally, groups: usize) -> Result<()> {
+    if tally.groups.iter().all(|&group| (group as usize) < groups) { Ok(()) } else { Err(Error::Mismatch) }
+}
+
+/// Of some entries of a tally whose groups have been checked.
+fn value_hashes(tally: &Tally, entries: Range<usize>, key_hashes: &[u64]) -> Vec<u64> {
     let mut hashes: Vec<u64> =
-        tally.groups.iter().map(of_group).collect::<Option<_>>().ok_or(Error::Mismatch)?;
-    tally.values.hash_into(&mut hashes);
-    Ok(hashes)
+        tally.groups[entries.clone()].iter().map(|&group| key_hashes[group as usize]).collect();
+    tally.values.hash_into(entries.start, &mut hashes);
+    hashes
 }
 
 pub(super) fn light_bytes(partial: &Partial, job: &Job) -> usize {
@@ -95,20 +112,26 @@ pub(super) fn light_bytes(partial: &Partial, job: &Job) -> usize {
 }
 
 pub(super) fn of_groups(partial: &Partial, job: &Job, groups: &Groups) -> Result<Reply> {
-    let (hashes, mut last) = (partial.keys.hashes(), groups.range.last);
-    let mut chosen = groups.select(&hashes);
-    shorten(&mut chosen, &hashes, &mut last, light_bytes(partial, job) / partial.len(), TASK_BYTES);
+    let (bytes_each, mut last) = (light_bytes(partial, job) / partial.len(), groups.range.last);
+    let chosen = shorten(groups.select(&partial.keys), &mut last, bytes_each, TASK_BYTES);
     let page = partial.take(&chosen, |measure| job.measures[measure].kind.is_light())?;
     Ok(Reply { cut: Some((Axis::Keys, last)), ..page.into() })
 }
 
 pub(super) fn of_values(partial: &Partial, measure: usize, groups: &Groups, values: Hashes) -> Result<Reply> {
     let (tally, key_hashes) = (partial.tally(measure)?, partial.keys.hashes());
-    let (hashes, mut last) = (value_hashes(tally, &key_hashes)?, values.last);
-    let wanted = crate::state::places(&groups.select(&key_hashes), partial.len());
-    let mut chosen = indices(&hashes, |hash| values.contains(hash));
-    chosen.retain(|&entry| wanted[tally.groups[entry as usize] as usize].is_some());
-    shorten(&mut chosen, &hashes, &mut last, tally.bytes() / hashes.len().max(1), TASK_BYTES);
+    let (len, mut last) = (tally.groups.len(), values.last);
+    check_groups(tally, partial.len())?;
+    let mut wanted = vec![false; partial.len()];
+    groups.select(&partial.keys).into_iter().for_each(|(group, _)| wanted[group as usize] = true);
+
+    let fingerprints = tally.fingerprints.get(len, |entries| value_hashes(tally, entries, &key_hashes));
+    let bytes_each = tally.bytes() / len.max(1);
+    let mut likely = indices(fingerprints, |fingerprint| values.may_contain(fingerprint));
+    likely.retain(|&entry| wanted[tally.groups[entry as usize] as usize]);
+    let hashes = value_hashes(&tally.entries(&likely), 0..likely.len(), &key_hashes);
+    let chosen = likely.into_iter().zip(hashes).filter(|&(_, hash)| values.contains(hash)).collect();
+    let chosen = shorten(chosen, &mut last, bytes_each, TASK_BYTES);
     Ok(Reply { cut: Some((Axis::Values, last)), ..partial.only(tally.entries(&chosen)).into() })
 }
 
@@ -122,10 +145,14 @@ pub(super) fn trim(reply: &mut Reply) -> Result<()> {
     }
     let hashes = match axis {
         Axis::Keys => partial.keys.hashes(),
-        Axis::Values => value_hashes(partial.tally(0)?, &partial.keys.hashes())?,
+        Axis::Values => {
+            let tally = partial.tally(0)?;
+            check_groups(tally, partial.len())?;
+            value_hashes(tally, 0..tally.groups.len(), &partial.keys.hashes())
+        }
     };
-    let mut chosen = indices(&hashes, |hash| hash <= *last);
-    shorten(&mut chosen, &hashes, last, bytes / hashes.len().max(1), MERGED_BYTES);
+    let counted = (0..).zip(hashes.iter().copied()).filter(|&(_, hash)| hash <= *last).collect();
+    let chosen = shorten(counted, last, bytes / hashes.len().max(1), MERGED_BYTES);
     if chosen.len() < hashes.len() {
         reply.partial = match axis {
             Axis::Keys => partial.take(&chosen, |_| true)?,

@@ -11,7 +11,7 @@ use layout::Table;
 
 use super::exact::Exact;
 use super::total::Total;
-use super::{Cell, Extreme, Frequent, State, States, Tallier, log_buckets};
+use super::{Cell, Extreme, Frequent, Running, State, States, Tallier, log_buckets};
 use crate::batch::Program;
 use crate::expr::Source;
 use crate::group::Hasher;
@@ -96,7 +96,11 @@ impl Accumulator {
             argument: compile(argument)?,
             weight: compile(weight)?,
             total_weight: 0,
-            state: State::new(measure, 0),
+            state: if measure.is_integer_sum() {
+                State::Running(Running::default())
+            } else {
+                State::new(measure, 0)
+            },
             tallier: Tallier::default(),
         })
     }
@@ -147,10 +151,10 @@ impl Accumulator {
         let are_doubles = ty == ValueType::Double;
         let as_double = |word: i64| double(flip(word));
         match (self.kind, &mut self.state) {
-            (_, State::Totals(totals)) if rows.groups.is_none() => {
-                totals[0].merge(Total::of(&rows.values))?
-            }
-            (_, State::Totals(totals)) => rows.fold(totals, Total::add),
+            (_, State::Running(sums)) => match &rows.groups {
+                None => sums.add_total(0, Total::of(&rows.values)),
+                Some(groups) => sums.add(groups, &rows.values),
+            },
             (Kind::Sum, State::Exact(sums)) => {
                 rows.add_exactly(sums, |sum, word| sum.add_double(as_double(word)))
             }

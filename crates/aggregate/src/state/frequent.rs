@@ -42,7 +42,7 @@ pub(crate) type Ranked = Vec<(u64, u32)>;
 
 fn hashes(values: &Column) -> Vec<u64> {
     let mut hashes = vec![0; values.words.len()];
-    values.hash_into(&mut hashes);
+    values.hash_into(0, &mut hashes);
     hashes
 }
 

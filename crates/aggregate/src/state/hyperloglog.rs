@@ -48,10 +48,8 @@ impl HyperLogLog {
         let Self::Dense(registers) = self else { return self.mark_sparse(mark) };
         let (register, rank) =
             (&mut registers[(mark >> (32 - BITS)) as usize], (mark % (1 << RANK_BITS)) as u8);
-        // Seldom true. A store for every row would hold up the loads of the rows after it.
-        if rank > *register {
-            *register = rank;
-        }
+        // A task's sketches are young, so a branch here would go either way.
+        *register = rank.max(*register);
     }
 
     #[inline(never)]

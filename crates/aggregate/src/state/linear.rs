@@ -37,6 +37,7 @@ impl States {
             counters.extend((value != 0).then_some(Counter { group, component, value }));
         };
         match &self.0 {
+            State::Running(sums) => return Self(State::Totals(sums.totals().collect())).counters(),
             State::Counts(counts) => {
                 (0..).zip(counts).for_each(|(group, &count)| put(group, COUNT, count.into()))
             }

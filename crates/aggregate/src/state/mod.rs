@@ -10,6 +10,7 @@ pub(crate) mod hyperloglog;
 mod linear;
 pub(crate) mod log_buckets;
 mod ranks;
+mod running;
 mod tally;
 mod total;
 
@@ -22,8 +23,9 @@ use self::frequent::Frequent;
 use self::hyperloglog::HyperLogLog;
 pub use self::linear::Counter;
 use self::ranks::Ranks;
+use self::running::Running;
 pub(crate) use self::tally::{Tallier, Tally};
-use self::total::Total;
+pub(crate) use self::total::Total;
 use crate::{Error, Kind, Measure, Result, ValueType};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,6 +63,8 @@ pub(crate) enum State {
     Frequent(Box<Frequent>),
     /// Left out of a reply.
     Withheld,
+    /// Totals as a task keeps them. Whatever is taken or merged from them is plain totals.
+    Running(Running),
 }
 
 /// The state of one group. The default is that of no rows.
@@ -150,17 +154,36 @@ impl State {
     }
 
     fn resize(&mut self, groups: usize) {
-        with_cells!(self, |cells, _| cells.resize_with(groups, Default::default), _ => ());
+        with_cells!(
+            self,
+            |cells, _| cells.resize_with(groups, Default::default),
+            Self::Running(sums) => sums.resize(groups),
+            _ => (),
+        );
+    }
+
+    /// Leaves the form that only tasks use.
+    pub fn settle(&mut self) {
+        if let Self::Running(sums) = self {
+            *self = Self::Totals(sums.totals().collect());
+        }
     }
 
     pub fn fits(&self, groups: usize) -> bool {
-        with_cells!(self, |cells, _| cells.len() == groups, Self::Frequent(sketch) => sketch.slacks.len() == groups, _ => true)
+        with_cells!(
+            self,
+            |cells, _| cells.len() == groups,
+            Self::Running(sums) => sums.len() == groups,
+            Self::Frequent(sketch) => sketch.slacks.len() == groups,
+            _ => true,
+        )
     }
 
     pub fn bytes(&self) -> usize {
         with_cells!(
             self,
             |cells, _| size_of_val(&cells[..]) + cells.iter().map(Cell::extra_bytes).sum::<usize>(),
+            Self::Running(sums) => sums.bytes(),
             Self::Tally(tally) => tally.bytes(),
             Self::Ranks(ranks) => ranks.bytes(),
             Self::Frequent(sketch) => sketch.bytes(),
@@ -176,6 +199,7 @@ impl State {
         with_cells!(
             self,
             |cells, wrap| wrap(pick(cells, groups)),
+            Self::Running(sums) => Self::Totals(groups.iter().map(|&group| sums.total(group as usize)).collect()),
             Self::Tally(tally) => Self::Tally(tally.take(groups, len)),
             Self::Frequent(sketch) => Self::Frequent(Box::new(sketch.take(groups))),
             Self::Ranks(_) | Self::Withheld => Self::Withheld,
@@ -183,7 +207,8 @@ impl State {
     }
 
     /// Merges states into `len` groups. Each comes with the new numbers of its own.
-    pub fn merge(parts: Vec<(Self, &[u32])>, len: usize) -> Result<Self> {
+    pub fn merge(mut parts: Vec<(Self, &[u32])>, len: usize) -> Result<Self> {
+        parts.iter_mut().for_each(|(part, _)| part.settle());
         macro_rules! all {
             ($variant:path) => {
                 parts
@@ -198,7 +223,7 @@ impl State {
         }
         Ok(match parts.first().ok_or(Error::Mismatch)?.0 {
             Self::Counts(_) => Self::Counts(merge_cells(all!(Self::Counts), len)?),
-            Self::Totals(_) => Self::Totals(merge_cells(all!(Self::Totals), len)?),
+            Self::Totals(_) | Self::Running(_) => Self::Totals(merge_cells(all!(Self::Totals), len)?),
             Self::Exact(_) => Self::Exact(merge_cells(all!(Self::Exact), len)?),
             Self::Least(_) => Self::Least(merge_cells(all!(Self::Least), len)?),
             Self::Extremes(_) => Self::Extremes(merge_cells(all!(Self::Extremes), len)?),

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::places;
-use crate::group::{Column, Interner, Keys, Numberer, Union};
+use crate::group::{Column, Fingerprints, Interner, Keys, Numberer, Union};
 use crate::words::Words;
 use crate::{Error, Result};
 
@@ -18,12 +18,15 @@ pub(crate) struct Tally {
     #[serde(with = "crate::wire::counts")]
     pub counts: Vec<u64>,
     pub is_set: bool,
+    /// Of the entries, once their groups' keys are known.
+    #[serde(skip)]
+    pub fingerprints: Fingerprints,
 }
 
 impl Tally {
     fn new(pairs: Keys, counts: Vec<u64>, is_set: bool) -> Self {
         let [groups, values] = <[Column; 2]>::try_from(pairs.columns).expect("pairs have two columns");
-        Self { groups: groups.words, values, counts, is_set }
+        Self { groups: groups.words, values, counts, is_set, ..Self::default() }
     }
 
     /// Only a merge joins entries that are equal.
@@ -43,6 +46,7 @@ impl Tally {
             values: self.values.take(entries),
             counts: entries.iter().map(|&entry| self.counts[entry as usize]).collect(),
             is_set: self.is_set,
+            fingerprints: Fingerprints::default(),
         }
     }
 

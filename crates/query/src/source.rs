@@ -1,0 +1,109 @@
+//! Some columns of one slice, as the batches that expressions read.
+
+use std::sync::Arc;
+
+use aggregate::{Batch, Expr, Input, Predicate, Sieve};
+use layout::{ColumnId, Directory, Table};
+use pack::Selection;
+use rebuild::{Opened, SliceData};
+
+use crate::error::Failure;
+use crate::pace::Pace;
+use crate::share::hour_of;
+
+/// A whole stripe's vectors would push the table of groups out of the cache.
+const BATCH_ROWS: usize = 4096;
+
+pub(crate) struct Source {
+    pub table: Arc<Table>,
+    /// Any other column that is asked for is the time, for which the directory stands in.
+    pub columns: Vec<ColumnId>,
+    pub data: SliceData,
+    pub pace: Pace,
+}
+
+/// `None` where the directory stands in.
+type Columns<'a> = Vec<(ColumnId, Option<Opened<'a>>)>;
+
+/// Each column that `expressions` read, once.
+pub(crate) fn read_by<'e>(expressions: impl IntoIterator<Item = &'e Expr>) -> Vec<ColumnId> {
+    let mut columns: Vec<ColumnId> = expressions.into_iter().flat_map(Expr::columns).collect();
+    columns.sort_unstable();
+    columns.dedup();
+    columns
+}
+
+impl Source {
+    /// Shows `visit` the `wanted` columns of some rows of a stripe, in order, a few thousand at a time.
+    pub fn batches(
+        &self,
+        stripe: usize,
+        rows: &Selection,
+        wanted: &[ColumnId],
+        mut visit: impl FnMut(&Batch) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        let columns = self.open(stripe, rows, wanted)?;
+        rows.parts(BATCH_ROWS).try_for_each(|part| visit(&self.batch(stripe, &part, &columns)?))
+    }
+
+    /// Deselects the rows of a stripe that fail a test. Its sieve judges those that it can while they are packed.
+    pub fn retain(&self, stripe: usize, test: &Compiled, rows: &mut Selection) -> Result<(), Failure> {
+        let mut passed = None;
+        if let Some(Sieve { column, passing, doubtful }) = &test.sieve
+            && let Some([sure, unsure]) = self.data.with_tags(stripe, *column, [passing, doubtful], rows)?
+        {
+            self.pace.go_on(stripe, rows.count() - unsure.count())?;
+            (passed, *rows) = (Some(sure), unsure);
+        }
+        if !rows.is_empty() {
+            let columns = self.open(stripe, rows, &test.columns)?;
+            rows.narrow(&test.predicate.test(&self.batch(stripe, rows, &columns)?)?);
+        }
+        passed.iter().for_each(|passed| rows.or(passed));
+        Ok(())
+    }
+
+    pub fn compile(&self, test: &Expr) -> Result<Compiled, Failure> {
+        let predicate = Predicate::new(test, &self.table)?;
+        Ok(Compiled { sieve: predicate.sieve(), columns: read_by([test]), predicate })
+    }
+
+    fn open(&self, stripe: usize, rows: &Selection, wanted: &[ColumnId]) -> Result<Columns<'_>, Failure> {
+        self.pace.go_on(stripe, rows.count())?;
+        let open =
+            |&id| Ok((id, self.columns.contains(&id).then(|| self.data.open(stripe, id, rows)).transpose()?));
+        wanted.iter().map(open).collect()
+    }
+
+    fn batch(&self, stripe: usize, rows: &Selection, columns: &Columns) -> Result<Batch, Failure> {
+        let input = |(id, opened): &(ColumnId, Option<Opened>)| match opened {
+            Some(opened) => Ok((*id, Input::Values(opened.values(rows)?))),
+            None => Ok((*id, hours(&*self.data.directory(stripe)?, rows))),
+        };
+        Ok(Batch { rows: rows.count(), columns: columns.iter().map(input).collect::<Result<_, Failure>>()? })
+    }
+}
+
+/// A test, ready for any stripe.
+pub(crate) struct Compiled {
+    predicate: Predicate,
+    sieve: Option<Sieve>,
+    columns: Vec<ColumnId>,
+}
+
+/// The time column as the directory knows it: the hour of each selected row's zone.
+fn hours(directory: &Directory, rows: &Selection) -> Input {
+    let (mut values, mut ends) = (Vec::new(), Vec::new());
+    let mut seen = 0;
+    for (_, zone) in directory.zones_of(rows) {
+        seen += rows.count_range(zone.lines) as u32;
+        let hour = zone.time.map(|(lo, _)| hour_of(lo));
+        if values.last() == Some(&hour) {
+            ends.pop();
+        } else {
+            values.push(hour);
+        }
+        ends.push(seen);
+    }
+    Input::Runs { values, ends }
+}
