@@ -35,34 +35,30 @@ enum Test {
     Contains(String),
 }
 
-/// What a string's tag alone says of a test, so that most rows are judged while they are still packed. Rows whose
-/// tags are in none of these ranges fail.
+/// What a string's tag alone says of a test, so that most rows are judged while they are still packed.
 pub struct Sieve {
     pub column: ColumnId,
-    pub passing: Vec<(i64, i64)>,
-    /// Rows on the heap, whose bytes must be tested.
-    pub doubtful: Vec<(i64, i64)>,
+    /// Other rows fail. These pass, unless they are on the heap: then their bytes must be tested.
+    pub tags: Vec<(i64, i64)>,
 }
 
 impl Probe {
     pub fn sieve(&self, table: &Table) -> Option<Sieve> {
-        let (doubtful, passing) = match &self.test {
+        let mut tags = match &self.test {
             Test::OneOf(constants) => {
                 // A label also has its bytes on the heap, in rows that were stored before it became one.
                 let dictionaries = [table.labels.of(self.column), &Dictionary::default()];
                 let tags = |constant| dictionaries.map(|labels| TextKey::of(constant, labels).tag());
-                let mut tags: Vec<i64> = constants.iter().map(String::as_str).flat_map(tags).collect();
-                tags.sort_unstable();
-                tags.dedup();
-                tags.into_iter().map(|tag| (tag, tag)).partition(|&(tag, _)| tag < 0)
+                constants.iter().map(String::as_str).flat_map(tags).map(|tag| (tag, tag)).collect()
             }
             Test::Within(subnet) => {
                 let (first, last) = subnet.ipv4()?;
-                (Vec::new(), vec![(*FIRST_IPV4 + i64::from(first), *FIRST_IPV4 + i64::from(last))])
+                vec![(*FIRST_IPV4 + i64::from(first), *FIRST_IPV4 + i64::from(last))]
             }
             Test::Texts { .. } | Test::Words(_) | Test::Contains(_) => return None,
         };
-        Some(Sieve { column: self.column, passing, doubtful })
+        tags.dedup();
+        Some(Sieve { column: self.column, tags })
     }
 
     /// Takes such tests out of `expr`.

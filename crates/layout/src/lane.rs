@@ -39,7 +39,7 @@ pub fn join_sums(low: i128, high: i128) -> Option<i128> {
     high.checked_mul(1 << DATA_BITS)?.checked_add(low)
 }
 
-pub(crate) fn low_limb(word: i64) -> i64 {
+pub fn low_limb(word: i64) -> i64 {
     (word << (64 - DATA_BITS)) >> (64 - DATA_BITS)
 }
 

@@ -27,7 +27,7 @@ pub use directory::{Directory, HOUR, MAX_ZONE_LINES, MINUTE, Period, Zone};
 pub use encode::{Encoded, encode};
 pub use ids::{AppendId, ColumnId, Family, FamilySet, GroupId, Slot, SlotSet, Snapshot, StripeId, TableId};
 pub use labels::{Dictionary, LabelCounter, Labels, MAX_LABELS};
-pub use lane::{Lane, Part, join_sums};
+pub use lane::{Lane, Part, join_sums, low_limb};
 pub use lanes::{Lanes, Run};
 pub use name::{Digest, Entry, StripeName};
 pub use piece::{Piece, content_digest};

@@ -13,6 +13,7 @@ mod growing;
 mod outline;
 mod packed;
 mod plane;
+mod presence;
 mod selection;
 mod selection_codec;
 mod text;
@@ -21,6 +22,7 @@ mod varint;
 pub use growing::Growing;
 pub use outline::Outline;
 pub use packed::Packed;
+pub use presence::Presence;
 pub use selection::Selection;
 
 /// The most values in a [`Packed`], and the most lines in a [`Selection`].

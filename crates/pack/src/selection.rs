@@ -58,6 +58,13 @@ impl Selection {
         self.words.chunks(32).all(is_clear)
     }
 
+    /// If no line is selected it becomes of no lines, which cost nothing to count, copy or send.
+    pub fn shed(&mut self) {
+        if self.is_empty() {
+            *self = Selection::default();
+        }
+    }
+
     pub fn is_full(&self) -> bool {
         self.count() == self.len
     }

@@ -114,7 +114,9 @@ impl Sum {
     fn sum(&self, fragments: &[Fragment], grain: Grain) -> Result<Vec<HourSums>, Failure> {
         let mut hours = BTreeMap::new();
         let mut runs: Vec<(Option<i64>, Range<usize>, u64)> = Vec::new();
-        for (stripe, fragment) in fragments.iter().enumerate() {
+        for (stripe, fragment) in
+            fragments.iter().enumerate().filter(|&(stripe, _)| !self.share.cuts[stripe].holed)
+        {
             let lacking = |_| Failure::Missing(vec![self.share.scan.stripes[stripe].id]);
             let directory = fragment.directory().map_err(lacking)?;
             runs.clear();

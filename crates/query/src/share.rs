@@ -91,6 +91,8 @@ impl Share {
         let one_hour = || time.is_none_or(|(lo, hi)| hour_of(lo) == hour_of(hi));
         Some(match self.coded {
             _ if edge => Reach::Edge,
+            // What a rollup leaves is little, and the tasks read its blocks anyway for the rows at the edges.
+            _ if self.cuts[stripe].holed => Reach::Inside,
             Some(grain) if settled && (grain == Grain::Whole || one_hour()) => Reach::Coded,
             _ => Reach::Inside,
         })

@@ -49,16 +49,19 @@ impl Source {
     /// Deselects the rows of a stripe that fail a test. Its sieve judges those that it can while they are packed.
     pub fn retain(&self, stripe: usize, test: &Compiled, rows: &mut Selection) -> Result<(), Failure> {
         let mut passed = None;
-        if let Some(Sieve { column, passing, doubtful }) = &test.sieve
-            && let Some([sure, unsure]) = self.data.with_tags(stripe, *column, [passing, doubtful], rows)?
-        {
-            self.pace.go_on(stripe, rows.count() - unsure.count())?;
-            (passed, *rows) = (Some(sure), unsure);
+        if let Some(Sieve { column, tags }) = &test.sieve {
+            let before = rows.count();
+            if let Some(on_heap) = self.data.retain_tags(stripe, *column, tags, rows)? {
+                self.pace.go_on(stripe, before - on_heap.count())?;
+                if on_heap.is_empty() {
+                    return Ok(());
+                }
+                rows.and_not(&on_heap);
+                passed = Some(std::mem::replace(rows, on_heap));
+            }
         }
-        if !rows.is_empty() {
-            let columns = self.open(stripe, rows, &test.columns)?;
-            rows.narrow(&test.predicate.test(&self.batch(stripe, rows, &columns)?)?);
-        }
+        let columns = self.open(stripe, rows, &test.columns)?;
+        rows.narrow(&test.predicate.test(&self.batch(stripe, rows, &columns)?)?);
         passed.iter().for_each(|passed| rows.or(passed));
         Ok(())
     }

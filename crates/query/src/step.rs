@@ -30,7 +30,7 @@ const SMALL_STEP: usize = 100_000;
 /// What the coded route leaves to the tasks.
 const LEFT: &[Reach] = &[Reach::Inside, Reach::Edge];
 
-/// The selected lines of each stripe of a share.
+/// The selected lines of each stripe of a share. A selection of none may have any length.
 pub(crate) type Rows = Arc<Vec<Selection>>;
 
 pub(crate) fn count(rows: &[Selection]) -> usize {
@@ -133,10 +133,12 @@ impl Portion {
     fn derive(&self, local: &Local, wanted: &[Reach]) -> Result<Vec<Selection>, Failure> {
         let lines = |(stripe, fragment): (usize, &store::Fragment)| {
             if wanted == [Reach::Edge] && !self.share.cuts[stripe].ragged {
-                return Ok(Selection::none(fragment.lines()));
+                return Ok(Selection::default());
             }
             let directory = fragment.directory().map_err(unable)?;
-            Ok(self.share.lines(stripe, &directory, fragment.zones(), self.slice, wanted))
+            let mut lines = self.share.lines(stripe, &directory, fragment.zones(), self.slice, wanted);
+            lines.shed();
+            Ok(lines)
         };
         local.fragments.iter().enumerate().map(lines).collect()
     }
@@ -233,6 +235,7 @@ impl Trim {
                         .for_each(|(bits, more)| *bits |= more);
                 }
                 lines.narrow(&unwanted);
+                lines.shed();
             }
             Ok(rejected)
         };
@@ -269,6 +272,7 @@ impl Filter {
                         source.retain(stripe, filter, lines)?;
                     }
                 }
+                lines.shed();
             }
             Ok(rows)
         };

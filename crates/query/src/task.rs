@@ -104,7 +104,9 @@ impl Lead<'_> {
         };
         let (mut rows, rejected) = tokio::try_join!(safe, self.trim())?;
         for (lines, rejected) in Arc::make_mut(&mut rows).iter_mut().zip(&rejected) {
-            lines.and_not(rejected);
+            if !rejected.is_empty() && !lines.is_empty() {
+                lines.and_not(rejected);
+            }
         }
         for test in &steps.risky {
             rows = self.filter(Some(rows), test).await?;
@@ -233,7 +235,9 @@ fn numbers_of(some: &[Selection], all: &[Selection], numbers: &[Packed]) -> Vec<
     let stripes = some.iter().zip(all).zip(numbers);
     let narrow = |((some, all), numbers): ((&Selection, &Selection), &Packed)| {
         let mut kept = Vec::new();
-        numbers.select(&Selection::from_words(some.among(all), numbers.len()), &mut kept);
+        if !some.is_empty() {
+            numbers.select(&Selection::from_words(some.among(all), numbers.len()), &mut kept);
+        }
         Packed::encode(&kept)
     };
     stripes.map(narrow).collect()

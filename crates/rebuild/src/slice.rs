@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use futures::{StreamExt, stream};
-use layout::{ColumnId, Directory, Family, Slice, SlotSet, Symbols, Table, Type, Values};
+use layout::{ColumnId, Directory, Family, Lane, Part, Slice, SlotSet, Symbols, Table, Type, Values};
 use net::Meter;
 use pack::Selection;
 
@@ -20,6 +20,8 @@ const BATCH_SYMBOLS: usize = 1 << 17;
 const STRING_SYMBOLS: usize = 3;
 /// The most that one call may bring here.
 const MOST_BYTES: usize = 128 << 20;
+/// A search is long if it looks at one line in so many.
+const LONG_SEARCH: usize = 16;
 
 /// Some columns of one slice. Its methods block, so call them on the compute pool.
 pub struct SliceData {
@@ -223,32 +225,78 @@ impl SliceData {
             Some(Shown::Rows(_)) => rows.narrow(&self.values(stripe, column, rows)?.between(lo, hi)),
             _ if rows.is_empty() => {}
             _ => {
-                let (symbols, directory) = self.symbols(stripe, column, rows)?;
-                layout::retain_between(&self.table, column, &symbols, &directory, lo, hi, rows)?;
+                let is_point = lo == hi && self.table.schema.time() != Some(column);
+                let sought = is_point.then_some(layout::low_limb(lo));
+                self.seek(stripe, column, sought.as_slice(), rows, |rows| {
+                    let (symbols, directory) = self.symbols(stripe, column, rows)?;
+                    Ok(layout::retain_between(&self.table, column, &symbols, &directory, lo, hi, rows)?)
+                })?
             }
         }
         Ok(())
     }
 
-    /// For each set of ranges, the `rows` of a `VARCHAR` column whose tags are in it. `None` if the column is not here
-    /// in its packed form.
-    pub fn with_tags<const N: usize>(
+    /// Deselects the rows of a `VARCHAR` column whose tags are in none of `ranges`, and returns those of the rest that
+    /// are on the heap. `None`, with nothing deselected, if the column is not here in its packed form.
+    pub fn retain_tags(
         &self,
         stripe: usize,
         column: ColumnId,
-        sets: [&[(i64, i64)]; N],
-        rows: &Selection,
-    ) -> Result<Option<[Selection; N]>> {
-        let symbols = match self.fetched.get(&(stripe, column)) {
+        ranges: &[(i64, i64)],
+        rows: &mut Selection,
+    ) -> Result<Option<Selection>> {
+        let fetched = match self.fetched.get(&(stripe, column)) {
             Some(Shown::Rows(_)) => return Ok(None),
-            Some(Shown::Lanes(symbols)) => symbols.clone(),
-            None => {
-                let fragment = self.holding(stripe, column)?;
-                fragment.tags_of(column, rows).map_err(lacking(fragment.name()))?
-            }
+            Some(Shown::Lanes(symbols)) => Some(symbols),
+            None => None,
         };
-        let found = sets.iter().map(|ranges| layout::with_tags(&symbols, ranges, rows));
-        Ok(found.collect::<Result<Vec<_>, _>>()?.try_into().ok())
+        let points: Option<Vec<i64>> = ranges.iter().map(|&(lo, hi)| (lo == hi).then_some(lo)).collect();
+        let (heaped, plain): (Vec<_>, Vec<_>) = ranges.iter().partition(|&&(lo, _)| lo < 0);
+        let mut on_heap = Selection::default();
+        self.seek(stripe, column, &points.unwrap_or_default(), rows, |rows| {
+            let symbols = match fetched {
+                Some(symbols) => symbols.clone(),
+                None => {
+                    let fragment = self.holding(stripe, column)?;
+                    fragment.tags_of(column, rows).map_err(lacking(fragment.name()))?
+                }
+            };
+            let has_heap = self.directory(stripe)?.has_heap(column);
+            on_heap = layout::with_tags(&symbols, if has_heap { &heaped } else { &[] }, rows)?;
+            *rows = layout::with_tags(&symbols, &plain, rows)?;
+            rows.or(&on_heap);
+            Ok(())
+        })?;
+        Ok(Some(on_heap))
+    }
+
+    /// Lets `narrow` deselect rows, unless the lane is known to lack all that is `sought`: the low symbols of which a
+    /// row must have one, if there are such. A lane is surveyed once a long search of it has been in vain, so columns
+    /// whose values are everywhere never pay for that.
+    fn seek(
+        &self,
+        stripe: usize,
+        column: ColumnId,
+        sought: &[i64],
+        rows: &mut Selection,
+        narrow: impl FnOnce(&mut Selection) -> Result<()>,
+    ) -> Result<()> {
+        let (Ok(fragment), false) = (self.holding(stripe, column), sought.is_empty()) else {
+            return narrow(rows);
+        };
+        let lane = Lane { column, part: Part::Low };
+        match fragment.lacks(lane, sought.iter().copied()) {
+            Some(true) => rows.clear_range(0..rows.len()),
+            Some(false) => narrow(rows)?,
+            None => {
+                let is_long = rows.count() * LONG_SEARCH >= fragment.lines();
+                narrow(rows)?;
+                if is_long && rows.is_empty() {
+                    fragment.survey(lane).map_err(lacking(fragment.name()))?;
+                }
+            }
+        }
+        Ok(())
     }
 
     fn holding(&self, stripe: usize, column: ColumnId) -> Result<&store::Fragment> {

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
-use layout::Directory;
+use layout::{Directory, Lane};
+use pack::Presence;
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
@@ -16,6 +17,7 @@ use crate::sealed::SealedFile;
 const FILES: u64 = 512;
 const DIRECTORY_BYTES: u64 = 48 << 20;
 const JOINED_BYTES: u64 = 48 << 20;
+const PRESENCE_BYTES: u64 = 6 << 20;
 
 #[derive(Clone)]
 struct AsGiven;
@@ -50,6 +52,7 @@ pub struct Caches {
     pub files: Bounded<SealedFile>,
     pub directories: Bounded<Directory>,
     pub joined: Bounded<Mutex<Joined>>,
+    pub presences: Bounded<Vec<(Lane, Arc<Presence>)>>,
 }
 
 impl Caches {
@@ -58,6 +61,7 @@ impl Caches {
             files: Bounded::new(FILES),
             directories: Bounded::new(DIRECTORY_BYTES),
             joined: Bounded::new(JOINED_BYTES),
+            presences: Bounded::new(PRESENCE_BYTES),
         }
     }
 
@@ -65,5 +69,6 @@ impl Caches {
         self.files.0.remove(&generation);
         self.directories.0.remove(&generation);
         self.joined.0.remove(&generation);
+        self.presences.0.remove(&generation);
     }
 }

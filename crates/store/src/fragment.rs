@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use host::Priority;
 use layout::{ColumnId, Digest, Directory, Lane, Part, Slot, StripeId, StripeName, Symbols, WIDTH};
-use pack::{Packed, Selection};
+use pack::{Packed, Presence, Selection};
 use parking_lot::Mutex;
 
 use crate::index::{Generation, Held};
@@ -118,6 +118,26 @@ impl Fragment {
         let [low, _, null] = Lane::of(column);
         let [low, null] = self.excerpts(&[low, null], lines)?.try_into().expect("there are two");
         Ok(Symbols { low, high: Packed::default(), null })
+    }
+
+    /// Whether the lane is known to have none of these symbols, without reading it. `None` if nothing is known of it.
+    pub fn lacks(&self, lane: Lane, mut symbols: impl Iterator<Item = i64>) -> Option<bool> {
+        let Source::Sealed(sealed) = &self.source else { return Some(false) };
+        let known = self.shared.caches.presences.get(sealed.generation)?;
+        let (_, presence) = known.iter().find(|(known, _)| *known == lane)?;
+        Some(symbols.all(|symbol| presence.lacks(symbol)))
+    }
+
+    /// Notes which symbols a sealed lane has, for [`Fragment::lacks`]. The note never leaves this peer's memory.
+    pub fn survey(&self, lane: Lane) -> Result<()> {
+        let Source::Sealed(sealed) = &self.source else { return Ok(()) };
+        let (presence, cache) = (Arc::new(Presence::of(&self.lane(lane)?)), &self.shared.caches.presences);
+        let mut known = cache.get(sealed.generation).map_or_else(Vec::new, Arc::unwrap_or_clone);
+        known.retain(|(known, _)| *known != lane);
+        known.push((lane, presence));
+        let bytes = known.iter().map(|(_, presence)| presence.byte_len() + 128).sum();
+        cache.keep(sealed.generation, &Arc::new(known), bytes);
+        Ok(())
     }
 
     /// Every slot's digest, from when the pieces were written. A sealed stripe must be named whole.

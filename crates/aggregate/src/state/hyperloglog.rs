@@ -4,7 +4,9 @@
 //! groups, and one lost value is then 3.3%. So a sketch starts as a set of 26-bit hashes, which is
 //! nearly exact and also smaller. Either way it depends only on the set of values seen.
 
+use bytes::Bytes;
 use hashbrown::HashTable;
+use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Cell;
@@ -18,12 +20,13 @@ const REGISTERS: usize = 1 << BITS;
 const MARK_BITS: u32 = 26;
 const RANK_BITS: u32 = 32 - MARK_BITS;
 const MOST_MARKS: usize = 1792;
+const TOO_HIGH: u8 = 15;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum HyperLogLog {
     /// A mark is a hash's first bits, then its rank. All that registers would know is in it.
     Sparse(#[serde(serialize_with = "write_marks", deserialize_with = "read_marks")] HashTable<u32>),
-    Dense(#[serde(with = "crate::wire::bulk")] Vec<u8>),
+    Dense(#[serde(serialize_with = "write_registers", deserialize_with = "read_registers")] Vec<u8>),
 }
 
 impl Default for HyperLogLog {
@@ -112,6 +115,36 @@ impl Cell for HyperLogLog {
     }
 }
 
+/// Half a byte for each register, and then the ranks of the few that are too high for that. Every task sends a sketch
+/// of every group to one relay, which would spend longer receiving them than the tasks do making them.
+fn write_registers<S: Serializer>(registers: &[u8], to: S) -> Result<S::Ok, S::Error> {
+    let (low, high) = registers.split_at(registers.len() / 2);
+    let mut bytes: Vec<u8> =
+        low.iter().zip(high).map(|(&low, &high)| low.min(TOO_HIGH) | high.min(TOO_HIGH) << 4).collect();
+    for registers in registers.chunks(64).filter(|registers| has_too_high(registers)) {
+        bytes.extend(registers.iter().filter(|&&rank| rank >= TOO_HIGH));
+    }
+    to.serialize_bytes(&bytes)
+}
+
+fn read_registers<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
+    let (bytes, short) = (Bytes::deserialize(from)?, || D::Error::custom("a sketch is cut short"));
+    let (halves, mut ranks) = bytes.split_at_checked(REGISTERS / 2).ok_or_else(short)?;
+    let mut registers = Vec::with_capacity(REGISTERS);
+    registers.extend(halves.iter().map(|halves| halves & TOO_HIGH));
+    registers.extend(halves.iter().map(|halves| halves >> 4));
+    for registers in registers.chunks_mut(64).filter(|registers| has_too_high(registers)) {
+        for register in registers.iter_mut().filter(|rank| **rank == TOO_HIGH) {
+            *register = *ranks.split_off_first().ok_or_else(short)?;
+        }
+    }
+    Ok(registers)
+}
+
+fn has_too_high(registers: &[u8]) -> bool {
+    registers.iter().fold(0, |most, &rank| rank.max(most)) >= TOO_HIGH
+}
+
 fn write_marks<S: Serializer>(marks: &HashTable<u32>, to: S) -> Result<S::Ok, S::Error> {
     to.collect_seq(marks.iter().map(|mark| mark.to_le_bytes()))
 }
@@ -129,6 +162,14 @@ fn read_marks<'de, D: Deserializer<'de>>(from: D) -> Result<HashTable<u32>, D::E
 mod tests {
     use super::*;
     use crate::words::mix;
+
+    #[test]
+    fn registers_of_every_rank_survive_the_wire() {
+        let registers: Vec<u8> =
+            (0..REGISTERS as u64).map(|place| (mix(place) % 52 * (place / 100 % 2)) as u8).collect();
+        let sent = postcard::to_stdvec(&HyperLogLog::Dense(registers.clone())).unwrap();
+        assert!(matches!(postcard::from_bytes(&sent), Ok(HyperLogLog::Dense(back)) if back == registers));
+    }
 
     #[test]
     fn the_bound_holds_at_every_size_on_consecutive_values() {
