@@ -155,12 +155,7 @@ impl<'a> Nemesis<'a> {
                 let reset = async { victims.iter().for_each(|&peer| world.wires.lock().reset(peer)) };
                 self.impairing(&victims, reset).await;
             }
-            Fault::FullDisk => {
-                let disks: Vec<_> = victims.iter().map(|&peer| world.site(peer).disk.clone()).collect();
-                disks.iter().for_each(|disk| disk.set_full(true));
-                world.sleep(span).await;
-                disks.iter().for_each(|disk| disk.set_full(false));
-            }
+            Fault::FullDisk => self.impairing(&victims, self.fill_disks(&victims, span)).await,
             Fault::Blackout => {
                 let everyone = dice.some(u64::MAX, world.peers());
                 self.strike_all(&everyone, &BLOWS[1..], || dice.scale(4000)).await;
@@ -269,6 +264,13 @@ impl<'a> Nemesis<'a> {
         victims.iter().for_each(|&peer| set(peer, 20 + self.dice.scale(2000)));
         self.world.sleep(span).await;
         victims.iter().for_each(|&peer| set(peer, 0));
+    }
+
+    async fn fill_disks(&self, victims: &[PeerId], span: Millis) {
+        let disks: Vec<_> = victims.iter().map(|&peer| self.world.site(peer).disk.clone()).collect();
+        disks.iter().for_each(|disk| disk.set_full(true));
+        self.world.sleep(span).await;
+        disks.iter().for_each(|disk| disk.set_full(false));
     }
 
     /// Those between the victims and the rest: outward, inward or both.

@@ -8,7 +8,7 @@ use crate::table::{Grid, Question};
 
 type Checker = fn(&History) -> Option<String>;
 
-pub const PROMISES: [(&str, Checker); 11] = [
+pub const PROMISES: [(&str, Checker); 12] = [
     ("durable", durable),
     ("exact", exact),
     ("fresh", fresh),
@@ -19,6 +19,7 @@ pub const PROMISES: [(&str, Checker); 11] = [
     ("safe-retries", safe_retries),
     ("old-snapshots", old_snapshots),
     ("errors", errors),
+    ("available", available),
     ("live", |history| history.stuck.clone()),
 ];
 
@@ -174,4 +175,21 @@ fn errors(history: &History) -> Option<String> {
     });
     let of_query = of_query.map(|query| format!("{} got {:?}", describe(query), query.error()));
     of_append.map(|append| format!("{append:?}")).or(of_query)
+}
+
+/// A sound peer answers while at most four others are impaired, and takes appends while none is.
+fn available(history: &History) -> Option<String> {
+    let query = history.queries.iter().find(|query| {
+        let impaired = history.impaired_during(&query.time);
+        query.success().is_none() && impaired.len() <= PARITY && !impaired.contains(&query.peer)
+    });
+    let append = history.appends.iter().find(|append| {
+        append.error().is_some_and(|error| !matches!(error, Error::StaleSequence { .. }))
+            && history.impaired_during(&append.time).is_empty()
+    });
+    let query = query.map(|query| {
+        let impaired = history.impaired_during(&query.time);
+        format!("{} got {:?} with only {impaired:?} impaired", describe(query), query.reply)
+    });
+    query.or(append.map(|append| format!("{append:?} with nobody impaired")))
 }
