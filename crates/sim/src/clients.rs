@@ -31,10 +31,10 @@ impl World {
         status?.ok()
     }
 
-    pub async fn drain(&self, at: PeerId, leaving: PeerId, draining: bool) {
+    pub async fn drain(&self, at: PeerId, leaving: PeerId, draining: bool) -> bool {
         let drain =
             |peer: Peer| async move { peer.drain(peer.authorize(TOKEN).await?, leaving, draining).await };
-        self.request(at, PATIENCE, drain).await;
+        matches!(self.request(at, PATIENCE, drain).await, Some(Ok(_)))
     }
 
     pub fn new_batch(&self, producer: Option<(String, u64)>) -> usize {
@@ -120,6 +120,17 @@ impl World {
             let ask = Ask { question: Question::draw(&self.dice, self.now()), snapshot, routing };
             self.ask(self.any_peer(), ask).await;
             self.sleep(self.dice.roll(10..600)).await;
+        }
+    }
+
+    /// Drops the rollup and declares it again, so that it is built anew under queries.
+    pub async fn administrator(&self, until: Millis) {
+        while let wait = self.dice.roll(3000..40_000)
+            && self.now() + wait < until
+        {
+            self.sleep(wait).await;
+            self.execute(self.any_peer(), table::DROP_ROLLUP).await;
+            self.execute(self.any_peer(), table::DDL[1]).await;
         }
     }
 

@@ -132,6 +132,23 @@ impl Disk {
         self.0.lock().fuse = None;
     }
 
+    /// Flips a bit of some file, cuts it short or removes it, under the eyes of whoever has it open.
+    pub fn rot(&self) {
+        let state = &mut *self.0.lock();
+        let dice = &state.dice;
+        let Some((name, inode)) = dice.some(1, state.names.clone()).pop() else { return };
+        let inode = &mut state.inodes[inode];
+        let at = dice.roll(0..inode.written.len().max(1) as u64) as usize;
+        let (harm, bit) = (dice.roll(0..4), 1 << dice.roll(0..8));
+        for bytes in [&mut inode.written, &mut inode.synced].map(Arc::make_mut) {
+            match harm {
+                0 => _ = (state.names.remove(&name), state.synced_names.remove(&name)),
+                1 => bytes.truncate(at),
+                _ => bytes.get_mut(at).into_iter().for_each(|byte| *byte ^= bit),
+            }
+        }
+    }
+
     pub fn set_full(&self, full: bool) {
         self.0.lock().full = full;
     }

@@ -1,26 +1,35 @@
-//! One seed from start to end: found a cluster, load it under faults, let it heal, and read everything back.
+//! One seed from start to end: found a cluster, load it under faults, let it heal, destroy four peers, and
+//! read everything back.
 
-use futures::future::{join_all, join3};
-use layout::Snapshot;
+use futures::future::{OptionFuture, join, join_all, join4, try_join_all};
+use layout::{PARITY, Snapshot, WIDTH};
 use net::PeerId;
 
 use crate::history::{Answer, Ask, Send};
 use crate::nemesis::Nemesis;
 use crate::table::{DDL, Question};
-use crate::world::{Millis, World};
+use crate::world::{Millis, SCRUB, World};
 
 /// For each thing that must happen while no fault is in force.
 const LIMIT: Millis = 60_000;
 
 impl World {
     pub async fn play(&self) {
+        let nemesis = Nemesis::new(self);
         let outcome = async {
-            self.found().await?;
+            let stumble = OptionFuture::from(self.dice.one_in(4).then(|| nemesis.stumble()));
+            join(self.found(), stumble).await.0?;
+            self.whole().await?;
+            nemesis.forgive();
             // A long run outlasts the peers' slower timers, which fold detours and drop unclaimed pieces.
             let until = self.now() + if self.dice.one_in(12) { 70_000 } else { 16_000 };
             let switches = [Some("north"), Some("south"), None].map(|name| self.switch(name, until));
             let analysts = [(); 3].map(|()| self.analyst(until));
-            join3(join_all(switches), join_all(analysts), Nemesis::new(self).rage(until)).await;
+            join4(join_all(switches), join_all(analysts), self.administrator(until), nemesis.rage(until))
+                .await;
+            self.heal(&nemesis).await?;
+            self.shrink(&nemesis).await?;
+            nemesis.destroy(&self.dice.some(PARITY as u64, self.running()));
             self.read_back().await
         };
         let stuck = outcome.await.err();
@@ -48,13 +57,13 @@ impl World {
         for ddl in DDL {
             self.eventually(ddl, async || self.execute(self.any_peer(), ddl).await.then_some(())).await?;
         }
-        self.whole().await
+        Ok(())
     }
 
     async fn whole(&self) -> Result<(), String> {
         let whole = async || {
-            let status = self.status(self.any_peer()).await?;
-            let peers = status.peers.up == self.peers().count() && status.peers.full.is_empty();
+            let status = self.status(self.any_running()).await?;
+            let peers = status.peers.up == self.running().len() && status.peers.full.is_empty();
             let stripes = status.stripes.degraded + status.stripes.moving + status.rollups.pending == 0;
             (peers && stripes && status.catalog.robust).then_some(())
         };
@@ -73,23 +82,52 @@ impl World {
         Ok(self.history.borrow().queries[query].success().expect("it was answered").clone())
     }
 
-    async fn read_back(&self) -> Result<(), String> {
+    async fn heal(&self, nemesis: &Nemesis<'_>) -> Result<(), String> {
         tracing::warn!("all faults are mended");
+        let stay = async |peer| {
+            let stays = async || self.drain(self.any_peer(), peer, false).await.then_some(());
+            self.eventually("no peer is draining", stays).await
+        };
+        try_join_all(self.peers().map(stay)).await?;
         self.answer(self.any_peer(), Question::CENSUS, None).await?;
+        if nemesis.has_rotted() {
+            self.sleep(2 * SCRUB).await;
+        }
         self.whole().await?;
+        nemesis.forgive();
+        self.append_once().await
+    }
+
+    /// In some runs with peers to spare, those are lost for good, and the rest must become whole without them.
+    async fn shrink(&self, nemesis: &Nemesis<'_>) -> Result<(), String> {
+        let spare = self.peers().count() - WIDTH;
+        if (1..=PARITY).contains(&spare) && self.dice.one_in(3) {
+            nemesis.destroy(&self.dice.some(self.dice.roll(0..spare as u64) + 1, self.peers()));
+            self.append_once().await?;
+            self.whole().await?;
+            nemesis.forgive();
+        }
+        Ok(())
+    }
+
+    async fn append_once(&self) -> Result<(), String> {
         let append = async || {
             let batch = self.new_batch(None);
-            self.append(self.any_peer(), Send { batch, superseded: false }).await.then_some(())
+            self.append(self.any_running(), Send { batch, superseded: false }).await.then_some(())
         };
-        self.eventually("an append is acknowledged", append).await?;
+        self.eventually("an append is acknowledged", append).await
+    }
+
+    async fn read_back(&self) -> Result<(), String> {
         let shapes = Question::SHAPES.into_iter().cycle();
         let answers = self
-            .peers()
+            .running()
+            .into_iter()
             .zip(shapes)
             .map(|(it, shape)| self.answer(it, Question { shape, window: None }, None));
-        join_all(answers).await.into_iter().try_for_each(|answer| answer.map(drop))?;
+        try_join_all(answers).await?;
 
-        let census = self.answer(self.any_peer(), Question::CENSUS, None).await?;
+        let census = self.answer(self.any_running(), Question::CENSUS, None).await?;
         let batches = self.history.borrow().batches.len();
         for batch in (0..batches).filter(|&batch| census.rows_of(batch) > 0) {
             if self.history.borrow().batches[batch].snapshot.is_none() {
@@ -115,7 +153,7 @@ impl World {
             if without + 1 >= with {
                 return Ok(Snapshot(with));
             }
-            self.answer(self.any_peer(), Question::CENSUS, Some(Snapshot(without.midpoint(with)))).await?;
+            self.answer(self.any_running(), Question::CENSUS, Some(Snapshot(without.midpoint(with)))).await?;
         }
     }
 }

@@ -21,6 +21,7 @@ pub const DDL: [&str; 2] = [
     "CREATE ROLLUP IF NOT EXISTS by_region AS
         SELECT date_trunc('hour', ts), region, count(*), sum(bytes) FROM flows GROUP BY 1, 2",
 ];
+pub const DROP_ROLLUP: &str = "DROP ROLLUP IF EXISTS by_region";
 
 const MINUTE: i64 = 60_000_000;
 const HOUR: i64 = 60 * MINUTE;

@@ -24,6 +24,7 @@ use crate::wires::{Port, Wires};
 
 pub type Millis = u64;
 
+pub const SCRUB: Millis = 6000;
 pub const TOKEN: &str = "simulated";
 /// The step after one in which nothing arrived. It saves time, and delays the next message by this at most.
 const IDLE_STEP: Millis = 4;
@@ -51,7 +52,7 @@ fn settings(dice: &Dice, peers: u32) -> Settings {
         groups_per_peer: dice.pick(&[1, 1, 2]),
         stripe_rows: dice.pick(&[150, 600, 3000]),
         voter_grace_ms: dice.pick(&[1500, 4000, 10_000]),
-        rewrite_ms: dice.pick(&[3000, 600_000]),
+        rewrite_ms: dice.pick(&[3000, SCRUB]),
         ..Default::default()
     };
     Settings {
@@ -59,7 +60,7 @@ fn settings(dice: &Dice, peers: u32) -> Settings {
         grace_ms: dice.pick(&[3000, 3000, 8000]),
         stripe_age_ms: dice.pick(&[3000, 10_000]),
         linger_ms: dice.pick(&[0, 500, 5000]),
-        scrub_ms: 30_000,
+        scrub_ms: SCRUB,
         ..Settings::default()
     }
 }
@@ -98,6 +99,14 @@ impl World {
 
     pub fn any_peer(&self) -> PeerId {
         PeerId(self.dice.roll(0..self.sites.len() as u64) as u32)
+    }
+
+    pub fn running(&self) -> Vec<PeerId> {
+        self.peers().filter(|&peer| self.site(peer).process.is_some()).collect()
+    }
+
+    pub fn any_running(&self) -> PeerId {
+        self.dice.pick(&self.running())
     }
 
     pub fn site(&self, peer: PeerId) -> RefMut<'_, Site> {

@@ -3,21 +3,22 @@
 //! A peer stops counting among those four on the word of the cluster's own status, as it would for an operator.
 //! Each fault mends what it broke, and faults overlap freely.
 
+mod harm;
+
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::{join, join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use net::PeerId;
 
+use self::harm::{BLOWS, Blow, LOSSES};
 use crate::dice::Dice;
 use crate::disk::Image;
-use crate::wires::{Condition, Link};
+use crate::wires::Condition;
 use crate::world::{Millis, World};
 
 const MOST_LOSSES: u64 = 4;
-/// How long the others may take to notice that a peer answers again.
-const CONVALESCENCE: Millis = 1500;
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -30,6 +31,7 @@ enum Fault {
     SlowMachine,
     Reset,
     FullDisk,
+    Rot,
     Blackout,
     /// Four disks are lost the moment after an acknowledgement.
     Ambush,
@@ -39,27 +41,14 @@ enum Fault {
     Drain,
 }
 
-/// What a peer comes back with.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Blow {
-    Kill,
-    PowerLoss,
-    /// The power fails between two of its next changes to the disk.
-    PowerLossWhileWriting,
-    OldDisk,
-    EmptyDisk,
-}
-
-const BLOWS: [Blow; 5] =
-    [Blow::Kill, Blow::PowerLoss, Blow::PowerLossWhileWriting, Blow::OldDisk, Blow::EmptyDisk];
-const LOSSES: [Blow; 2] = [Blow::OldDisk, Blow::EmptyDisk];
-
 pub struct Nemesis<'a> {
     world: &'a World,
     dice: Dice,
     backups: RefCell<BTreeMap<PeerId, Vec<Image>>>,
     /// The peers that have lost data, each with its impairment in the history.
     losses: RefCell<BTreeMap<PeerId, usize>>,
+    /// Those of them that never stop counting, since status cannot know of rot that nothing has read yet.
+    rotten: RefCell<BTreeSet<PeerId>>,
     /// The leader first, as the last status had them.
     voters: RefCell<Vec<PeerId>>,
 }
@@ -67,13 +56,14 @@ pub struct Nemesis<'a> {
 impl<'a> Nemesis<'a> {
     pub fn new(world: &'a World) -> Self {
         let voters = RefCell::new(world.peers().take(9).collect());
-        Nemesis { world, dice: world.dice.fork(), backups: <_>::default(), losses: <_>::default(), voters }
+        let (backups, losses, rotten) = Default::default();
+        Nemesis { world, dice: world.dice.fork(), backups, losses, rotten, voters }
     }
 
     /// Returns once every fault is mended. A run has only some kinds, or the loud ones would drown the rest.
     pub async fn rage(&self, until: Millis) {
         use Fault::*;
-        let common = [Crash, Crash, Pause, Partition, Fray, SlowLinks, SlowMachine, Reset, FullDisk];
+        let common = [Crash, Crash, Pause, Partition, Fray, SlowLinks, SlowMachine, Reset, FullDisk, Rot];
         let kinds = common.into_iter().chain([Blackout, Ambush, Amnesia, Drain]);
         let (kinds, gap) = (self.dice.some(self.dice.roll(2..8), kinds), self.dice.pick(&[2500, 5000, 9000]));
         let (mut faults, mut at) = (FuturesUnordered::new(), self.dice.roll(300..3000));
@@ -89,6 +79,32 @@ impl<'a> Nemesis<'a> {
         join(faults, self.watch(until)).await;
     }
 
+    /// Crashes while the cluster is being founded.
+    pub async fn stumble(&self) {
+        self.world.sleep(self.dice.scale(2500)).await;
+        self.strike_all(&self.victims(self.dice.scale(15)), &BLOWS[..3], || self.dice.scale(2000)).await;
+    }
+
+    /// Ends these peers for good.
+    pub fn destroy(&self, victims: &[PeerId]) {
+        tracing::warn!(?victims, "destroyed");
+        for &peer in victims {
+            self.impair(peer);
+            self.world.swap_disk(peer, Image::new());
+        }
+    }
+
+    /// Takes the cluster's word that all is whole again, once any rot must have been scrubbed out.
+    pub fn forgive(&self) {
+        let now = self.world.now();
+        let impairments = &mut self.world.history.borrow_mut().impairments;
+        impairments.iter_mut().for_each(|(_, time)| time.end = time.end.min(now));
+    }
+
+    pub fn has_rotted(&self) -> bool {
+        !self.rotten.borrow().is_empty()
+    }
+
     async fn watch(&self, until: Millis) {
         while self.world.now() < until {
             self.back_up();
@@ -100,7 +116,9 @@ impl<'a> Nemesis<'a> {
                 self.voters.replace(voters);
                 if status.stripes.degraded == 0 && status.catalog.robust {
                     let mut losses = self.losses.borrow_mut();
-                    let repaired = losses.extract_if(.., |peer, loss| lost.get(peer) == Some(loss));
+                    let repaired = losses.extract_if(.., |peer, loss| {
+                        lost.get(peer) == Some(loss) && !self.rotten.borrow().contains(peer)
+                    });
                     repaired.for_each(|(_, loss)| self.relieve(loss));
                 }
             }
@@ -156,6 +174,7 @@ impl<'a> Nemesis<'a> {
                 self.impairing(&victims, reset).await;
             }
             Fault::FullDisk => self.impairing(&victims, self.fill_disks(&victims, span)).await,
+            Fault::Rot => victims.iter().for_each(|&peer| self.rot(peer)),
             Fault::Blackout => {
                 let everyone = dice.some(u64::MAX, world.peers());
                 self.strike_all(&everyone, &BLOWS[1..], || dice.scale(4000)).await;
@@ -209,114 +228,5 @@ impl<'a> Nemesis<'a> {
         while acks() == before && self.world.now() < limit {
             self.world.sleep(1).await;
         }
-    }
-
-    async fn strike_all(&self, victims: &[PeerId], blows: &[Blow], downtime: impl Fn() -> Millis) {
-        let strikes = victims.iter().map(|&peer| self.strike(peer, self.dice.pick(blows), downtime()));
-        self.impairing(victims, join_all(strikes)).await;
-    }
-
-    async fn strike(&self, peer: PeerId, blow: Blow, downtime: Millis) {
-        let (world, dice) = (self.world, &self.dice);
-        let blow = if LOSSES.contains(&blow) && !self.may_lose(peer) { Blow::PowerLoss } else { blow };
-        tracing::warn!(%peer, ?blow, downtime);
-        match blow {
-            Blow::Kill => world.kill(peer),
-            Blow::PowerLoss => world.cut_power(peer),
-            Blow::PowerLossWhileWriting => {
-                let powered = world.site(peer).process.as_ref().map(|process| process.powered.clone());
-                powered.into_iter().for_each(|it| world.site(peer).disk.cut_power_after(dice.scale(20), it));
-                world.sleep(600).await;
-                world.cut_power(peer);
-            }
-            Blow::OldDisk => {
-                let backups = &self.backups.borrow()[&peer];
-                let age = dice.scale(backups.len() as u64 + 1) as usize;
-                world.swap_disk(peer, backups[backups.len() - 1 - age].clone());
-            }
-            Blow::EmptyDisk => world.swap_disk(peer, Image::new()),
-        }
-        world.sleep(downtime).await;
-        tracing::warn!(%peer, "starts");
-        world.start(peer);
-    }
-
-    fn may_lose(&self, peer: PeerId) -> bool {
-        let mut losses = self.losses.borrow_mut();
-        let allowed = losses.contains_key(&peer) || losses.len() < MOST_LOSSES as usize;
-        if allowed && let Some(earlier) = losses.insert(peer, self.impair(peer)) {
-            self.relieve(earlier);
-        }
-        allowed
-    }
-
-    async fn pause(&self, victims: &[PeerId], span: Millis) {
-        let set = |peer, change: fn(u32) -> u32| {
-            self.world.site(peer).process.iter_mut().for_each(|it| it.pauses = change(it.pauses));
-        };
-        victims.iter().for_each(|&peer| set(peer, |pauses| pauses + 1));
-        self.world.sleep(span).await;
-        victims.iter().for_each(|&peer| set(peer, |pauses| pauses.saturating_sub(1)));
-    }
-
-    async fn slow_down(&self, victims: &[PeerId], span: Millis) {
-        let set = |peer, by| self.world.site(peer).process.iter().for_each(|process| process.slow_down(by));
-        victims.iter().for_each(|&peer| set(peer, 20 + self.dice.scale(2000)));
-        self.world.sleep(span).await;
-        victims.iter().for_each(|&peer| set(peer, 0));
-    }
-
-    async fn fill_disks(&self, victims: &[PeerId], span: Millis) {
-        let disks: Vec<_> = victims.iter().map(|&peer| self.world.site(peer).disk.clone()).collect();
-        disks.iter().for_each(|disk| disk.set_full(true));
-        self.world.sleep(span).await;
-        disks.iter().for_each(|disk| disk.set_full(false));
-    }
-
-    /// Those between the victims and the rest: outward, inward or both.
-    fn links_of(&self, victims: &[PeerId]) -> Vec<Link> {
-        let ways = self.dice.pick(&[0..1, 1..2, 0..2]);
-        let others = self.world.peers().filter(|peer| !victims.contains(peer));
-        let pairs = others.flat_map(|other| victims.iter().map(move |&it| [(it, other), (other, it)]));
-        pairs.flat_map(|both| both[ways.clone()].to_vec()).collect()
-    }
-
-    async fn worsen(&self, links: Vec<Link>, by: Condition, span: Millis) {
-        self.worsen_until(links, by, self.world.sleep(span)).await;
-    }
-
-    async fn worsen_until(&self, links: Vec<Link>, by: Condition, end: impl Future) {
-        links.iter().for_each(|&link| self.world.wires.lock().worsen(link, by));
-        end.await;
-        let back = Condition { cuts: -by.cuts, delay: -by.delay };
-        links.iter().for_each(|&link| self.world.wires.lock().worsen(link, back));
-    }
-
-    /// Records the victims as impaired from now until, after `fault`, they have answered again for a while.
-    async fn impairing(&self, victims: &[PeerId], fault: impl Future) {
-        let impairments: Vec<_> = victims.iter().map(|&peer| (peer, self.impair(peer))).collect();
-        fault.await;
-        let recover = async |(peer, impairment)| {
-            let answers = async {
-                while !self.world.execute(peer, "SELECT 1").await {
-                    self.world.sleep(500).await;
-                }
-            };
-            // A peer that never answers again is for the end of the run to report.
-            if self.world.within(30_000, answers).await.is_some() {
-                self.relieve(impairment);
-            }
-        };
-        join_all(impairments.into_iter().map(recover)).await;
-    }
-
-    fn impair(&self, peer: PeerId) -> usize {
-        let impairments = &mut self.world.history.borrow_mut().impairments;
-        impairments.push((peer, self.world.now()..Millis::MAX));
-        impairments.len() - 1
-    }
-
-    fn relieve(&self, impairment: usize) {
-        self.world.history.borrow_mut().impairments[impairment].1.end = self.world.now() + CONVALESCENCE;
     }
 }
