@@ -47,6 +47,11 @@ impl View {
         self.target(stripe, without).is_some_and(|target| target != heading)
     }
 
+    /// Whether the stripe cannot do without these peers, because all who could take their slots have held others.
+    pub fn is_stranded(&self, stripe: &Stripe, without: &[PeerId]) -> bool {
+        !self.holdings.groups[&stripe.group].fits(without, &[]) && self.target(stripe, without).is_none()
+    }
+
     /// Whether there are peers enough for [`Command::Succeed`](crate::Command::Succeed).
     pub fn can_succeed(&self, home: &Group, without: &[PeerId]) -> bool {
         self.variant(home, without, &[]).is_some()

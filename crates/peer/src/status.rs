@@ -59,6 +59,8 @@ pub struct StripeCounts {
     /// Those that could not survive four more losses. The unreadable ones are among them.
     pub degraded: usize,
     pub unreadable: usize,
+    /// Those with a member that is down or draining, and no peer that may take its slot. They wait for new peers.
+    pub stranded: usize,
     /// Those that not all 14 members have sealed yet.
     pub unsealed: usize,
     pub moving: usize,
@@ -131,6 +133,8 @@ impl Peer {
         let peers = || view.peers_of(view.cell()).map(|peer| peer.id);
         let replies: BTreeMap<_, _> = join_all(peers().map(ask)).await.into_iter().flatten().collect();
         let silent = peers().filter(|id| !replies.contains_key(id)).collect();
+        let leaving = view.peers_of(view.cell()).filter(|peer| !peer.up || peer.draining);
+        let leaving: Vec<_> = leaving.map(|peer| peer.id).collect();
         let mut stripes = StripeCounts::default();
         for stripe in view.all_stripes() {
             let holds =
@@ -140,6 +144,7 @@ impl Peer {
             stripes.total += 1;
             stripes.degraded += usize::from(lost > 0);
             stripes.unreadable += usize::from(lost > PARITY);
+            stripes.stranded += usize::from(view.is_stranded(stripe, &leaving));
             stripes.unsealed += usize::from(!stripe.is_sealed());
             stripes.moving += usize::from(stripe.moving_to.is_some());
         }
@@ -179,6 +184,7 @@ impl Peer {
             all.stripes.total += stripes.total;
             all.stripes.degraded += if robust { stripes.degraded } else { stripes.total };
             all.stripes.unreadable += stripes.unreadable;
+            all.stripes.stranded += stripes.stranded;
             all.stripes.unsealed += stripes.unsealed;
             all.stripes.moving += stripes.moving;
         }

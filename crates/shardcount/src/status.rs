@@ -34,6 +34,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "stripes   {}, of which {} degraded and {} unreadable",
         stripes["total"], stripes["degraded"], stripes["unreadable"]
     );
+    if let Some(stranded @ 1..) = stripes["stranded"].as_u64() {
+        println!("          {stranded} have no peer to move to: bring their members back, or add new peers");
+    }
     println!(
         "catalog   {} voters, led by {}",
         catalog["voters"].as_array().map_or(0, Vec::len),

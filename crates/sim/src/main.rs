@@ -29,6 +29,9 @@ use peer::Route;
 use crate::history::History;
 use crate::world::World;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Planning recurses, and here it has no thread of its own.
 const STACK_BYTES: usize = 64 << 20;
 

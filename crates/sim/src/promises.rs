@@ -4,13 +4,14 @@ use layout::{PARITY, Snapshot};
 use peer::Error;
 
 use crate::history::{Answer, Ask, Exchange, History};
-use crate::table::{Grid, Question};
+use crate::table::{Grid, Question, Shape};
 
 type Checker = fn(&History) -> Option<String>;
 
-pub const PROMISES: [(&str, Checker); 12] = [
+pub const PROMISES: [(&str, Checker); 13] = [
     ("durable", durable),
     ("exact", exact),
+    ("bounded", bounded),
     ("fresh", fresh),
     ("monotonic", monotonic),
     ("never-partial", never_partial),
@@ -56,23 +57,44 @@ fn durable(history: &History) -> Option<String> {
     })
 }
 
-/// Without a last census, nobody knows when the appends in doubt were committed, or whether.
-fn exact(history: &History) -> Option<String> {
-    let mut in_doubt = history
+/// Each answer with the truth. Without a last census, nobody knows when the appends in doubt were committed, or
+/// whether, so the answers after the first of those are left out.
+fn with_truths(history: &History) -> impl Iterator<Item = (&Exchange<Ask, Answer>, &Answer, Grid)> {
+    let in_doubt = history
         .appends
         .iter()
         .filter(|append| !append.was_refused() && history.batches[append.request.batch].snapshot.is_none());
-    let unknown =
-        in_doubt.by_ref().map(|append| append.time.start).min().filter(|_| history.last_census.is_none());
-    let mut known = history.answers().filter(|(query, _)| unknown.is_none_or(|from| query.time.end < from));
-    known.find_map(|(query, Answer { snapshot, grid, routes })| {
-        let truth = query.request.question.answer(history.rows_at(*snapshot));
-        let first_beyond = |one: &Grid, other: &Grid| one.iter().find(|line| !other.contains(line)).cloned();
-        (*grid != truth).then(|| {
-            let (got, wanted) = (first_beyond(grid, &truth), first_beyond(&truth, grid));
-            format!("{} by {routes:?} at {snapshot} has {got:?}, not {wanted:?}", describe(query))
-        })
-    })
+    let unknown = in_doubt.map(|append| append.time.start).min().filter(|_| history.last_census.is_none());
+    let known = history.answers().filter(move |(query, _)| unknown.is_none_or(|from| query.time.end < from));
+    known.map(|(query, it)| (query, it, query.request.question.answer(history.rows_at(it.snapshot))))
+}
+
+fn exact(history: &History) -> Option<String> {
+    let mut answers =
+        with_truths(history).filter(|(query, ..)| query.request.question.shape != Shape::Sketches);
+    let (query, Answer { snapshot, grid, routes }, truth) =
+        answers.find(|(_, it, truth)| it.grid != *truth)?;
+    let first_beyond = |one: &Grid, other: &Grid| one.iter().find(|line| !other.contains(line)).cloned();
+    let (got, wanted) = (first_beyond(grid, &truth), first_beyond(&truth, grid));
+    Some(format!("{} by {routes:?} at {snapshot} has {got:?}, not {wanted:?}", describe(query)))
+}
+
+/// The count and the sum are exact, the quantile is within 1%, and the distinct count within 3%.
+fn bounded(history: &History) -> Option<String> {
+    let near = |got: &Option<String>, truth: &Option<String>, error: f64| {
+        let number = |text: &Option<String>| text.as_ref()?.parse::<f64>().ok();
+        got == truth
+            || number(got).zip(number(truth)).is_some_and(|(got, it)| (got - it).abs() <= error * it.abs())
+    };
+    let honours = |grid: &Grid, truth: &[Option<String>]| {
+        matches!(&grid[..], [got] if got[..2] == truth[..2]
+            && near(&got[2], &truth[2], 0.01)
+            && near(&got[3], &truth[3], 0.03))
+    };
+    let mut answers =
+        with_truths(history).filter(|(query, ..)| query.request.question.shape == Shape::Sketches);
+    let (query, answer, truth) = answers.find(|(_, answer, truth)| !honours(&answer.grid, &truth[0]))?;
+    Some(format!("{} has {answer:?}, too far from {truth:?}", describe(query)))
 }
 
 /// No answer that names no snapshot is below one of these that was given out before it was asked for.

@@ -1,9 +1,10 @@
-//! One seed from start to end: found a cluster, load it under faults, let it heal, destroy four peers, and
-//! read everything back.
+//! One seed from start to end: found a cluster, load it under faults, let it heal, perhaps replace some peers,
+//! destroy four, and read everything back.
 
 use futures::future::{OptionFuture, join, join_all, join4, try_join_all};
 use layout::{PARITY, Snapshot, WIDTH};
 use net::PeerId;
+use peer::Status;
 
 use crate::history::{Answer, Ask, Send};
 use crate::nemesis::Nemesis;
@@ -28,7 +29,7 @@ impl World {
             join4(join_all(switches), join_all(analysts), self.administrator(until), nemesis.rage(until))
                 .await;
             self.heal(&nemesis).await?;
-            self.shrink(&nemesis).await?;
+            self.replace(&nemesis).await?;
             nemesis.destroy(&self.dice.some(PARITY as u64, self.running()));
             self.read_back().await
         };
@@ -61,13 +62,19 @@ impl World {
     }
 
     async fn whole(&self) -> Result<(), String> {
-        let whole = async || {
+        self.settled("whole", |_| 0).await.map(drop)
+    }
+
+    /// Waits until nothing is left to do, and only the stripes that `excused` counts are degraded.
+    async fn settled(&self, how: &str, excused: fn(&Status) -> usize) -> Result<Status, String> {
+        let settled = async || {
             let status = self.status(self.any_running()).await?;
             let peers = status.peers.up == self.running().len() && status.peers.full.is_empty();
-            let stripes = status.stripes.degraded + status.stripes.moving + status.rollups.pending == 0;
-            (peers && stripes && status.catalog.robust).then_some(())
+            let idle = status.stripes.moving + status.rollups.pending == 0;
+            let stripes = idle && status.stripes.degraded == excused(&status);
+            (peers && stripes && status.catalog.robust).then_some(status)
         };
-        self.eventually("all peers are up, and all stripes whole and rolled up", whole).await
+        self.eventually(&format!("all peers are up, and all stripes rolled up and {how}"), settled).await
     }
 
     async fn answer(
@@ -98,15 +105,25 @@ impl World {
         self.append_once().await
     }
 
-    /// In some runs with peers to spare, those are lost for good, and the rest must become whole without them.
-    async fn shrink(&self, nemesis: &Nemesis<'_>) -> Result<(), String> {
-        let spare = self.peers().count() - WIDTH;
-        if (1..=PARITY).contains(&spare) && self.dice.one_in(3) {
-            nemesis.destroy(&self.dice.some(self.dice.roll(0..spare as u64) + 1, self.peers()));
+    /// In some runs of one cell, peers are lost for good. The rest must repair all that they may without giving
+    /// anyone a second slot, and as many newcomers must do for the remainder.
+    async fn replace(&self, nemesis: &Nemesis<'_>) -> Result<(), String> {
+        if self.peers().count() >= 2 * WIDTH || !self.dice.one_in(3) {
+            return Ok(());
+        }
+        let lost = self.dice.pick(&[1, 1, 2, 3, PARITY as u64]);
+        nemesis.destroy(&self.dice.some(lost, self.peers()));
+        if self.running().len() >= WIDTH {
+            self.append_once().await?;
+        }
+        let status = self.settled("whole or stranded", |status| status.stripes.stranded).await?;
+        if status.stripes.stranded > 0 || self.running().len() < WIDTH {
+            tracing::warn!(lost, "newcomers join");
+            (0..lost).for_each(|_| self.enrol());
             self.append_once().await?;
             self.whole().await?;
-            nemesis.forgive();
         }
+        nemesis.forgive();
         Ok(())
     }
 

@@ -101,6 +101,8 @@ pub enum Shape {
     /// Several rounds.
     Top,
     Median,
+    /// What `Median` asks, approximately.
+    Sketches,
     /// By append, so that a wrong answer shows which.
     Census,
 }
@@ -113,9 +115,9 @@ pub struct Question {
 
 impl Question {
     pub const CENSUS: Question = Question { shape: Shape::Census, window: None };
-    pub const SHAPES: [Shape; 7] = {
+    pub const SHAPES: [Shape; 8] = {
         use Shape::*;
-        [Totals, Hours, Regions, Filtered, Top, Median, Census]
+        [Totals, Hours, Regions, Filtered, Top, Median, Sketches, Census]
     };
 
     pub fn draw(dice: &Dice, now: Millis) -> Question {
@@ -133,6 +135,9 @@ impl Question {
             Shape::Filtered => ("region,", "", "delay < 500 AND batch % 3 > 0", "GROUP BY 1"),
             Shape::Top => ("subscriber,", "", "true", &*format!("GROUP BY 1 ORDER BY 3 DESC, 1 LIMIT {TOP}")),
             Shape::Median => ("", ", quantile_disc(delay, 0.5), count(DISTINCT subscriber)", "true", ""),
+            Shape::Sketches => {
+                ("", ", approx_quantile(delay, 0.5), approx_count_distinct(subscriber)", "true", "")
+            }
             Shape::Census => ("batch,", "", "true", "GROUP BY 1"),
         };
         let time = |micros| timestamp_us_to_datetime(micros).expect("the rows' times are of this century");
@@ -146,15 +151,16 @@ impl Question {
         self.window.as_ref().is_none_or(|window| window.contains(&row.ts))
     }
 
+    /// Exact, even where the question is not.
     pub fn answer<'a>(&self, rows: impl Iterator<Item = &'a Row>) -> Grid {
         let passes = |row: &Row| row.delay.is_some_and(|delay| delay < 500) && row.batch % 3 > 0;
         let mut groups = BTreeMap::<Option<String>, Vec<&Row>>::new();
-        if matches!(self.shape, Shape::Totals | Shape::Median) {
+        if matches!(self.shape, Shape::Totals | Shape::Median | Shape::Sketches) {
             groups.insert(None, Vec::new());
         }
         for row in rows.filter(|row| self.wants(row) && (self.shape != Shape::Filtered || passes(row))) {
             let key = match self.shape {
-                Shape::Totals | Shape::Median => None,
+                Shape::Totals | Shape::Median | Shape::Sketches => None,
                 Shape::Hours => Some((row.ts / HOUR * HOUR).to_string()),
                 Shape::Regions | Shape::Filtered => Some(row.region.clone()),
                 Shape::Top => Some(row.subscriber.to_string()),
@@ -170,7 +176,7 @@ impl Question {
         }
         let line = |(key, rows): (Option<String>, Vec<&Row>)| {
             let mut values = vec![Some(rows.len() as i128), bytes(&rows)];
-            if self.shape == Shape::Median {
+            if matches!(self.shape, Shape::Median | Shape::Sketches) {
                 let mut delays: Vec<i64> = rows.iter().filter_map(|row| row.delay).collect();
                 delays.sort_unstable();
                 values.push(delays.get(delays.len().saturating_sub(1) / 2).map(|&delay| delay.into()));

@@ -12,6 +12,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{Either, select};
 use futures::stream::{FuturesUnordered, StreamExt};
+use layout::PARITY;
 use net::PeerId;
 use parking_lot::Mutex;
 use peer::{Config, Peer, Settings};
@@ -40,6 +41,8 @@ pub struct World {
     pub wires: Arc<Mutex<Wires>>,
     pub history: RefCell<History>,
     sites: Vec<RefCell<Site>>,
+    /// How many of the sites are in use. The rest are for newcomers.
+    enrolled: Cell<u32>,
     now: Cell<Millis>,
     sleepers: RefCell<BTreeMap<Millis, Vec<oneshot::Sender<()>>>>,
 }
@@ -85,8 +88,10 @@ impl World {
             };
             RefCell::new(Site { config, disk: Disk::holding(Image::new(), dice.fork()), process: None })
         };
-        let (sites, wires) = ((0..peers).map(site).collect(), Arc::new(Mutex::new(Wires::new(dice.fork()))));
-        World { dice, wires, sites, history: <_>::default(), now: Cell::new(0), sleepers: <_>::default() }
+        let sites = (0..peers + PARITY as u32).map(site).collect();
+        let wires = Arc::new(Mutex::new(Wires::new(dice.fork())));
+        let (history, now, sleepers) = Default::default();
+        World { dice, wires, history, sites, enrolled: Cell::new(peers), now, sleepers }
     }
 
     pub fn now(&self) -> Millis {
@@ -94,11 +99,11 @@ impl World {
     }
 
     pub fn peers(&self) -> impl Iterator<Item = PeerId> + use<> {
-        (0..self.sites.len() as u32).map(PeerId)
+        (0..self.enrolled.get()).map(PeerId)
     }
 
     pub fn any_peer(&self) -> PeerId {
-        PeerId(self.dice.roll(0..self.sites.len() as u64) as u32)
+        PeerId(self.dice.roll(0..self.enrolled.get().into()) as u32)
     }
 
     pub fn running(&self) -> Vec<PeerId> {
@@ -121,6 +126,11 @@ impl World {
             let port = Port { wires: self.wires.clone(), peer, powered: Arc::new(AtomicBool::new(true)) };
             Process::start(config.clone(), disk.clone(), port, self.dice.fork(), self.now())
         });
+    }
+
+    /// Starts a peer that the cluster has never known.
+    pub fn enrol(&self) {
+        self.start(PeerId(self.enrolled.replace(self.enrolled.get() + 1)));
     }
 
     /// The machine stays up, so unsynced writes are kept and connections are closed.

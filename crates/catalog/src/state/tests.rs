@@ -257,6 +257,12 @@ proptest! {
                     }
                 }
             }
+            if let Some(stripe) = view.all_stripes().nth(pick % view.all_stripes().len().max(1)) {
+                for (lost, slot) in seats(&view.group(stripe.group).unwrap().members) {
+                    let may_take = |peer| peer != lost && slots.get(&(stripe.id, peer)).is_none_or(|&held| held == slot);
+                    prop_assert_eq!(view.is_stranded(stripe, &[lost]), !(0..peers).map(PeerId).any(may_take));
+                }
+            }
             let used = |id| view.all_stripes().any(|stripe| stripe.group == id || stripe.moving_to == Some(id));
             prop_assert!(view.groups().all(|group| group.open || used(group.id)));
             prop_assert!(view.groups().all(|group| group.members.iter().collect::<BTreeSet<_>>().len() == 14));

@@ -212,6 +212,15 @@ fn edits() -> impl Strategy<Value = Vec<(Index, Vec<u8>)>> {
     prop::collection::vec((any::<Index>(), bytes), 1..4)
 }
 
+/// Whatever is accepted must be rows that the table can hold: written out and read again, they are the same.
+fn decode_soundly(format: Format, body: &Bytes) {
+    if let Ok(batch) = decode(format, body, &schema()) {
+        assert_eq!(batch.schema(), schema());
+        batch.columns().iter().for_each(|column| column.to_data().validate_full().unwrap());
+        assert_eq!(decode(Format::Arrow, &stream(&batch, None).into(), &schema()), Ok(batch));
+    }
+}
+
 proptest! {
     // PROPTEST_CASES makes a longer run of it.
     #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases * 40, ..Default::default() })]
@@ -220,14 +229,14 @@ proptest! {
     fn fuzz_text_bodies(edits in edits()) {
         let csv = "id,ts,price,note,ratio,day\n1,2027-01-04 09:15:00.250,-1.5e1,\"a\"\"\",2,2027-01-04\r\n";
         let json = r#"{"id":1,"ts":"2027-01-04T09:15:00+01:00","price":1.25,"note":"\u00f6","up":true}"#;
-        _ = decode(Format::Csv, &mutated(csv.into(), edits.clone()), &schema());
-        _ = decode(Format::Ndjson, &mutated(json.into(), edits), &schema());
+        decode_soundly(Format::Csv, &mutated(csv.into(), edits.clone()));
+        decode_soundly(Format::Ndjson, &mutated(json.into(), edits));
     }
 
     #[test]
     fn fuzz_arrow_bodies(case in any::<Index>(), compression in any::<Index>(), edits in edits()) {
         let body = stream(&case.get(&arrow_cases()).0, *compression.get(&COMPRESSIONS));
-        _ = decode(Format::Arrow, &mutated(body, edits), &schema());
+        decode_soundly(Format::Arrow, &mutated(body, edits));
     }
 
     #[test]
