@@ -144,9 +144,10 @@ impl Peer {
             stripes.total += 1;
             stripes.degraded += usize::from(lost > 0);
             stripes.unreadable += usize::from(lost > PARITY);
-            stripes.stranded += usize::from(view.is_stranded(stripe, &leaving));
+            let stranded = view.is_stranded(stripe, &leaving);
+            stripes.stranded += usize::from(stranded);
             stripes.unsealed += usize::from(!stripe.is_sealed());
-            stripes.moving += usize::from(stripe.moving_to.is_some());
+            stripes.moving += usize::from(stripe.moving_to.is_some() && !stranded);
         }
         Survey { silent, groups: view.groups().len(), stripes, pending_rollups: view.pending_rollups() }
     }

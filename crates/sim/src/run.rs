@@ -70,7 +70,8 @@ impl World {
         let settled = async || {
             let status = self.status(self.any_running()).await?;
             let peers = status.peers.up == self.running().len() && status.peers.full.is_empty();
-            let idle = status.stripes.moving + status.rollups.pending == 0;
+            // A rollup's chain may need the very members that are gone.
+            let idle = status.stripes.moving == 0 && (status.rollups.pending == 0 || excused(&status) > 0);
             let stripes = idle && status.stripes.degraded == excused(&status);
             (peers && stripes && status.catalog.robust).then_some(status)
         };
