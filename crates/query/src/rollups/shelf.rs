@@ -108,10 +108,27 @@ impl Shelf {
         self.cache.get_or_insert_with(&build, || read().ok_or(())).inspect_err(|()| self.forget(build)).ok()
     }
 
-    async fn read(&self, read: Read, priority: Priority) -> Result<(Slot, Vec<Sheet>), Failure> {
+    /// Blocks. A peer that left a home may come back to its successor in another slot. The sheets of its old
+    /// slot are then as good as damaged.
+    fn get_for(&self, build: BuildId, seat: Option<Slot>) -> Option<Arc<Leaf>> {
+        let leaf = self.get(build)?;
+        if seat.is_some_and(|slot| slot != leaf.slot) {
+            self.forget(build);
+            return None;
+        }
+        Some(leaf)
+    }
+
+    async fn read(
+        &self,
+        read: Read,
+        seat: Option<Slot>,
+        priority: Priority,
+    ) -> Result<(Slot, Vec<Sheet>), Failure> {
         let shelf = self.clone();
         let fold = move || {
-            let leaves: Option<Vec<_>> = read.builds.iter().map(|(build, _)| shelf.get(*build)).collect();
+            let leaves: Option<Vec<_>> =
+                read.builds.iter().map(|(build, _)| shelf.get_for(*build, seat)).collect();
             let leaves = leaves.ok_or(Failure::Missing(Vec::new()))?;
             let slot = leaves.first().ok_or(Failure::Unable)?.slot;
             if leaves.iter().any(|leaf| leaf.slot != slot) {
@@ -178,9 +195,14 @@ impl Read {
         Read { group, builds, readings: (0..sheets).map(Reading::whole).collect() }
     }
 
+    /// This peer's slot in the group, if it knows that as a home.
+    fn seat(&self, node: &Node) -> Option<Slot> {
+        node.catalog.view().group(self.group).filter(|group| group.parent.is_none())?.slot_of(node.net.me())
+    }
+
     pub async fn run(self, node: &Node, _: PeerId) -> <Self as Request>::Reply {
-        let (group, digest) = (self.group, digest_of(&self));
-        let (slot, body) = node.shelf.read(self, Priority::Urgent).await?;
+        let (group, digest, seat) = (self.group, digest_of(&self), self.seat(node));
+        let (slot, body) = node.shelf.read(self, seat, Priority::Urgent).await?;
         Ok(Vote { group, slot, digest, body })
     }
 }
@@ -195,7 +217,27 @@ impl Put {
 
 impl Merge {
     pub async fn run(self, node: &Node, from: PeerId) -> <Self as Request>::Reply {
-        let (slot, sheets) = node.shelf.read(self.parts, Priority::Background).await?;
+        let seat = self.parts.seat(node);
+        let (slot, sheets) = node.shelf.read(self.parts, seat, Priority::Background).await?;
         Put(Leaf { build: self.into, slot, sheets }).run(node, from).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_sheets_of_a_former_slot_count_as_lacking_and_make_way_for_mending() {
+        let dir = tempfile::tempdir().unwrap();
+        let (shelf, build) = (Shelf::new(Host::real(dir.path())), BuildId(7));
+        let read = Read { group: GroupId(1), builds: vec![(build, None)], readings: Vec::new() };
+        let read_as =
+            async |seat| shelf.read(read.clone(), seat, Priority::Urgent).await.map(|(slot, _)| slot);
+        shelf.put(Leaf { build, slot: Slot(6), sheets: Vec::new() }).await.unwrap();
+        assert!(matches!(read_as(Some(Slot(6))).await, Ok(Slot(6))));
+        assert!(matches!(read_as(None).await, Ok(Slot(6))));
+        assert!(matches!(read_as(Some(Slot(8))).await, Err(Failure::Missing(_))));
+        assert!(shelf.held().is_empty());
     }
 }
