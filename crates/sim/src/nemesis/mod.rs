@@ -215,10 +215,20 @@ impl<'a> Nemesis<'a> {
     async fn drain(&self, leaving: &[PeerId], span: Millis) {
         let world = self.world;
         join_all(leaving.iter().map(|&peer| world.drain(world.any_peer(), peer, true))).await;
-        world.sleep(self.dice.roll(0..2000)).await;
+        self.next_move().await;
+        world.sleep(self.dice.scale(1000)).await;
         self.strike_all(&self.victims(MOST_LOSSES), &LOSSES, || self.span()).await;
         world.sleep(span / 2).await;
         join_all(leaving.iter().map(|&peer| world.drain(world.any_peer(), peer, false))).await;
+    }
+
+    /// A move takes a moment, and a blow at a random time would seldom fall within it.
+    async fn next_move(&self) {
+        let (world, limit) = (self.world, self.world.now() + 2000);
+        let moving = async || world.status(world.any_peer()).await.is_some_and(|it| it.stripes.moving > 0);
+        while world.now() < limit && !moving().await {
+            world.sleep(50).await;
+        }
     }
 
     /// Gives up after a while, since other faults may have stopped all appends.
