@@ -171,7 +171,7 @@ pub(crate) struct Proposal {
     pub id: u64,
     /// A snapshot from before the first delivery.
     pub born: Snapshot,
-    /// Whether it has been sent before. Nobody waits for the verdict on an earlier sending.
+    /// Whether a leader may have had it before. Nobody waits for the verdict on an earlier sending.
     pub again: bool,
     pub command: Command,
 }

@@ -82,7 +82,7 @@ struct Submit {
 }
 
 impl Request for Submit {
-    /// With the leader, for those who never call it themselves.
+    /// With the leader, for those who never call it themselves. No receipts mean that nothing was taken.
     type Reply = (Vec<Receipt>, Option<PeerId>);
     const NAME: &'static str = "catalog.submit";
 }
@@ -103,9 +103,10 @@ impl Node {
             voter.leader()
         });
         self.serve(|node, _, Submit { proposals, relay }| async move {
-            let receipts = match relay {
-                true => node.outbox.relayed.send_all(proposals).await?,
-                false => node.voter().filter(|voter| voter.leads())?.inbox.send_all(proposals).await?,
+            let receipts = match node.voter().filter(|voter| voter.leads()) {
+                _ if relay => node.outbox.relayed.send_all(proposals).await?,
+                Some(leader) => leader.inbox.send_all(proposals).await?,
+                None => Vec::new(),
             };
             Some((receipts, node.leader()))
         });
@@ -143,10 +144,11 @@ impl Node {
                 Some(relay) => self.submit_through(relay, proposals).await,
                 None => self.submit_to_leader(proposals).await,
             };
+            let in_doubt = receipts.is_none();
             if let Some(receipts) = receipts.filter(|receipts| receipts.len() == batch.len()) {
                 return batch.into_iter().zip(receipts).for_each(|(it, receipt)| _ = it.reply.send(receipt));
             }
-            batch.iter_mut().for_each(|pending| pending.proposal.again = true);
+            batch.iter_mut().for_each(|pending| pending.proposal.again |= in_doubt);
             let failed = relay;
             relay = failed.and_then(|_| self.relay()).filter(|&next| Some(next) != failed);
         }
@@ -178,10 +180,11 @@ impl Node {
         tokio::select! {
             biased;
             reply = self.call(leader, Submit { proposals, relay: false }) => match reply {
-                Some((receipts, _)) => return Some(receipts),
-                None => {
+                Some((receipts, _)) if !receipts.is_empty() => return Some(receipts),
+                refusal => {
                     self.outbox.leader.lock().take_if(|known| *known == leader);
                     sleep(RETRY).await;
+                    return refusal.map(|(none, _)| none);
                 }
             },
             successor = self.successor_of(leader) => *self.outbox.leader.lock() = Some(successor),

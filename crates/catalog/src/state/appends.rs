@@ -1,6 +1,6 @@
 //! Commits, producers, and the life of a stripe from its first append until all 14 have sealed it.
 
-use layout::{Entry, GroupId, Snapshot, StripeId};
+use layout::{Entry, GroupId, Snapshot, StripeId, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -22,17 +22,29 @@ pub(super) struct Producer {
     rows: u64,
 }
 
+/// Sequences are counted for each table: a name may be used with several, and again after a drop.
+fn producer_key(table: TableId, name: &str) -> String {
+    format!("{}/{name}", table.0)
+}
+
 impl State {
     pub(super) fn stripe(&self, id: StripeId) -> Result<&Stripe, Refusal> {
         let holdings = self.holdings.get(&CellId::of_stripe(id));
         Ok(holdings.and_then(|holdings| holdings.stripes.get(&id)).ok_or(Refusal::Outdated)?)
     }
 
+    /// Whether its producer has gone on since it was born, so that an earlier delivery may have committed.
+    pub(super) fn is_overtaken(&self, commit: &Commit) -> bool {
+        commit.producer.as_ref().is_some_and(|(name, sequence)| {
+            let latest = self.producers.get(producer_key(commit.table, name).as_str());
+            latest.is_some_and(|latest| latest.sequence > *sequence && latest.snapshot > commit.born)
+        })
+    }
+
     pub(super) fn commit(&mut self, commit: Commit) -> Decision {
         let Commit { table, group, append, born, summary, producer } = commit;
         self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
-        // Sequences are counted for each table: a name may be used with several, and again after a drop.
-        let producer = producer.map(|(name, sequence)| (format!("{}/{name}", table.0), sequence));
+        let producer = producer.map(|(name, sequence)| (producer_key(table, &name), sequence));
         if let Some((name, sequence)) = &producer
             && let Some(latest) = self.producers.get(name.as_str()).filter(|it| it.sequence >= *sequence)
         {

@@ -91,12 +91,14 @@ impl State {
         if remembered && let Some(verdict) = self.recent.recall(id, born) {
             return verdict;
         }
+        if again && matches!(&command, Command::Commit(commit) if self.is_overtaken(commit)) {
+            return None;
+        }
         let outcome = self.decide(command).unwrap_or_else(Outcome::Refused);
         if remembered && !sequenced {
             self.recent.remember(id, self.snapshot, outcome);
         }
-        let forgotten = again && matches!(outcome, Outcome::Refused(Refusal::StaleSequence { .. }));
-        (!forgotten).then_some(outcome)
+        Some(outcome)
     }
 
     fn decide(&mut self, command: Command) -> Decision {

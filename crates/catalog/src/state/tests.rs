@@ -160,6 +160,10 @@ fn a_commit_sent_again_after_its_producer_has_gone_on_is_not_called_stale() {
     assert_eq!(script.deliver(again.clone()), first);
     script.append(group, 1, Some(8));
     assert_eq!((script.deliver(again), script.rows()), (None, 6));
+
+    // One that was stale from its birth has never committed, however often it was sent.
+    let stale = Proposal { again: true, ..script.proposal(script.commit(group, 5, Some(7))) };
+    assert_eq!(script.deliver(stale), Some(Outcome::Refused(Refusal::StaleSequence { latest: 8 })));
 }
 
 #[test]
