@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::net::{Ipv4Addr, TcpListener};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
@@ -91,7 +93,10 @@ struct Cluster {
 impl Cluster {
     async fn start(count: u32) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let ports: Vec<_> = (0..count).map(|_| std::net::TcpListener::bind("127.0.0.9:0").unwrap()).collect();
+        // The ports are free for a moment, so clusters that start together must not share an address.
+        static CLUSTERS: AtomicU8 = AtomicU8::new(1);
+        let address = (Ipv4Addr::new(127, 0, 9, CLUSTERS.fetch_add(1, Relaxed)), 0);
+        let ports: Vec<_> = (0..count).map(|_| TcpListener::bind(address).unwrap()).collect();
         let seeds: Vec<_> = (0..)
             .map(PeerId)
             .zip(ports.into_iter().map(|port| port.local_addr().unwrap().to_string()))
