@@ -160,7 +160,7 @@ def broken_promises(binary, bug, seed):
 
 
 def is_caught(binary, bug):
-    with ThreadPoolExecutor(os.cpu_count()) as pool:
+    with ThreadPoolExecutor(min(os.cpu_count(), 8)) as pool:
         for seed, broken in enumerate(pool.map(lambda seed: broken_promises(binary, bug, seed), range(MOST_SEEDS))):
             if (expected := sorted(BUGS[bug][0] & broken.keys())) and not broken_promises(binary, "", seed):
                 print(f"{bug}: seed {seed} breaks {', '.join(broken)}\n    {broken[expected[0]]}", flush=True)
