@@ -135,7 +135,7 @@ def planted_sources():
 
 
 def build():
-    """The copy shares the real build's dependencies. What it changes gets another version, so nothing mixes."""
+    """The copy shares the real build's libraries. All our crates get another version, or Cargo would mix the two."""
     target = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
     copy = target / "planted"
     shutil.rmtree(copy, ignore_errors=True)
@@ -145,8 +145,7 @@ def build():
     sources = planted_sources()
     for path, text in sources.items():
         (copy / path).write_text(text)
-    for crate in {path.parts[1] for path in sources} | {"sim"}:
-        manifest = copy / "crates" / crate / "Cargo.toml"
+    for manifest in copy.glob("crates/*/Cargo.toml"):
         text = manifest.read_text().replace("\nversion.workspace = true", '\nversion = "0.0.0-planted"')
         manifest.write_text(text.replace('"simulate"', '"simulate-planted"'))
     cargo = [os.environ.get("CARGO", "cargo"), "build", "--release", "--workspace", "--bin", "simulate-planted"]
