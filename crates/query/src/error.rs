@@ -63,6 +63,8 @@ pub(crate) enum Failure {
     Dropped,
     /// Give up: see [`QueryError::NoMeetingPlace`].
     NoMeetingPlace,
+    /// Give up: a lead has too many queries in line, and a stand-in would cost more.
+    Busy,
     /// Ask for less at a time: the step would take long anywhere. It got through this many stripes.
     Lengthy { stripes: usize },
     /// Ask another peer: this one is alive, but lacks these stripes.
@@ -73,7 +75,10 @@ pub(crate) enum Failure {
 
 impl Failure {
     pub(crate) fn is_final(&self) -> bool {
-        matches!(self, Self::Data(_) | Self::Dropped | Self::Lengthy { .. } | Self::NoMeetingPlace)
+        matches!(
+            self,
+            Self::Data(_) | Self::Dropped | Self::Busy | Self::Lengthy { .. } | Self::NoMeetingPlace
+        )
     }
 }
 

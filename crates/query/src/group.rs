@@ -16,7 +16,7 @@ use crate::gathered::Gathered;
 use crate::relay::Relay;
 use crate::report::Decoding;
 use crate::share::{Cut, Grain, Share, Span, contains};
-use crate::step::Portion;
+use crate::step::{Portion, SMALL_STEP};
 use crate::steps::{Needs, Steps};
 use crate::{Report, Route, pursuit};
 
@@ -31,7 +31,7 @@ const REBUILDING: u64 = 3;
 pub(crate) struct Wanted {
     pub name: StripeName,
     pub summary: Summary,
-    /// What a rollup answers for. It is the same for all the stripes of one home that have one.
+    /// What a rollup answers for.
     pub hole: Option<Span>,
 }
 
@@ -73,7 +73,7 @@ impl<'a> Attempt<'a> {
         // A task that fails for want of members says less than the roll call does, so wait for that.
         let tasks = async {
             match self.tasks(&stripes).await {
-                Err(failure @ (Failure::Data(_) | Failure::Dropped)) => Err(failure.into()),
+                Err(failure @ (Failure::Data(_) | Failure::Dropped | Failure::Busy)) => Err(failure.into()),
                 outcome => Ok(outcome),
             }
         };
@@ -83,10 +83,10 @@ impl<'a> Attempt<'a> {
     }
 
     fn cut(&self, stripe: &Wanted) -> Cut {
-        let holed = stripe.hole.is_some();
+        let hole = stripe.hole;
         let Summary { time, untimed, .. } = stripe.summary;
         let cuts = |window| untimed || time.is_some_and(|time| !contains(window, time));
-        Cut { ragged: holed || self.relay.bounds.time.is_some_and(cuts), holed }
+        Cut { ragged: hole.is_some() || self.relay.bounds.time.is_some_and(cuts), hole }
     }
 
     fn share(&self, stripes: &[(&Wanted, Cut)]) -> Share {
@@ -101,7 +101,6 @@ impl<'a> Attempt<'a> {
             scan,
             cuts: stripes.iter().map(|(_, cut)| *cut).collect(),
             bounds: self.relay.bounds.clone(),
-            hole: stripes.iter().find_map(|(stripe, _)| stripe.hole),
             coded: self.linear.as_ref().map(|linear| linear.grain),
         }
     }
@@ -141,7 +140,7 @@ impl<'a> Attempt<'a> {
         match &self.linear {
             Some(linear) if linear.grain == Grain::Hour && !stripe.summary.hourly => lines,
             Some(_) if self.relay.bounds.index.is_empty() => edges,
-            _ if cut.holed => edges,
+            _ if cut.hole.is_some() => edges,
             _ => lines,
         }
     }
@@ -170,6 +169,7 @@ impl<'a> Attempt<'a> {
             let (orphans, held): (Vec<Slice>, Vec<Slice>) = Slice::all().partition(lacks_holder);
             let start = |part: &[(&Wanted, Cut)], slices: &[Slice], spread: usize| {
                 let share = Arc::new(self.share(part));
+                let large = part.iter().map(left).sum::<u64>() >= SMALL_STEP as u64;
                 for &slice in slices {
                     let portion = Portion {
                         share: share.clone(),
@@ -177,6 +177,7 @@ impl<'a> Attempt<'a> {
                         hourly,
                         avoid,
                         costly: false,
+                        large,
                         options: round.options,
                     };
                     tasks.push(self.relay.pursue(portion, steps, spread + self.tries as usize));

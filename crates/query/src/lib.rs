@@ -29,6 +29,7 @@ mod source;
 mod step;
 mod steps;
 mod task;
+mod turns;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -66,7 +67,7 @@ impl Options {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct QueryId(u64);
 
 struct Node {
@@ -77,6 +78,7 @@ struct Node {
     kept: kept::Kept,
     shelf: rollups::Shelf,
     impatience: hedge::Impatience,
+    turns: turns::Turns,
     rows_scanned: Arc<AtomicU64>,
 }
 
@@ -94,6 +96,8 @@ impl Engine {
         let shelf = rollups::Shelf::new(host.clone());
         let node = Arc::new(Node {
             shelf,
+            // One more than its cores, as a task also waits for other peers.
+            turns: turns::Turns::new(host.cores() + 1),
             host,
             net,
             catalog,

@@ -45,7 +45,7 @@ impl Relay<'_> {
                 Err(Failure::Lengthy { stripes }) if covered > 1 => {
                     longest = (stripes / LEGS).clamp(1, covered - 1)
                 }
-                Err(failure @ (Failure::Data(_) | Failure::Dropped)) => return Err(failure),
+                Err(failure @ (Failure::Data(_) | Failure::Dropped | Failure::Busy)) => return Err(failure),
                 Err(failure) if setbacks == SETBACKS => return Err(failure),
                 Err(_) => {
                     back_off(setbacks).await;
@@ -94,7 +94,7 @@ fn next_leg(whole: &Share, view: &View, left: &mut [usize], longest: usize) -> R
     let places = left.iter().take(longest).take_while(|place| group_of(place) == Some(group.id));
     let (stripes, cuts) = places.map(|&place| (whole.scan.stripes[place], whole.cuts[place])).unzip();
     let scan = Scan { group: group.id, members: group.members, stripes, ..whole.scan };
-    Ok(Share { scan, cuts, bounds: whole.bounds.clone(), ..*whole })
+    Ok(Share { scan, cuts, bounds: whole.bounds.clone(), coded: whole.coded })
 }
 
 /// The members that this relay knows to be out, which saves every lead finding out for itself.

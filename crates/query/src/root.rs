@@ -99,7 +99,7 @@ impl Scatter for Root {
                 Failure::Data(error) => error,
                 Failure::Dropped => self.abort(SqlError::UnknownTable(self.table_name(job)).into()),
                 Failure::NoMeetingPlace => self.abort(QueryError::NoMeetingPlace),
-                Failure::Lengthy { .. } | Failure::Missing(_) | Failure::Unable => {
+                Failure::Busy | Failure::Lengthy { .. } | Failure::Missing(_) | Failure::Unable => {
                     self.abort(QueryError::Overloaded)
                 }
             })?;

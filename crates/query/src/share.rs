@@ -32,8 +32,8 @@ pub(crate) enum Grain {
 pub(crate) struct Cut {
     /// Some of its rows may be outside the window, as those with no time are, or inside the hole.
     pub ragged: bool,
-    /// A rollup answers for its rows in the hole.
-    pub holed: bool,
+    /// A rollup answers for its rows of these times.
+    pub hole: Option<Span>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,7 +42,6 @@ pub(crate) struct Share {
     /// One for each stripe of the scan.
     pub cuts: Vec<Cut>,
     pub bounds: Bounds,
-    pub hole: Option<Span>,
     /// Set if the job is linear, so that the coded route takes the zones that bounds settle.
     pub coded: Option<Grain>,
 }
@@ -72,16 +71,12 @@ pub(crate) fn hour_of(time: i64) -> i64 {
 }
 
 impl Share {
-    pub fn hole_in(&self, stripe: usize) -> Option<Span> {
-        self.hole.filter(|_| self.cuts[stripe].holed)
-    }
-
     /// What must be done for a zone with these times, or `None` if it has no row of this share. `settled` says that
     /// its other bounds settle the filter.
     fn reach(&self, stripe: usize, time: Option<Span>, settled: bool) -> Option<Reach> {
         let edge = match (self.bounds.time, time) {
             (None, _) => false,
-            (Some(window), Some(time)) if overlaps(window, time) => match self.hole_in(stripe) {
+            (Some(window), Some(time)) if overlaps(window, time) => match self.cuts[stripe].hole {
                 Some(hole) if contains(hole, time) => return None,
                 Some(hole) if overlaps(hole, time) => true,
                 _ => !contains(window, time),
@@ -236,12 +231,11 @@ mod tests {
                     stripes: Vec::new(),
                     snapshot: Snapshot(random.random_range(30..90)),
                 },
-                cuts: vec![Cut { ragged: true, holed: random.random() }],
+                cuts: vec![Cut { ragged: true, hole: random.random_bool(0.5).then_some(hole) }],
                 bounds: Bounds {
                     time: random.random_bool(0.9).then_some(window),
                     index: random.random_bool(0.3).then_some(range).into_iter().collect(),
                 },
-                hole: Some(hole),
                 coded: [None, Some(Grain::Whole), Some(Grain::Hour)][random.random_range(0..3)],
             };
             let zones = directory.len().min(random.random_range(1..directory.len() * 3));

@@ -25,7 +25,7 @@ use crate::{Node, Options, Route};
 const STEP_BYTES: usize = 96 << 20;
 
 /// Steps over fewer rows than this go ahead of the others, so that scans do not hold up dashboards.
-const SMALL_STEP: usize = 100_000;
+pub(crate) const SMALL_STEP: usize = 100_000;
 
 /// What the coded route leaves to the tasks.
 const LEFT: &[Reach] = &[Reach::Inside, Reach::Edge];
@@ -48,6 +48,8 @@ pub(crate) struct Portion {
     pub avoid: SlotSet,
     /// Its rows have proved slow to work on, so few of them are not a small step.
     pub costly: bool,
+    /// It is thought to have more rows than a small step, so its task waits for a turn.
+    pub large: bool,
     pub options: Options,
 }
 
@@ -228,7 +230,7 @@ impl Trim {
                 let times = source.data.values(stripe, time, lines)?;
                 let mut unwanted: Vec<u64> =
                     times.between(window.0, window.1).iter().map(|bits| !bits).collect();
-                if let Some(hole) = share.hole_in(stripe) {
+                if let Some(hole) = share.cuts[stripe].hole {
                     unwanted
                         .iter_mut()
                         .zip(times.between(hole.0, hole.1))

@@ -40,6 +40,9 @@ impl Request for Task {
 impl Task {
     pub async fn run(self, node: &Node, relay: PeerId) -> <Self as Request>::Reply {
         let work = async {
+            let Portion { large, costly, options, .. } = self.portion;
+            let waits = (large || costly) && !options.background;
+            let _turn = if waits { Some(node.turns.take(self.query).await?) } else { None };
             let table = node.table(&self.portion.share.scan, relay).await?;
             let lead = Lead { node, task: &self, table, effort: Mutex::default() };
             Ok((lead.partial().await?, lead.effort.into_inner()))

@@ -28,8 +28,9 @@ pub(crate) struct Errand {
 }
 
 impl Errand {
+    /// A query waits longest for what is rebuilt, and only a few short batches are under way at once.
     pub fn priority(&self) -> host::Priority {
-        if self.repair { host::Priority::Background } else { host::Priority::Normal }
+        if self.repair { host::Priority::Background } else { host::Priority::Urgent }
     }
 }
 

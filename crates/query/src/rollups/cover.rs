@@ -1,7 +1,7 @@
 //! Choosing a rollup for one home's stripes, and reading it.
 //!
-//! A build is read whole if the window holds all its rows, and otherwise in the *hole*: the whole
-//! buckets within the window. The stripes answer for the rest.
+//! A build is read in the *hole*: the whole buckets within the window, and those that the window
+//! cuts only beyond the build's rows. The stripes answer for the rest.
 
 use std::sync::Arc;
 
@@ -27,7 +27,6 @@ const ROWS_FOR_A_CELL: u64 = 50;
 /// This many cells take less time than the messages of a scan, however few its rows.
 const FREE_CELLS: u64 = 20_000;
 
-const ALL_TIME: Span = (i64::MIN, i64::MAX);
 pub(super) const NO_TIME: Span = (0, -1);
 
 /// A rollup that can serve the job exactly.
@@ -76,14 +75,10 @@ impl<'a> Cover<'a> {
 
     fn new(relay: &Relay, candidate: &'a Candidate, chain: &[Arc<Build>]) -> Cover<'a> {
         let window = relay.bounds.time;
-        let hole = window.and_then(|window| candidate.definition.buckets_within(window));
         let mut cover = Cover { candidate, builds: Vec::new(), stripes: Vec::new(), cells: 0 };
         // A build's keys are numbered on from those before it, so only a prefix can be read.
         for build in chain.iter().take_while(|build| build.last <= relay.round.snapshot) {
-            let span = window.map(|window| match build.summary.time {
-                Some(time) if contains(window, time) => ALL_TIME,
-                _ => hole.unwrap_or(NO_TIME),
-            });
+            let span = window.map(|window| hole(&candidate.definition, window, build.summary.time));
             cover.builds.push((build.id, span));
             cover.stripes.extend(build.stripes.iter().map(|&stripe| (stripe, span)));
             for reading in candidate.fit.readings() {
@@ -149,6 +144,13 @@ impl<'a> Cover<'a> {
         report.count(Route::Coded, rows);
         Ok((partial, report))
     }
+}
+
+fn hole(definition: &Definition, window: Span, rows: Option<Span>) -> Span {
+    let Some(rows) = rows else { return NO_TIME };
+    let (from_first, to_last) = (window.0 <= rows.0, rows.1 <= window.1);
+    let open = |(lo, hi): Span| (if from_first { i64::MIN } else { lo }, if to_last { i64::MAX } else { hi });
+    definition.buckets_within(open(window)).map_or(NO_TIME, open)
 }
 
 /// How much of `amount` falls within `span`, if it is spread evenly over `time`. Zero only if none can.
