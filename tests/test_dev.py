@@ -58,7 +58,12 @@ def test_no_acknowledged_row_is_lost_when_every_peer_is_killed_under_load(start_
         cluster.kill(*range(14))
         for thread in producers:
             thread.join()
-    cluster.restart(*range(14))
+    cluster.restart(*range(14), wait=False)
+
+    # A returning peer may refuse for a while, but its very first answer must be right.
+    for peer in range(14):
+        [[rows]] = eventually(lambda: cluster.rows("SELECT count(*) FROM t", peer=peer), "a first answer")
+        assert rows % 25 == 0 and sum(acknowledged) <= rows // 25 <= sum(acknowledged) + 4
 
     # Each producer's append in doubt is sent again, and must then be there once.
     for producer in range(4):

@@ -4,13 +4,14 @@
 mod fuzz;
 mod spy;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use bytes::Bytes;
 use host::Host;
-use layout::Type;
+use layout::{DATA, Type};
 use net::PeerId;
 use parking_lot::Mutex;
 use query::Route;
@@ -21,7 +22,7 @@ use tokio::time::{sleep, timeout};
 /// Tables of four, three and two families, each with questions that cross them.
 ///
 /// None sums a bare column: the sum of a group of one row is that row's cell, a limit that has its own
-/// test below. So a cell that turns up in any message here was sent raw.
+/// tests below. So a cell that turns up in any message here was sent raw.
 const TABLES: [(&str, &str, &[&str]); 3] = [
     (
         "four",
@@ -238,4 +239,31 @@ async fn aggregates_of_single_rows_do_reveal_them() {
     cluster.sql("SELECT a, sum(b), max(c), sum(d) FROM four GROUP BY a", None).await;
     let [four, ..] = cluster.hauls();
     assert!(four.iter().any(|haul| !haul.complete_records.is_empty()));
+}
+
+/// Bare columns take other paths than expressions do. They may leak by that limit, and by nothing else.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn sums_of_bare_columns_reveal_only_rows_that_are_alone_in_their_group() {
+    let mut cluster = Cluster::start(14, 3_600_000).await;
+    cluster.load().await;
+    for route in [None, Some(Route::Rebuilt)] {
+        cluster.sql("SELECT a % 3, sum(b) FROM four GROUP BY 1", route).await;
+        cluster.sql("SELECT a % 3, sum(c) FROM three WHERE length(b) > 3 GROUP BY 1", route).await;
+    }
+    // A task takes a slice of whole appends, so a row that is alone there is alone in its append's slice.
+    let mut exposed = BTreeSet::new();
+    for (table, first_line, columns) in &cluster.secrets.appends {
+        let keys = &columns[0];
+        let slice_of = |row: usize| (row % DATA..keys.len()).step_by(DATA);
+        let alone =
+            |&row: &usize| slice_of(row).filter(|&other| keys[other] % 3 == keys[row] % 3).count() == 1;
+        exposed.extend((0..keys.len()).filter(alone).map(|row| (*table, first_line + row / DATA)));
+    }
+    assert!(exposed.len() < cluster.secrets.appends.len() * 2, "only the short appends may be excused");
+    for (table, hauls) in cluster.hauls().iter().enumerate() {
+        for record @ (line, .., sources) in hauls.iter().flat_map(|haul| &haul.complete_records) {
+            let by_aggregate = |source: &&str| ["query.fold", "query.task", "solved"].contains(source);
+            assert!(exposed.contains(&(table, *line)) && sources.iter().any(by_aggregate), "{record:?}");
+        }
+    }
 }

@@ -24,6 +24,8 @@ pub struct Secrets {
     /// The table of each line, with how many rows and columns it has.
     lines: Vec<(usize, usize, usize)>,
     symbols: HashMap<i64, Vec<Symbol>>,
+    /// Each append's table, first line, and columns.
+    pub appends: Vec<(usize, usize, Vec<Vec<i64>>)>,
 }
 
 impl Secrets {
@@ -45,7 +47,9 @@ impl Secrets {
             }
             values
         };
-        (0..columns).map(column).collect()
+        let columns: Vec<_> = (0..columns).map(column).collect();
+        self.appends.push((table, first, columns.clone()));
+        columns
     }
 }
 
@@ -59,8 +63,8 @@ pub struct Spy {
 #[derive(Debug, Default)]
 pub struct Haul {
     pub cells: usize,
-    /// Each one's slice, the rows in its line, and where its cells came from.
-    pub complete_records: Vec<(usize, usize, Vec<&'static str>)>,
+    /// Each one's line and slice, the rows in that line, and where its cells came from.
+    pub complete_records: Vec<(usize, usize, usize, Vec<&'static str>)>,
 }
 
 impl Spy {
@@ -115,7 +119,7 @@ impl Spy {
                 let cells: Vec<_> = (0..columns).filter_map(|column| source(row, column)).collect();
                 haul.cells += cells.len();
                 if cells.len() == columns {
-                    haul.complete_records.push((row, rows, cells));
+                    haul.complete_records.push((line, row, rows, cells));
                 }
             }
         }
