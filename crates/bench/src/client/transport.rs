@@ -23,6 +23,9 @@ const LARGEST_REPLY: usize = 1 << 30;
 /// To all peers together.
 const IDLE_CONNECTIONS: usize = 2_048;
 const PING_LIMIT: Duration = Duration::from_secs(15);
+/// A peer that lost power closed no connection. Once it is back it answers pings, so a request that it had taken would
+/// be waited for in vain, unless TCP probes that request's own connection.
+const PROBE_EVERY: Duration = Duration::from_secs(2);
 
 pub struct Request {
     pub method: Method,
@@ -56,6 +59,8 @@ impl Transport {
     pub fn new(addresses: Vec<String>, token: &str, trust: Option<Trust>) -> Transport {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
+        connector.set_keepalive(Some(PROBE_EVERY));
+        connector.set_keepalive_interval(Some(PROBE_EVERY));
         connector.enforce_http(false);
         let scheme = if trust.is_some() { "https" } else { "http" };
         let connector = HttpsConnector::from((connector, tls_config(trust)));
