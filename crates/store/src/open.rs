@@ -3,7 +3,7 @@
 //! [`Open`] is only a list of records. Reading joins them into lanes, which are cached and extended as the stripe
 //! grows: a query pays for the pieces that are new since the last one, and for a copy of the lanes that it reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
@@ -117,6 +117,16 @@ impl Joined {
         for run in piece.lanes.runs() {
             let run = run.ok().filter(|(lane, symbols)| symbols.count() == piece.directory.lane_len(*lane));
             lanes.push(run.ok_or(FragmentError::Corrupt)?);
+        }
+        // No encoder names a lane twice, or starts a heap in a lane that has held limbs.
+        let turns_to_heap = |lane: &Lane| {
+            lane.part == Part::High
+                && piece.directory.has_heap(lane.column)
+                && !self.directory.has_heap(lane.column)
+        };
+        let distinct: BTreeSet<_> = lanes.iter().map(|(lane, _)| lane).collect();
+        if distinct.len() < lanes.len() || self.lanes.keys().any(turns_to_heap) {
+            return Err(FragmentError::Corrupt);
         }
         let zones = self.directory.append(&piece.directory, snapshot);
         for (lane, symbols) in &lanes {
