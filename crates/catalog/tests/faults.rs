@@ -4,6 +4,8 @@ mod common;
 
 use std::fs;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use common::{Cluster, SEEDS, eventually};
@@ -18,9 +20,15 @@ async fn cluster() -> Cluster {
     Cluster::start(PEERS, Settings { voter_grace_ms: 600_000, ..Settings::default() }).await
 }
 
-/// Appends, sending again through an election. An attempt in doubt may add a row too.
+/// Adds exactly one row, sending again through an election. A retry that could add another might hide a lost one.
 async fn append(cluster: &Cluster) -> layout::Snapshot {
-    eventually(async || cluster.bystander().append(cluster.table).await.ok()).await
+    append_at(cluster, || cluster.bystander()).await
+}
+
+async fn append_at(cluster: &Cluster, peer: impl Fn() -> common::Peer) -> layout::Snapshot {
+    static PRODUCERS: AtomicU64 = AtomicU64::new(0);
+    let producer = Some((PRODUCERS.fetch_add(1, Relaxed).to_string(), 1));
+    eventually(async || peer().append_as(cluster.table, producer.clone()).await.ok()).await
 }
 
 async fn rows(cluster: &Cluster) -> u64 {
@@ -41,9 +49,9 @@ async fn every_peer_of_every_cell_reads_what_any_was_told() {
     let cluster = Cluster::start(72, Settings { cell_size: 24, ..Settings::default() }).await;
     assert_eq!(cluster.peer(0).catalog.view().cells().len(), 3);
     let round = |id: u32| {
-        let (writer, reader, table) = (cluster.peer(id), cluster.peer((id * 7 + 1) % 72), cluster.table);
+        let (cluster, reader) = (&cluster, cluster.peer((id * 7 + 1) % 72));
         async move {
-            let acknowledged = eventually(async || writer.append(table).await.ok()).await;
+            let acknowledged = append_at(cluster, || cluster.peer(id)).await;
             assert!(eventually(async || reader.count().await.ok()).await.0 >= acknowledged);
         }
     };
@@ -73,7 +81,7 @@ async fn reads_need_no_leader_and_appends_outlive_it() {
     cluster.freeze([voters[4]]);
     assert_eq!(cluster.bystander().count().await, Err(CatalogError::NoQuorum));
     cluster.thaw();
-    assert!(eventually(async || cluster.peer(voters[0]).count().await.ok()).await.1 >= 2);
+    assert_eq!(eventually(async || cluster.peer(voters[0]).count().await.ok()).await.1, 2);
 }
 
 #[tokio::test]
@@ -143,7 +151,7 @@ async fn lost_voters_are_replaced_until_none_of_the_first_is_left() {
         cluster.robust().await;
     }
     cluster.revive(first.clone()).await;
-    assert!(cluster.peer(first[0]).count().await.unwrap().1 >= 3);
+    assert_eq!(cluster.peer(first[0]).count().await.unwrap().1, 3);
 }
 
 #[tokio::test]
@@ -170,7 +178,7 @@ async fn a_voter_that_slept_through_checkpoints_gets_one() {
     let others = cluster.voters().await.into_iter().filter(|&voter| voter != sleeper);
     cluster.kill(others.skip(4).collect::<Vec<_>>());
     append(&cluster).await;
-    assert!(eventually(async || cluster.peer(sleeper).count().await.ok()).await.1 >= 2);
+    assert_eq!(eventually(async || cluster.peer(sleeper).count().await.ok()).await.1, 2);
 }
 
 #[tokio::test]
@@ -191,7 +199,7 @@ async fn five_lost_voters_need_an_operator() {
     assert!(overrule(cluster.bystander()).await.unwrap().kept >= acknowledged);
     cluster.robust().await;
     assert!(append(&cluster).await > acknowledged);
-    assert!(eventually(async || cluster.peer(lost[0]).count().await.ok()).await.1 >= 2);
+    assert_eq!(eventually(async || cluster.peer(lost[0]).count().await.ok()).await.1, 2);
 }
 
 /// What the clients have been told so far.

@@ -103,7 +103,7 @@ fn hostile_statements_are_refused() {
         filtered("n + ".repeat(5_900) + "1 > 0"),
         filtered("position(".repeat(30) + "app"),
         filtered("abs(CASE WHEN n > 0 THEN ".repeat(18) + "n" + &" END)".repeat(18) + " > 0"),
-        filtered("(".repeat(30) + "true" + &" BETWEEN n > 0 AND n > 1)".repeat(30)),
+        filtered("(".repeat(30) + "true" + &" BETWEEN (n > 0) AND (n > 1))".repeat(30)),
         vec!["SELECT 1, 2"; 20_000].join(" UNION "),
         "SELECT count(*) FROM t".to_owned() + &", t".repeat(20_000),
         chain("SELECT 1 AS n", |link| format!("SELECT n FROM c{link} UNION ALL SELECT n FROM c{link}"), 40),
@@ -111,11 +111,7 @@ fn hostile_statements_are_refused() {
         chain("SELECT n FROM t", |link| format!("SELECT n{} AS n FROM c{link}", " + 1".repeat(30)), 60),
     ] {
         let refusal = plan(&text).map(drop);
-        assert!(
-            matches!(refusal, Err(SqlError::TooLarge(_) | SqlError::BadSql(_))),
-            "{}: {refusal:?}",
-            &text[..80]
-        );
+        assert!(matches!(refusal, Err(SqlError::TooLarge(_))), "{}: {refusal:?}", &text[..80]);
     }
 }
 

@@ -41,12 +41,20 @@ impl Peer {
 
     /// Commits one row, to the first group of its cell.
     pub async fn append(&self, table: TableId) -> Result<Snapshot, CatalogError> {
+        self.append_as(table, None).await
+    }
+
+    pub async fn append_as(
+        &self,
+        table: TableId,
+        producer: Option<(String, u64)>,
+    ) -> Result<Snapshot, CatalogError> {
         static APPENDS: AtomicU64 = AtomicU64::new(1);
         let view = self.catalog.view();
         let group = view.groups().next().ok_or(CatalogError::Overloaded)?.id;
         let summary = Summary { rows: 1, weight: 1, time: None, untimed: true, hourly: true };
         let append = AppendId(APPENDS.fetch_add(1, Relaxed));
-        let commit = Commit { table, group, append, born: view.snapshot(), summary, producer: None };
+        let commit = Commit { table, group, append, born: view.snapshot(), summary, producer };
         match self.propose(Command::Commit(commit)).await? {
             (_, Outcome::Committed { snapshot, .. }) => Ok(snapshot),
             (_, other) => panic!("a commit gave {other:?}"),
