@@ -159,7 +159,7 @@ class Cluster:
 
     # Requests
 
-    def request(self, path, body=None, content_type="application/json", peer=None, token=...):
+    def request(self, path, body=None, content_type="application/json", peer=None, token=..., patience=PATIENCE):
         """The reply's JSON, or its text if it is something else. Raises Refused."""
         if peer is None:
             healthy = self.healthy()
@@ -167,7 +167,7 @@ class Cluster:
         token = self.token if token is ... else token
         headers = {"Content-Type": content_type} | ({} if token is None else {"Authorization": f"Bearer {token}"})
         body = body.encode() if isinstance(body, str) else body
-        with contextlib.closing(http.client.HTTPConnection(self.peers[peer]["http"], timeout=PATIENCE)) as link:
+        with contextlib.closing(http.client.HTTPConnection(self.peers[peer]["http"], timeout=patience)) as link:
             link.request("GET" if body is None else "POST", path, body, headers)
             response = link.getresponse()
             text = response.read().decode()
