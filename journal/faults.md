@@ -1,0 +1,95 @@
+# Checking the promises from outside
+
+[docs/promises.md](../docs/promises.md) lists them. The checker here is a black-box audit that shares no code with
+Shardcount and is not in this repository. It records all that its 6 producers and 5 analysts send and get back, and
+then checks the record against each promise, and every answer against its own oracle.
+
+**No run gave a wrong answer or lost an acknowledged row.** Four runs missed a limit on availability or repair, and one
+client hung. They are all below.
+
+## On one machine
+
+28 peers, 30 s a run. Ten scenarios: calm, churn, four lost, old disks, empty disks, bit rot, five lost, half lost, blackout,
+and bad input. Other work kept the machine's load average as high as 420.
+
+| code | seeds | passed | answers judged | appends | faults |
+| --- | --- | --- | --- | --- | --- |
+| a44e438 | 1 to 5 | 50 of 50 | 35,037 | 20,508 | 436 |
+| 7f80785 | 6 to 10 | 50 of 50 | 30,770 | 19,929 | 417 |
+| a44e438, harder | 1, 2 | 12 of 12 | 6,928 | 4,428 | 157 |
+
+Half a minute fills no stripe, so the plain audit says little about sealing, moves and rollups. The harder runs
+(`tools/harder_audit.py`, six scenarios) have stripes of 2,000 rows, a grace of 3 s, forced routes, and rollups and tables
+dropped under the queries.
+
+## A three-minute query
+
+`LONG_QUERY_SECONDS=180` with `tests/test_long_query.py`: 28 peers on four cores, appends running, and a peer due to die every
+10 s and come back empty. A death waits if it would be the fifth unrepaired one. A calm query scans each row twice, and
+one that started over would scan more.
+
+| code | the query took | deaths | fragments moved | scans of a row | answer |
+| --- | --- | --- | --- | --- | --- |
+| a44e438 | 108 s | 11 | 1,444 | 2.17 | right |
+| a44e438 | 263 s | 20 | 5,505 | 2.16 | right |
+
+So deaths came every 13 s in the long run, not every 10: repair shares those cores. With 20 peers it was every 17 s. A longer
+patience before hedging such a query's legs was written, and dropped, since these runs had no need of it.
+
+## On 20 machines
+
+Virtual machines of one core, whose speeds differ up to twofold, with a peer each and a grace of 15 s. Beside the audit,
+`bench` asked and checked a query a second, and appended. Gaps are between successes, of 20 counts and 20 appends a second
+sent to random peers and never retried. One run of each.
+
+| code, rows, appends a second | faults | audit | longest gap: answers, acknowledgements |
+| --- | --- | --- | --- |
+| a44e438, 50M, 2,000 | none | **failed** (1) | 0.17 s, 0.54 s |
+| a44e438, 50M, 700 | none | passed | 0.10 s, 0.45 s |
+| | the leader killed 5 times and frozen 5 times | passed | **0.21 s, 1.58 s** |
+| | power lost on 1 and on 4; 4 cut off, the leader too; one-way and partial partitions; a slow disk; a lossy link | passed | 0.54 s, 2.61 s |
+| | 1 machine destroyed, then 3 with the leader | **failed** (2) | 0.32 s, 1.39 s |
+| | power lost on all, 4 times; split in halves for 20 s | passed, but see (3) | the outages |
+| 7f80785, 10M, 700 | the same blackouts and split | passed | the outages |
+| 7f80785, 10M, 2,500 | the leader killed twice and frozen twice; 4 cut off; 1 destroyed | passed | **0.23 s, 0.53 s** |
+
+- The audit's own clients wait for each reply, and seek out troubled peers, where all five analysts can be stuck together. Their
+  longest gaps in the two runs that hit the leader were 2.8 and 3.7 s for answers, and 1.6 and 2.2 s for appends.
+- **Repairing one peer** took 42 s from the machine's end, 15 s of them grace: 216 MiB in about 850 fragments, under load. With a
+  fifth of the rows it took 24 s.
+- After a blackout the first answer came 2 to 4 s after the peers were started.
+- A peer that has been cut off can answer `range_unavailable` for about 3 s after the network heals, until it has redialled.
+- Faults are dear for queries: `bench`'s p99 was 0.8 s calm (of 25 queries), 5.1 s in the leader's run, and 9.8 s in the mixed one.
+
+**40 peers a machine.** With 800 peers on the same machines (7f80785), a listing of all their disks showed 22,910 fragments, and
+no two of one stripe on one machine. The 9 voters were on 9. Then a voter's machine lost power. After repair all 1,893 stripes
+had 14 fragments on 14 of the other machines, and the one lost voter had been replaced. The audit **failed** (4).
+
+## What failed
+
+1. **Overload.** 16% of the audit's appends were refused with no fault, where it allows 1%. The machines could not take
+   2,000 appends a second. The fault runs therefore used 700, until 5bcdf9f made appends cheaper. A rehearsal on one
+   crowded machine had failed the same way, with 55% not acknowledged.
+2. **Stranded stripes.** With 16 of 20 alive, 212 of 957 stripes stayed degraded. Every living spare had held another slot of
+   them in the earlier faults, and may never get a second. They were whole soon after new machines took the dead peers' places, but
+   those came too late for the audit. Status now counts such stripes. The same rule keeps stripes from folding back: at rest
+   the 3 groups had become 22 after the first faults, stayed 22 through the leader's run, and were 70 after this one. **So in a cell of 20,
+   groups are not bounded under churn.** The 800 peers' 116 groups were 128 when last seen. Not fixed.
+3. **A client waited 300 s** for an append sent at the instant of a power cut. Nothing closes a connection then, and the
+   restarted peer answered the client's pings. `kill -9` cannot show this. The client now sets TCP keepalive, and the same faults
+   again left no append hanging.
+4. **Saturation.** At 40 peers a core, 17% of queries timed out before any fault, and the leader changed three times. During repair
+   80% failed, none succeeded for 28 s, and status briefly called live peers down and 304 stripes unreadable. All 240 answers
+   were right. We believe that the cores were simply full, but did not profile them. Not fixed.
+
+## Tests that had been changed after failing
+
+Each was checked again by someone who had not changed it.
+
+| test | finding |
+| --- | --- |
+| the catalog's faults | Retried commits could add a row, so counts had become "at least", and a double could hide a loss. Retries now name a producer, and counts are exact. |
+| hostile statements | It had come to accept syntax errors, which hid that one case never reached its guard. Mended. |
+| privacy | A query was changed because it found a real leak. The bare sums are back, excused only for a row alone in its group. |
+| restarts | The fixture waited for a peer to answer, and so never saw its first answer. The blackout test now checks it. |
+| the peer protocol's fuzzer | **Still lenient:** it lets a handler panic. One run had 51 panics at 7 places. Each fails one call, and takes a peer's certificate. |
