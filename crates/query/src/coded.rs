@@ -115,7 +115,7 @@ impl Sum {
         let mut hours = BTreeMap::new();
         let mut runs: Vec<(Option<i64>, Range<usize>, u64)> = Vec::new();
         for (stripe, fragment) in
-            fragments.iter().enumerate().filter(|&(stripe, _)| !self.share.cuts[stripe].holed)
+            fragments.iter().enumerate().filter(|&(stripe, _)| self.share.cuts[stripe].hole.is_none())
         {
             let lacking = |_| Failure::Missing(vec![self.share.scan.stripes[stripe].id]);
             let directory = fragment.directory().map_err(lacking)?;

@@ -87,7 +87,7 @@ impl Share {
         Some(match self.coded {
             _ if edge => Reach::Edge,
             // What a rollup leaves is little, and the tasks read its blocks anyway for the rows at the edges.
-            _ if self.cuts[stripe].holed => Reach::Inside,
+            _ if self.cuts[stripe].hole.is_some() => Reach::Inside,
             Some(grain) if settled && (grain == Grain::Whole || one_hour()) => Reach::Coded,
             _ => Reach::Inside,
         })
