@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, AsArray, StringArray};
 use arrow::buffer::NullBuffer;
-use layout::{ColumnId, Table, Texts, Values};
+use layout::{ColumnId, MAX_LABELS, Table, Texts, Values};
 
 use crate::expr::{Frame, Source, holds};
 use crate::group::Namer;
@@ -187,6 +187,15 @@ impl Program {
         let runs = Words::of_options(values).into_array(self.table.schema.column(*id).ty.into())?;
         let frame = Frame { rows: values.len(), columns: vec![(*id, Source::Plain(runs))] };
         Ok(Some((Words::of_array(&frame.evaluate(&self.expr)?.decode()?)?, ends)))
+    }
+
+    /// The rows' tags, if the expression is a column and they all stand for labels or the empty string.
+    pub fn label_tags<'b>(&self, batch: &'b Batch) -> Result<Option<&'b [i64]>> {
+        let Some(id) = self.expr.as_column().filter(|_| self.probes.is_empty()) else { return Ok(None) };
+        let Input::Values(Values::Texts(texts)) = batch.input(id)? else { return Ok(None) };
+        let are_small =
+            || texts.tags().iter().fold(0, |bits, &tag| bits | tag as u64) < 2 * MAX_LABELS as u64;
+        Ok((texts.nulls().is_none() && texts.is_all_tags() && are_small()).then(|| texts.tags()))
     }
 
     /// One word for each row, equal just when the values are. A value that fits no word is given

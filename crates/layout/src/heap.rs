@@ -8,10 +8,10 @@ use pack::{Packed, Selection};
 
 use crate::texts::heap_len;
 use crate::zoning::Zoning;
-use crate::{Directory, Error, Lane, MAX_ZONE_LINES, Symbols, Texts};
+use crate::{Directory, Error, Lane, Symbols, Texts};
 
 const WORD_BYTES: usize = 7;
-/// Zones that start within this many lines are unpacked together: a small append's has only seven.
+/// Zones with selected lines within so many lines are unpacked together: a small append's has only seven.
 const STRETCH: usize = 1024;
 
 /// The heap lane, slice after slice, and where each zone's words end.
@@ -43,14 +43,15 @@ pub(crate) fn read(
     let mut heap = Vec::with_capacity(len.min(high.len() * WORD_BYTES));
     let (mut tags, mut buffer) = (Vec::new(), Vec::new());
     let ends = directory.heap_ends(lane.column).ok_or(Error::Malformed)?;
-    let mut numbers = directory.zones_of(selection).map(|(number, _)| number).peekable();
-    while let Some(first) = numbers.next() {
-        let (first_line, mut last) = (directory.zone(first).lines.start, first);
-        while let Some(next) =
-            numbers.next_if(|&next| directory.zone(next).lines.start < first_line + STRETCH)
-        {
-            last = next;
-        }
+    if directory.lines() < selection.len() {
+        return Err(Error::Malformed);
+    }
+    let mut from = 0;
+    while let Some(line) = selection.next_from(from) {
+        let (first, last) =
+            (directory.zone_at(line), directory.zone_at(selection.last_before(line + STRETCH)));
+        let first_line = directory.zone(first).lines.start;
+        from = directory.zone(last).lines.end;
         let span = directory.span(lane, first..last + 1);
         let lines = first_line..directory.zone(last).lines.end.min(selection.len());
         if span.is_empty() {
@@ -89,12 +90,17 @@ pub(crate) fn read(
     Ok(heap)
 }
 
-/// The places of the negative tags. It has no branch to mispredict.
+/// The places of the negative tags.
 fn negative(tags: &[i64]) -> impl Iterator<Item = usize> {
-    let (mut places, mut count) = ([0u16; STRETCH + MAX_ZONE_LINES], 0);
-    for (place, &tag) in (0..).zip(tags) {
-        places[count] = place;
-        count += usize::from(tag < 0);
-    }
-    places.into_iter().take(count).map(usize::from)
+    let signs =
+        |tags: &[i64]| (0..).zip(tags).fold(0, |signs, (bit, &tag)| signs | (tag as u64 >> 63) << bit);
+    let (whole, rest) = tags.as_chunks::<64>();
+    let words = whole.iter().map(move |tags| signs(tags)).chain([signs(rest)]);
+    (0..).step_by(64).zip(words).flat_map(|(first, mut signs): (usize, u64)| {
+        std::iter::from_fn(move || {
+            let place = (signs != 0).then(|| first + signs.trailing_zeros() as usize);
+            signs &= signs.wrapping_sub(1);
+            place
+        })
+    })
 }

@@ -156,6 +156,14 @@ impl Selection {
         Some(index * 64 + self.words[index].trailing_zeros() as usize)
     }
 
+    /// The last selected line before `line`. There must be one.
+    pub fn last_before(&self, line: usize) -> usize {
+        let words =
+            masks(0..line.min(self.len), self.len).map(|(index, mask)| (index, self.words[index] & mask));
+        let (index, word) = words.rev().find(|&(_, word)| word != 0).expect("a line is selected");
+        index * 64 + word.ilog2() as usize
+    }
+
     /// Keeps some of the selected lines. `keep` has one bit for each of them, in order.
     pub fn narrow(&mut self, keep: &[u64]) {
         let mut taken = 0;
@@ -186,7 +194,7 @@ impl Selection {
 
 /// The words that `lines` touches, each with the bits that it covers.
 #[inline]
-pub(crate) fn masks(lines: Range<usize>, len: usize) -> impl Iterator<Item = (usize, u64)> {
+pub(crate) fn masks(lines: Range<usize>, len: usize) -> impl DoubleEndedIterator<Item = (usize, u64)> {
     assert!(lines.end <= len, "{lines:?} is outside {len} lines");
     let words = if lines.is_empty() { 0..0 } else { lines.start / 64..lines.end.div_ceil(64) };
     words.map(move |index| {

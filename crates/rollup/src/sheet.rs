@@ -162,7 +162,8 @@ fn add(sources: &[Source], lane: usize, lines: usize) -> Result<Packed> {
         packed.decode(source.lines.clone(), &mut symbols);
         for (&target, &symbol) in source.targets.iter().zip(&symbols) {
             let sum = &mut sums[target as usize];
-            *sum = sum.checked_add(symbol).ok_or(Error::Overflow)?;
+            let Some(more) = sum.checked_add(symbol) else { return Err(Error::Overflow) };
+            *sum = more;
         }
     }
     Ok(if sums.is_empty() { Packed::zeros(lines) } else { Packed::encode(&sums) })

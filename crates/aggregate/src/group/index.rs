@@ -6,7 +6,7 @@
 //! A table that outgrows the cache costs a miss for every rare word. Where a word may have several
 //! numbers, it stops growing and remembers only recent words instead.
 
-use std::hint::select_unpredictable;
+use std::hint::{black_box, select_unpredictable};
 
 const CHUNK: usize = 256;
 /// A table that may forget does so at this size, until it has given so many numbers that the
@@ -37,7 +37,7 @@ enum Cells {
 
 impl WordIndex {
     pub fn direct(bits: u32) -> Self {
-        Self::new(Cells::Short(vec![0; 1 << bits]))
+        Self::new(Cells::Short(cleared(1 << bits)))
     }
 
     pub fn hashed() -> Self {
@@ -118,14 +118,7 @@ impl WordIndex {
                 }
             }
             Cells::Short(cells) if self.len as usize + CHUNK > u16::MAX.into() => {
-                // Pages with no cell in use stay untouched.
-                let mut wide = vec![0; cells.len()];
-                for (wide, cells) in wide.chunks_mut(1024).zip(cells.chunks(1024)) {
-                    if cells.iter().any(|&cell| cell != 0) {
-                        wide.iter_mut().zip(cells).for_each(|(wide, &cell)| *wide = cell.into());
-                    }
-                }
-                self.cells = Cells::Direct(wide);
+                self.cells = Cells::Direct(cells.iter().map(|&cell| cell.into()).collect());
             }
             Cells::Recent(_) if !forgets => *self = Self::hashed().after(self.len),
             _ => {}
@@ -172,6 +165,14 @@ impl WordIndex {
     }
 }
 
+/// Empty cells, each page of which has been written. A fresh page that is read first faults twice, and the second time
+/// interrupts every core that runs a thread of this peer.
+fn cleared<T: Copy + Default>(len: usize) -> Vec<T> {
+    let mut cells = vec![T::default(); len];
+    cells.iter_mut().step_by(4096 / size_of::<T>()).for_each(|cell| *cell = black_box(T::default()));
+    cells
+}
+
 #[inline]
 fn word_in(slot: &[u32; 3]) -> u64 {
     u64::from(slot[0]) | u64::from(slot[1]) << 32
@@ -198,7 +199,7 @@ fn claim(slots: &mut [[u32; 3]], word: u64) -> &mut u32 {
 
 fn grow(slots: &mut Vec<[u32; 3]>) {
     let factor = if slots.len() < 1 << 18 { 4 } else { 2 };
-    let larger = vec![[0; 3]; slots.len() * factor];
+    let larger = cleared(slots.len() * factor);
     let old = std::mem::replace(slots, larger);
     old.iter().filter(|slot| slot[2] != 0).for_each(|slot| *claim(slots, word_in(slot)) = slot[2]);
 }

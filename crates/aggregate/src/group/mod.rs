@@ -21,6 +21,8 @@ use crate::{Ask, Batch, Expr, Job, Measure, Result, ValueType};
 pub struct Grouper {
     keys: Vec<Key>,
     numberer: Numberer,
+    /// If the only key is a column of labels: the numbers of the tags met so far, or `u32::MAX`.
+    by_tag: Vec<u32>,
 }
 
 struct Key {
@@ -37,7 +39,8 @@ impl Grouper {
             let buckets = (keys.len() > 1 && expr.ty == ValueType::Timestamp).then(|| Numberer::new(1));
             Ok(Key { program: Program::new(expr, table)?, interner: Interner::default(), buckets })
         };
-        Ok(Self { keys: keys.iter().map(key).collect::<Result<_>>()?, numberer: Numberer::new(keys.len()) })
+        let (numberer, by_tag) = (Numberer::new(keys.len()), Vec::new());
+        Ok(Self { keys: keys.iter().map(key).collect::<Result<_>>()?, numberer, by_tag })
     }
 
     /// For a partial that is first put to `ask`. If that is for the top groups, most keys will never be
@@ -59,7 +62,19 @@ impl Grouper {
         match &mut self.keys[..] {
             [] => numbers.resize(numbers.len() + batch.rows, 0),
             [Key { program, interner, .. }] => {
-                number_by(program, interner, &mut self.numberer, batch, numbers)?
+                let (start, tags) = (numbers.len(), program.label_tags(batch)?.unwrap_or_default());
+                let known = |&tag: &i64| self.by_tag.get(tag as usize).copied().unwrap_or(u32::MAX);
+                numbers.extend(tags.iter().map(known));
+                if numbers[start..].iter().copied().reduce(u32::max).is_none_or(|most| most == u32::MAX) {
+                    numbers.truncate(start);
+                    number_by(program, interner, &mut self.numberer, batch, numbers)?;
+                    for (&tag, &number) in tags.iter().zip(&numbers[start..]) {
+                        if self.by_tag.len() <= tag as usize {
+                            self.by_tag.resize(tag as usize + 1, u32::MAX);
+                        }
+                        self.by_tag[tag as usize] = number;
+                    }
+                }
             }
             keys => {
                 let columns = keys.iter_mut().map(|key| key.words(batch)).collect::<Result<Vec<_>>>()?;

@@ -11,10 +11,10 @@ use super::index::WordIndex;
 use super::keys::{Column, Keys};
 use crate::words::{Words, mix, span};
 
-/// An array of up to 8 MiB, of which only the pages in use are ever touched.
+/// An array of 4 MiB, or twice that for many groups.
 const MOST_DIRECT_BITS: u32 = 21;
 /// So many cells of an array may be cleared for each row, before a hash table is cheaper.
-const CELLS_PER_ROW: usize = 128;
+const CELLS_PER_ROW: usize = 32;
 /// After so many packings a field must also double, so that drifting keys cannot cause many more.
 const TIGHT_PACKINGS: usize = 4;
 

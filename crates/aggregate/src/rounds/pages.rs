@@ -129,10 +129,11 @@ pub(super) fn of_values(partial: &Partial, measure: usize, groups: &Groups, valu
     let bytes_each = tally.bytes() / len.max(1);
     let mut likely = indices(fingerprints, |fingerprint| values.may_contain(fingerprint));
     likely.retain(|&entry| wanted[tally.groups[entry as usize] as usize]);
-    let hashes = value_hashes(&tally.entries(&likely), 0..likely.len(), &key_hashes);
-    let chosen = likely.into_iter().zip(hashes).filter(|&(_, hash)| values.contains(hash)).collect();
+    let likely = tally.entries(&likely);
+    let hashes = value_hashes(&likely, 0..likely.groups.len(), &key_hashes);
+    let chosen = (0..).zip(hashes).filter(|&(_, hash)| values.contains(hash)).collect();
     let chosen = shorten(chosen, &mut last, bytes_each, TASK_BYTES);
-    Ok(Reply { cut: Some((Axis::Values, last)), ..partial.only(tally.entries(&chosen)).into() })
+    Ok(Reply { cut: Some((Axis::Values, last)), ..partial.only(likely.entries(&chosen)).into() })
 }
 
 /// Drops what lies beyond a merged page's cut, which not every task has counted, and cuts it again

@@ -89,6 +89,11 @@ impl Directory {
         })
     }
 
+    /// The number of the zone that has this line.
+    pub(crate) fn zone_at(&self, line: usize) -> usize {
+        self.zones.partition_point(|zone| zone.first_line as usize <= line) - 1
+    }
+
     /// The lines in which `slice` has a row.
     pub fn filled(&self, slice: Slice) -> &Selection {
         self.lookups.filled[usize::from(slice.0)].get_or_init(|| {
