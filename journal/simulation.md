@@ -1,0 +1,90 @@
+# Simulating the cluster
+
+## The problem
+
+The bugs that lose rows need several faults at one instant: a power cut between a write and its sync, an old disk during
+an election, four losses in the middle of a move. Real processes meet such instants seldom, and never twice. `kill -9` also
+spares the page cache, so no test on one machine can see a missing sync.
+
+## What was built
+
+`simulate SEED` runs 14 to 30 real peers on one thread, with only `host` replaced. Each peer has its own paused tokio
+runtime, so a pause is not being stepped, and a crash is being dropped. The network is TCP's: a connection delivers in order
+or breaks, and a link can be cut one way. A disk keeps through a power loss what POSIX promises, and a random part of the rest.
+
+A run founds a cluster and loads it for 16 or 70 s under a few kinds of fault. Then it must heal. In some runs peers are
+then lost for good and replaced. Last, four are destroyed and everything is read back. `promises.rs` judges only what clients
+saw. Any number of peers may crash at once, but only four may have lost data, and the cluster's own status says when one stops counting.
+
+Faults at random times mostly miss, so three are aimed: four losses just after an acknowledgement, a bare majority that
+commits and then forgets, and four losses once status shows a move.
+
+A seed replays byte for byte on the same build, and a test checks that. Any change to the peers' timing makes it another
+run. So each bug found has a small test of its own, and seed numbers are not kept as regression tests.
+
+## Can it fail?
+
+`tests/plant.py` plants seven bugs in a copy of the source. The seed that catches one must pass without it.
+
+| bug | first seed that catches it | promise broken |
+| --- | --- | --- |
+| acknowledging at 13 fragments | 13 | durable |
+| a skipped sync | 0 | durable |
+| decoding replies of different versions | 16 | exact |
+| decoding a rollup's reply with raw ones | 0 | exact |
+| a hedge counted twice | 5 | exact |
+| an old voter voting | 0 | durable |
+| a fragment deleted early | 12 | durable |
+
+The last went unseen in 41 seeds while the losses fell at any time in the 2 s after a drain began.
+
+## The runs
+
+| code | seeds | failed | why |
+| --- | --- | --- | --- |
+| the first check of peers lost for good | 860 | 74 | stranded stripes |
+| with `stranded` | 1,145 | 19 | 18 counted a stranded stripe as moving, or its rollup as due; 1 old sheets |
+| with those two excused | 317 | 1 | old sheets |
+| sheets mended | 821 | 0 | |
+| with appends sent on a beat | 452 | 2 | a stale sequence |
+| all three fixed | 935 | 0 | |
+| **all three fixed, seeds 100,000 to 109,999** | **10,000** | **0** | |
+| 65b5e05 | 657 | 0 | |
+
+The long run had 566,535 acknowledgements, 1,113,764 answers, and 5,014 queries that rightly named lost ranges. It took
+18,600 s of CPU, or five minutes on ten machines of eight cores. `simulate 100000 --count 10000` repeats it on one.
+
+No run has given a wrong answer or lost an acknowledged row. A seed takes about 2 s of CPU. The profile is flat, and
+stepping idle peers is about 15% of it, so it was left alone. `tests/run` runs 25 seeds for each core, up to 400.
+
+## What it found
+
+- **Repair can run out of peers while spare ones are alive.** Invariant 1 forbids a second slot of the same rows, and every
+  detour and move binds a spare peer to a slot. With 15 to 18 peers, stripes stayed degraded for ever, and nothing said why. The
+  rule must stay, so the simulation was wrong to demand repair. Status now counts `stranded` stripes. The simulation demands
+  that all others are repaired, and that newcomers then repair the rest. That takes status at its word, so a property test of
+  the catalog checks the count against its own record of who has held what.
+- **A peer that came back to a home in another slot kept its old sheets of the rollups.** Its replies were refused, as they
+  should be, but it never mended them and did not count as lacking. With a few such members a rollup stopped for good. Answers
+  stayed right, by the raw routes. Fixed in a6c6535.
+- **A stale sequence got `no_quorum` from a healthy cluster.** A proposal counted as sent before when it had only gone to a
+  former leader, and the catalog then would not call it stale. Fixed in b0a49e2.
+
+## What it cannot see
+
+- Races between threads: work for another thread runs whole, at a random later time.
+- TLS, HTTP, the PostgreSQL protocol, append bodies and tokens. Clients call `Peer` directly.
+- Overload and back-pressure: work takes no simulated CPU, and sockets never fill.
+- More than two cells, and the feeders of a cluster of over 64 peers. Stripes have hundreds of rows, not 250,000.
+- Whether a peer receives a complete record. `crates/peer/tests/privacy` watches for that.
+
+## Beside it
+
+| | | shown able to fail by |
+| --- | --- | --- |
+| commits against repair | `peer/src/upkeep/model.rs`, 639,780 states | four planted bugs |
+| returning voters | `catalog/src/voter/model.rs`, 1,496,023 states | four planted bugs |
+
+The fuzzers mutate sound inputs at random, with no guidance by coverage: stored files in `store/tests/faults/fuzz.rs`, append
+bodies in `front/src/body/tests.rs` and `tests/test_appends.py`, and peers' requests in `peer/tests/privacy/fuzz.rs` and
+`net/src/frame.rs`. Replies are not fuzzed, and requests to the catalog are only cut short.
