@@ -247,7 +247,26 @@ impl Trim {
 }
 
 impl Filter {
+    /// A stand-in pays ten times for each value, so it gets a conjunct's columns only for the rows still left.
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
+        let table = node.table(&self.portion.share.scan, asker).await?;
+        let holder = |family| table.schema.diagonal().holder(family, self.portion.slice);
+        let me = self.portion.share.scan.slot_of(node.net.me());
+        if self.test.families.len() != 1 || self.test.families.iter().all(|family| Some(holder(family)) == me)
+        {
+            return self.apply(node, asker).await;
+        }
+        let Filter { portion, mut rows, test } = self;
+        let mut effort = Effort::default();
+        for test in test.conjuncts() {
+            let done = Filter { portion: portion.clone(), rows, test }.apply(node, asker).await?;
+            effort.add(done.effort);
+            rows = Some(Arc::new(done.value));
+        }
+        Ok(Done { value: Arc::unwrap_or_clone(rows.ok_or(Failure::Unable)?), effort })
+    }
+
+    async fn apply(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
         let Filter { portion, rows, test } = self;
         if test.ranges.is_empty() && test.filters.is_empty() && rows.is_none() {
             let local = node.reader.local(&portion.share.scan, asker).await?;

@@ -77,6 +77,13 @@ impl Test {
     pub fn of(filter: &Expr, needs: Needs) -> Self {
         Self { families: needs.families([filter]), ranges: Vec::new(), filters: vec![filter.clone()] }
     }
+
+    /// Each by itself, in the order in which they are tested.
+    pub fn conjuncts(self) -> impl Iterator<Item = Test> {
+        let blank = move || Test { families: self.families, ..Test::default() };
+        let ranges = self.ranges.into_iter().map(move |range| Test { ranges: vec![range], ..blank() });
+        ranges.chain(self.filters.into_iter().map(move |filter| Test { filters: vec![filter], ..blank() }))
+    }
 }
 
 impl Steps {
