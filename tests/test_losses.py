@@ -1,4 +1,5 @@
 """Peers that are frozen or dead cost time, never a right answer."""
+import json
 import random
 import re
 
@@ -106,3 +107,13 @@ def test_five_losses_in_one_cell_name_its_range_and_leave_the_other_cells_readab
     cluster.restart(*victims)
     cluster.await_whole()
     log.check()
+
+
+def test_without_hedges_only_the_coded_route_gets_past_frozen_holders(start_cluster):
+    cluster = start_cluster()
+    log = Log(cluster)
+    log.append(2_000)
+    ask = lambda sql: cluster.request("/v1/sql", json.dumps({"sql": sql, "hedges": False, "timeout_ms": 3000}), peer=0)
+    with cluster.while_frozen(1, 5, 9, 13):
+        assert ask(SUMS)["rows"] == log.sums()
+        assert refused(ask, BY_APP).code == "timeout"

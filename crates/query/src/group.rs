@@ -18,7 +18,7 @@ use crate::report::Decoding;
 use crate::share::{Cut, Grain, Share, Span, contains};
 use crate::step::{Portion, SMALL_STEP};
 use crate::steps::{Needs, Steps};
-use crate::{Report, Route, pursuit};
+use crate::{Report, Route};
 
 /// About how many rows one task scans. Smaller tasks cost messages and repeat their keys; larger
 /// ones leave cores idle, and lose more work to a stall.
@@ -151,8 +151,7 @@ impl<'a> Attempt<'a> {
         let steps =
             [false, true].map(|hourly| Steps::new(&round.job, Needs { schema: &table.schema, hourly }));
         let by_hour = Needs { schema: &table.schema, hourly: true }.spares_time(&round.job);
-        let avoid =
-            if self.tries == 0 { pursuit::out(node, &self.group.members) } else { SlotSet::default() };
+        let avoid = self.relay.to_avoid(&self.group.members, self.tries);
         let tasks = FuturesUnordered::new();
         for hourly in [false, true] {
             let left = |&(stripe, cut): &(&Wanted, Cut)| self.lines_left(stripe, cut);

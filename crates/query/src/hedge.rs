@@ -64,6 +64,8 @@ impl Impatience {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Hedge {
+    /// For measuring what the others gain.
+    Never,
     /// For a peer that reads no disk and hedges its own calls: asking another would repeat all of them.
     IfStalled,
     IfStalledOrSlow,
@@ -80,7 +82,7 @@ pub(crate) async fn first_of<T, F>(
 where
     F: Future<Output = Result<T, Failure>>,
 {
-    candidates.sort_by_key(|&peer| node.net.health(peer) != Health::Up);
+    candidates.sort_by_key(|&peer| hedge != Hedge::Never && node.net.health(peer) != Health::Up);
     let mut running = FuturesUnordered::new();
     for (turn, &peer) in candidates.iter().enumerate() {
         let reply = ask(peer, &candidates[..turn]);
@@ -100,7 +102,7 @@ where
                     Err(failure) if !failure.is_final() => if from == peer { break },
                     decided => return decided,
                 },
-                () = &mut stalled => break,
+                () = &mut stalled, if hedge != Hedge::Never => break,
                 () = &mut dawdled, if hedge == Hedge::IfStalledOrSlow => break,
             }
         }

@@ -57,6 +57,8 @@ pub struct Options {
     /// The cheapest route that may be taken. With `Rebuilt`, holders are treated as if they were out.
     pub route: Option<Route>,
     pub no_rollups: bool,
+    /// A holder is waited for until its call fails, however slow it is or was.
+    pub no_hedges: bool,
     /// Nobody waits for the answer, so other work goes first.
     pub background: bool,
 }

@@ -19,7 +19,7 @@ use crate::share::Share;
 use crate::step::Portion;
 use crate::steps::Steps;
 use crate::task::Task;
-use crate::{Node, Report, Route, place};
+use crate::{Report, Route, place};
 
 /// How many times in a row a task may fail, before the whole group's roll is called again.
 const SETBACKS: u32 = 3;
@@ -60,10 +60,20 @@ impl Relay<'_> {
                 _ => self.latest_view().await?,
             };
             let share = next_leg(&whole.share, &view, &mut left, longest)?;
-            let avoid = if setbacks == 0 { out(self.node, &share.scan.members) } else { SlotSet::default() };
+            let avoid = self.to_avoid(&share.scan.members, setbacks);
             let costly = longest < whole.share.cuts.len();
             leg = Portion { share: Arc::new(share), avoid, costly, ..whole.clone() };
         }
+    }
+
+    /// The members that this relay knows to be out, which saves every lead finding out for itself. After a
+    /// failure it may be wrong, and says nothing.
+    pub fn to_avoid(&self, members: &Members, failures: u32) -> SlotSet {
+        if failures > 0 || self.round.options.no_hedges {
+            return SlotSet::default();
+        }
+        let out = Slot::all().zip(members).filter(|&(_, &peer)| self.node.net.health(peer) != Health::Up);
+        out.map(|(slot, _)| slot).collect()
     }
 
     async fn task(&self, portion: Portion, steps: &Steps, spread: usize) -> Result<Gathered, Failure> {
@@ -77,7 +87,7 @@ impl Relay<'_> {
             let call = node.net.call_metered(lead, task, &meter);
             async { call.await? }
         };
-        let done = place::run_at(node, steps.anchor, leads, ask).await?;
+        let done = place::run_at(node, round.options, steps.anchor, leads, ask).await?;
         let mut report = Report::default();
         report.count(if done.effort.rebuilt { Route::Rebuilt } else { Route::TwoPhase }, done.effort.rows);
         report.network_bytes = done.effort.network_bytes + meter.total();
@@ -95,10 +105,4 @@ fn next_leg(whole: &Share, view: &View, left: &mut [usize], longest: usize) -> R
     let (stripes, cuts) = places.map(|&place| (whole.scan.stripes[place], whole.cuts[place])).unzip();
     let scan = Scan { group: group.id, members: group.members, stripes, ..whole.scan };
     Ok(Share { scan, cuts, bounds: whole.bounds.clone(), coded: whole.coded })
-}
-
-/// The members that this relay knows to be out, which saves every lead finding out for itself.
-pub(crate) fn out(node: &Node, members: &Members) -> SlotSet {
-    let out = Slot::all().zip(members).filter(|&(_, &peer)| node.net.health(peer) != Health::Up);
-    out.map(|(slot, _)| slot).collect()
 }

@@ -225,7 +225,9 @@ impl Lead<'_> {
             let call = self.node.net.call_metered(peer, request(self.task.portion.without(out)), &meter);
             async { call.await? }
         };
-        let done = place::run_at(self.node, families, self.candidates(families), ask).await?;
+        let done =
+            place::run_at(self.node, self.task.portion.options, families, self.candidates(families), ask)
+                .await?;
         let mut effort = self.effort.lock();
         effort.add(done.effort);
         effort.network_bytes += meter.total();

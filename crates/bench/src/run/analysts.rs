@@ -43,7 +43,7 @@ pub async fn open_loop(
     let (mut due, mut asking) = (start, JoinSet::new());
     for query in deal(queries, count, random) {
         due += Duration::from_secs_f64(random.sample::<f64, _>(rand_distr::Exp1) * 3_600.0 / f64::from(rate));
-        let question = Question::draw(query, Span::draw(random), stage.logs_time(due), &stage.world, random);
+        let question = stage.draw(query, Span::draw(random), due, random);
         if !stage.wait_until(due).await {
             break;
         }
@@ -70,8 +70,7 @@ pub async fn one_at_a_time(
         if !stage.wait_until(start).await {
             break;
         }
-        let question =
-            Question::draw(query, Span::Week, stage.logs_time(Instant::now()), &stage.world, random);
+        let question = stage.draw(query, Span::Week, Instant::now(), random);
         asked.push(ask(stage, random.random_range(0..stage.client.peers()), question, Instant::now()).await);
         bar.inc(1);
     }

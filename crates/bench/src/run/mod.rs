@@ -26,8 +26,8 @@ use crate::client::{Client, Patience};
 use crate::cluster::{Cluster, interruption};
 use crate::error::{At, Error};
 use crate::ledger::Ledger;
-use crate::logs::{Millis, Random, World};
-use crate::mix::Query;
+use crate::logs::{HOUR, Millis, Random, World};
+use crate::mix::{Query, Question, Span};
 use crate::report::{Appends, Report, Storage};
 use monitor::Monitor;
 
@@ -36,6 +36,7 @@ struct Stage {
     world: Arc<World>,
     client: Client,
     query_options: serde_json::Value,
+    whole_hours: bool,
     began: Instant,
     /// The logs' time at `began`.
     logs_began: Millis,
@@ -47,6 +48,17 @@ struct Stage {
 impl Stage {
     fn logs_time(&self, at: Instant) -> Millis {
         self.logs_began + (at - self.began).as_millis() as Millis
+    }
+
+    fn draw(&self, query: &'static Query, span: Span, due: Instant, random: &mut Random) -> Question {
+        let question = Question::draw(query, span, self.logs_time(due), &self.world, random);
+        let floor = |time: Millis| time - time.rem_euclid(HOUR);
+        match self.whole_hours {
+            true => {
+                Question { time: floor(question.time.start)..floor(question.time.end) + HOUR, ..question }
+            }
+            false => question,
+        }
     }
 
     fn saw(&self, snapshot: u64) {
@@ -82,6 +94,7 @@ pub async fn run(settings: &Settings) -> Result<Report, Error> {
         world: Arc::new(World::new(ledger.seed)),
         client: cluster.client().with(Patience::EAGER),
         query_options: settings.query_options(),
+        whole_hours: settings.whole_hours,
         began: Instant::now(),
         logs_began: ledger.now,
         newest_snapshot: ledger.entries.iter().map(|entry| entry.snapshot).max().unwrap_or(0).into(),

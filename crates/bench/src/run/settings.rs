@@ -58,9 +58,15 @@ pub struct Settings {
     /// Ask only these queries or classes, separated by commas
     #[arg(long, value_name = "NAMES", value_delimiter = ',', help_heading = "Load")]
     pub only: Vec<String>,
+    /// Widen every query's time range to whole hours
+    #[arg(long, help_heading = "Load")]
+    pub whole_hours: bool,
     /// Have every query pass over the rollups
     #[arg(long, help_heading = "Load")]
     pub no_rollups: bool,
+    /// Have every query wait for slow holders
+    #[arg(long, help_heading = "Load")]
+    pub no_hedges: bool,
     /// Force this route wherever it can serve
     #[arg(long, value_parser = ["coded", "two_phase", "rebuilt"], help_heading = "Load")]
     pub route: Option<String>,
@@ -101,7 +107,9 @@ impl Settings {
     /// What goes with every query. Nothing unless asked for, as older versions refuse keys that they lack.
     pub(super) fn query_options(&self) -> Value {
         let route = self.route.as_deref().map(|route| ("route", Value::from(route)));
-        Value::from_iter(route.into_iter().chain(self.no_rollups.then(|| ("rollups", false.into()))))
+        let off =
+            [("rollups", self.no_rollups), ("hedges", self.no_hedges)].into_iter().filter(|(_, off)| *off);
+        Value::from_iter(route.into_iter().chain(off.map(|(key, _)| (key, false.into()))))
     }
 
     pub(super) fn query_count(&self) -> usize {

@@ -35,6 +35,7 @@ struct Question {
     timeout_ms: Option<u64>,
     route: Option<query::Route>,
     rollups: Option<bool>,
+    hedges: Option<bool>,
 }
 
 pub async fn ask(
@@ -64,6 +65,7 @@ impl Question {
             routing: query::Options {
                 route: self.route,
                 no_rollups: self.rollups == Some(false),
+                no_hedges: self.hedges == Some(false),
                 background: false,
             },
         }

@@ -72,7 +72,7 @@ impl Chain<'_> {
         let round = Round {
             query: QueryId(self.node.host.random()),
             snapshot: self.view.snapshot(),
-            options: Options { no_rollups: true, background: true, route: None },
+            options: Options { no_rollups: true, background: true, ..Options::default() },
             job: Arc::new(definition.job(table)),
             ask: Arc::new(Ask::All),
         };
