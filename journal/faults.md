@@ -16,6 +16,7 @@ and bad input. Other work kept the machine's load average as high as 420.
 | --- | --- | --- | --- | --- | --- |
 | a44e438 | 1 to 5 | 50 of 50 | 35,037 | 20,508 | 436 |
 | 7f80785 | 6 to 10 | 50 of 50 | 30,770 | 19,929 | 417 |
+| f4fb823 | 11, 12 | 20 of 20 | 9,819 | 6,230 | 144 |
 | a44e438, harder | 1, 2 | 12 of 12 | 6,928 | 4,428 | 157 |
 
 Half a minute fills no stripe, so the plain audit says little about sealing, moves and rollups. The harder runs
@@ -32,8 +33,10 @@ one that started over would scan more.
 | --- | --- | --- | --- | --- | --- |
 | a44e438 | 108 s | 11 | 1,444 | 2.17 | right |
 | a44e438 | 263 s | 20 | 5,505 | 2.16 | right |
+| f4fb823 | 104, 143, 142 s | 10, 13, 10 | 1,433 to 3,559 | 2.12 to 2.17 | right |
 
-So deaths came every 13 s in the long run, not every 10: repair shares those cores. With 20 peers it was every 17 s. A longer
+So deaths came every 13 s in the long run, not every 10: repair shares those cores. With 20 peers it was every 17 s. The run
+on f4fb823 was stopped after ten minutes, before its query had grown to three. A longer
 patience before hedging such a query's legs was written, and dropped, since these runs had no need of it.
 
 ## On 20 machines
