@@ -24,16 +24,16 @@ run. So each bug found has a small test of its own, and seed numbers are not kep
 
 ## Can it fail?
 
-`tests/plant.py` plants seven bugs in a copy of the source. The seed that catches one must pass without it.
+`tests/plant.py` plants seven bugs in a copy of the source. The seed that catches one must pass without it. At 950dd44:
 
 | bug | first seed that catches it | promise broken |
 | --- | --- | --- |
-| acknowledging at 13 fragments | 13 | durable |
+| acknowledging at 13 fragments | 3 | durable |
 | a skipped sync | 0 | durable |
-| decoding replies of different versions | 16 | exact |
+| decoding replies of different versions | 2 | exact |
 | decoding a rollup's reply with raw ones | 0 | exact |
 | a hedge counted twice | 5 | exact |
-| an old voter voting | 0 | durable |
+| an old voter voting | 1 | durable |
 | a fragment deleted early | 12 | durable |
 
 The last went unseen in 41 seeds while the losses fell at any time in the 2 s after a drain began.
@@ -52,7 +52,7 @@ The last went unseen in 41 seeds while the losses fell at any time in the 2 s af
 | 65b5e05 | 657 | 0 | |
 
 The long run had 566,535 acknowledgements, 1,113,764 answers, and 5,014 queries that rightly named lost ranges. It took
-18,600 s of CPU, or five minutes on ten machines of eight cores. `simulate 100000 --count 10000` repeats it on one.
+18,600 s of CPU, or five minutes on ten machines of eight cores. `simulate 100000 --count 10000` makes such a run on one.
 
 No run has given a wrong answer or lost an acknowledged row. A seed takes about 2 s of CPU. The profile is flat, and
 stepping idle peers is about 15% of it, so it was left alone. `tests/run` runs 25 seeds for each core, up to 400.
