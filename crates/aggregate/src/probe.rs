@@ -14,6 +14,8 @@ use crate::{Batch, Comparison, Error, Expr, Input, Node, Op, Result, ValueType};
 
 /// In a list this short, each constant gets a vectorised pass over the rows.
 const MOST_CONSTANTS: usize = 4;
+/// All have the same tag.
+const IPV6: TextKey = TextKey::Ipv6([0; 16]);
 
 pub(crate) struct Probe {
     /// Stands for the result in the rest of the expression. No table has so many columns.
@@ -33,6 +35,11 @@ enum Test {
     Within(Subnet),
     /// `LIKE '%text%'`. The heap is searched in one go, and not string by string.
     Contains(String),
+    /// `LIKE '10.1.%'`, with the tags of the IPv4 addresses that start so. No IPv6 address does.
+    Octets {
+        prefix: String,
+        tags: (i64, i64),
+    },
 }
 
 /// What a string's tag alone says of a test, so that most rows are judged while they are still packed.
@@ -54,6 +61,12 @@ impl Probe {
             Test::Within(subnet) => {
                 let (first, last) = subnet.ipv4()?;
                 vec![(*FIRST_IPV4 + i64::from(first), *FIRST_IPV4 + i64::from(last))]
+            }
+            Test::Octets { prefix, tags } => {
+                let labels = table.labels.of(self.column);
+                let mut texts = (0..labels.len() as u32).filter_map(|label| labels.text(label));
+                let is_plain = !texts.any(|text| text.starts_with(prefix));
+                is_plain.then(|| vec![(i64::MIN, IPV6.tag() - 1), *tags])?
             }
             Test::Texts { .. } | Test::Words(_) | Test::Contains(_) => return None,
         };
@@ -105,6 +118,15 @@ impl Probe {
                 }
             }
             Test::Words(_) => return Err(Error::Mismatch),
+            Test::Octets { prefix, tags: (first, last) } => {
+                mark(&mut found, tags, |tag| (*first <= tag) & (tag <= *last));
+                let (first_ipv4, mut text) = (*FIRST_IPV4, String::new());
+                for row in indices(tags, |tag| (tag < first_ipv4) & (tag != IPV6.tag())) {
+                    text.clear();
+                    stored(texts, row as usize).write(labels, &mut text)?;
+                    found[row as usize / 64] |= u64::from(text.starts_with(prefix)) << (row % 64);
+                }
+            }
             Test::Contains(text) => mark_containing(&mut found, texts, labels, text)?,
             Test::Texts { addresses, others, ipv6 } => {
                 let text =
@@ -186,7 +208,8 @@ impl Test {
                 Self::Texts { addresses, others, ipv6 }
             }
             Op::Like { ignore_case: false } => {
-                let text = constants.first()?.strip_prefix('%')?.strip_suffix('%')?;
+                let start = constants.first()?.strip_suffix('%')?;
+                let Some(text) = start.strip_prefix('%') else { return Some((column, Self::octets(start)?)) };
                 let is_plain = !text.is_empty() && !text.contains(['%', '_', '\\']);
                 is_plain.then(|| Self::Contains(text.to_owned()))?
             }
@@ -194,6 +217,17 @@ impl Test {
             _ => return None,
         };
         Some((column, test))
+    }
+
+    fn octets(prefix: &str) -> Option<Self> {
+        let missing = 4usize.checked_sub(prefix.matches('.').count()).filter(|_| prefix.ends_with('.'))?;
+        // Only a prefix in the printed form makes an address, so these are just the addresses that have it.
+        let tag = |octet| {
+            let address = format!("{prefix}{}", vec![octet; missing].join("."));
+            let key = TextKey::of(&address, &Dictionary::default());
+            key.ipv4().map(|_| key.tag())
+        };
+        Some(Self::Octets { prefix: prefix.to_owned(), tags: (tag("0")?, tag("255")?) })
     }
 }
 
@@ -207,8 +241,7 @@ fn mark_containing(bits: &mut [u64], texts: &Texts, labels: &Dictionary, wanted:
         printed.clear();
         key.write(labels, &mut printed).map(|()| finder.find(printed.as_bytes()).is_some())
     };
-    let ipv6 = TextKey::Ipv6([0; 16]).tag();
-    for (row, &tag) in texts.tags().iter().enumerate().filter(|&(_, &tag)| tag >= ipv6) {
+    for (row, &tag) in texts.tags().iter().enumerate().filter(|&(_, &tag)| tag >= IPV6.tag()) {
         let found = match by_tag.get_mut(tag as usize) {
             Some(Some(known)) => *known,
             Some(unknown) => *unknown.insert(contains(TextKey::Tag(tag))?),

@@ -64,6 +64,7 @@ impl<'a> TextKey<'a> {
     }
 
     /// Strings on the heap share theirs with all of the same length.
+    #[inline]
     pub fn tag(self) -> i64 {
         match self {
             TextKey::Tag(tag) => tag,

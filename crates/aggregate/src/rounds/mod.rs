@@ -104,13 +104,13 @@ impl Partial {
             return Ok(Reply::default());
         }
         self.check(job)?;
-        let Ask::Part(Part { question, .. }) = ask else {
+        let &Ask::Part(Part { ref question, page }) = ask else {
             return Self::merge(vec![self.clone()]).map(Reply::from);
         };
         match question {
-            Question::Page(groups) => pages::of_groups(self, job, groups),
+            Question::Page(groups) => pages::of_groups(self, job, groups, page),
             Question::Frequencies { measure, groups, values } => {
-                pages::of_values(self, *measure, groups, *values)
+                pages::of_values(self, *measure, groups, *values, page)
             }
             Question::Histograms { measure, windows } => {
                 Ok(quantile::histograms(self, *measure, windows)?.into())

@@ -2,7 +2,8 @@
 //!
 //! Nobody need know the size beforehand. Whoever finds a page too large, be it a task or a merger,
 //! cuts it short at some hash and says so; a merged page ends at the earliest cut; and the root goes
-//! on from there.
+//! on from there. Merging is most of the work, and the first page is merged alone. So if it cannot be
+//! the only one it is kept short, and the rest are sized to keep several mergers busy.
 
 use std::ops::Range;
 
@@ -22,6 +23,8 @@ const MERGED_BYTES: usize = 12 << 20;
 /// The pages in flight may take this much at the root, judging by the last one.
 const FLYING_BYTES: usize = 2 * MERGED_BYTES;
 const MOST_FLYING: usize = 8;
+/// A first page that has to be cut is cut to one part in so many of a task's room.
+const FIRST_PAGE_PARTS: usize = 8;
 
 /// Ends included.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -94,16 +97,21 @@ fn shorten(mut chosen: Vec<(u32, u64)>, last: &mut u64, bytes_each: usize, room:
     chosen.into_iter().map(|(row, _)| row).collect()
 }
 
-fn check_groups(tally: &Tally, groups: usize) -> Result<()> {
-    if tally.groups.iter().all(|&group| (group as usize) < groups) { Ok(()) } else { Err(Error::Mismatch) }
+/// The room for `bytes` in a task's reply to the `page`th question.
+fn room(page: usize, bytes: usize) -> usize {
+    if page == 0 && bytes > TASK_BYTES { TASK_BYTES / FIRST_PAGE_PARTS } else { TASK_BYTES }
 }
 
-/// Of some entries of a tally whose groups have been checked.
+/// Of some entries of a tally. A group that it should not have is noticed where the entry is used.
 fn value_hashes(tally: &Tally, entries: Range<usize>, key_hashes: &[u64]) -> Vec<u64> {
-    let mut hashes: Vec<u64> =
-        tally.groups[entries.clone()].iter().map(|&group| key_hashes[group as usize]).collect();
+    let of_group = |&group: &i64| key_hashes.get(group as usize).copied().unwrap_or(0);
+    let mut hashes: Vec<u64> = tally.groups[entries.clone()].iter().map(of_group).collect();
     tally.values.hash_into(entries.start, &mut hashes);
     hashes
+}
+
+fn check_groups(tally: &Tally, groups: usize) -> Result<()> {
+    if tally.groups.iter().all(|&group| (group as usize) < groups) { Ok(()) } else { Err(Error::Mismatch) }
 }
 
 pub(super) fn light_bytes(partial: &Partial, job: &Job) -> usize {
@@ -111,28 +119,37 @@ pub(super) fn light_bytes(partial: &Partial, job: &Job) -> usize {
     partial.keys.bytes() + light.map(|(state, _)| state.bytes()).sum::<usize>()
 }
 
-pub(super) fn of_groups(partial: &Partial, job: &Job, groups: &Groups) -> Result<Reply> {
+pub(super) fn of_groups(partial: &Partial, job: &Job, groups: &Groups, page: usize) -> Result<Reply> {
     let (bytes_each, mut last) = (light_bytes(partial, job) / partial.len(), groups.range.last);
-    let chosen = shorten(groups.select(&partial.keys), &mut last, bytes_each, TASK_BYTES);
+    let chosen = groups.select(&partial.keys);
+    let room = room(page, chosen.len() * bytes_each);
+    let chosen = shorten(chosen, &mut last, bytes_each, room);
     let page = partial.take(&chosen, |measure| job.measures[measure].kind.is_light())?;
     Ok(Reply { cut: Some((Axis::Keys, last)), ..page.into() })
 }
 
-pub(super) fn of_values(partial: &Partial, measure: usize, groups: &Groups, values: Hashes) -> Result<Reply> {
+pub(super) fn of_values(
+    partial: &Partial,
+    measure: usize,
+    groups: &Groups,
+    values: Hashes,
+    page: usize,
+) -> Result<Reply> {
     let (tally, key_hashes) = (partial.tally(measure)?, partial.keys.hashes());
     let (len, mut last) = (tally.groups.len(), values.last);
-    check_groups(tally, partial.len())?;
     let mut wanted = vec![false; partial.len()];
     groups.select(&partial.keys).into_iter().for_each(|(group, _)| wanted[group as usize] = true);
 
     let fingerprints = tally.fingerprints.get(len, |entries| value_hashes(tally, entries, &key_hashes));
-    let bytes_each = tally.bytes() / len.max(1);
     let mut likely = indices(fingerprints, |fingerprint| values.may_contain(fingerprint));
-    likely.retain(|&entry| wanted[tally.groups[entry as usize] as usize]);
+    likely.retain(|&entry| wanted.get(tally.groups[entry as usize] as usize) != Some(&false));
     let likely = tally.entries(&likely);
+    check_groups(&likely, partial.len())?;
     let hashes = value_hashes(&likely, 0..likely.groups.len(), &key_hashes);
-    let chosen = (0..).zip(hashes).filter(|&(_, hash)| values.contains(hash)).collect();
-    let chosen = shorten(chosen, &mut last, bytes_each, TASK_BYTES);
+    let chosen: Vec<_> = (0..).zip(hashes).filter(|&(_, hash)| values.contains(hash)).collect();
+    let bytes_each = tally.bytes() / len.max(1);
+    let room = room(page, chosen.len() * bytes_each);
+    let chosen = shorten(chosen, &mut last, bytes_each, room);
     Ok(Reply { cut: Some((Axis::Values, last)), ..partial.only(likely.entries(&chosen)).into() })
 }
 
@@ -220,8 +237,17 @@ impl<'a> Pager<'a> {
             return Err(Error::Mismatch);
         }
         self.postpone(asked, range.last);
-        self.width = if range.last < asked.last {
-            (range.last - range.first) / 8 * 7
+        let covered = range.last - range.first;
+        self.width = if range.last < asked.last && self.asked == 1 {
+            // As wide as lets the most pages fly, but not so wide that tasks must cut them.
+            let for_all =
+                (asked.last - range.last) as f64 / (MOST_FLYING as f64 - 0.5) / (covered as f64 + 1.0);
+            let for_root = (FLYING_BYTES / MOST_FLYING) as f64 / self.last_bytes as f64;
+            let times = for_all.min(for_root).clamp(0.875, FIRST_PAGE_PARTS as f64 * 0.875);
+            self.last_bytes = (self.last_bytes as f64 * times) as usize;
+            (covered as f64 * times) as u64
+        } else if range.last < asked.last {
+            covered / 8 * 7
         } else {
             self.width.saturating_add(self.width / 64 + 1)
         };

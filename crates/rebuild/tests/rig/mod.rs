@@ -205,10 +205,19 @@ impl Question {
         let data = self.ask(node, &meter).await?;
         for (stripe, (rows, truth)) in self.rows.iter().zip(&self.truth).enumerate() {
             assert_eq!(&data.values(stripe, self.column, rows)?, truth);
-            if let Values::Words { .. } = truth {
+            let (opened, mut seen) = (data.open(stripe, self.column, rows)?, 0);
+            for part in rows.parts(1) {
+                let places: Vec<_> = (seen..seen + part.count()).collect();
+                assert_eq!(opened.values(&part)?, truth.take(&places).unwrap());
+                seen += places.len();
+            }
+            let Values::Words { values, .. } = truth else { continue };
+            // A search in vain has the lane surveyed, which must hide nothing from those after it.
+            let points = [-987_654_321].iter().chain(values.iter().step_by(values.len() / 5 + 1));
+            for (lo, hi) in points.map(|&value| (value, value)).chain([(0, 1 << 19)]) {
                 let (mut kept, mut expected) = (rows.clone(), rows.clone());
-                data.retain_between(stripe, self.column, 0, 1 << 19, &mut kept)?;
-                expected.narrow(&truth.between(0, 1 << 19));
+                data.retain_between(stripe, self.column, lo, hi, &mut kept)?;
+                expected.narrow(&truth.between(lo, hi));
                 assert_eq!(kept, expected);
                 assert_eq!(data.values(stripe, self.column, &kept)?.len(), kept.count());
             }
