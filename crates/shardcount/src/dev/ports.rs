@@ -25,9 +25,10 @@ pub struct Claim(Vec<TcpListener>);
 impl Claim {
     /// Finds room for so many peers. `owner` is a directory that exists for as long as the cluster does.
     pub fn new(peers: usize, owner: &Path) -> anyhow::Result<Self> {
-        let random = RandomState::new();
-        let blocks = (PORTS.step_by(BLOCK.into()))
-            .sorted_by_cached_key(|&block| (owner_link(block).exists(), random.hash_one(block)));
+        let (random, outgoing) = (RandomState::new(), first_outgoing_port().unwrap_or(PORTS.end));
+        let rank =
+            |&block: &u16| (block + BLOCK > outgoing, owner_link(block).exists(), random.hash_one(block));
+        let blocks = PORTS.step_by(BLOCK.into()).sorted_by_cached_key(rank);
         let needed = peers.div_ceil(PEERS_A_BLOCK.into());
         let guards: Vec<_> = blocks.filter_map(|block| take(block, owner)).take(needed).collect();
         ensure!(guards.len() == needed, "too few free ports below {} for {peers} peers", PORTS.end);
@@ -48,6 +49,11 @@ impl Claim {
         let blocks = self.0.iter().filter_map(|guard| Some(guard.local_addr().ok()?.port()));
         blocks.flat_map(|block| (0..PEERS_A_BLOCK).map(move |peer| block + 1 + peer * PORTS_A_PEER))
     }
+}
+
+/// Some machines start lower than Linux's default.
+fn first_outgoing_port() -> Option<u16> {
+    fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?.split_whitespace().next()?.parse().ok()
 }
 
 fn take(block: u16, owner: &Path) -> Option<TcpListener> {
