@@ -48,8 +48,13 @@ struct Peer {
     pinging: AtomicBool,
 }
 
+type Connections = Pool<HttpsConnector<HttpConnector>, Full<Bytes>>;
+
 pub struct Transport {
-    pool: Pool<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    pool: Connections,
+    /// Pings keep connections of their own. One that waited for a handshake would make a busy peer look silent,
+    /// and each attempt that follows costs another handshake.
+    ping_pool: Connections,
     scheme: &'static str,
     authorization: String,
     peers: Vec<Peer>,
@@ -64,15 +69,16 @@ impl Transport {
         connector.enforce_http(false);
         let scheme = if trust.is_some() { "https" } else { "http" };
         let connector = HttpsConnector::from((connector, tls_config(trust)));
-        let pool = Pool::builder(TokioExecutor::new())
+        let mut pools = Pool::builder(TokioExecutor::new());
+        pools
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(Duration::from_secs(20))
-            .pool_max_idle_per_host(IDLE_CONNECTIONS.div_ceil(addresses.len()))
-            .build(connector);
+            .pool_max_idle_per_host(IDLE_CONNECTIONS.div_ceil(addresses.len()));
         let peer =
             |address| Peer { address, heard: watch::Sender::new(Instant::now()), pinging: false.into() };
         Transport {
-            pool,
+            pool: pools.build(connector.clone()),
+            ping_pool: pools.build(connector),
             scheme,
             authorization: format!("Bearer {token}"),
             peers: addresses.into_iter().map(peer).collect(),
@@ -85,6 +91,15 @@ impl Transport {
 
     /// The body of a successful reply.
     pub async fn send(&self, peer: usize, request: &Request) -> Result<Bytes, Failure> {
+        self.send_through(&self.pool, peer, request).await
+    }
+
+    async fn send_through(
+        &self,
+        pool: &Connections,
+        peer: usize,
+        request: &Request,
+    ) -> Result<Bytes, Failure> {
         let peer = &self.peers[peer];
         let unreachable = |error: &dyn Error| {
             let causes = std::iter::successors(Some(error), |&error| error.source());
@@ -98,7 +113,7 @@ impl Transport {
             .header(CONTENT_TYPE, request.content_type)
             .body(Full::new(request.body.clone()))
             .map_err(|error| Failure::Unsendable(error.to_string()))?;
-        let reply = self.pool.request(request).await.map_err(|error| unreachable(&error))?;
+        let reply = pool.request(request).await.map_err(|error| unreachable(&error))?;
         peer.heard.send_replace(Instant::now());
         let status = reply.status();
         let body = Limited::new(reply.into_body(), LARGEST_REPLY).collect().await;
@@ -130,7 +145,8 @@ impl Transport {
         let transport = self.clone();
         tokio::spawn(async move {
             // Any reply is a sign of life, even a 404, and `send` has noted it.
-            let _ = timeout(PING_LIMIT, transport.send(peer, &Request::get("/v1/ping"))).await;
+            let ping = Request::get("/v1/ping");
+            let _ = timeout(PING_LIMIT, transport.send_through(&transport.ping_pool, peer, &ping)).await;
             transport.peers[peer].pinging.store(false, Ordering::Relaxed);
         });
     }
