@@ -119,7 +119,7 @@ impl Stripe {
     /// The appends from number `offset` on, or `None` once all 14 members have sealed them.
     pub fn entries(&self, offset: usize) -> Option<impl Iterator<Item = Entry> + '_> {
         let entries = self.entries.as_ref()?;
-        Some(entries.iter().skip(offset).map(|(entry, _)| *entry))
+        Some((offset..entries.len()).map(|place| entries[place].0))
     }
 
     /// Whether all 14 members have sealed it.

@@ -28,7 +28,7 @@ pub struct Settings {
     /// How often a voter writes its files anew, so that rot in them does not last.
     pub rewrite_ms: u64,
     /// The least time between entries of the log, each of which reaches every peer. It is multiplied by the
-    /// square root of the number of cells, or by up to 4 while proposals crowd in.
+    /// square root of the number of cells, and three more are added while proposals crowd in.
     pub pace_ms: u64,
 }
 

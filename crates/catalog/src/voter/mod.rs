@@ -55,10 +55,11 @@ const HEARTBEAT_MS: u64 = 200;
 /// openraft waits for a lease and then for a timeout, so an election starts after twice this much silence.
 const ELECTION_MS: std::ops::Range<u64> = 550..850;
 const ENTRIES_IN_FLIGHT: usize = 8;
-/// An entry costs every peer some work whatever it holds. So after one with several times this many proposals,
-/// the next waits as many times longer for its own.
-const CROWD: u64 = 2;
-const MOST_CROWDING: u64 = 4;
+const MOST_IN_ENTRY: usize = 2 * MOST_IN_BATCH;
+/// An entry costs every peer some work whatever it holds. So if recent ones had this many proposals, the next waits
+/// some paces for more: the commits of one beat come within about that time.
+const CROWD: usize = 12;
+const GATHERING_PACES: u64 = 3;
 const WRITE_LIMIT: Duration = Duration::from_secs(2);
 
 /// The proposals of one entry, encoded once for the log and all followers.
@@ -200,20 +201,24 @@ impl Voter {
     }
 
     async fn batch(self: Arc<Self>, node: Arc<Node>, mut waiting: mpsc::Receiver<Pending>) {
-        let turns = Arc::new(Semaphore::new(ENTRIES_IN_FLIGHT));
+        let (turns, mut crowd) = (Arc::new(Semaphore::new(ENTRIES_IN_FLIGHT)), 0);
         while let Ok(turn) = turns.clone().acquire_owned().await {
             let (voter, node, mut batch) = (self.clone(), node.clone(), Vec::new());
-            waiting.recv_many(&mut batch, 2 * MOST_IN_BATCH).await;
-            let full = batch.len() == 2 * MOST_IN_BATCH;
-            let crowding = (batch.len() as u64 / CROWD).clamp(1, MOST_CROWDING);
+            waiting.recv_many(&mut batch, MOST_IN_ENTRY).await;
+            let (pace, cells) = self.replica.read(|it| (it.settings.pace_ms, it.common.cells.len()));
+            if crowd >= CROWD && batch.len() < MOST_IN_ENTRY {
+                tokio::time::sleep(Duration::from_millis(pace * GATHERING_PACES)).await;
+                let room = MOST_IN_ENTRY - batch.len();
+                batch.extend(std::iter::from_fn(|| waiting.try_recv().ok()).take(room));
+            }
+            crowd = batch.len().max(crowd / 2);
+            let full = batch.len() == MOST_IN_ENTRY;
             self.spawn(async move {
                 voter.commit(&node, batch).await;
                 drop(turn);
             });
-            let slowing = |cells: usize| crowding.max(cells.isqrt() as u64);
-            let pace = self.replica.read(|it| it.settings.pace_ms * slowing(it.common.cells.len()));
             if !full && pace > 0 {
-                tokio::time::sleep(Duration::from_millis(pace)).await;
+                tokio::time::sleep(Duration::from_millis(pace * cells.isqrt().max(1) as u64)).await;
             }
         }
     }

@@ -10,9 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use net::PeerId;
+use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::TransferLeaderRequest;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Voter;
 use crate::node::Node;
@@ -22,16 +23,21 @@ const HEARING: Duration = Duration::from_millis(60);
 /// A stall that is shorter than this, or than some patiences, is not worth an election.
 const BORNE: Duration = Duration::from_millis(150);
 const BORNE_PATIENCES: u32 = 4;
+/// When one leader after another stalls the cause is load. Each within this time doubles what is borne.
+const MEMORY: Duration = Duration::from_secs(30);
 /// Voters stand at random within this, so that usually one is elected before the next stands.
 const SPREAD_MS: u64 = 200;
 
 impl Voter {
     pub(super) async fn oust_stalled_leaders(self: Arc<Self>, node: Arc<Node>) {
+        let mut doubted: Vec<(PeerId, Instant)> = Vec::new();
         loop {
             self.doubted.notified().await;
             let Some(leader) = self.stalled_leader(&node).await else { continue };
-            let lot = Duration::from_millis(node.host.random() % SPREAD_MS);
-            sleep(BORNE.max(node.net.patience() * BORNE_PATIENCES) + lot).await;
+            doubted.retain(|&(earlier, when)| earlier != leader && when.elapsed() < MEMORY);
+            let borne = BORNE.max(node.net.patience() * BORNE_PATIENCES) * (1 << doubted.len().min(4));
+            doubted.push((leader, Instant::now()));
+            sleep(borne + Duration::from_millis(node.host.random() % SPREAD_MS)).await;
             if self.release(&node).await == Some(leader) {
                 let _ = self.raft.trigger().elect(true).await;
             }
@@ -42,6 +48,10 @@ impl Voter {
     pub(super) async fn release(&self, node: &Node) -> Option<PeerId> {
         let vote = self.raft.server_metrics().borrow_watched().vote;
         let leader = self.stalled_leader(node).await?;
+        let heard = self.raft.metrics().borrow_watched().last_leader_contact;
+        if heard.is_some_and(|when| when.elapsed() < BORNE) {
+            return None;
+        }
         // A transfer to the leader itself makes nobody stand, and does nothing if the vote has changed meanwhile.
         self.raft
             .handle_transfer_leader(TransferLeaderRequest::new(vote, leader.0, None))
