@@ -26,7 +26,7 @@ use store::Store;
 use tokio::sync::Semaphore;
 
 pub use access::{Permit, fingerprint};
-pub use append::Ack;
+pub use append::{Ack, Admission};
 pub use catalog::{Fingerprint, Role};
 pub use config::{Config, Settings};
 pub use error::Error;

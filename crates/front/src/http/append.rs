@@ -12,7 +12,7 @@ use axum::response::Json;
 use bytes::Bytes;
 use host::Priority;
 use layout::Table;
-use peer::{Ack, Error, Role};
+use peer::{Ack, Admission, Error, Role};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -68,9 +68,10 @@ pub async fn append(
             (Format::Arrow, stream.map_err(Error::from)?)
         }
     };
+    let admission = front.peer.admit_append(bytes.len()).await?;
     let appending = tokio::spawn(async move {
         let _share = share;
-        Append { format, bytes, producer }.deliver(&front, table).await
+        Append { format, bytes, producer }.deliver(&front, admission, table).await
     });
     let ack = appending.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))?;
     Ok(Json(json!({"snapshot": ack.snapshot.0, "rows": ack.rows})))
@@ -86,10 +87,10 @@ struct Append {
 impl Append {
     /// The table that this peer knows may have been dropped and made anew. A small append spares itself a
     /// read of the catalog and checks only if it fails. A large one checks first, and so need not keep its body.
-    async fn deliver(self, front: &Front, known: Arc<Table>) -> Result<Ack, Error> {
+    async fn deliver(self, front: &Front, admission: Admission, known: Arc<Table>) -> Result<Ack, Error> {
         let mut refusal = None;
         if self.bytes.len() <= SMALL_BODY_BYTES {
-            match self.clone().attempt(front, &known).await {
+            match self.clone().attempt(front, &admission, &known).await {
                 Err(error @ (Error::BadRows(_) | Error::UnknownTable(_))) => refusal = Some(error),
                 settled => return settled,
             }
@@ -97,18 +98,18 @@ impl Append {
         let table = front.peer.table_now(&known.name).await?;
         match refusal {
             Some(error) if table.id == known.id => Err(error),
-            _ => self.attempt(front, &table).await,
+            _ => self.attempt(front, &admission, &table).await,
         }
     }
 
-    async fn attempt(self, front: &Front, table: &Arc<Table>) -> Result<Ack, Error> {
+    async fn attempt(self, front: &Front, admission: &Admission, table: &Arc<Table>) -> Result<Ack, Error> {
         let Self { format, bytes, producer } = self;
         // A short Arrow stream may still hold many rows.
         let inline = format != Format::Arrow && bytes.len() <= INLINE_BYTES;
         let schema = table.schema.arrow();
         let decode = move || body::decode(format, &bytes, &schema);
         let rows = if inline { decode() } else { front.host.compute(Priority::Normal, decode).await }?;
-        front.peer.append(table, rows, producer).await
+        front.peer.append_admitted(admission, table, rows, producer).await
     }
 }
 

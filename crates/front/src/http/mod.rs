@@ -1,7 +1,7 @@
 //! The HTTP interface, as `docs/http.md` describes it.
 //!
 //! When a client goes away its request's future is dropped. That cancels a query on every peer. An
-//! append whose body has arrived runs in a task of its own instead, so it is never cut off halfway.
+//! append that has been admitted runs in a task of its own instead, so it is never cut off halfway.
 
 mod access;
 mod append;

@@ -19,7 +19,7 @@ use super::choice;
 use crate::Peer;
 
 /// An older delivery looks round less often, so that a backlog does not burn the time it waits for.
-const TICK: Duration = Duration::from_millis(20);
+const TICK: Duration = Duration::from_millis(25);
 /// Most stalls are over within five times the patience, which is 100 ms while pings are prompt.
 const MOST_BEFORE_DETOUR: Duration = Duration::from_secs(1);
 const BETWEEN_DETOURS: Duration = Duration::from_millis(250);

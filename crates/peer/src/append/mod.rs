@@ -20,13 +20,14 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use catalog::{Command, Commit, Outcome, Refusal};
 use host::Priority;
-use layout::{AppendId, GroupId, Snapshot, Summary, Table};
+use layout::{AppendId, GroupId, Snapshot, Summary, Table, WIDTH};
 use net::Net;
 use parking_lot::Mutex;
 use store::{Parcel, Store};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use self::delivery::{Attempt, Delivery};
+pub use self::gate::Admission;
 use crate::{Error, Peer};
 
 /// A batch this small costs less to encode than to send, or to hand to another thread.
@@ -80,15 +81,34 @@ impl Peer {
         rows: RecordBatch,
         producer: Producer,
     ) -> Result<Ack, Error> {
+        let admission = self.admit_append(rows.get_array_memory_size()).await?;
+        self.append_admitted(&admission, table, rows, producer).await
+    }
+
+    /// Waits for a turn, for rows of about this size. Reading them only then makes a refusal cheap.
+    pub async fn admit_append(&self, bytes: usize) -> Result<Admission, Error> {
         let start = Instant::now();
+        let admission = self.0.writer.gate.enter(bytes <= SMALL_BYTES).await;
+        if admission.is_err() {
+            self.0.metrics.appends.record(&admission, start.elapsed());
+        }
+        admission
+    }
+
+    pub async fn append_admitted(
+        &self,
+        admission: &Admission,
+        table: &Arc<Table>,
+        rows: RecordBatch,
+        producer: Producer,
+    ) -> Result<Ack, Error> {
         let ack = self.write(table, rows, producer).await;
-        self.0.metrics.appends.record(&ack, start.elapsed());
+        self.0.metrics.appends.record(&ack, admission.asked.elapsed());
         ack.inspect(|ack| _ = self.0.metrics.rows_appended.inc_by(ack.rows))
     }
 
     async fn write(&self, table: &Arc<Table>, rows: RecordBatch, producer: Producer) -> Result<Ack, Error> {
         let small = is_small(&rows);
-        let mut pass = self.0.writer.gate.enter(self.0.net.patience(), small).await?;
         if rows.num_rows() == 0 {
             return self.commit_nowhere(table, Summary::default(), producer).await;
         }
@@ -106,9 +126,21 @@ impl Peer {
             sleep_until(beat).await;
         }
 
+        let began = Instant::now();
+        let ack = self.deliver(table, pieces, summary, producer).await;
+        self.0.writer.gate.note(began, began.elapsed(), self.0.net.patience());
+        ack
+    }
+
+    async fn deliver(
+        &self,
+        table: &Table,
+        pieces: [Parcel; WIDTH],
+        summary: Summary,
+        producer: Producer,
+    ) -> Result<Ack, Error> {
         let mut delivery = Delivery::new(self, table.id, pieces, choice::lot(&self.0.host, &producer));
         while let Some(Attempt { group, append, born, .. }) = delivery.synced().await {
-            drop(pass.turn.take());
             let commit = Commit { table: table.id, group, append, born, summary, producer: producer.clone() };
             match self.commit(table, commit).await? {
                 Ok(ack) => return Ok(ack),
