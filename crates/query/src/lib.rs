@@ -128,6 +128,11 @@ impl Engine {
         self.0.rows_scanned.load(Ordering::Relaxed)
     }
 
+    /// Forgets the rollups that were read from the disk.
+    pub fn shed_cache(&self) {
+        self.0.shelf.shed_cache();
+    }
+
     /// Answers `query` over exactly the appends that `snapshot` contains.
     pub async fn run(
         &self,

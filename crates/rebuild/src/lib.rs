@@ -153,8 +153,8 @@ impl Reader {
     /// One fragment, after joining to it whatever `view` says has been committed.
     pub fn fragment(&self, view: &View, name: &StripeName) -> Result<Fragment> {
         let extended = |error| {
-            let entries = view.stripe(name.id).and_then(|stripe| stripe.entries(0)).ok_or(error)?;
-            self.store.extend(name.id, entries);
+            let stripe = view.stripe(name.id).ok_or(error)?;
+            self.store.extend(name.id, |from| stripe.entries(from).into_iter().flatten());
             self.store.fragment(name)
         };
         self.store.fragment(name).or_else(extended).map_err(lacking(name))

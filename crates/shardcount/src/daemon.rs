@@ -6,7 +6,6 @@
 use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use host::{Host, LocalDisk, LocalMachine, Tcp};
@@ -19,7 +18,6 @@ use crate::config::PeerFile;
 /// Set by `dev` to its own pid, for a peer that must not outlive it.
 pub const PARENT: &str = "SHARDCOUNT_PARENT";
 const DISK_THREADS: usize = 8;
-const RETURN_MEMORY_EVERY: Duration = Duration::from_secs(3);
 const MAX_OPEN_FILES: u64 = 1 << 16;
 /// Running a query recurses over its plan. Only the pages that it touches cost memory.
 const STACK_BYTES: usize = 64 << 20;
@@ -59,19 +57,11 @@ async fn serve(file: PeerFile) -> anyhow::Result<()> {
     let peer = Peer::start(file.peer, host.clone()).await.context("cannot start the peer")?;
     tracing::info!(http = %file.http, postgres = %file.postgres, dir = %file.dir.display(), "started");
     tokio::join!(
-        return_memory(),
+        crate::memory::watch(peer.clone()),
         front::serve_http(http, door.clone(), peer.clone(), host.clone()),
         front::serve_postgres(postgres, door, peer, host)
     );
     Ok(())
-}
-
-/// The allocator gives freed memory back only in passing, so an idle peer would keep its last burst's.
-async fn return_memory() {
-    loop {
-        tokio::time::sleep(RETURN_MEMORY_EVERY).await;
-        mimalloc::collect(false);
-    }
 }
 
 pub fn raise_file_limit() -> nix::Result<()> {

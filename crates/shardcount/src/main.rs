@@ -16,6 +16,7 @@ mod drain;
 mod init;
 mod invitation;
 mod load;
+mod memory;
 mod recover;
 mod shell;
 mod status;

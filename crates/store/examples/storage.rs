@@ -65,7 +65,7 @@ async fn store_slot(pieces: Vec<Piece>, report: bool) -> Result<(Whole, u64)> {
     let mut laps = vec![("", Instant::now())];
     stream::iter(puts).buffer_unordered(16).for_each(async |put| put.expect("the disk has room")).await;
     laps.push(("put, 16 at a time", Instant::now()));
-    store.extend(name.id, &entries);
+    store.extend(name.id, |from| entries.iter().copied().skip(from));
     let column = ColumnId(8);
     black_box(store.fragment(&name)?.symbols(column)?);
     laps.push(("first read", Instant::now()));

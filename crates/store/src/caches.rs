@@ -16,7 +16,7 @@ use crate::sealed::SealedFile;
 /// Well under the usual limit of 1,024 descriptors, which sockets share.
 const FILES: u64 = 512;
 const DIRECTORY_BYTES: u64 = 48 << 20;
-const JOINED_BYTES: u64 = 48 << 20;
+const JOINED_BYTES: u64 = 32 << 20;
 const PRESENCE_BYTES: u64 = 6 << 20;
 
 #[derive(Clone)]
@@ -63,6 +63,12 @@ impl Caches {
             joined: Bounded::new(JOINED_BYTES),
             presences: Bounded::new(PRESENCE_BYTES),
         }
+    }
+
+    pub fn clear(&self) {
+        self.directories.0.clear();
+        self.joined.0.clear();
+        self.presences.0.clear();
     }
 
     pub fn forget(&self, generation: Generation) {

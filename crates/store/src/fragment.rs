@@ -203,7 +203,7 @@ impl Fragment {
 impl Store {
     /// Joins new pieces ahead of the queries that would wait for it. Sealing has to do it anyway.
     pub async fn warm(&self) {
-        const WORTH_IT: usize = 64;
+        const WORTH_IT: usize = 16;
         let due = |open: &Open| {
             let warmed = open.warmed.load(Ordering::Relaxed);
             // One that has been pushed out of the cache would only push out another.
@@ -211,11 +211,15 @@ impl Store {
                 && (warmed == 0 || self.0.caches.joined.get(open.generation).is_some())
         };
         let stripes: Vec<_> = self.0.index.lock().open().cloned().collect();
-        for open in stripes.into_iter().filter(|open| due(open)) {
+        let fragment = |open: &Arc<Open>| {
             open.warmed.store(open.appends(), Ordering::Relaxed);
-            if let Ok(fragment) = self.fragment(&open.name()) {
-                self.0.host.compute(Priority::Background, move || drop(fragment.directory())).await;
-            }
+            self.fragment(&open.name()).ok()
+        };
+        let fragments: Vec<_> = stripes.iter().filter(|open| due(open)).filter_map(fragment).collect();
+        if !fragments.is_empty() {
+            // Not in the background, since a query that comes meanwhile waits for it.
+            let join = move || fragments.iter().for_each(|fragment| drop(fragment.directory()));
+            self.0.host.compute(Priority::Normal, join).await;
         }
     }
 }

@@ -38,6 +38,8 @@ pub struct Index {
     pub staged: BTreeMap<AppendId, Arc<Record>>,
     pub stripes: BTreeMap<StripeId, Held>,
     pub damaged: watch::Sender<u64>,
+    /// Whether the log may hold records that have died since it was last tidied.
+    pub untidy: bool,
     generation: Generation,
 }
 
@@ -52,6 +54,7 @@ impl Index {
         self.staged.entry(record.append).or_insert(record);
     }
 
+    /// `entries` must follow those that the stripe has here.
     pub fn extend(&mut self, stripe: StripeId, entries: impl Iterator<Item = Entry>) {
         let mut entries = entries.peekable();
         let open = match self.stripes.get(&stripe) {
@@ -65,7 +68,7 @@ impl Index {
                 open
             }
         };
-        for entry in entries.skip(open.appends()) {
+        for entry in entries {
             let Some(record) = self.staged.remove(&entry.append).filter(|record| record.slot == open.slot)
             else {
                 break;
@@ -76,6 +79,7 @@ impl Index {
 
     /// Replaces or removes what is held of a stripe, and returns what the caches should forget.
     pub fn set(&mut self, stripe: StripeId, held: Option<Held>) -> Option<Generation> {
+        self.untidy = true;
         let before = match held {
             Some(held) => self.stripes.insert(stripe, held),
             None => self.stripes.remove(&stripe),
@@ -86,7 +90,7 @@ impl Index {
     pub fn condemn(&mut self, stripe: StripeId, generation: Generation) {
         if self.stripes.get(&stripe).and_then(Held::generation) == Some(generation) {
             tracing::warn!(%stripe, "a fragment is damaged, and will be rebuilt");
-            self.stripes.insert(stripe, Held::Damaged);
+            self.set(stripe, Some(Held::Damaged));
             self.damaged.send_modify(|count| *count += 1);
         }
     }

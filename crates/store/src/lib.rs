@@ -18,7 +18,6 @@ mod sealed;
 mod staging;
 mod whole;
 
-use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -116,6 +115,7 @@ impl Store {
             let host = host.clone();
             move || {
                 let mut index = Index::default();
+                index.untidy = true;
                 publish::recover(&**host.disk(), &mut index)?;
                 let log = Log::recover(host.disk().clone(), |record| index.stage(record))?;
                 Ok(Store(Arc::new(Shared {
@@ -131,15 +131,26 @@ impl Store {
         host.blocking(recover).await
     }
 
-    /// Joins staged pieces to an open stripe, given all its entries from the first. It stops at a piece that is not
-    /// here. Entries that were given before are skipped, which the iterator should be quick at.
-    pub fn extend(&self, stripe: StripeId, entries: impl IntoIterator<Item = impl Borrow<Entry>>) {
-        self.0.index.lock().extend(stripe, entries.into_iter().map(|entry| *entry.borrow()));
+    /// Joins staged pieces to an open stripe, given its entries from a number on. It stops at a piece that is not here.
+    pub fn extend<E: IntoIterator<Item = Entry>>(
+        &self,
+        stripe: StripeId,
+        entries_from: impl FnOnce(usize) -> E,
+    ) {
+        let mut index = self.0.index.lock();
+        let joined = match index.stripes.get(&stripe) {
+            Some(Held::Open(open)) => open.appends(),
+            _ => 0,
+        };
+        index.extend(stripe, entries_from(joined).into_iter());
     }
 
     /// Forgets the staged pieces that can never commit. Extend every stripe first, or committed ones will go too.
     pub fn drop_staged(&self, mut doomed: impl FnMut(AppendId, GroupId, Snapshot) -> bool) {
-        self.0.index.lock().staged.retain(|&append, record| !doomed(append, record.group, record.born));
+        let Index { staged, untidy, .. } = &mut *self.0.index.lock();
+        let before = staged.len();
+        staged.retain(|&append, record| !doomed(append, record.group, record.born));
+        *untidy |= staged.len() < before;
     }
 
     /// For each group with staged pieces, when the oldest was born.
@@ -189,6 +200,10 @@ impl Store {
     /// How many fragments have been found damaged. Whoever repairs looks again when it rises.
     pub fn damaged(&self) -> tokio::sync::watch::Receiver<u64> {
         self.0.index.lock().damaged.subscribe()
+    }
+
+    pub fn shed_caches(&self) {
+        self.0.caches.clear();
     }
 
     pub fn usage(&self) -> Usage {

@@ -155,7 +155,8 @@ impl Log {
 
     /// Deletes the segments that hold none of the `live` records. One that holds few has them written again first,
     /// so that stragglers pin nothing; only one such is done in a call, since new pieces wait meanwhile.
-    pub fn reclaim(&mut self, live: Vec<Arc<Record>>) -> Result<(), StoreError> {
+    /// Says whether there may be more to do.
+    pub fn reclaim(&mut self, live: Vec<Arc<Record>>) -> Result<bool, StoreError> {
         let mut by_segment: BTreeMap<u64, (u64, Vec<Arc<Record>>)> = BTreeMap::new();
         for record in live {
             let place = record.place();
@@ -171,22 +172,17 @@ impl Log {
         let sparse = |(segment, (bytes, _)): &(u64, (u64, _))| {
             Some(*segment) != head && self.segments.get(segment).is_some_and(|len| bytes * 4 < *len)
         };
-        if let Some((segment, (_, records))) = by_segment.into_iter().find(sparse) {
-            // A damaged record is left behind. Whoever reads it next finds that out.
-            let sound = records.into_iter().filter_map(|record| record.bytes().map(|bytes| (record, bytes)));
-            self.append(&sound.collect::<Vec<_>>())?;
-            self.delete(segment)?;
-        }
-        Ok(())
+        let Some((segment, (_, records))) = by_segment.into_iter().find(sparse) else { return Ok(false) };
+        // A damaged record is left behind. Whoever reads it next finds that out.
+        let sound = records.into_iter().filter_map(|record| record.bytes().map(|bytes| (record, bytes)));
+        self.append(&sound.collect::<Vec<_>>())?;
+        self.delete(segment)?;
+        Ok(true)
     }
 
     fn delete(&mut self, segment: u64) -> io::Result<()> {
         crate::publish::remove_if_there(&*self.disk, &path(segment))?;
         self.segments.remove(&segment);
         Ok(())
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.segments.is_empty()
     }
 }

@@ -119,7 +119,7 @@ impl Store {
     /// Frees the log of what is sealed or dropped, and tries a troubled disk again. Call it every second or so.
     pub async fn tidy(&self) -> Result<(), StoreError> {
         let troubled = self.trouble().is_some();
-        if !troubled && self.0.log.try_lock().is_some_and(|log| log.is_empty()) {
+        if !std::mem::take(&mut self.0.index.lock().untidy) && !troubled {
             return Ok(());
         }
         let shared = self.0.clone();
@@ -131,7 +131,8 @@ impl Store {
                 let trouble = log.probe().err();
                 shared.queue.lock().trouble = trouble;
             }
-            reclaimed
+            shared.index.lock().untidy |= troubled || reclaimed != Ok(false);
+            reclaimed.map(drop)
         };
         self.0.host.blocking(tidy).await
     }

@@ -20,7 +20,7 @@ use super::staged::Abandoned;
 use crate::Peer;
 
 /// Views change with every commit, and are looked at no more often than this.
-const PACE: Duration = Duration::from_millis(100);
+const PACE: Duration = Duration::from_millis(30);
 const TICK: Duration = Duration::from_secs(1);
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LAST_RETRY: Duration = Duration::from_secs(4);
@@ -72,9 +72,6 @@ impl Member {
                     tick = Instant::now() + TICK;
                     self.follow();
                     let commands = abandoned.sweep(&store, &self.view, Instant::now());
-                    if warming.is_empty() {
-                        warming.push(store.warm());
-                    }
                     if tidying.is_empty() {
                         tidying.push(self.peer.clone().tidy(commands));
                     }
@@ -86,6 +83,9 @@ impl Member {
                 Ok(()) = new_view => {
                     looked = Instant::now();
                     self.follow();
+                    if warming.is_empty() {
+                        warming.push(store.warm());
+                    }
                 }
             }
             self.start_due();

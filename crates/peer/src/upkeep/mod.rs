@@ -17,10 +17,30 @@ use tokio::time::sleep;
 
 use crate::Peer;
 
+const IDLE: Duration = Duration::from_secs(20);
+
 impl Peer {
     pub(crate) fn start_upkeep(&self) {
         tokio::spawn(vital(member::Member::new(self.clone()).run()));
         tokio::spawn(vital(self.clone().scrub()));
+        tokio::spawn(vital(self.clone().shed_when_idle()));
+    }
+
+    /// Frees what can be read from this peer's own disk again.
+    pub fn shed_caches(&self) {
+        self.0.store.shed_caches();
+        self.0.engine.shed_cache();
+    }
+
+    async fn shed_when_idle(self) {
+        let activity = || (self.0.engine.rows_scanned(), self.0.catalog.view().snapshot());
+        loop {
+            let before = activity();
+            sleep(IDLE).await;
+            if activity() == before {
+                self.shed_caches();
+            }
+        }
     }
 
     /// Reads every fragment once in each period, so that rot is repaired before four more fragments share it.

@@ -33,11 +33,10 @@ impl Peer {
     /// Whether all of the stripe's appends are here, once its staged pieces have been joined to it.
     pub(crate) fn holds(&self, stripe: &Stripe) -> bool {
         let (store, name) = (&self.0.store, stripe.name());
+        if !stripe.is_sealed() {
+            store.extend(stripe.id, |from| stripe.entries(from).into_iter().flatten());
+        }
         store.holds(&name)
-            || stripe.entries(0).is_some_and(|entries| {
-                store.extend(stripe.id, entries);
-                store.holds(&name)
-            })
     }
 
     pub(crate) fn slot_in(&self, view: &View, group: GroupId) -> Option<Slot> {

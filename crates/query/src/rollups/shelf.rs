@@ -72,6 +72,10 @@ impl Shelf {
             .extend(names.iter().filter_map(|name| u64::from_str_radix(name, 16).ok()).map(BuildId));
     }
 
+    pub fn shed_cache(&self) {
+        self.cache.clear();
+    }
+
     pub fn held(&self) -> BTreeSet<BuildId> {
         self.held.lock().clone()
     }

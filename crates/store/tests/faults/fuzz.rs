@@ -71,7 +71,7 @@ proptest! {
         };
         run(async |sample| {
             let store = open(&damaged(&sample, seal, forge).await).await;
-            store.extend(sample.name().id, &sample.entries);
+            store.extend(sample.name().id, |from| sample.entries.iter().copied().skip(from));
             for fragment in (1..=3).filter_map(|appends| store.fragment(&sample.prefix(appends)).ok()) {
                 _ = (fragment.directory(), fragment.whole());
                 for lane in (0..3).map(ColumnId).flat_map(Lane::of) {

@@ -61,7 +61,7 @@ async fn power_loss_at_any_step_keeps_every_acknowledged_piece() {
             }
             // A restart retires the segment, so that tidying has to carry the stragglers over.
             store = Store::open(disk.host()).await?;
-            store.extend(sealed.name().id, &sealed.entries);
+            store.extend(sealed.name().id, |from| sealed.entries.iter().copied().skip(from));
             store.seal(&sealed.name()).await?;
             store.tidy().await
         }
@@ -89,7 +89,7 @@ async fn a_kill_while_stragglers_are_carried_over_and_then_a_power_loss_keep_the
         store.seal(&sealed.name()).await.unwrap();
         let restart_and_tidy = async |steps| {
             let store = open(&disk).await;
-            store.extend(straggler.name().id, &straggler.entries);
+            store.extend(straggler.name().id, |from| straggler.entries.iter().copied().skip(from));
             store.drop_staged(|_, _, _| true);
             disk.fail_after(steps);
             let tidied = store.tidy().await;
@@ -120,7 +120,7 @@ async fn any_flipped_bit_or_truncation_is_noticed_and_gives_nothing_wrong() {
         for (at, truncate) in (0..sound.bytes_under("")).flat_map(|at| [(at, false), (at, true)]) {
             let disk = sound.after_power_loss(false);
             let running = open(&disk).await;
-            running.extend(sample.name().id, &sample.entries);
+            running.extend(sample.name().id, |from| sample.entries.iter().copied().skip(from));
             let file = disk.names.lock().values().next().unwrap().clone();
             match truncate {
                 true => file.written.lock().truncate(at),

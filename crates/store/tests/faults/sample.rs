@@ -51,12 +51,12 @@ impl Sample {
         for staged in &self.staged {
             store.put(staged.clone()).await.unwrap();
         }
-        store.extend(self.id, &self.entries);
+        store.extend(self.id, |from| self.entries.iter().copied().skip(from));
     }
 
     /// Reads the first `appends`, and panics if anything that it is given differs from their pieces.
     pub fn read(&self, store: &Store, appends: usize) -> Result<(), FragmentError> {
-        store.extend(self.id, &self.entries);
+        store.extend(self.id, |from| self.entries.iter().copied().skip(from));
         let fragment = store.fragment(&self.prefix(appends))?;
         let directory = fragment.directory()?;
         let mut expected = Directory::default();
