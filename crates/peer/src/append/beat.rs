@@ -43,20 +43,11 @@ impl Beat {
     pub(super) fn next(&mut self, now: SystemTime) -> Option<Instant> {
         if self.next.is_none_or(|next| next <= Instant::now()) {
             let (length, now) = (self.length(), now.duration_since(SystemTime::UNIX_EPOCH).ok()?);
-            let now =
-                now + Duration::from_millis(knob(0) * (std::process::id() as u64 * 2654435761 % 1000) / 1000);
             let passed = Duration::from_nanos(now.as_nanos().checked_rem(length.as_nanos())? as u64);
             self.next = Some(Instant::now() + length - passed);
         }
         self.next
     }
-}
-
-pub(super) fn knob(i: usize) -> u64 {
-    static K: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| {
-        std::env::var("K").unwrap().split(',').map(|x| x.parse().unwrap()).collect()
-    });
-    K[i]
 }
 
 #[cfg(test)]

@@ -46,18 +46,6 @@ impl Courier {
         net.serve(move |from, Put(pieces)| {
             let mut beat = beat.lock();
             let linger = beat.length() / LINGER_DIVISOR;
-            let k = super::beat::knob(1) as u128 * 1000;
-            let linger = if k == 0 || linger.is_zero() {
-                linger
-            } else {
-                Duration::from_micros(
-                    (k - std::time::SystemTime::now()
-                        .duration_since(std::time::UNIX_EPOCH)
-                        .unwrap()
-                        .as_micros()
-                        % k) as u64,
-                )
-            };
             beat.note(pieces.len());
             let store = store.clone();
             async move {
@@ -100,7 +88,7 @@ async fn carry(net: Net, member: PeerId, (pieces, mut waiters): Bundle) {
     };
     // Deliveries look at the member's health, which is kept fresh only while someone watches.
     let watch = async {
-        sleep(UNWATCHED + Duration::from_millis(super::beat::knob(1))).await;
+        sleep(UNWATCHED).await;
         net.stalled(member).await;
         std::future::pending().await
     };
