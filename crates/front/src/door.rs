@@ -14,16 +14,11 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 /// For a client's first bytes and its handshake.
 const GREETING: Duration = Duration::from_secs(30);
-/// The pause between handshakes is this many times the lateness of the last one's timer, within these limits.
-const PAUSE_FACTOR: u32 = 3;
-const LEAST_PAUSE: Duration = Duration::from_millis(1);
-const MOST_PAUSE: Duration = Duration::from_millis(40);
 const TLS_HANDSHAKE: u8 = 22;
 /// A length of 8, and PostgreSQL's codes 1234.5679 and 1234.5680.
 const POSTGRES_ASKS_TLS: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
@@ -35,8 +30,6 @@ pub(crate) const USE_TLS: &str = "this peer takes your token only over TLS; conn
 pub struct Door {
     tls: TlsAcceptor,
     plaintext: Plaintext,
-    /// When the next handshake may begin.
-    next_handshake: Arc<Mutex<Option<Instant>>>,
 }
 
 /// From where tokens are taken without TLS.
@@ -68,11 +61,7 @@ impl Door {
         let config = ServerConfig::builder_with_provider(net::identity::ciphers())
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key));
-        Ok(Self {
-            tls: Arc::new(config.map_err(io::Error::other)?).into(),
-            plaintext,
-            next_handshake: Arc::default(),
-        })
+        Ok(Self { tls: Arc::new(config.map_err(io::Error::other)?).into(), plaintext })
     }
 
     pub(crate) async fn admit_http(&self, stream: TcpStream) -> io::Result<Visitor> {
@@ -110,20 +99,7 @@ impl Door {
         timeout(GREETING, greet).await?
     }
 
-    /// A hundred handshakes in a row make a peer look frozen. Its clients then connect to others, which freeze in
-    /// turn. So handshakes are spaced out, the more so the busier this thread is.
-    async fn wait_for_turn(&self) {
-        let mut next = self.next_handshake.lock().await;
-        let mut pause = LEAST_PAUSE;
-        if let Some(due) = next.filter(|&due| due > Instant::now()) {
-            sleep_until(due).await;
-            pause = (due.elapsed().saturating_sub(LEAST_PAUSE) * PAUSE_FACTOR).clamp(LEAST_PAUSE, MOST_PAUSE);
-        }
-        *next = Some(Instant::now() + pause);
-    }
-
     async fn secure(&self, stream: TcpStream) -> io::Result<Visitor> {
-        self.wait_for_turn().await;
         Ok(Visitor { stream: Box::new(Box::pin(self.tls.accept(stream)).await?), private: true })
     }
 
