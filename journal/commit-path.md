@@ -85,7 +85,7 @@ append has still been parsed; refusing before that is the next thing to try.
 - That members parsing a piece and writing it out again was a large part of the cost. Passing it as bytes (6a9f779)
   raised small appends from 111,000 to 122,000 rows a second in one pair of runs on equal cores, and from 72,000 to 76,000
   in another: under a tenth. What would change the cost is fewer messages: one set of pieces for all the appends that a
-  peer receives within some milliseconds. That needs a commit of several producers at once, and was not built.
+  peer receives within some milliseconds. That was built later, with a new gate: see [small-appends.md](small-appends.md).
 
 ## Not measured
 

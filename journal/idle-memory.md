@@ -15,3 +15,19 @@ allocates or frees large blocks, and an idle peer does neither.
 One run each, on a busy machine; the last row is from a slightly later build. We took the last. Purging at once makes every
 scan fault its buffers in again; that cost was not measured, as the machine was too busy for timings. Transparent huge pages
 are off in all four.
+
+## Under the limit
+
+The caches' budgets add up to over 200 MiB, and an append of 63 MiB needs over 100 more. Smaller budgets would slow every
+ordinary query for a case that is rare. So a peer watches its own total (`shardcount/src/memory.rs`): above 144 MiB the
+allocator purges at once, and above 208 MiB the caches of its own disk are emptied. They are also emptied after 20 to 40 s
+without a query or a commit.
+
+| peak of the receiving peer, MiB | 12 bodies of 12 MiB at once | 4 of 63 MiB |
+| --- | --- | --- |
+| before | 225 | 333 |
+| watched | 172 | 193 |
+
+One run each, after different loads; in the second, two of the four waited over 10 s on a crowded machine and were refused. It
+is a valve, not a proof: it looks ten times a second, and cannot take memory from a running query. After 6 million rows in small
+appends and 50 s of rest, peers had 23 to 30 MiB and voters 35 to 44, with stripes still open. **That misses the 20.**

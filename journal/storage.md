@@ -13,11 +13,11 @@ in the catalog until all 14 members have sealed it. Logging commits too would co
 an old disk a way to disagree with the catalog. As it is, a disk can only lack things.
 
 **One log for all stripes,** because a piece's stripe is not known until it commits, and because one sync then serves every
-table and group. Whatever arrives during a sync makes the next batch; there is no timer. A segment is deleted when nothing
+table and group. Whatever arrives during a sync makes the next batch; only a peer with a beat waits for more. A segment is deleted when nothing
 in it is needed. One that is under a quarter live is written again, or a slow table's pieces would pin all of a bulk load.
 
 **An open stripe is joined once, in memory.** Reading its 3,845 small pieces took 19 to 55 ms, far too long for each query.
-Plain lanes are cached under 48 MiB and extended by the new pieces only. Once a second the peer does that ahead of the
+Plain lanes are cached under 48 MiB and extended by the new pieces only. As commits come the peer does that ahead of the
 queries, which costs nothing in all, since sealing needs the same lanes.
 
 **One immutable file for each sealed fragment,** read by `pread`. With `mmap`, a truncated file kills the process, and a

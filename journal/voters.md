@@ -64,7 +64,7 @@ a second the slowest commit took:
 | leader frozen | 1.26, 1.46, 1.46 s | 1.30, 1.36, 1.44 s |
 | leader and 3 voters frozen | 1.34, 1.48 s | 1.54, 1.60, 1.65 s |
 
-None failed. (A third run in the lower left took 64 ms, so it must have missed the leader.) A voter that is silent for 10 s, is
+These predate the early election of [small-appends.md](small-appends.md). None failed. (A third run in the lower left took 64 ms, so it must have missed the leader.) A voter that is silent for 10 s, is
 draining, or shares a failure domain without need is replaced by a learner that has caught up.
 
 ## What went wrong
