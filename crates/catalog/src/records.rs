@@ -91,7 +91,8 @@ impl Group {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// It is `Eq` so that two views which share one compare only its pointer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stripe {
     pub id: StripeId,
     pub table: TableId,

@@ -134,9 +134,13 @@ impl Cluster {
     }
 
     async fn append(&self, at: usize, sequence: u64, rows: i64) -> Result<Ack, Error> {
+        self.append_as("switch".into(), at, sequence, rows).await
+    }
+
+    async fn append_as(&self, name: String, at: usize, sequence: u64, rows: i64) -> Result<Ack, Error> {
         let column: ArrayRef = Arc::new(Int64Array::from_iter_values(0..rows));
         let batch = RecordBatch::try_new(self.table.schema.arrow().clone(), vec![column; 4]).unwrap();
-        self.peers[at].append(&self.table, batch, Some(("switch".into(), sequence))).await
+        self.peers[at].append(&self.table, batch, Some((name, sequence))).await
     }
 
     /// A member of the group that this sequence is meant for.
@@ -197,4 +201,33 @@ async fn thirteen_syncs_are_no_acknowledgement_but_an_earlier_one_is_still_recal
     assert_eq!(cluster.committed_rows().await, 30);
     assert_eq!(cluster.append(1, 3, 7).await.unwrap().rows, 7);
     assert_eq!(cluster.committed_rows().await, 37);
+}
+
+#[tokio::test]
+async fn appends_on_a_beat_share_messages_and_each_is_committed_once_past_a_failing_disk() {
+    let cluster = Cluster::start(16).await;
+    let bundles = Arc::new(Mutex::new(Vec::new()));
+    for peer in &cluster.peers {
+        let bundles = bundles.clone();
+        peer.net().on_frame(move |frame| {
+            if frame.name == Put::NAME && !frame.is_reply {
+                bundles.lock().push(postcard::from_bytes::<Put>(frame.payload).unwrap().0.len());
+            }
+        });
+        peer.0.writer.beat.lock().length();
+        peer.0.writer.beat.lock().note(1_000_000);
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.set(cluster.member_for(1), Syncs::Fail);
+
+    // Every producer sends to two peers at once, so bundles mix appends that count with ones that do not.
+    let cluster = &cluster;
+    let twice = |number: i64| async move {
+        let send = |at| cluster.append_as(format!("switch {number}"), at, 1, number);
+        let (one, other) = tokio::join!(send(0), send(1));
+        assert_eq!((one.as_ref().unwrap().rows, &one), (number as u64, &other));
+    };
+    join_all((1..=40).map(twice)).await;
+    assert_eq!(cluster.committed_rows().await, (1..=40).sum::<u64>());
+    assert!(bundles.lock().iter().any(|&pieces| pieces > 10), "{bundles:?}");
 }
