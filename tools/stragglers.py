@@ -29,7 +29,7 @@ def run(args):
     bench = [args.binary, "bench", "--dir", args.dir, "--peers", args.peers, "--seed", seed, "--json", report]
 
     def measure(*flags):
-        command = [*bench, *flags, "--", "--grace-seconds", 86_400]
+        command = [*bench, *flags, "--", "--grace-seconds", 86_400, "--groups-per-peer", 1, "--threads", 1]
         subprocess.run(list(map(str, command)), stdout=sys.stderr, check=True)
         return json.loads(report.read_text())["all"]
 
@@ -38,7 +38,7 @@ def run(args):
     out.writerow(["seed", "slow_percent", "way", "queries", "p50", "p90", "p99"])
     for percent in SLOW_PERCENTS:
         for way, flags in WAYS.items():
-            waits = measure("--only", "totals", "--no-rollups", "--whole-hours", "--append-rate", 0, "--rate", 36_000,
+            waits = measure("--only", "totals", "--no-rollups", "--whole-hours", "--append-rate", 0, "--rate", 18_000,
                             "--duration", args.seconds, "--rough", "--outage", 0, "--slow-percent", percent, *flags)
             out.writerow([seed, percent, way, waits["count"], *(f"{waits[p]:.1f}" for p in ("p50", "p90", "p99"))])
             sys.stdout.flush()
@@ -70,7 +70,7 @@ if __name__ == "__main__":
     running.add_argument("binary")
     running.add_argument("dir", type=Path)
     running.add_argument("--peers", default=100)
-    running.add_argument("--rows", default="40M")
+    running.add_argument("--rows", default="10M")
     running.add_argument("--seconds", default=60)
     running.set_defaults(command=run)
     charting.add_argument("runs", type=Path)
