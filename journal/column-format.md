@@ -54,6 +54,30 @@ whole cause. Small appends pad their last line, give each late row a zone, and p
 the two address heaps take 9.4 bytes a row against 4.2. Their directory and prefix checks add 0.04 of the CSV. The next step
 would be pco for old stripes, or for parity lanes alone; neither is built.
 
+### Where the bytes are
+
+Read from the sealed files of 100 million rows on 28 peers, which take 0.46 of their CSV. Bytes for each row of traffic,
+padding rows included, as data + parity:
+
+| lanes | large appends | 65-row appends |
+| --- | --- | --- |
+| the two addresses' tags | 7.3 + 3.7 | 7.8 + 3.7 |
+| their heaps (15% are IPv6) | 2.0 + 2.4 | 2.7 + 6.0 |
+| the five measures | 9.2 + 5.4 | 9.0 + 5.4 |
+| subscriber, network, VLAN, `port`, switch | 7.8 + 4.4 | 8.4 + 4.7 |
+| time | 2.8 + 1.3 | 2.8 + 1.3 |
+| the two transport ports | 3.8 + 2.1 | 3.6 + 2.1 |
+| four labels | 1.4 + 1.4 | 1.7 + 1.6 |
+| directory and prefix checks | 0.1 | 5.0 |
+| all | 34.3 + 20.8 | 40.9 + 24.8 |
+
+A row of errors takes 54 bytes, 33 of them for its message. Rollups and the catalog add about 3%.
+
+The target allows about 45 bytes a row. Parity takes 21 and is close to noise, so the data would have to shrink from 34 to
+24. No single lane is to blame. What is left in the data is skew, and what one column says of another: a subscriber fixes
+an address, a VLAN and a port, but those are in different families on purpose. Only entropy coding gets at skew, and the
+table above prices it at three to five times the scan. We kept the speed. The target stays missed, by a third.
+
 ## Wrong guesses
 
 - Exceptions looked free, being a few in a hundred. The first version fetched each by the general route, and they doubled the

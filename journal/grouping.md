@@ -79,5 +79,5 @@ the stores before it. Two passes, as elsewhere, were a little quicker.
 ## What is still slow
 
 Addresses as keys, even so: what remains is spread over copying, growing vectors and naming IPv6 addresses. Not tried:
-keeping only a hash for each row, and reading the winners' keys in a second scan. None of this has been measured on a
-quiet machine.
+keeping only a hash for each row, and reading the winners' keys in a second scan. For later work on these loops, see
+[scanning.md](scanning.md).

@@ -17,11 +17,12 @@ table and group. Whatever arrives during a sync makes the next batch; only a pee
 in it is needed. One that is under a quarter live is written again, or a slow table's pieces would pin all of a bulk load.
 
 **An open stripe is joined once, in memory.** Reading its 3,845 small pieces took 19 to 55 ms, far too long for each query.
-Plain lanes are cached under 48 MiB and extended by the new pieces only. As commits come the peer does that ahead of the
+The lanes are cached under 32 MiB, packed block by block, and extended by the new pieces only. As commits come the peer does that ahead of the
 queries, which costs nothing in all, since sealing needs the same lanes.
 
 **One immutable file for each sealed fragment,** read by `pread`. With `mmap`, a truncated file kills the process, and a
-page can rot after its check. Every section is checksummed at every read, so nothing has to remember what was checked.
+page can rot after its check. Every byte is checksummed at every read: a section whole, or the blocks that a scan needs
+([scanning.md](scanning.md)).
 
 **Every prefix has a name.** A query planned just before sealing names part of a sealed stripe. Four bytes for each append
 let the member check that name, instead of trusting the count.

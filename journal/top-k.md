@@ -52,6 +52,8 @@ machine swung so much that the first row, which the change does not touch, is th
 
 We did it for time, and can show a gain only for the mean, of about a quarter. It stays for the memory.
 
+The first page is now kept short, and the rest are sized so that eight can fly: see [scanning.md](scanning.md).
+
 ## Distinct values
 
 At first a set was a list of pairs (8f1fd6e). Now an entry is a block of 64 neighbouring values with a bit for each, and a

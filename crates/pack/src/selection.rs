@@ -122,13 +122,16 @@ impl Selection {
     pub fn parts(&self, rows: usize) -> impl Iterator<Item = Cow<'_, Selection>> {
         let (mut left, mut end) = (self.count(), 0);
         std::iter::from_fn(move || {
-            let (start, after) = (end, left.checked_sub(1).map(|_| left.saturating_sub(rows))?);
+            if left == 0 {
+                return None;
+            }
             // A small remainder is not worth a part of its own.
-            if start == 0 && after < rows / 2 {
+            let (start, to_leave) = (end, if left < rows + rows / 2 { 0 } else { left - rows });
+            if (start, to_leave) == (0, 0) {
                 left = 0;
                 return Some(Cow::Borrowed(self));
             }
-            while left > if after < rows / 2 { 0 } else { after } {
+            while left > to_leave {
                 let block = &self.words[end..self.words.len().min(end + BLOCK_WORDS)];
                 (left, end) = (left - count_ones(block), end + block.len());
             }

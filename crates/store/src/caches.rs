@@ -43,6 +43,11 @@ impl<T> Bounded<T> {
         self.0.get(&generation).map(|(value, _)| value)
     }
 
+    /// Whether keeping more is likely to push something out.
+    pub fn is_crowded(&self) -> bool {
+        self.0.weight() > self.0.capacity() / 8 * 7
+    }
+
     pub fn keep(&self, generation: Generation, value: &Arc<T>, weight: usize) {
         self.0.insert(generation, (value.clone(), weight));
     }

@@ -17,6 +17,9 @@ use crate::{FragmentError, Manifest, Shared, Store, Whole, publish};
 
 type Result<T> = std::result::Result<T, FragmentError>;
 
+/// A survey costs several scans, and in a full cache may be gone before it is used. Only one in so many is made then.
+const CROWDED_SURVEYS: u64 = 32;
+
 /// One slot's share of the appends that a [`StripeName`] names. Its reads block.
 #[derive(Clone)]
 pub struct Fragment {
@@ -131,7 +134,11 @@ impl Fragment {
     /// Notes which symbols a sealed lane has, for [`Fragment::lacks`]. The note never leaves this peer's memory.
     pub fn survey(&self, lane: Lane) -> Result<()> {
         let Source::Sealed(sealed) = &self.source else { return Ok(()) };
-        let (presence, cache) = (Arc::new(Presence::of(&self.lane(lane)?)), &self.shared.caches.presences);
+        let cache = &self.shared.caches.presences;
+        if cache.is_crowded() && !self.shared.host.random().is_multiple_of(CROWDED_SURVEYS) {
+            return Ok(());
+        }
+        let presence = Arc::new(Presence::of(&self.lane(lane)?));
         let mut known = cache.get(sealed.generation).map_or_else(Vec::new, Arc::unwrap_or_clone);
         known.retain(|(known, _)| *known != lane);
         known.push((lane, presence));
