@@ -30,4 +30,6 @@ without a query or a commit.
 
 One run each, after different loads; in the second, two of the four waited over 10 s on a crowded machine and were refused. It
 is a valve, not a proof: it looks ten times a second, and cannot take memory from a running query. After 6 million rows in small
-appends and 50 s of rest, peers had 23 to 30 MiB and voters 35 to 44, with stripes still open. **That misses the 20.**
+appends and 50 s of rest, peers had 23 to 30 MiB and voters 35 to 44, with stripes still open. **That misses the 20**; those peers had also
+taken the large bodies above. After 3 million rows, a third of them in small appends, they had 10 to 12 and 15 to 18, and fresh
+ones 7 to 9. An idle peer's I/O thread takes 0.1% of a core, a voter's 0.3 to 0.4%, and the leader's 0.6 to 0.8%.

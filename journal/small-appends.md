@@ -6,7 +6,7 @@ The main job appends 120,000 rows a second as about 3,500 appends. Each took 28 
 catalog entries a second, each of which is some 45 calls and 9 syncs more. That was two thirds of all the peers' CPU, on the
 threads that also carry queries. On 16 busy cores it did not keep up.
 
-All figures are of 28 peers with TLS and syncs, a million rows loaded, and 10 to 30 s of the full rate. They are single runs
+All figures are of 28 peers with TLS and syncs, a million rows loaded, and 10 to 60 s of the full rate. They are single runs
 on a machine whose other half was compiling, where a bulk load made half the rows for each core that it does on a quiet one.
 
 ## What was built
@@ -32,9 +32,13 @@ With it:
 | the beat | 3,500 | 6.0 | 0 | 102 ms | 189 ms |
 | all of it, with queries | 3,500 | 6.1 | 0 | 101 ms | 179 ms |
 | rough: 7 freezes and 3 deaths in 40 s, the leader once | 3,500 | 5.5 | 0.09% | 99 ms | 203 ms |
+| rough: 11 freezes and 2 deaths in 60 s, not the leader | 3,500 | 5.5 | 0 | 100 ms | 201 ms |
+| 10 million rows loaded, with queries | 3,500 | 5.3 | 0 | 100 ms | 152 ms |
+| on 8 cores, with queries | 3,500 | 4.3 | 0 | 101 ms | 200 ms |
 | on 6 cores, with queries | 3,500 | 4.6 | 0 | 108 ms | 470 ms |
 
-The price is the median: 100 ms at this rate, where an idle machine took 30 ms before. The commits after the beat changed
+Six cores are the edge: another run there, with an earlier gate, tipped into the overload described below. The price is the
+median: 100 ms at this rate, where an idle machine took 30 ms before. The commits after the beat changed
 the CPU by less than these runs can show.
 
 ## What lost
