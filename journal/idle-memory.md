@@ -19,7 +19,7 @@ are off in all four.
 ## Under the limit
 
 The caches' budgets add up to over 200 MiB, and an append of 63 MiB needs over 100 more. Smaller budgets would slow every
-ordinary query for a case that is rare. So a peer watches its own total (`shardcount/src/memory.rs`): above 144 MiB the
+ordinary query for a case that is rare. So a peer watches its own total (`shardcount/src/memory.rs`): above 176 MiB the
 allocator purges at once, and above 208 MiB the caches of its own disk are emptied. They are also emptied after 20 to 40 s
 without a query or a commit.
 
@@ -28,6 +28,7 @@ without a query or a commit.
 | before | 225 | 333 |
 | watched | 172 | 193 |
 
+These were taken when purging began at 144 MiB; [scanning.md](scanning.md) says why it was raised.
 One run each, after different loads; in the second, two of the four waited over 10 s on a crowded machine and were refused. It
 is a valve, not a proof: it looks ten times a second, and cannot take memory from a running query. After 6 million rows in small
 appends and 50 s of rest, peers had 23 to 30 MiB and voters 35 to 44, with stripes still open. **That misses the 20**; those peers had also

@@ -22,6 +22,9 @@ const BUDGET: usize = 64 << 20;
 const LEAST_LIFETIME: Duration = Duration::from_secs(1);
 const MOST_LIFETIME: Duration = Duration::from_secs(300);
 const LIFETIME_FACTOR: u32 = 20;
+/// A later round waits for no scan, and is usually the last. Whatever outstays its query makes the next one fault in
+/// fresh memory, so after such a round it is kept for only this part of its lifetime.
+const LATER_ROUND_PARTS: u32 = 4;
 /// A partial result this small answers in less time than it takes to wake another thread.
 const INLINE_BYTES: usize = 8 << 10;
 
@@ -35,7 +38,9 @@ pub(crate) async fn answer<C: Default>(
     work: impl Future<Output = Result<(Partial, C), Failure>>,
 ) -> Result<(Reply, C), Failure> {
     let started = Instant::now();
-    let ((partial, lifetime), cost) = match node.kept.get(name) {
+    let known = node.kept.get(name);
+    let is_first = known.is_none();
+    let ((partial, lifetime), cost) = match known {
         Some(kept) => (kept, C::default()),
         None => {
             let (partial, cost) = work.await?;
@@ -44,7 +49,8 @@ pub(crate) async fn answer<C: Default>(
         }
     };
     if !ask.is_last() {
-        node.kept.put(name, partial.clone(), lifetime);
+        let stay = if is_first { lifetime } else { lifetime / LATER_ROUND_PARTS };
+        node.kept.put(name, partial.clone(), lifetime, stay);
     }
     let (small, job, ask) = (partial.bytes() < INLINE_BYTES, job.clone(), ask.clone());
     let answer = move || partial.answer(&job, &ask);
@@ -73,9 +79,9 @@ impl Kept {
             .map(|entry| (entry.partial.clone(), entry.lifetime))
     }
 
-    /// Keeps it, or keeps it longer.
-    fn put(&self, name: Digest, partial: Arc<Partial>, lifetime: Duration) {
-        let until = Instant::now() + lifetime;
+    /// Keeps it for `stay` from now.
+    fn put(&self, name: Digest, partial: Arc<Partial>, lifetime: Duration, stay: Duration) {
+        let until = Instant::now() + stay;
         let mut entries = self.0.lock();
         entries.retain(|entry| entry.name != name);
         entries.push_back(Entry { name, until, lifetime, bytes: partial.bytes(), partial });
