@@ -110,10 +110,14 @@ def test_five_losses_in_one_cell_name_its_range_and_leave_the_other_cells_readab
 
 
 def test_without_hedges_only_the_coded_route_gets_past_frozen_holders(start_cluster):
+    whole_hours = SUMS + " WHERE ts >= '2027-01-01 09:00:00' AND ts < '2027-01-01 10:00:00'"
     cluster = start_cluster()
     log = Log(cluster)
     log.append(2_000)
+    first_day = log.sums()
+    log.append(2_000, day=2)
     ask = lambda sql: cluster.request("/v1/sql", json.dumps({"sql": sql, "hedges": False, "timeout_ms": 3000}), peer=0)
     with cluster.while_frozen(1, 5, 9, 13):
         assert ask(SUMS)["rows"] == log.sums()
+        assert ask(whole_hours)["rows"] == first_day
         assert refused(ask, BY_APP).code == "timeout"

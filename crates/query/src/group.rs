@@ -15,7 +15,7 @@ use crate::error::Failure;
 use crate::gathered::Gathered;
 use crate::relay::Relay;
 use crate::report::Decoding;
-use crate::share::{Cut, Grain, Share, Span, contains};
+use crate::share::{Cut, Grain, Share, Span, contains, is_whole_hours};
 use crate::step::{Portion, SMALL_STEP};
 use crate::steps::{Needs, Steps};
 use crate::{Report, Route};
@@ -84,9 +84,11 @@ impl<'a> Attempt<'a> {
 
     fn cut(&self, stripe: &Wanted) -> Cut {
         let hole = stripe.hole;
-        let Summary { time, untimed, .. } = stripe.summary;
-        let cuts = |window| untimed || time.is_some_and(|time| !contains(window, time));
-        Cut { ragged: hole.is_some() || self.relay.bounds.time.is_some_and(cuts), hole }
+        let Summary { time, untimed, hourly, .. } = stripe.summary;
+        let cuts = |window| hole.is_some() || untimed || time.is_some_and(|time| !contains(window, time));
+        // A hole is whole hours too.
+        let cuts_a_zone = |window| cuts(window) && !(hourly && is_whole_hours(window));
+        Cut { ragged: self.relay.bounds.time.is_some_and(cuts_a_zone), hole }
     }
 
     fn share(&self, stripes: &[(&Wanted, Cut)]) -> Share {
@@ -136,7 +138,7 @@ impl<'a> Attempt<'a> {
     /// About how many of a stripe's lines are left to the tasks. Zero only if none can be.
     fn lines_left(&self, stripe: &Wanted, cut: Cut) -> u64 {
         let lines = stripe.summary.weight;
-        let edges = if cut.ragged { lines / 16 + 1 } else { 0 };
+        let edges = if cut.ragged || cut.hole.is_some() { lines / 16 + 1 } else { 0 };
         match &self.linear {
             Some(linear) if linear.grain == Grain::Hour && !stripe.summary.hourly => lines,
             Some(_) if self.relay.bounds.index.is_empty() => edges,

@@ -30,7 +30,7 @@ pub(crate) enum Grain {
 /// How the job's time window cuts one stripe.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Cut {
-    /// Some of its rows may be outside the window, as those with no time are, or inside the hole.
+    /// Some of its zones may lie across an end of the window or of the hole.
     pub ragged: bool,
     /// A rollup answers for its rows of these times.
     pub hole: Option<Span>,
@@ -63,6 +63,10 @@ pub(crate) fn contains(outer: Span, inner: Span) -> bool {
 
 pub(crate) fn overlaps(a: Span, b: Span) -> bool {
     a.0 <= b.1 && b.0 <= a.1 && a.0 <= a.1 && b.0 <= b.1
+}
+
+pub(crate) fn is_whole_hours((lo, hi): Span) -> bool {
+    lo == hour_of(lo) && hi.checked_add(1).is_none_or(|end| end == hour_of(end))
 }
 
 /// The start of the hour. The first hour of all is cut short.

@@ -56,6 +56,7 @@ pub(crate) struct Cover<'a> {
     /// By id, each with the span that is read of its build.
     stripes: Vec<(StripeId, Option<Span>)>,
     cells: u64,
+    window: Option<Span>,
 }
 
 impl<'a> Cover<'a> {
@@ -75,7 +76,7 @@ impl<'a> Cover<'a> {
 
     fn new(relay: &Relay, candidate: &'a Candidate, chain: &[Arc<Build>]) -> Cover<'a> {
         let window = relay.bounds.time;
-        let mut cover = Cover { candidate, builds: Vec::new(), stripes: Vec::new(), cells: 0 };
+        let mut cover = Cover { candidate, builds: Vec::new(), stripes: Vec::new(), cells: 0, window };
         // A build's keys are numbered on from those before it, so only a prefix can be read.
         for build in chain.iter().take_while(|build| build.last <= relay.round.snapshot) {
             let span = window.map(|window| hole(&candidate.definition, window, build.summary.time));
@@ -98,7 +99,9 @@ impl<'a> Cover<'a> {
 
     /// What is left for the stripe itself to answer, if anything.
     pub fn rest_of(&self, stripe: &Wanted) -> Option<Wanted> {
-        match (self.span_of(stripe)?, stripe.summary.time) {
+        let clip =
+            |(lo, hi): Span| self.window.map_or((lo, hi), |window| (lo.max(window.0), hi.min(window.1)));
+        match (self.span_of(stripe)?, stripe.summary.time.map(clip)) {
             (span, Some(time)) if contains(span, time) => None,
             (span, Some(time)) if overlaps(span, time) => Some(Wanted { hole: Some(span), ..stripe.clone() }),
             _ => Some(stripe.clone()),
