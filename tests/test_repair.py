@@ -116,7 +116,7 @@ def test_a_peer_whose_disk_fails_gets_no_appends_until_it_works_again(start_clus
 
 
 def test_long_strings_close_their_stripe_while_it_can_still_be_repaired(start_cluster):
-    cluster = start_cluster(flags=["--groups-per-peer", 1])
+    cluster = start_cluster()
     cluster.ask("CREATE TABLE t (at TIMESTAMP, n BIGINT, note VARCHAR)")
     for n in range(3):
         cluster.deliver("t", f"n,note\n{n},{'long' * 1_000_000}")

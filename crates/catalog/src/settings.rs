@@ -36,7 +36,7 @@ impl Default for Settings {
     fn default() -> Settings {
         Settings {
             cell_size: 140,
-            groups_per_peer: 2,
+            groups_per_peer: 1,
             stripe_rows: 250_000,
             expected_peers: 0,
             voter_grace_ms: 10_000,

@@ -10,6 +10,7 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
+use host::Machine;
 use itertools::Itertools;
 use net::PeerId;
 use net::identity::Authority;
@@ -93,7 +94,7 @@ pub struct Tuning {
     /// Peers in a cell, which shares groups and a relay; fixed at founding [default: 140]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(layout::WIDTH as i64..))]
     cell_size: Option<u32>,
-    /// Groups that a peer is in; fixed at founding [default: 2]
+    /// Groups that a peer is in; fixed at founding [default: 1]
     #[arg(long, value_name = "N")]
     groups_per_peer: Option<NonZero<u32>>,
     /// Rows at which a stripe is sealed; fixed at founding [default: 250000]
@@ -108,7 +109,7 @@ pub struct Tuning {
     /// How often every fragment is read and checked [default: 86400; 600 under dev]
     #[arg(long, value_name = "SECONDS")]
     scrub_seconds: Option<NonZero<u32>>,
-    /// Threads that each peer computes on [default: one a core, up to 4]
+    /// Threads that each peer computes on [default: one a core, up to 4; fewer if dev's peers share the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
     /// From where clients' tokens are taken without TLS [default: local]
@@ -117,6 +118,13 @@ pub struct Tuning {
 }
 
 impl Tuning {
+    /// With many more threads than cores, heavy queries keep pings, appends and dashboards waiting.
+    pub fn sharing_this_machine(self, peers: usize) -> Tuning {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let share = (2 * cores).div_ceil(peers.max(1)).min(host::LocalMachine::default().cores());
+        Tuning { threads: self.threads.or(NonZero::new(share)), ..self }
+    }
+
     fn apply(&self, file: &mut PeerFile) {
         let peer::Settings { catalog, grace_ms, stripe_age_ms, scrub_ms, .. } = &mut file.peer.settings;
         catalog.cell_size = self.cell_size.unwrap_or(catalog.cell_size);

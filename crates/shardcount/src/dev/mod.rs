@@ -67,7 +67,7 @@ async fn supervise(args: Args, running: &mut Running, stop: &CancellationToken) 
             domain: format!("p{index}"),
         });
         let settings = peer::Settings { grace_ms: GRACE_MS, scrub_ms: SCRUB_MS, ..Default::default() };
-        (dir.found(sites.collect(), &home, settings, &args.tuning)?, claim)
+        (dir.found(sites.collect(), &home, settings, &args.tuning.sharing_this_machine(args.peers))?, claim)
     } else {
         let files = dir.read()?;
         ensure!(files.len() == args.peers, "this cluster was made with --peers {}", files.len());
