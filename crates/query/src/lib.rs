@@ -12,6 +12,7 @@
 
 mod ballot;
 mod coded;
+mod door;
 mod error;
 mod gathered;
 mod group;
@@ -80,6 +81,7 @@ struct Node {
     kept: kept::Kept,
     shelf: rollups::Shelf,
     impatience: hedge::Impatience,
+    door: door::Door,
     turns: turns::Turns,
     rows_scanned: Arc<AtomicU64>,
 }
@@ -98,6 +100,7 @@ impl Engine {
         let shelf = rollups::Shelf::new(host.clone());
         let node = Arc::new(Node {
             shelf,
+            door: door::Door::default(),
             // One more than its cores, as a task also waits for other peers.
             turns: turns::Turns::new(host.cores() + 1),
             host,
@@ -140,6 +143,7 @@ impl Engine {
         snapshot: Snapshot,
         options: Options,
     ) -> Result<(Output, Report), QueryError> {
+        let _entered = self.0.door.enter(self.0.net.patience()).await?;
         let root = Arc::new(Root::new(self.0.clone(), snapshot, options));
         match query.run(root.clone()).await {
             Ok(output) => Ok((output, std::mem::take(&mut root.report.lock()))),
