@@ -52,7 +52,7 @@ The last went unseen in 41 seeds while the losses fell at any time in the 2 s af
 | 65b5e05 | 657 | 0 | |
 
 The long run had 566,535 acknowledgements, 1,113,764 answers, and 5,014 queries that rightly named lost ranges. It took
-18,600 s of CPU, or five minutes on ten machines of eight cores. `simulate 100000 --count 10000` makes such a run on one.
+18,700 s of CPU, or five minutes on ten machines of eight cores. `simulate 100000 --count 10000` makes such a run on one.
 
 No run has given a wrong answer or lost an acknowledged row. A seed takes about 2 s of CPU. The profile is flat, and
 stepping idle peers is about 15% of it, so it was left alone. `tests/run` runs 25 seeds for each core, up to 400.

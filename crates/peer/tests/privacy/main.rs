@@ -69,7 +69,8 @@ impl Cluster {
         let dir = tempfile::tempdir().unwrap();
         // Below the ports that the system hands out, one of which could be taken between here and the start.
         let dice = Host::real(dir.path());
-        let bind = || std::net::TcpListener::bind(("127.0.0.1", 10_000 + dice.random() as u16 % 22_000));
+        // And not on 127.0.0.1, where it might be the port of a `dev` peer that is down.
+        let bind = || std::net::TcpListener::bind(("127.0.0.2", 10_000 + dice.random() as u16 % 22_000));
         let ports: Vec<_> = std::iter::repeat_with(bind).take(1000).flatten().take(size as usize).collect();
         let seeds: Vec<_> =
             (0..).map(PeerId).zip(ports.iter().map(|port| port.local_addr().unwrap().to_string())).collect();
