@@ -28,11 +28,50 @@ The second was built; the first fell to the count above and was not. Its price i
 home to a successor. It then stays in a closed side group. The successor is chosen to avoid that where it can. In a very
 small cluster a stripe can run out of peers that may take a slot, and stays degraded until the old member returns.
 
-The rule also covers pieces that never commit: a writer passes the slots of its earlier attempts as `held`. It cannot
-cover a client that sends the same rows again to another peer.
+The rule also covers pieces that never commit: a writer passes the slots of its earlier attempts as `held`, and a stripe
+born in a detour remembers the members of its home that the detour left out. Not covered: a later move does not know of an
+attempt on any other group, and nothing knows of a client that sends the same rows again to another peer.
 
 A property test runs 300 random detours, closings, moves and abandoned moves on 16 to 39 peers. After every step it checks
 the rule, that no empty closed group is left, and that the number of homes is unchanged.
+
+## Groups under long churn
+
+On 20 machines under faults, 3 groups became 70 ([faults.md](faults.md)). Detours took any spare for any slot, so soon every
+spare was *torn*: it had had one slot of some of a home's stripes, and another slot of others. Any successor was then closed
+to some stripes, and each batch of those kept a group of its own. `lineage.rs` now counts who has had what under each home:
+
+1. A slot goes first to a peer that has had only that one, then to a fresh one, then to one torn already. Within each kind it
+   goes to whom the fewest stripes must refuse, then to whom the most have spent already. Failure domains still come first.
+2. A home that had to seat a torn peer gets another successor as soon as a peer that has had only that slot is up, usually the
+   old member. The stripes left behind then fold. It costs a second copy of that slot, and happens only where spares ran out.
+
+`state/tests/churn.rs` drives the state machine through 200 outages past the grace, two at a time, and 2,000 stalls, with
+appends throughout and every move carried out. Each peer is its own domain. *Extra* is the groups that are not homes, at rest
+at the end. *Stranded* is the mean share of stripes that cannot be repaired during the last 50 outages. Three seeds; there
+are about 2,100 stripes, and 450 at 140 peers, where a stall finds another home.
+
+| peers | outages that are for good, with a newcomer | extra before | extra after | stranded before | stranded after |
+| --- | --- | --- | --- | --- | --- |
+| 20 | none | 1,315 to 1,343 | 1,074 to 1,176 | 65 to 68% | 65 to 68% |
+| 20 | 1 in 10 | 1,276 to 1,369 | 1,157 to 1,327 | 56 to 62% | 55 to 63% |
+| 28 | none | 993 to 1,088 | **0** | 10 to 16% | 10 to 11% |
+| 28 | 1 in 10 | 1,058 to 1,131 | 106 to 325 | 4 to 6% | **12 to 17%** |
+| 35 | none | 693 to 736 | **0** | under 1% | under 1% |
+| 35 | 1 in 10 | 624 to 720 | **0 to 3** | under 1% | under 1% |
+| 42 | none | 263 to 364 | **0** | under 1% | under 1% |
+| 42 | 1 in 10 | 65 to 135 | **0** | under 1% | under 1% |
+| 140 | either | 0 | 0 | under 1% | under 1% |
+
+Four times as long, with deaths (one seed), 35 peers ended with 4 extra groups, and 42 and 140 with none.
+
+- **So groups are bounded from about 35 peers,** and from 28 if all return. At 20 they are not. Six spares can each be spent on
+  one slot of a stripe, so an old stripe has no substitute for at least eight of its slots, whatever the order of choice.
+- **One row is worse.** With 28 peers and deaths, more stripes are stranded late in the run. We believe that following the home
+  spends peers that a stripe on its own would have kept. In the first 50 outages it is under 1% either way.
+- The first guess was that the order of kinds in (1) would do. With (1) alone, 28 peers that all return still had 269 to 346
+  extra groups; with deaths 216 to 360, and 6 to 9% stranded. Without the counts within a kind, 16 to 26% were stranded where
+  all return. Doing (2) only for an owner that many stripes had had changed little.
 
 ## Newcomers wait
 
@@ -66,4 +105,6 @@ the number of peers that share a repair. The default is 2. Its effect on the wai
   repairs and new homes.
 - Peers that join one at a time make the cells grow, since no new cell can be formed from them.
 - If no other failure domain has a peer to give, a group takes two from one domain, and is not put right when the domain returns.
+  Status counts its stripes as `crowded`.
+- A stripe with two members gone and a peer for only one of the slots gets neither repaired: a move ends when all 14 hold it.
 - Appends do not spill to another cell.

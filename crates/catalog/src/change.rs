@@ -158,6 +158,10 @@ impl Holdings {
 
     fn append(&mut self, id: StripeId, table: TableId, group: GroupId, entry: Entry, summary: &Summary) {
         let stripe = Arc::make_mut(self.stripes.entry(id).or_insert_with(|| {
+            // The members that a detour leaves out may have been sent pieces by an earlier attempt.
+            let used = &self.groups[&group];
+            let displaced = crate::seats(&self.groups[&used.home()].members)
+                .filter(|(peer, _)| !used.members.contains(peer));
             Arc::new(Stripe {
                 id,
                 table,
@@ -172,7 +176,7 @@ impl Holdings {
                 digest: Digest::EMPTY,
                 sealed: SlotSet::default(),
                 arrived: SlotSet::default(),
-                past: Vec::new(),
+                past: displaced.collect(),
                 entries: Some(Box::default()),
             })
         }));

@@ -96,7 +96,8 @@ pub enum Command {
     CloseGroup {
         group: GroupId,
     },
-    /// Replaces the home of `group` by a successor, if it has members in `without`. Gives the home.
+    /// Replaces the home of `group` by a successor, if it has members in `without`, or a member that some of its
+    /// stripes may not have and another that all may. Gives the home.
     Succeed {
         group: GroupId,
         without: Vec<PeerId>,

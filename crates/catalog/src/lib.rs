@@ -15,6 +15,7 @@ mod files;
 mod handle;
 mod join;
 mod latest;
+mod lineage;
 mod node;
 mod placement;
 mod propose;

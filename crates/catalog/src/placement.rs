@@ -1,14 +1,16 @@
 //! Who gets which slot. Pure functions of a view, so that a peer can see what the catalog would decide.
 //!
 //! Invariant 1 rests on one rule here: a peer that was given one slot of some rows is never given another.
-//! Among the peers that the rule allows, a slot goes to the emptiest failure domain, then the least load.
+//! Among the peers that the rule allows, a slot goes to the emptiest failure domain, then to whoever
+//! does its [`Lineage`] the least harm, then to the least load.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use layout::{GroupId, Slot};
 use net::PeerId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::lineage::{Fit, Lineage};
 use crate::{Group, Members, PeerInfo, Stripe, View, WIDTH, seats};
 
 /// Where a stripe should go.
@@ -52,9 +54,17 @@ impl View {
         !self.holdings.groups[&stripe.group].fits(without, &[]) && self.target(stripe, without).is_none()
     }
 
-    /// Whether there are peers enough for [`Command::Succeed`](crate::Command::Succeed).
-    pub fn can_succeed(&self, home: &Group, without: &[PeerId]) -> bool {
-        self.variant(home, without, &[]).is_some()
+    /// Whether [`Command::Succeed`](crate::Command::Succeed) would replace `home`: to do without these peers, or
+    /// to take in stripes that it has left behind.
+    pub fn wants_successor(&self, home: &Group, without: &[PeerId]) -> bool {
+        let left_behind = self.groups().any(|group| group.parent == Some(home.id) && !group.open);
+        (left_behind || !home.fits(without, &[])) && self.successor(home, without).is_some()
+    }
+
+    /// Whether two of its members are in one failure domain.
+    pub fn is_crowded(&self, group: &Group) -> bool {
+        let mut domains = BTreeSet::new();
+        group.members.iter().filter_map(|&peer| self.peer(peer)).any(|peer| !domains.insert(&peer.domain))
     }
 
     fn is_eligible(&self, peer: PeerId) -> bool {
@@ -63,7 +73,7 @@ impl View {
 
     /// The members of a new home.
     pub(crate) fn new_home(&self, salt: u64) -> Option<Members> {
-        self.fill([None; WIDTH], &[], &[], salt)
+        self.fill([None; WIDTH], &[], &[], &Lineage::default(), salt)
     }
 
     /// The members of a detour that differs from `home` only where it must.
@@ -75,26 +85,39 @@ impl View {
     ) -> Option<Members> {
         let down = home.members.iter().filter(|&&peer| !self.is_eligible(peer));
         let without: Vec<PeerId> = without.iter().chain(down).copied().collect();
-        self.variant(home, &without, held)
+        self.variant(home, &without, held, &Lineage::of(self, home))
     }
 
     /// The members of the successor of `home`. If it can be, it is one that all the stripes of `home` and of
     /// its detours may move to.
     pub(crate) fn successor(&self, home: &Group, without: &[PeerId]) -> Option<Members> {
-        let family = |id: GroupId| self.holdings.groups[&id].home() == home.id;
-        let mut held: Vec<_> =
-            self.groups().filter(|group| family(group.id)).flat_map(|group| seats(&group.members)).collect();
-        held.extend(self.all_stripes().filter(|stripe| family(stripe.group)).flat_map(|stripe| &stripe.past));
-        held.retain(|(peer, _)| !home.members.contains(peer));
-        held.sort_unstable();
-        held.dedup();
-        self.variant(home, without, &held).or_else(|| self.variant(home, without, &[]))
+        let lineage = Lineage::of(self, home);
+        let mended = Group { members: self.mend(home, without, &lineage), ..home.clone() };
+        self.variant(&mended, without, &[], &lineage).filter(|members| *members != home.members)
+    }
+
+    /// `home` with each torn member's slot given back to a peer that has had only that one, if there is any.
+    fn mend(&self, home: &Group, without: &[PeerId], lineage: &Lineage) -> Members {
+        let mut members = home.members;
+        let domain = |peer| self.peer(peer).map(|peer| &peer.domain);
+        for (torn, slot) in seats(&home.members).filter(|&(peer, slot)| lineage.fit(peer, slot) != Fit::Own) {
+            let crowd =
+                |of| members.iter().filter(|&&peer| peer != torn && domain(peer) == domain(of)).count();
+            let owners = self.peers_of(self.cell).map(|peer| peer.id).filter(|&peer| {
+                lineage.fit(peer, slot) == Fit::Own
+                    && self.is_eligible(peer)
+                    && !without.contains(&peer)
+                    && crowd(peer) <= crowd(torn)
+            });
+            members[usize::from(slot.0)] =
+                owners.min_by_key(|&peer| lineage.harm(peer, slot)).unwrap_or(torn);
+        }
+        members
     }
 
     /// Where the stripe should be: at home, or else where it is or is heading, or else as near as may be.
     pub(crate) fn target(&self, stripe: &Stripe, without: &[PeerId]) -> Option<Target> {
-        let current = &self.holdings.groups[&stripe.group];
-        let held: Vec<_> = seats(&current.members).chain(stripe.past.iter().copied()).collect();
+        let (current, held) = self.history(stripe);
         let newcomers_up = |group: &Group| {
             group.members.iter().all(|peer| current.members.contains(peer) || self.is_eligible(*peer))
         };
@@ -107,18 +130,36 @@ impl View {
         let mut choices = first_choices.chain(self.groups().filter(|group| near(group)));
         match choices.find(|group| group.fits(without, &held) && newcomers_up(group)) {
             Some(group) => Some(Target::Existing(group.id)),
-            None => self.variant(current, without, &held).map(Target::New),
+            None => self.variant(current, without, &held, &Lineage::default()).map(Target::New),
         }
     }
 
+    /// Better members than those of [`Target::New`], at the price of a pass over all stripes.
+    pub(crate) fn side_group(&self, stripe: &Stripe, without: &[PeerId]) -> Option<Members> {
+        let (current, held) = self.history(stripe);
+        self.variant(current, without, &held, &Lineage::of(self, &self.holdings.groups[&current.home()]))
+    }
+
+    /// A stripe's group, and all who have had a slot of it.
+    fn history(&self, stripe: &Stripe) -> (&Group, Vec<(PeerId, Slot)>) {
+        let current = &self.holdings.groups[&stripe.group];
+        (current, seats(&current.members).chain(stripe.past.iter().copied()).collect())
+    }
+
     /// `group` with others in the slots of those who are left out, or who hold another slot.
-    fn variant(&self, group: &Group, without: &[PeerId], held: &[(PeerId, Slot)]) -> Option<Members> {
+    fn variant(
+        &self,
+        group: &Group,
+        without: &[PeerId],
+        held: &[(PeerId, Slot)],
+        lineage: &Lineage,
+    ) -> Option<Members> {
         let mut kept = [None; WIDTH];
         for (place, seat) in kept.iter_mut().zip(seats(&group.members)) {
             *place = (!without.contains(&seat.0) && !clashes(held, seat)).then_some(seat.0);
         }
         let held: Vec<_> = held.iter().copied().chain(seats(&group.members)).collect();
-        self.fill(kept, without, &held, group.id.0)
+        self.fill(kept, without, &held, lineage, group.id.0)
     }
 
     fn fill(
@@ -126,6 +167,7 @@ impl View {
         mut members: [Option<PeerId>; WIDTH],
         without: &[PeerId],
         held: &[(PeerId, Slot)],
+        lineage: &Lineage,
         salt: u64,
     ) -> Option<Members> {
         let mut load = BTreeMap::<PeerId, u32>::new();
@@ -150,8 +192,9 @@ impl View {
             let allowed =
                 candidates.iter().enumerate().filter(|(_, (peer, _))| !clashes(held, (peer.id, slot)));
             // One who has had this slot is of no use for another, so it goes first.
-            let (best, _) =
-                allowed.min_by_key(|(_, (peer, crowd))| (*crowd, !held.contains(&(peer.id, slot))))?;
+            let (best, _) = allowed.min_by_key(|(_, (peer, crowd))| {
+                (*crowd, !held.contains(&(peer.id, slot)), lineage.harm(peer.id, slot))
+            })?;
             let (chosen, _) = candidates.remove(best);
             candidates
                 .iter_mut()

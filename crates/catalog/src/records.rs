@@ -110,7 +110,8 @@ pub struct Stripe {
     pub sealed: SlotSet,
     /// The slots of `moving_to` that have reported their fragment.
     pub arrived: SlotSet,
-    /// Who was given which slot in the groups that the stripe has left, or set out for.
+    /// Who was given which slot in the groups that the stripe has left or set out for, and in the home that its
+    /// detour went round.
     pub past: Vec<(PeerId, Slot)>,
     /// Each append with the digest up to it, until all 14 have sealed.
     pub(crate) entries: Option<Box<imbl::Vector<(Entry, Digest)>>>,

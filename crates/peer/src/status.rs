@@ -61,6 +61,8 @@ pub struct StripeCounts {
     pub unreadable: usize,
     /// Those with a member that is down or draining, and no peer that may take its slot. They wait for new peers.
     pub stranded: usize,
+    /// Those with two fragments in one failure domain, whose loss would count twice.
+    pub crowded: usize,
     /// Those that not all 14 members have sealed yet.
     pub unsealed: usize,
     pub moving: usize,
@@ -135,6 +137,8 @@ impl Peer {
         let silent = peers().filter(|id| !replies.contains_key(id)).collect();
         let leaving = view.peers_of(view.cell()).filter(|peer| !peer.up || peer.draining);
         let leaving: Vec<_> = leaving.map(|peer| peer.id).collect();
+        let crowded: BTreeSet<_> =
+            view.groups().filter(|group| view.is_crowded(group)).map(|group| group.id).collect();
         let mut stripes = StripeCounts::default();
         for stripe in view.all_stripes() {
             let holds =
@@ -146,6 +150,7 @@ impl Peer {
             stripes.unreadable += usize::from(lost > PARITY);
             let stranded = view.is_stranded(stripe, &leaving);
             stripes.stranded += usize::from(stranded);
+            stripes.crowded += usize::from(crowded.contains(&stripe.group));
             stripes.unsealed += usize::from(!stripe.is_sealed());
             stripes.moving += usize::from(stripe.moving_to.is_some() && !stranded);
         }
@@ -186,6 +191,7 @@ impl Peer {
             all.stripes.degraded += if robust { stripes.degraded } else { stripes.total };
             all.stripes.unreadable += stripes.unreadable;
             all.stripes.stranded += stripes.stranded;
+            all.stripes.crowded += stripes.crowded;
             all.stripes.unsealed += stripes.unsealed;
             all.stripes.moving += stripes.moving;
         }

@@ -37,6 +37,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(stranded @ 1..) = stripes["stranded"].as_u64() {
         println!("          {stranded} have no peer to move to: bring their members back, or add new peers");
     }
+    if let Some(crowded @ 1..) = stripes["crowded"].as_u64() {
+        println!(
+            "          {crowded} have two fragments in one failure domain, whose loss would count twice"
+        );
+    }
     println!(
         "catalog   {} voters, led by {}",
         catalog["voters"].as_array().map_or(0, Vec::len),

@@ -1,7 +1,8 @@
 //! Homes, detours and successors, and moving stripes among them.
 //!
 //! Groups stay few because one that fits is always reused, a detour's stripes are folded back to their home,
-//! and a closed group is dropped when its last stripe has left.
+//! and a closed group is dropped when its last stripe has left. A home that some of its stripes may not enter gets
+//! a successor that they may, as soon as there are the peers for one.
 
 use layout::{GroupId, Slot, Snapshot, StripeId};
 use net::PeerId;
@@ -84,10 +85,9 @@ impl State {
     pub(super) fn succeed(&mut self, id: GroupId, without: &[PeerId]) -> Decision {
         let view = self.view(CellId::of_group(id));
         let home = self.group(self.group(id)?.home())?.clone();
-        if home.fits(without, &[]) {
-            return Ok(Outcome::Group(home.id));
-        }
-        let members = view.successor(&home, without).ok_or(Refusal::TooFewPeers)?;
+        let Some(members) = view.successor(&home, without) else {
+            return home.fits(without, &[]).then_some(Outcome::Group(home.id)).ok_or(Refusal::TooFewPeers);
+        };
         let successor = self.create_group(view.cell, members, None, true);
         for group in view.groups().filter(|group| group.home() == home.id) {
             self.update_group(group.id, |group| group.parent = Some(successor))?;
@@ -100,11 +100,14 @@ impl State {
     pub(super) fn start_move(&mut self, id: StripeId, without: &[PeerId]) -> Decision {
         let stripe = self.stripe(id)?.clone();
         // Even if there are too few peers for a successor, there may be a group for this one stripe.
-        let _ = self.succeed(stripe.group, without);
+        if !self.group(self.group(stripe.group)?.home())?.fits(without, &[]) {
+            let _ = self.succeed(stripe.group, without);
+        }
         let view = self.view(CellId::of_stripe(id));
         let target = match view.target(&stripe, without).ok_or(Refusal::TooFewPeers)? {
             Target::Existing(group) => group,
             Target::New(members) => {
+                let members = view.side_group(&stripe, without).unwrap_or(members);
                 let home = self.group(stripe.group)?.home();
                 self.create_group(view.cell, members, Some(home), false)
             }

@@ -6,6 +6,8 @@ use proptest::prelude::*;
 use super::*;
 use crate::{Commit, Group, Stripe, seats};
 
+mod churn;
+
 /// A state machine, and the view of cell 0 as a peer would have it from the changes alone.
 struct Script {
     state: State,
@@ -112,6 +114,22 @@ fn a_fleet_is_dealt_into_even_cells_and_groups_across_machines() {
         }
         assert!(view.peers_of(cell).all(|peer| (1..=3).contains(&load[&peer.id])));
     }
+}
+
+#[test]
+fn a_group_is_crowded_only_if_too_few_domains_are_up() {
+    let mut script = Script::new(28, 14, Settings::default());
+    let home = script.home();
+    let lost = home.members[0];
+    let mut detour = |without| {
+        let Outcome::Group(id) = script.run(Command::Detour { group: home.id, without, held: Vec::new() })
+        else {
+            panic!()
+        };
+        script.followed.is_crowded(script.followed.group(id).unwrap())
+    };
+    assert!(!detour(vec![lost]));
+    assert!(detour(vec![lost, PeerId(lost.0 ^ 1)]));
 }
 
 #[test]
@@ -246,6 +264,13 @@ proptest! {
             match (kind, view.all_stripes().nth(pick % view.all_stripes().len().max(1))) {
                 (0, _) => if let Outcome::Group(group) = script.run(Command::Detour { group, without, held: Vec::new() }) {
                     script.append(group, 60, None);
+                    // A new stripe's rows may have been sent to the home first.
+                    let (view, stripe) = (&script.followed, script.stripe());
+                    if stripe.group == group && stripe.appends == 1 {
+                        let used = view.group(group).unwrap();
+                        let tried = seats(&view.group(used.home()).unwrap().members);
+                        slots.extend(tried.filter(|(peer, _)| used.slot_of(*peer).is_none()).map(|(peer, slot)| ((stripe.id, peer), slot)));
+                    }
                 },
                 (1, _) => _ = script.run(Command::CloseGroup { group }),
                 (2, Some(stripe)) => _ = script.run(Command::Move { stripe: stripe.id, without }),

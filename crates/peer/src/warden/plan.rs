@@ -66,7 +66,7 @@ impl Planner {
         let (earlier, mut commands) = (std::mem::take(&mut self.needless), Vec::new());
         for group in view.groups().filter(|group| group.open) {
             match (group.parent, group.fits(leaving, &[])) {
-                (None, false) if view.can_succeed(group, leaving) => {
+                (None, _) if view.wants_successor(group, leaving) => {
                     commands.push(Command::Succeed { group: group.id, without: leaving.to_vec() });
                 }
                 (Some(_), false) => commands.push(Command::CloseGroup { group: group.id }),

@@ -1,0 +1,154 @@
+//! A cell's long life: peers stall, leave for longer than the grace, and return or are replaced, while appends go on.
+
+use std::collections::VecDeque;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::*;
+
+const STALLS_AN_OUTAGE: usize = 10;
+const OUT_AT_ONCE: usize = 2;
+
+struct Churn {
+    script: Script,
+    seed: u64,
+    draws: u64,
+    out: VecDeque<PeerId>,
+    /// Those that will never return.
+    dead: Vec<PeerId>,
+    /// The slot that each peer has ever had of each stripe.
+    slots: BTreeMap<(StripeId, PeerId), layout::Slot>,
+}
+
+impl Churn {
+    fn new(peers: u32, seed: u64) -> Churn {
+        let (out, dead, slots) = Default::default();
+        Churn { script: Script::small(peers), seed, draws: 0, out, dead, slots }
+    }
+
+    fn draw<T: Copy>(&mut self, from: &[T]) -> T {
+        self.draws += 1;
+        from[xxh3_64_with_seed(&self.draws.to_le_bytes(), self.seed) as usize % from.len()]
+    }
+
+    fn leaving(&self) -> Vec<PeerId> {
+        self.script.followed.peers().filter(|peer| !peer.up).map(|peer| peer.id).collect()
+    }
+
+    fn homes(&self) -> Vec<GroupId> {
+        self.script.followed.groups().filter(|group| group.parent.is_none()).map(|group| group.id).collect()
+    }
+
+    /// An append meets one or two slow members, and goes round them.
+    fn stall(&mut self) {
+        let group = self.draw(&self.homes());
+        let members = self.script.followed.group(group).unwrap().members;
+        let mut without = self.leaving();
+        for _ in 0..self.draw(&[1, 1, 1, 2]) {
+            without.push(self.draw(&members));
+        }
+        let detour = Command::Detour { group, without, held: seats(&members).collect() };
+        if let Outcome::Group(detour) = self.script.run(detour) {
+            self.script.append(detour, 10, None);
+        }
+    }
+
+    /// Does what the warden would, and carries out the moves.
+    fn settle(&mut self) {
+        let without = self.leaving();
+        for group in self.homes() {
+            let view = &self.script.followed;
+            if view.wants_successor(view.group(group).unwrap(), &without) {
+                self.script.run(Command::Succeed { group, without: without.clone() });
+            }
+        }
+        let view = self.script.followed.clone();
+        for detour in view.groups().filter(|group| group.open && group.parent.is_some()) {
+            self.script.run(Command::CloseGroup { group: detour.id });
+        }
+        let view = self.script.followed.clone();
+        for stripe in view.all_stripes().filter(|stripe| view.wants_move(stripe, &without)) {
+            let ask = Command::Move { stripe: stripe.id, without: without.clone() };
+            let Outcome::Group(target) = self.script.run(ask) else { panic!("a wanted move was refused") };
+            let [from, to] = [stripe.group, target].map(|id| self.script.followed.group(id).unwrap().members);
+            for (peer, slot) in seats(&from).chain(seats(&to)) {
+                assert_eq!(*self.slots.entry((stripe.id, peer)).or_insert(slot), slot, "a second slot");
+            }
+            self.script.report(stripe.id, target, 0..14);
+        }
+        for peer in self.dead.clone() {
+            self.script.run(Command::Remove { peer });
+        }
+    }
+
+    /// One more peer goes. Returns the percentage of stripes that are then stranded.
+    fn outage(&mut self) -> usize {
+        let up: Vec<_> = self.script.followed.peers().filter(|peer| peer.up).map(|peer| peer.id).collect();
+        let peer = self.draw(&up);
+        self.script.run(Command::SetUp { peer, up: false });
+        self.out.push_back(peer);
+        self.stall();
+        self.settle();
+        (1..STALLS_AN_OUTAGE).for_each(|_| self.stall());
+        let home = self.draw(&self.homes());
+        self.script.append(home, 100, None);
+        let (view, leaving) = (&self.script.followed, self.leaving());
+        100 * view.all_stripes().filter(|stripe| view.is_stranded(stripe, &leaving)).count()
+            / view.all_stripes().len()
+    }
+
+    /// The peer that has been out for longest returns, or a new one joins in its stead.
+    fn recover(&mut self, returns: bool) {
+        let Some(peer) = self.out.pop_front() else { return };
+        if returns {
+            self.script.run(Command::SetUp { peer, up: true });
+        } else {
+            self.dead.push(peer);
+            let new = 1000 + self.dead.len() as u32;
+            self.script.join(new..new + 1, |peer| peer);
+        }
+        self.settle();
+    }
+
+    /// Returns the groups that are not homes once it is at rest, and the mean percentage of stranded stripes meanwhile.
+    fn live(&mut self, outages: usize, fatal_in_ten: usize) -> (usize, usize) {
+        let mut stranded = 0;
+        for outage in 0..outages {
+            stranded += self.outage();
+            if self.out.len() == OUT_AT_ONCE {
+                self.recover(outage % 10 >= fatal_in_ten);
+            }
+        }
+        while !self.out.is_empty() {
+            self.recover(true);
+        }
+        (self.script.followed.groups().len() - self.homes().len(), stranded / outages)
+    }
+}
+
+/// 200 outages and 2,000 stalls, in which a cell may keep as many groups again as it has homes.
+fn assert_bounded(peers: u32, fatal_in_ten: usize, most_stranded: usize) {
+    let mut churn = Churn::new(peers, 1);
+    for rest in 1..=4 {
+        let (extra, stranded) = churn.live(50, fatal_in_ten);
+        assert!(extra <= churn.homes().len(), "{peers} peers have {extra} extra groups at rest {rest}");
+        assert!(stranded <= most_stranded, "{peers} peers had {stranded}% stranded before rest {rest}");
+    }
+}
+
+#[test]
+fn groups_stay_few_in_two_groups_worth_of_peers_that_all_return() {
+    assert_bounded(28, 0, 15);
+}
+
+#[test]
+fn groups_stay_few_and_stripes_move_in_larger_cells_whose_peers_also_die() {
+    assert_bounded(42, 1, 0);
+    assert_bounded(140, 1, 0);
+}
+
+#[test]
+fn a_cell_that_runs_out_of_spares_strands_stripes_and_gives_no_second_slot() {
+    let (_, stranded) = Churn::new(20, 1).live(50, 1);
+    assert!(stranded > 0, "the spares never ran out");
+}
