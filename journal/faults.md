@@ -77,7 +77,8 @@ had 14 fragments on 14 of the other machines, and the one lost voter had been re
    them in the earlier faults, and may never get a second. They were whole soon after new machines took the dead peers' places, but
    those came too late for the audit. Status now counts such stripes. The same rule keeps stripes from folding back: at rest
    the 3 groups had become 22 after the first faults, stayed 22 through the leader's run, and were 70 after this one. **So in a cell of 20,
-   groups are not bounded under churn.** The 800 peers' 116 groups were 128 when last seen. Not fixed.
+   groups are not bounded under churn.** The 800 peers' 116 groups were 128 when last seen. Placement has since changed, and in
+   a model of long churn groups are bounded from 35 peers, or 28 if all return ([placement.md](placement.md)). At 20 they still are not.
 3. **A client waited 300 s** for an append sent at the instant of a power cut. Nothing closes a connection then, and the
    restarted peer answered the client's pings. `kill -9` cannot show this. The client now sets TCP keepalive, and the same faults
    again left no append hanging.
@@ -95,4 +96,4 @@ Each was checked again by someone who had not changed it.
 | hostile statements | It had come to accept syntax errors, which hid that one case never reached its guard. Mended. |
 | privacy | A query was changed because it found a real leak. The bare sums are back, excused only for a row alone in its group. |
 | restarts | The fixture waited for a peer to answer, and so never saw its first answer. The blackout test now checks it. |
-| the peer protocol's fuzzer | **Still lenient:** it lets a handler panic. One run had 51 panics at 7 places. Each fails one call, and takes a peer's certificate. |
+| the peer protocol's fuzzer | It let a handler panic, and a long run found 13 places. Those requests are now refused, and any panic fails it. Its choices are seeded, but the requests that it mangles are recorded afresh, so runs differ. Two runs of 80 times the usual length had no panic. |

@@ -64,6 +64,13 @@ impl Job {
         job
     }
 
+    /// The keys, the filters, and the measures' arguments and filters.
+    pub fn expressions(&self) -> impl Iterator<Item = &Expr> {
+        let measured =
+            self.measures.iter().flat_map(|measure| measure.argument.iter().chain(&measure.filter));
+        self.keys.iter().chain(&self.filters).chain(measured)
+    }
+
     fn require(&mut self, test: &Expr) {
         let range = match (&test.node, test.operands()) {
             (Node::Apply(Op::And, _), conjuncts) => {

@@ -101,6 +101,7 @@ impl Sum {
 
     pub async fn run(self, node: &Node, relay: PeerId) -> <Self as Request>::Reply {
         let local = node.reader.local(&self.share.scan, relay).await?;
+        self.share.check(&local.table)?;
         let (group, slot, digest) = (self.share.scan.group, local.slot, digest_of(&self));
         let body = match self.share.coded {
             Some(grain) => {

@@ -20,11 +20,12 @@ use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
 
 use crate::ballot::Shortfall;
-use crate::error::{Failure, LostRange};
+use crate::error::{Failure, LostRange, unable};
 use crate::gathered::Gathered;
 use crate::group::{Attempt, Setback, Wanted};
 use crate::rollups::{Candidate, Cover};
 use crate::share::{Bounds, overlaps};
+use crate::steps::fits;
 use crate::{Node, Options, QueryId};
 
 /// How often a group is asked again when ten members are there and the work fails all the same.
@@ -63,6 +64,9 @@ impl Round {
     pub async fn relay(&self, node: &Node, view: &Arc<View>) -> Result<Gathered, Failure> {
         assert!(view.snapshot() >= self.snapshot, "a relay's view must not be behind the query");
         let table = view.table_by_id(self.job.table).ok_or(Failure::Dropped)?;
+        if !fits(table, self.job.expressions(), &self.job.ranges) {
+            return Err(unable("a job does not fit its table"));
+        }
         let relay = Relay::new(node, self, view, table);
 
         let mut homes: BTreeMap<GroupId, Vec<Wanted>> = BTreeMap::new();

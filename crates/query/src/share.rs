@@ -5,10 +5,12 @@
 //! out (invariant 6).
 
 use aggregate::Between;
-use layout::{Directory, HOUR, Period, Slice, Zone};
+use layout::{Directory, HOUR, Period, Slice, Table, Zone};
 use pack::Selection;
 use rebuild::Scan;
 use serde::{Deserialize, Serialize};
+
+use crate::error::{Failure, unable};
 
 /// Microseconds, ends included.
 pub(crate) type Span = (i64, i64);
@@ -75,6 +77,13 @@ pub(crate) fn hour_of(time: i64) -> i64 {
 }
 
 impl Share {
+    /// Refuses one that does not fit its own scan, or the table.
+    pub fn check(&self, table: &Table) -> Result<(), Failure> {
+        let sound = self.cuts.len() == self.scan.stripes.len()
+            && self.bounds.index.iter().all(|range| table.schema.index().contains(&range.column));
+        sound.then_some(()).ok_or_else(|| unable("a share does not fit its table"))
+    }
+
     /// What must be done for a zone with these times, or `None` if it has no row of this share. `settled` says that
     /// its other bounds settle the filter.
     fn reach(&self, stripe: usize, time: Option<Span>, settled: bool) -> Option<Reach> {

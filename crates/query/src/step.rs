@@ -6,7 +6,7 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use aggregate::{Accumulator, Expr, Measure, States};
+use aggregate::{Accumulator, Between, Expr, Measure, States};
 use host::Priority;
 use layout::{ColumnId, FamilySet, Slice, Slot, SlotSet, Table};
 use net::{Meter, PeerId, Request};
@@ -18,7 +18,7 @@ use crate::error::{Failure, unable};
 use crate::pace::Pace;
 use crate::share::{Reach, Share};
 use crate::source::{Source, read_by};
-use crate::steps::{Needs, Test};
+use crate::steps::{Needs, Test, fits};
 use crate::{Node, Options, Route};
 
 /// The most memory that one step's keys or states may take.
@@ -117,6 +117,18 @@ impl Request for Fold {
 impl Portion {
     pub fn needs<'a>(&self, table: &'a Table) -> Needs<'a> {
         Needs { schema: &table.schema, hourly: self.hourly }
+    }
+
+    /// Refuses a request whose portion, expressions or ranges name what the table or the share does not have.
+    pub fn check<'e>(
+        &self,
+        table: &Table,
+        expressions: impl IntoIterator<Item = &'e Expr>,
+        ranges: &[Between],
+    ) -> Result<(), Failure> {
+        self.share.check(table)?;
+        let sound = Slice::all().any(|slice| slice == self.slice) && fits(table, expressions, ranges);
+        sound.then_some(()).ok_or_else(|| unable("a step does not fit its table"))
     }
 
     /// The same portion, for a peer that is asked because `out` did not answer.
@@ -220,6 +232,7 @@ impl Trim {
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
         let Trim(portion) = self;
         let local = node.reader.local(&portion.share.scan, asker).await?;
+        portion.check(&local.table, [], &[])?;
         let (Some(time), Some(window)) = (local.table.schema.time(), portion.share.bounds.time) else {
             return Err(unable("there is no window to trim to"));
         };
@@ -250,6 +263,10 @@ impl Filter {
     /// A stand-in pays ten times for each value, so it gets a conjunct's columns only for the rows still left.
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
         let table = node.table(&self.portion.share.scan, asker).await?;
+        self.portion.check(&table, &self.test.filters, &self.test.ranges)?;
+        if !table.schema.diagonal().all().contains_all(self.test.families) {
+            return Err(unable("a test names a family that its table lacks"));
+        }
         let holder = |family| table.schema.diagonal().holder(family, self.portion.slice);
         let me = self.portion.share.scan.slot_of(node.net.me());
         if self.test.families.len() != 1 || self.test.families.iter().all(|family| Some(holder(family)) == me)
@@ -311,6 +328,13 @@ impl Fold {
         // States are sized by this number before they are weighed.
         within_memory(groups.saturating_mul(size_of::<u64>()))?;
         let table = node.table(&portion.share.scan, asker).await?;
+        portion.check(&table, arguments(&measures), &[])?;
+        let numbered = |numbers: &Arc<Vec<Packed>>| {
+            numbers.iter().map(Packed::len).eq(rows.iter().map(Selection::count))
+        };
+        if !numbers.as_ref().map_or(groups > 0, numbered) {
+            return Err(unable("a fold's rows and numbers differ"));
+        }
         let columns = portion.needs(&table).columns(arguments(&measures));
         let fold = move |source: &Source, rows: Rows| {
             let mut accumulators = accumulators(&measures, &source.table)?;
@@ -321,6 +345,9 @@ impl Fold {
                     if let Some(numbers) = &numbers {
                         wide.clear();
                         numbers[stripe].decode(done..done + batch.rows, &mut wide);
+                        if wide.iter().fold(0, |most, &number| (number as u64).max(most)) >= groups as u64 {
+                            return Err(unable("a fold numbers more groups than it has"));
+                        }
                         narrow.clear();
                         narrow.extend(wide.iter().map(|&number| number as u32));
                         done += batch.rows;

@@ -4,7 +4,7 @@
 //! rather than send it.
 
 use aggregate::{Between, Expr, Job, Measure};
-use layout::{ColumnId, FamilySet, Schema};
+use layout::{ColumnId, FamilySet, Schema, Table};
 use serde::{Deserialize, Serialize};
 
 /// Tells which stored columns an expression reads.
@@ -30,10 +30,8 @@ impl Needs<'_> {
 
     /// Whether the directory spares any of the job's expressions the time column.
     pub fn spares_time(self, job: &Job) -> bool {
-        let measured = job.measures.iter().flat_map(|measure| measure.argument.iter().chain(&measure.filter));
-        let mut expressions = job.keys.iter().chain(&job.filters).chain(measured);
         let exact = Needs { hourly: false, ..self };
-        expressions.any(|expression| self.columns([expression]) != exact.columns([expression]))
+        job.expressions().any(|expression| self.columns([expression]) != exact.columns([expression]))
     }
 
     pub fn families_of(self, columns: impl IntoIterator<Item = ColumnId>) -> FamilySet {
@@ -43,6 +41,17 @@ impl Needs<'_> {
     pub fn families<'e>(self, expressions: impl IntoIterator<Item = &'e Expr>) -> FamilySet {
         self.families_of(self.columns(expressions))
     }
+}
+
+/// Whether the table has the columns that another peer named, and those of `ranges` can have one.
+pub(crate) fn fits<'e>(
+    table: &Table,
+    expressions: impl IntoIterator<Item = &'e Expr>,
+    ranges: &[Between],
+) -> bool {
+    let column = |id: ColumnId| table.schema.columns().get(usize::from(id.0));
+    expressions.into_iter().flat_map(Expr::columns).all(|id| column(id).is_some())
+        && ranges.iter().all(|range| column(range.column).is_some_and(|column| column.ty.is_integer_like()))
 }
 
 /// Conjuncts that are tested in one place.

@@ -44,6 +44,7 @@ impl Task {
             let waits = (large || costly) && !options.background;
             let _turn = if waits { Some(node.turns.take(self.query).await?) } else { None };
             let table = node.table(&self.portion.share.scan, relay).await?;
+            self.portion.check(&table, self.job.expressions(), &self.job.ranges)?;
             let lead = Lead { node, task: &self, table, effort: Mutex::default() };
             Ok((lead.partial().await?, lead.effort.into_inner()))
         };

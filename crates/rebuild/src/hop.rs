@@ -36,6 +36,12 @@ pub struct Lap {
 }
 
 impl Lap {
+    /// Whether it names ten different slots, and a position that there is.
+    fn is_sound(&self) -> bool {
+        Slot::all().filter(|slot| self.members.contains(slot)).count() == DATA
+            && Position::all().any(|position| position == self.target)
+    }
+
     pub fn recipe(&self, context: &Context) -> (Recipe, Width) {
         let (diagonal, column) = (context.table.schema.diagonal(), context.table.schema.column(self.column));
         let decoder = Decoder::new(self.members.map(|slot| diagonal.position(column.family, slot)));
@@ -138,6 +144,9 @@ impl Reader {
 
     /// This member's weighted symbols, if the lap is in order and it has them.
     async fn term(&self, from: PeerId, lap: &Lap, place: usize) -> Option<(Stamp, Width, Vec<i128>)> {
+        if !lap.is_sound() || place >= DATA {
+            return None;
+        }
         let context = self.context(&lap.scan, Some(from)).await.ok()?;
         let family = context.families_of(&[lap.column]).ok()?.iter().next()?;
         let caller = place
@@ -155,6 +164,8 @@ impl Reader {
             let (lane, mut own) = (symbols.part(lap.part), Vec::new());
             if lane.is_zero() {
                 own.resize(lap.symbols.len(), 0);
+            } else if lap.symbols.start > lap.symbols.end || lap.symbols.end > lane.len() {
+                return None;
             } else {
                 lane.decode(lap.symbols.clone(), &mut own);
             }

@@ -1,10 +1,9 @@
 //! The peer protocol, fuzzed: real requests are recorded, mangled, and handed to their handlers again.
 //!
 //! A peer with a certificate is trusted, so a well-formed lie to the catalog is believed, and is not tried. Nothing
-//! else may end a peer or change an answer. A handler may panic, say on a slot that does not exist: `net` turns that
-//! into an error for that one call. `FUZZ_ROUNDS` makes a longer run of it.
+//! else may make a peer panic or change an answer. `FUZZ_ROUNDS` makes a longer run of it, and `FUZZ_SEED` another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,6 +41,21 @@ fn mangle(name: &str, sound: &[u8], rng: &mut StdRng) -> Vec<u8> {
     bytes
 }
 
+/// Collects the places of all panics. A request that its handler passes on may panic on another peer, out of sight.
+fn watch_panics() -> Arc<Mutex<BTreeSet<String>>> {
+    let (places, report) = (Arc::new(Mutex::new(BTreeSet::new())), std::panic::take_hook());
+    let seen = places.clone();
+    std::panic::set_hook(Box::new(move |panic| {
+        seen.lock().insert(panic.location().map(ToString::to_string).unwrap_or_default());
+        report(panic);
+    }));
+    places
+}
+
+fn setting(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |value| value.parse().unwrap())
+}
+
 async fn answers(cluster: &Cluster, route: Option<Route>) -> Vec<String> {
     let mut answers = Vec::new();
     let others = [
@@ -58,7 +72,7 @@ async fn answers(cluster: &Cluster, route: Option<Route>) -> Vec<String> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn mangled_requests_end_no_peer_and_change_no_answer() {
+async fn mangled_requests_cause_no_panic_and_change_no_answer() {
     let mut cluster = Cluster::start(14, 3_600_000).await;
     let recorded = Arc::new(Mutex::new(BTreeMap::<&str, Vec<Recorded>>::new()));
     for (to, watched) in cluster.peers.iter().enumerate() {
@@ -76,8 +90,8 @@ async fn mangled_requests_end_no_peer_and_change_no_answer() {
     cluster.peers.iter().for_each(|watched| watched.peer.net().on_frame(|_| ()));
     let recorded = std::mem::take(&mut *recorded.lock());
 
-    let rounds = std::env::var("FUZZ_ROUNDS").map_or(500, |rounds| rounds.parse().unwrap());
-    let mut rng = StdRng::seed_from_u64(4);
+    let (rounds, panics) = (setting("FUZZ_ROUNDS", 500), watch_panics());
+    let mut rng = StdRng::seed_from_u64(setting("FUZZ_SEED", 4));
     let attempts = (0..rounds).flat_map(|_| &recorded).map(|(&name, requests)| {
         let request = requests.choose(&mut rng).unwrap();
         let (net, payload) = (cluster.peers[request.to].peer.net(), mangle(name, &request.payload, &mut rng));
@@ -91,4 +105,6 @@ async fn mangled_requests_end_no_peer_and_change_no_answer() {
     assert!(handled > outcomes.len() / 10, "only {handled} of {} got past the parser", outcomes.len());
     assert_eq!(answers(&cluster, None).await, truth);
     assert_eq!(answers(&cluster, Some(Route::Rebuilt)).await, truth);
+    let panics = panics.lock().clone();
+    assert!(panics.is_empty(), "peers panicked at {panics:?}");
 }
