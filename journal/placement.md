@@ -48,8 +48,8 @@ to some stripes, and each batch of those kept a group of its own. `lineage.rs` n
 
 `state/tests/churn.rs` drives the state machine through 200 outages past the grace, two at a time, and 2,000 stalls, with
 appends throughout and every move carried out. Each peer is its own domain. *Extra* is the groups that are not homes, at rest
-at the end. *Stranded* is the mean share of stripes that cannot be repaired during the last 50 outages. Three seeds; there
-are about 2,100 stripes, and 450 at 140 peers, where a stall finds another home.
+at the end. *Stranded* is the mean share of stripes that cannot be repaired during the last 50 outages. Three seeds, at 2
+groups a peer. There are about 2,100 stripes, and 450 at 140 peers, where a stall finds another home.
 
 | peers | outages that are for good, with a newcomer | extra before | extra after | stranded before | stranded after |
 | --- | --- | --- | --- | --- | --- |
@@ -64,6 +64,8 @@ are about 2,100 stripes, and 450 at 140 peers, where a stall finds another home.
 | 140 | either | 0 | 0 | under 1% | under 1% |
 
 Four times as long, with deaths (one seed), 35 peers ended with 4 extra groups, and 42 and 140 with none.
+At 1 group a peer, 35, 42 and 140 peers had no extra group in any run, nor had 28 that all return. With deaths 28 went from 889 to
+965 extra to 103 to 208, and from 5 to 9% stranded to 10 to 13%.
 
 - **So groups are bounded from about 35 peers,** and from 28 if all return. At 20 they are not. Six spares can each be spent on
   one slot of a stripe, so an old stripe has no substitute for at least eight of its slots, whatever the order of choice.

@@ -99,7 +99,7 @@ impl Script {
 
 #[test]
 fn a_fleet_is_dealt_into_even_cells_and_groups_across_machines() {
-    let mut script = Script::new(1400, 40, Settings::default());
+    let mut script = Script::new(1400, 40, Settings { groups_per_peer: 2, ..Settings::default() });
     script.join(1400..1700, |peer| 100 + peer % 20);
     assert_eq!(script.followed.cells().len(), 12);
     for cell in script.followed.cells() {
@@ -148,7 +148,8 @@ fn long_strings_close_a_stripe_before_its_lanes_outgrow_a_message() {
 #[test]
 fn no_cell_is_too_small_for_a_group() {
     for peers in 14..70 {
-        let mut script = Script::new(peers, peers, Settings { cell_size: 14, ..Settings::default() });
+        let mut script =
+            Script::new(peers, peers, Settings { cell_size: 14, groups_per_peer: 2, ..Settings::default() });
         script.join(peers..peers + 15, |peer| peer);
         assert!(
             script.followed.cells().all(|cell| script.state.view(cell).groups().len() >= 2),
