@@ -5,7 +5,9 @@ mod fuzz;
 mod spy;
 
 use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, TcpListener};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
@@ -69,8 +71,10 @@ impl Cluster {
         let dir = tempfile::tempdir().unwrap();
         // Below the ports that the system hands out, one of which could be taken between here and the start.
         let dice = Host::real(dir.path());
-        // And not on 127.0.0.1, where it might be the port of a `dev` peer that is down.
-        let bind = || std::net::TcpListener::bind(("127.0.0.2", 10_000 + dice.random() as u16 % 22_000));
+        // A port is free for a moment, so clusters that start together must not share an address.
+        static CLUSTERS: AtomicU8 = AtomicU8::new(1);
+        let address = Ipv4Addr::new(127, 0, 10, CLUSTERS.fetch_add(1, Relaxed));
+        let bind = || TcpListener::bind((address, 10_000 + dice.random() as u16 % 22_000));
         let ports: Vec<_> = std::iter::repeat_with(bind).take(1000).flatten().take(size as usize).collect();
         let seeds: Vec<_> =
             (0..).map(PeerId).zip(ports.iter().map(|port| port.local_addr().unwrap().to_string())).collect();
