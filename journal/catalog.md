@@ -86,6 +86,10 @@ subscribers and no queue for each, and a slow follower just gets more in each re
 beyond that three feeders in each cell do. An upstream is watched for stalls only once a query has found the view behind, as
 watching means pinging.
 
+A follower of a feeder then rests for 250 ms (7f80785), and a query that needs more pulls it from the relay. Without the rest,
+each of about 115 entries a second woke all 420 peers of a three-cell cluster. Loading 1.9 million rows into it on 16 cores
+took 98 s, and with the rest 27 s (one run each). The price is a round trip for each query, which was not measured.
+
 Whole idle peers under `shardcount dev`, over 20 s, in percent of a core:
 
 | peers | start | leader | other voters, median / worst | the rest, median / worst |

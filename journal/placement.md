@@ -15,6 +15,22 @@ reply to a query. Instead a stripe moves to another group, by one mechanism for 
 - A **successor** takes a home's place for good, and becomes the parent of it and of its detours.
 - A closed group never opens again, and is dropped with its last stripe. So a refused commit is refused for ever.
 
+## One group for each peer
+
+Two was the first guess, so that repair and rebuilding would fall on more survivors. Each of three machines of 8 cores ran all
+three settings, in a different order: 28 peers, 20 million rows, 6,000 rows a second from 9,000 producers, rough, 833 queries
+(2b51663). Each cell lists the three machines, in ms:
+
+| groups a peer | query p50 | query p99 | acknowledgement p99 | cores used |
+| --- | --- | --- | --- | --- |
+| **1** | 41, 40, 58 | 425, 392, 1,255 | 318, 258, 2,429 | 3.4, 3.3, 3.8 |
+| 2 | 119, 53, 87 | 1,176, 2,053, 1,400 | 991, 2,718, 1,113 | 4.2, 3.6, 4.1 |
+| 4 | 84, 98, 968 | 2,534, 2,767, 4,438 | 3,717, 3,093, 11,415 | 4.0, 4.1, 5.0 |
+
+One wins on every machine at both percentiles of queries. A query's calls grow with the groups, fewer appends share a message,
+and each frozen peer breaks more groups. What it costs was not measured: a lost peer is rebuilt from 13 others, not up to 26,
+and its successor carries twice a peer's load, not one and a half times.
+
 ## Never a second slot
 
 A peer that holds two slots of the same rows may see every family. Two ways to rule that out were weighed:

@@ -44,6 +44,16 @@ With nobody left to ask, silent members get one second, and then the read fails.
 Each stripe is decoded from its own ten. Four members that each lack *different* stripes would otherwise, with one more
 loss, leave no ten that have everything.
 
+## Only what is needed
+
+A filter of three conjuncts in one family had all three columns rebuilt whole: 305 MB for one cold `slow_flows`. A stand-in now
+takes a conjunct at a time, and rebuilds the next column only for the rows that are left (cecbe5d). In the same 60 s of rough
+load, week-long `slow_flows` went from 1.04 to 0.80 bytes a row. That is less than hoped, as few-row results are not kept.
+
+The first query to need a column of a frozen holder pays for all of it, and such queries are most of the slowest 1%. Stand-ins
+could rebuild the popular columns as soon as a holder stalls. That was designed and dropped: it moves raw values that no job
+has asked for, which invariant 2 forbids.
+
 ## Like replies
 
 Each stripe's part of a reply has a stamp: the group, the slot that the stored fragment says it is, and a digest of the

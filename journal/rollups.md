@@ -52,8 +52,8 @@ What that costs:
 
 ## Edges
 
-Buckets are hours or days. A build whose rows are all inside the window is read whole; of the others, the whole buckets
-are read, and stripes answer for the two ragged ends. With 1% of rows up to a day late, every stripe of the following
+Buckets are hours or days. A build's whole buckets within the window are read, and so is a bucket that the window cuts only
+beyond the build's rows, as "until tomorrow" does. Stripes answer for the ragged ends. With 1% of rows up to a day late, every stripe of the following
 day has a few rows in the edge hour. On 100 million rows, week-long dashboard queries of traffic took 99.4% to 99.8% of
 their rows from rollups, and the rest cost most of their time.
 

@@ -1,0 +1,64 @@
+# Queries past capacity
+
+## The problem
+
+The first rough run at full load on 16 cores (7f80785) never recovered from a burst. For 40 s waits were a few seconds, and then
+the median was a minute, a peer held 992 MiB, and three queries failed. Nothing limited how many tasks ran. They all finished
+late together, and clients that heard nothing sent each query four or five times.
+
+All figures here are single runs on a machine whose other half was compiling. Read only large differences.
+
+## Turns at the lead (08264e3)
+
+| where to limit | why not, or what it costs |
+| --- | --- |
+| queries at each root | there are as many roots as peers, and each sees too few queries to know of a burst |
+| tasks at each relay | the same |
+| tasks at each lead, oldest query first | a three-minute query would stop all others |
+| tasks at each lead, fewest turns first, among the first four queries | chosen |
+
+Every large query passes through most leads of a cell, so a lead's line *is* the cell's load, and no message is needed. Small
+tasks, which is all that a dashboard has, skip the line. A task that has its turn waits for no other turn, so there is no
+deadlock. With 32 queries in line a lead refuses the next, and the client is told `overloaded`.
+
+| rough, 28 peers, 100 million rows, 16 cores | p50 | p99 | failed | appends refused | largest peer |
+| --- | --- | --- | --- | --- | --- |
+| before, 70 s | 3.4 s | 139 s | 3 | 20% | 992 MiB |
+| turns, 60 s | 102 ms | 1.8 s | 0 | 0 | 334 MiB |
+
+The second build also had cheaper scans, and decoded rebuilt slices ahead of other work, so the turns alone are not measured.
+
+## Fewer threads, not lower priorities
+
+In a burst of heavy queries, dashboards and acknowledgements still took a second, though their threads outrank the scans. 28
+peers of four threads are seven runnable threads a core, and a dashboard query is about ten wake-ups in a row. The same 50 s of
+rough load, in ms:
+
+| | p99, all | dashboard | heavy | acknowledgements |
+| --- | --- | --- | --- | --- |
+| 4 threads a peer (two runs of 60 s) | 1,757, 2,158 | 1,053, 1,136 | 3,169, 2,657 | 604, 917 |
+| 2 threads | 1,146 | 477 | 1,417 | 434 |
+| 1 thread | 1,551 | 375 | 1,922 | 345 |
+| 4 threads, scans under `SCHED_IDLE` | 2,300 | 1,231 | 2,597 | 256 |
+| 4 threads, scans at nice 19 and short slices for the rest | 2,151 | 464 | 2,807 | 361 |
+
+`SCHED_IDLE` was expected to win outright, as a waking thread then never waits for a scan. It helped only acknowledgements.
+Both scheduler variants were tried by preloading a library, and never entered the tree. `dev` now gives its peers about two
+threads a core in all.
+
+## A door at the root (00a9585)
+
+Turns do nothing when the tasks are small and the I/O threads are what is full. 56 peers on two cores were offered 50
+two-phase queries a second. One at a time, a week-long one takes 150 ms there.
+
+| | offered | answered | in | a second | largest peer |
+| --- | --- | --- | --- | --- | --- |
+| no door | 1,000 | 161 | 151 s | 1.1 | 138 MiB |
+| door | 600 | 360 | 135 s | 2.7 | 53 MiB |
+
+Slow pings all round are a sign that every root sees alike, and appends already use it. A root lets in eight queries when its
+patience with pings reaches 100 ms, and one at 400 ms. Others wait 3 s and are refused.
+
+**This is not yet good.** Under a lasting overload the cluster answers well under half of what it could. One query at each
+of 56 roots is still 56 at once, a twentieth of the rows were rebuilt for holders that were merely late, and clients tried
+each query about 30 times. A limit for the whole cell, and a budget for hedging on stalls, are next.
