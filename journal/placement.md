@@ -115,7 +115,7 @@ From a model of the least-loaded rule (100 placements, 1,000 random outages of e
 | 140 | 4 | always | 0.021% | 45 |
 
 No setting spares a small cluster its detours. The risk of five out in one group grows with the number of groups, and so does
-the number of peers that share a repair. The default is 2. Its effect on the wait of queries has not been measured.
+the number of peers that share a repair.
 
 ## Left out
 

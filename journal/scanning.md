@@ -112,6 +112,12 @@ the measures, `app` and `direction` with the far end's address instead. *Default
 `bytes` can sit with the subscriber or with the far end, and whoever loses it pays 20 to 50%. The two come out about even,
 so the schema stays. The default is at most 28% worse than the hand-made one.
 
+## Sums by hour
+
+Without a rollup, summing one column by hour took longer than summing three whole. Late rows cut small appends into runs of a
+few lines, and each run sought and unpacked its block anew. Lanes with short runs are now unpacked once. On 40 million rows,
+in two alternating starts each, the median went from 61 and 60 ms to 39 and 44.
+
 ## What did not help
 
 - **Huge pages.** Faults fell a hundredfold, but the kernel's time rose: `top_subscribers` took 230 ms against 147, and a peer

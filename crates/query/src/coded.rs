@@ -15,7 +15,7 @@ use aggregate::{Batch, Grouper, Input, Job, Kind, Partial, Predicate, States};
 use host::Priority;
 use layout::{ColumnId, Lane, Part, Schema, Table, Type, join_sums};
 use net::{PeerId, Request};
-use pack::Selection;
+use pack::{Packed, Selection};
 use serde::{Deserialize, Serialize};
 use store::Fragment;
 
@@ -24,6 +24,9 @@ use crate::ballot::{Question, Vote, Votes, digest_of};
 use crate::error::{Failure, unable};
 use crate::share::{Grain, Reach, Share, hour_of};
 use crate::steps::Needs;
+
+/// Late rows cut small appends into runs of a few lines. Below this many, unpacking all beats seeking each.
+const LONG_RUN: usize = 128;
 
 const PARTS: [Part; 3] = [Part::Low, Part::High, Part::Null];
 
@@ -114,7 +117,7 @@ impl Sum {
 
     fn sum(&self, fragments: &[Fragment], grain: Grain) -> Result<Vec<HourSums>, Failure> {
         let mut hours = BTreeMap::new();
-        let mut runs: Vec<(Option<i64>, Range<usize>, u64)> = Vec::new();
+        let mut runs: Vec<Run> = Vec::new();
         for (stripe, fragment) in
             fragments.iter().enumerate().filter(|&(stripe, _)| self.share.cuts[stripe].hole.is_none())
         {
@@ -137,16 +140,12 @@ impl Sum {
             let mut summed = Selection::none(fragment.lines());
             runs.iter().for_each(|(_, lines, _)| summed.set_range(lines.clone()));
             let lanes = fragment.excerpts(&self.lanes, &summed).map_err(lacking)?;
-            for (hour, lines, rows) in runs.drain(..) {
-                let sums = hours.entry(hour).or_insert_with(|| HourSums {
-                    hour,
-                    rows: 0,
-                    lanes: vec![0; lanes.len()],
-                });
+            let lanes: Vec<Vec<i128>> = lanes.iter().map(|lane| sum_runs(lane, &runs, &summed)).collect();
+            for (run, &(hour, _, rows)) in runs.iter().enumerate() {
+                let blank = || HourSums { hour, rows: 0, lanes: vec![0; lanes.len()] };
+                let sums = hours.entry(hour).or_insert_with(blank);
                 sums.rows += rows;
-                for (sum, lane) in sums.lanes.iter_mut().zip(&lanes).filter(|(_, lane)| !lane.is_zero()) {
-                    *sum += lane.sum(lines.clone());
-                }
+                sums.lanes.iter_mut().zip(&lanes).for_each(|(sum, lane)| *sum += lane.get(run).unwrap_or(&0));
             }
         }
         Ok(hours.into_values().collect())
@@ -174,6 +173,22 @@ impl Sum {
         let partial = group_hours(hours, &totals, job, table)?;
         Ok((partial, hours.iter().map(|sums| sums.rows).sum()))
     }
+}
+
+/// Lines of one hour, and their rows.
+type Run = (Option<i64>, Range<usize>, u64);
+
+/// Each run's sum, or nothing for a lane of zeros. `lines` are the lines of all the runs.
+fn sum_runs(lane: &Packed, runs: &[Run], lines: &Selection) -> Vec<i128> {
+    if lane.is_zero() {
+        return Vec::new();
+    } else if lines.count() >= runs.len() * LONG_RUN {
+        return runs.iter().map(|(_, run, _)| lane.sum(run.clone())).collect();
+    }
+    let mut symbols = Vec::new();
+    lane.select(lines, &mut symbols);
+    let mut symbols = symbols.into_iter().map(i128::from);
+    runs.iter().map(|(_, run, _)| symbols.by_ref().take(run.len()).sum()).collect()
 }
 
 /// Treats each hour as one heavy row, and filters and groups those.
