@@ -99,20 +99,27 @@ impl Script {
 
 #[test]
 fn a_fleet_is_dealt_into_even_cells_and_groups_across_machines() {
-    let mut script = Script::new(1400, 40, Settings { groups_per_peer: 2, ..Settings::default() });
-    script.join(1400..1700, |peer| 100 + peer % 20);
-    assert_eq!(script.followed.cells().len(), 12);
-    for cell in script.followed.cells() {
-        let view = script.state.view(cell);
-        assert!((140..=143).contains(&view.peers_of(cell).count()));
+    // A cell's last group needs 14 machines, and may pass over peers that share one.
+    for (groups_per_peer, most_passed_over) in [(1, 1), (2, 20)] {
+        let mut script = Script::new(1400, 40, Settings { groups_per_peer, ..Settings::default() });
+        script.join(1400..1700, |peer| 100 + peer % 20);
+        assert_eq!(script.followed.cells().len(), 12);
         let mut load = BTreeMap::<PeerId, u32>::new();
-        for group in view.groups() {
-            let domains: BTreeSet<_> =
-                group.members.iter().map(|&id| &view.peer(id).unwrap().domain).collect();
-            assert_eq!(domains.len(), 14);
-            group.members.iter().for_each(|&peer| *load.entry(peer).or_default() += 1);
+        for cell in script.followed.cells() {
+            let view = script.state.view(cell);
+            let peers = view.peers_of(cell).count();
+            assert!((140..=143).contains(&peers));
+            assert_eq!(view.groups().len(), (peers * groups_per_peer as usize).div_ceil(14));
+            load.extend(view.peers_of(cell).map(|peer| (peer.id, 0)));
+            for group in view.groups() {
+                let domains: BTreeSet<_> =
+                    group.members.iter().map(|&id| &view.peer(id).unwrap().domain).collect();
+                assert_eq!(domains.len(), 14);
+                group.members.iter().for_each(|peer| *load.get_mut(peer).unwrap() += 1);
+            }
         }
-        assert!(view.peers_of(cell).all(|peer| (1..=3).contains(&load[&peer.id])));
+        assert!(load.values().all(|groups| groups.abs_diff(groups_per_peer) <= 1));
+        assert!(load.values().filter(|&&groups| groups < groups_per_peer).count() <= most_passed_over);
     }
 }
 
@@ -147,14 +154,16 @@ fn long_strings_close_a_stripe_before_its_lanes_outgrow_a_message() {
 
 #[test]
 fn no_cell_is_too_small_for_a_group() {
-    for peers in 14..70 {
-        let mut script =
-            Script::new(peers, peers, Settings { cell_size: 14, groups_per_peer: 2, ..Settings::default() });
+    for (peers, groups_per_peer) in (14..70).flat_map(|peers| [(peers, 1), (peers, 2)]) {
+        let settings = Settings { cell_size: 14, groups_per_peer, ..Settings::default() };
+        let mut script = Script::new(peers, peers, settings);
         script.join(peers..peers + 15, |peer| peer);
-        assert!(
-            script.followed.cells().all(|cell| script.state.view(cell).groups().len() >= 2),
-            "{peers} peers"
-        );
+        for cell in script.followed.cells() {
+            let view = script.state.view(cell);
+            assert!(view.groups().len() >= groups_per_peer as usize, "{peers} peers");
+            let seated = |id| view.groups().any(|group| group.members.contains(&id));
+            assert!(view.peers_of(cell).all(|peer| seated(peer.id)), "{peers} peers");
+        }
     }
 }
 
