@@ -67,6 +67,8 @@ pub(crate) enum Failure {
     Busy,
     /// Ask for less at a time: the step would take long anywhere. It got through this many stripes.
     Lengthy { stripes: usize },
+    /// Ask the stripes' new group: one has left this group, and too few of its members still have it.
+    Moved,
     /// Ask another peer: this one is alive, but lacks these stripes.
     Missing(Vec<StripeId>),
     /// Ask another peer: this one is out of reach, behind, or could not reach others.
@@ -77,7 +79,12 @@ impl Failure {
     pub(crate) fn is_final(&self) -> bool {
         matches!(
             self,
-            Self::Data(_) | Self::Dropped | Self::Busy | Self::Lengthy { .. } | Self::NoMeetingPlace
+            Self::Data(_)
+                | Self::Dropped
+                | Self::Busy
+                | Self::Lengthy { .. }
+                | Self::Moved
+                | Self::NoMeetingPlace
         )
     }
 }

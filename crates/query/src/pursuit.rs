@@ -46,6 +46,7 @@ impl Relay<'_> {
                     longest = (stripes / LEGS).clamp(1, covered - 1)
                 }
                 Err(failure @ (Failure::Data(_) | Failure::Dropped | Failure::Busy)) => return Err(failure),
+                Err(Failure::Moved) if setbacks == SETBACKS => return Err(Failure::Unable),
                 Err(failure) if setbacks == SETBACKS => return Err(failure),
                 Err(_) => {
                     back_off(setbacks).await;

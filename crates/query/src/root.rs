@@ -99,9 +99,11 @@ impl Scatter for Root {
                 Failure::Data(error) => error,
                 Failure::Dropped => self.abort(SqlError::UnknownTable(self.table_name(job)).into()),
                 Failure::NoMeetingPlace => self.abort(QueryError::NoMeetingPlace),
-                Failure::Busy | Failure::Lengthy { .. } | Failure::Missing(_) | Failure::Unable => {
-                    self.abort(QueryError::Overloaded)
-                }
+                Failure::Busy
+                | Failure::Lengthy { .. }
+                | Failure::Moved
+                | Failure::Missing(_)
+                | Failure::Unable => self.abort(QueryError::Overloaded),
             })?;
         if !lost.is_empty() {
             return Err(self.abort(QueryError::Unavailable(LostRange::coalesce(lost))));

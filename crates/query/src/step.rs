@@ -11,7 +11,7 @@ use host::Priority;
 use layout::{ColumnId, FamilySet, Slice, Slot, SlotSet, Table};
 use net::{Meter, PeerId, Request};
 use pack::{Packed, Selection};
-use rebuild::Local;
+use rebuild::{Local, ReadError};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Failure, unable};
@@ -157,6 +157,19 @@ impl Portion {
         local.fragments.iter().enumerate().map(lines).collect()
     }
 
+    /// Every other stand-in would wait as long for the absent members, only to find the same.
+    fn failure(&self, node: &Node, error: ReadError) -> Failure {
+        let (view, scan) = (node.catalog.view(), &self.share.scan);
+        let mut stripes = scan.stripes.iter().filter_map(|name| view.stripe(name.id));
+        match error {
+            ReadError::TooFew { .. } if stripes.any(|stripe| stripe.group != scan.group) => {
+                tracing::debug!(group = %scan.group, "a stripe has moved from under a step");
+                Failure::Moved
+            }
+            error => error.into(),
+        }
+    }
+
     fn priority(&self, rows: usize) -> Priority {
         match rows {
             _ if self.options.background => Priority::Background,
@@ -212,7 +225,8 @@ impl Portion {
     ) -> Result<Done<T>, Failure> {
         let meter = Meter::default();
         let avoid = self.avoid_for(&table, self.needs(&table).families_of(columns.iter().copied()));
-        let data = node.reader.slice(&self.share.scan, self.slice, &columns, &rows, avoid, &meter).await?;
+        let data = node.reader.slice(&self.share.scan, self.slice, &columns, &rows, avoid, &meter).await;
+        let data = data.map_err(|error| self.failure(node, error))?;
         let effort = Effort { rows: 0, network_bytes: meter.total(), rebuilt: data.rebuilt() };
         let (priority, (pace, _waiting)) = (self.priority(count(&rows)), self.pace(node));
         let source = Source { table, columns, data, pace };
