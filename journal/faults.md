@@ -4,8 +4,8 @@
 Shardcount and is not in this repository. It records all that its 6 producers and 5 analysts send and get back, and
 then checks the record against each promise, and every answer against its own oracle.
 
-**No run gave a wrong answer or lost an acknowledged row.** Four runs missed a limit on availability or repair, and one
-client hung. They are all below.
+**No run gave a wrong answer or lost an acknowledged row.** Four runs missed a limit on availability or repair, one
+client hung, and one simulated run of the last check timed out. They are all below.
 
 ## On one machine
 
@@ -18,10 +18,29 @@ and bad input. Other work kept the machine's load average as high as 420.
 | 7f80785 | 6 to 10 | 50 of 50 | 30,770 | 19,929 | 417 |
 | f4fb823 | 11, 12 | 20 of 20 | 9,819 | 6,230 | 144 |
 | a44e438, harder | 1, 2 | 12 of 12 | 6,928 | 4,428 | 157 |
+| 582bb55 | 11 to 15 | 50 of 50 | 42,660 | 25,746 | 565 |
+| 582bb55, harder | 11 | 12 of 12 | 8,361 | 4,885 | 158 |
+| 055cb62 | 16, 17 | 20 of 20 | 15,154 | 9,561 | 191 |
+| 055cb62, harder | 16 | 4 of 4 | 2,518 | 1,620 | 60 |
 
 Half a minute fills no stripe, so the plain audit says little about sealing, moves and rollups. The harder runs
-(`tools/harder_audit.py`, six scenarios) have stripes of 2,000 rows, a grace of 3 s, forced routes, and rollups and tables
-dropped under the queries.
+(`tools/harder_audit.py`) have stripes of 2,000 rows, a grace of 3 s, forced routes, and rollups and tables
+dropped under the queries. Two of those on 582bb55 had three cells.
+
+## The last check
+
+582bb55 has one group a peer, turns, the door, and new holes in rollups. Besides its rows above:
+
+| check | result |
+| --- | --- |
+| the SQL fuzzer, seeds 910,000 to 910,019 | 4,000 of 4,000 agree |
+| windows on and beside the ends of hours, days and the years 1 and 9999, with hourly and daily rollups, late and untimed rows, old snapshots, guarded divisions, and 4 peers frozen | 7,680 of 7,680 right |
+| 320 large queries, up to 80 at once, half given only 30 or 200 ms, some with 4 peers frozen | 156 right, 164 timed out; then 28 of 28 right, so the line was not left stuck |
+| `tests/plant.py` | all seven bugs caught |
+| the simulation, seeds 200,000 to 200,999 | **one failed** (5) |
+| the simulation on 055cb62, seeds 200,000 to 201,999 | all passed |
+
+The runs of the next two sections were not repeated on this code.
 
 ## A three-minute query
 
@@ -84,7 +103,12 @@ had 14 fragments on 14 of the other machines, and the one lost voter had been re
    again left no append hanging.
 4. **Saturation.** At 40 peers a core, 17% of queries timed out before any fault, and the leader changed three times. During repair
    80% failed, none succeeded for 28 s, and status briefly called live peers down and 304 stripes unreadable. All 240 answers
-   were right. We believe that the cores were simply full, but did not profile them. Not fixed.
+   were right. We believe that the cores were simply full, but did not profile them. Roots have since been given a door
+   ([overload.md](overload.md)), but this run was not repeated.
+5. **A stripe moved from under a query** (seed 200,651). Four peers were destroyed, a stripe left its group, and a fifth member
+   dropped its fragment at once, as that seed lingers for 0 ms where the default is 5 minutes. Each stand-in of each lead then
+   waited a second for the dead, to find nine fragments, and three queries timed out at 7.5 s. Since 055cb62 a step that is short
+   of fragments, and sees that a stripe has moved, sends the relay straight to the new group. The same queries take 1.8 s.
 
 ## Tests that had been changed after failing
 
@@ -95,5 +119,6 @@ Each was checked again by someone who had not changed it.
 | the catalog's faults | Retried commits could add a row, so counts had become "at least", and a double could hide a loss. Retries now name a producer, and counts are exact. |
 | hostile statements | It had come to accept syntax errors, which hid that one case never reached its guard. Mended. |
 | privacy | A query was changed because it found a real leak. The bare sums are back, excused only for a row alone in its group. |
+| even placement | Two tests had been pinned to 2 groups a peer when the default became 1. They now cover both. At 1, of 1,700 peers 1,550 are in one group, 149 in two, and one in none. |
 | restarts | The fixture waited for a peer to answer, and so never saw its first answer. The blackout test now checks it. |
 | the peer protocol's fuzzer | It let a handler panic, and a long run found 13 places. Those requests are now refused, and any panic fails it. Its choices are seeded, but the requests that it mangles are recorded afresh, so runs differ. Two runs of 80 times the usual length had no panic. |

@@ -50,6 +50,8 @@ The last went unseen in 41 seeds while the losses fell at any time in the 2 s af
 | all three fixed | 935 | 0 | |
 | **all three fixed, seeds 100,000 to 109,999** | **10,000** | **0** | |
 | 65b5e05 | 657 | 0 | |
+| 582bb55, from seed 200,000 | 1,000 | 1 | a stripe moved from under a query ([faults.md](faults.md)) |
+| 055cb62, from seed 200,000 | 2,000 | 0 | |
 
 The long run had 566,535 acknowledgements, 1,113,764 answers, and 5,014 queries that rightly named lost ranges. It took
 18,700 s of CPU, or five minutes on ten machines of eight cores. `simulate 100000 --count 10000` makes such a run on one.
