@@ -52,6 +52,8 @@ The last went unseen in 41 seeds while the losses fell at any time in the 2 s af
 | 65b5e05 | 657 | 0 | |
 | 582bb55, from seed 200,000 | 1,000 | 1 | a stripe moved from under a query ([faults.md](faults.md)) |
 | 055cb62, from seed 200,000 | 2,000 | 0 | |
+| 582bb55, seeds 200,000 to 209,999 | 10,000 | 2 | that one, and 203978: see below |
+| the same, with moved stripes followed by steps and by the roll call | 10,000 | 1 | 203978 |
 
 The long run had 566,535 acknowledgements, 1,113,764 answers, and 5,014 queries that rightly named lost ranges. It took
 18,700 s of CPU, or five minutes on ten machines of eight cores. `simulate 100000 --count 10000` makes such a run on one.
@@ -71,6 +73,9 @@ stepping idle peers is about 15% of it, so it was left alone. `tests/run` runs 2
   stayed right, by the raw routes. Fixed in a6c6535.
 - **A stale sequence got `no_quorum` from a healthy cluster.** A proposal counted as sent before when it had only gone to a
   former leader, and the catalog then would not call it stale. Fixed in b0a49e2.
+- **Not fixed: seed 203978.** A sequence that was long stale was proposed just as the leader handed over, and the producer
+  committed a later one at the same moment. The catalog cannot then rule out that a first delivery committed, and says
+  `no_quorum` with nobody down. That is safe, and a retry gets `stale_sequence`.
 
 ## What it cannot see
 

@@ -82,6 +82,8 @@ pub(crate) struct Shortfall {
     pub present: Vec<(Slot, Vec<StripeId>)>,
     /// How many of them said that they lack something.
     pub lacking: usize,
+    /// One lacks a stripe that has moved. Stalled members were then not waited for, so nothing is known to be lost.
+    pub outdated: bool,
 }
 
 impl Shortfall {
@@ -154,15 +156,18 @@ where
                 reply = node.net.call_metered(peer, question.clone(), meter) => {
                     (slot, reply.unwrap_or_else(|error| Err(error.into())))
                 }
-                () = given_up, if Q::DISPENSABLE => (slot, Err(Failure::Unable)),
+                () = given_up => (slot, Err(Failure::Unable)),
             }
         })
         .collect();
     while count.votes.len() < DATA
         && let Some((slot, reply)) = calls.next().await
     {
+        if let Err(Failure::Missing(stripes)) = &reply {
+            count.shortfall.outdated |= stripes.iter().any(|&stripe| node.has_left(group, stripe));
+        }
         count.add(slot, reply);
-        if count.shortfall.lacking > 0 {
+        if count.shortfall.outdated || Q::DISPENSABLE && count.shortfall.lacking > 0 {
             lacked.cancel();
         }
     }

@@ -37,7 +37,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use catalog::Catalog;
 use host::Host;
-use layout::{Snapshot, Table};
+use layout::{GroupId, Snapshot, StripeId, Table};
 use net::{Net, PeerId};
 use rebuild::{Reader, Scan};
 use serde::{Deserialize, Serialize};
@@ -91,6 +91,10 @@ impl Node {
     async fn table(&self, scan: &Scan, asker: PeerId) -> Result<Arc<Table>, Failure> {
         let view = self.catalog.view_at(scan.snapshot, Some(asker)).await?;
         view.table_by_id(scan.table).cloned().ok_or(Failure::Dropped)
+    }
+
+    fn has_left(&self, group: GroupId, stripe: StripeId) -> bool {
+        self.catalog.view().stripe(stripe).is_some_and(|stripe| stripe.group != group)
     }
 }
 

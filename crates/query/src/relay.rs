@@ -178,7 +178,7 @@ impl<'a> Relay<'a> {
                 back_off(tries).await;
                 None
             }
-            Err(Setback::Short(shortfall)) => Some(shortfall),
+            Err(Setback::Short(shortfall)) => Some(shortfall).filter(|shortfall| !shortfall.outdated),
         };
         self.ask_again(id, wanted, shortfall, tries).await
     }

@@ -159,10 +159,11 @@ impl Portion {
 
     /// Every other stand-in would wait as long for the absent members, only to find the same.
     fn failure(&self, node: &Node, error: ReadError) -> Failure {
-        let (view, scan) = (node.catalog.view(), &self.share.scan);
-        let mut stripes = scan.stripes.iter().filter_map(|name| view.stripe(name.id));
+        let scan = &self.share.scan;
         match error {
-            ReadError::TooFew { .. } if stripes.any(|stripe| stripe.group != scan.group) => {
+            ReadError::TooFew { .. }
+                if scan.stripes.iter().any(|name| node.has_left(scan.group, name.id)) =>
+            {
                 tracing::debug!(group = %scan.group, "a stripe has moved from under a step");
                 Failure::Moved
             }
