@@ -62,3 +62,13 @@ patience with pings reaches 100 ms, and one at 400 ms. Others wait 3 s and are r
 **This is not yet good.** Under a lasting overload the cluster answers well under half of what it could. One query at each
 of 56 roots is still 56 at once, a twentieth of the rows were rebuilt for holders that were merely late, and clients tried
 each query about 30 times. A limit for the whole cell, and a budget for hedging on stalls, are next.
+
+## A cliff after five minutes
+
+Every run above lasted about three minutes or less. The first calm one of full length (055cb62, an idle machine) was steady for
+280 s, with medians creeping from 23 to 35 ms, and then collapsed within 20 s: 88 of 2,000 queries failed.
+
+The suspect is a cache. By then 1.2 million small appends had been stored, each with a zone or two of its own. A week-long query
+visits every directory, and a peer keeps 48 MiB of them and 512 open files, and drops all its caches above 208 MiB. Once they do
+not fit, most are read and unpacked again by every step. No profile was taken at the cliff. The real cure would be smaller
+directories: sealing keeps a zone for every append, though only old snapshots and index bounds need that.
