@@ -19,8 +19,8 @@ are off in all four.
 ## Under the limit
 
 The caches' budgets add up to over 200 MiB, and an append of 63 MiB needs over 100 more. Smaller budgets would slow every
-ordinary query for a case that is rare. So a peer watches its own total (`shardcount/src/memory.rs`): above 176 MiB the
-allocator purges at once, and above 208 MiB the caches of its own disk are emptied. They are also emptied after 20 to 40 s
+ordinary query for a case that is rare. So a peer watches its own total (`shardcount/src/memory.rs`): above 256 MiB the
+allocator purges at once, and above 384 MiB the caches of its own disk are emptied. They are also emptied after 20 to 40 s
 without a query or a commit.
 
 | peak of the receiving peer, MiB | 12 bodies of 12 MiB at once | 4 of 63 MiB |

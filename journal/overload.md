@@ -72,3 +72,10 @@ The suspect is a cache. By then 1.2 million small appends had been stored, each 
 visits every directory, and a peer keeps 48 MiB of them and 512 open files, and drops all its caches above 208 MiB. Once they do
 not fit, most are read and unpacked again by every step. No profile was taken at the cliff. The real cure would be smaller
 directories: sealing keeps a zone for every append, though only old snapshots and index bounds need that.
+
+It is also a regression: under rough load 03dcfde finished six runs of six, and 582bb55 none of three. Between them came the
+watch on memory, a new gate for appends, the door, one group for each peer, and fewer threads. Each was measured on small or
+short runs, and none on the main job. The watch is the first suspect, since rough peers reach 400 MiB and it then empties their
+caches ten times a second. Its limits are now 256 and 384 MiB, with room for 128 MiB of directories and 2,048 files. **That is not
+shown to help.** One calm run with them collapsed beside the test suite, and another was stopped unfinished, with the machine
+overloaded. Bisect those commits at full size before anything else.

@@ -12,8 +12,8 @@ use tokio::time::sleep;
 
 /// Below this nothing is near, and looking often would be most of what an idle peer does.
 const WATCHFUL_BYTES: u64 = 48 << 20;
-const THRIFTY_BYTES: u64 = 176 << 20;
-const SHEDDING_BYTES: u64 = 208 << 20;
+const THRIFTY_BYTES: u64 = 256 << 20;
+const SHEDDING_BYTES: u64 = 384 << 20;
 const GLANCE: Duration = Duration::from_millis(100);
 const REST: Duration = Duration::from_secs(1);
 

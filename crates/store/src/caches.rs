@@ -13,9 +13,10 @@ use crate::index::Generation;
 use crate::open::Joined;
 use crate::sealed::SealedFile;
 
-/// Well under the usual limit of 1,024 descriptors, which sockets share.
-const FILES: u64 = 512;
-const DIRECTORY_BYTES: u64 = 48 << 20;
+/// Half the least usual hard limit on descriptors, which a peer raises its own to, and which sockets share.
+const FILES: u64 = 2048;
+/// A long query visits every directory, so once they do not all fit, most are read and unpacked anew each time.
+const DIRECTORY_BYTES: u64 = 128 << 20;
 const JOINED_BYTES: u64 = 32 << 20;
 const PRESENCE_BYTES: u64 = 6 << 20;
 
