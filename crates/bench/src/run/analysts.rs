@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rand::RngExt;
+use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -15,6 +16,28 @@ use crate::mix::{Query, Question, Span, deal};
 use crate::progress;
 
 const CLIENTS: usize = 60;
+
+/// The analysts' own thread. On the producers' threads, a query would wait behind thousands of late appends before it
+/// was even sent, and the cluster would be blamed.
+pub struct Desk(Option<Runtime>);
+
+impl Desk {
+    pub fn open() -> std::io::Result<Desk> {
+        Builder::new_multi_thread().worker_threads(1).enable_all().build().map(Some).map(Desk)
+    }
+
+    pub async fn run<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> T {
+        let runtime = self.0.as_ref().expect("it is there until the desk is dropped");
+        runtime.spawn(work).await.expect("an analyst does not panic")
+    }
+}
+
+impl Drop for Desk {
+    /// A plain drop would block, which another runtime forbids.
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
 
 pub struct Asked {
     pub question: Question,
@@ -78,11 +101,11 @@ pub async fn one_at_a_time(
 }
 
 /// Counts both tables whole, so that an append lost after the last timed query is found too.
-pub async fn count_everything(stage: &Stage, now: Millis) -> Vec<Asked> {
+pub async fn count_everything(stage: Arc<Stage>, now: Millis) -> Vec<Asked> {
     let mut asked = Vec::new();
     for name in ["totals", "errors_by_day"] {
         let question = Question::whole(name, stage.world.week().start - DAY..now + 1, &stage.world);
-        asked.push(ask(stage, 0, question, Instant::now()).await);
+        asked.push(ask(&stage, 0, question, Instant::now()).await);
     }
     asked
 }
@@ -91,7 +114,7 @@ async fn ask(stage: &Stage, peer: usize, question: Question, due: Instant) -> As
     let mut request = stage.query_options.clone();
     request["sql"] = question.sql().into();
     let newest_before = stage.newest_snapshot.load(Ordering::SeqCst);
-    let (answer, attempts) = stage.client.at(peer).ask::<Answer>(&request).await;
+    let (answer, attempts) = stage.analyst.at(peer).ask::<Answer>(&request).await;
     let wait = due.elapsed();
     if let Ok(answer) = &answer {
         stage.saw(answer.snapshot);

@@ -34,7 +34,10 @@ use monitor::Monitor;
 /// What the analysts, the producers and the faults of a timed part share.
 struct Stage {
     world: Arc<World>,
+    /// The producers'.
     client: Client,
+    /// With connections of its own, as analysts do not wait for a switch's.
+    analyst: Client,
     query_options: serde_json::Value,
     whole_hours: bool,
     began: Instant,
@@ -93,6 +96,7 @@ pub async fn run(settings: &Settings) -> Result<Report, Error> {
     let stage = Arc::new(Stage {
         world: Arc::new(World::new(ledger.seed)),
         client: cluster.client().with(Patience::EAGER),
+        analyst: cluster.client().with(Patience::EAGER),
         query_options: settings.query_options(),
         whole_hours: settings.whole_hours,
         began: Instant::now(),
@@ -101,12 +105,14 @@ pub async fn run(settings: &Settings) -> Result<Report, Error> {
         stop: interrupted.child_token(),
     });
     monitor.lap();
-    let (mut asked, appends, faults) = timed_part(settings, &queries, &stage, &cluster, &mut ledger).await?;
+    let desk = analysts::Desk::open().at(scratch.path())?;
+    let (mut asked, appends, faults) =
+        timed_part(settings, queries, &stage, &desk, &cluster, &mut ledger).await?;
     let usage = monitor.lap();
     let first_snapshot = asked.iter().find_map(|asked| Some(asked.answer.as_ref().ok()?.snapshot));
 
     let timed = asked.len();
-    asked.extend(analysts::count_everything(&stage, ledger.now).await);
+    asked.extend(desk.run(analysts::count_everything(stage.clone(), ledger.now)).await);
     let storage = Storage { disk_bytes: cluster.disk_bytes(), csv_bytes: ledger.csv_bytes() };
     let peers = cluster.peers().len();
     drop((monitor, cluster));
@@ -134,8 +140,9 @@ pub async fn run(settings: &Settings) -> Result<Report, Error> {
 
 async fn timed_part(
     settings: &Settings,
-    queries: &[&'static Query],
+    queries: Vec<&'static Query>,
     stage: &Arc<Stage>,
+    desk: &analysts::Desk,
     cluster: &Cluster,
     ledger: &mut Ledger,
 ) -> Result<(Vec<analysts::Asked>, Option<Appends>, Vec<crate::report::Fault>), Error> {
@@ -150,14 +157,17 @@ async fn timed_part(
     let mut random = Random::seed_from_u64(settings.seed ^ ledger.now as u64);
     let fault_random = Random::from_rng(&mut random);
 
-    let asking = async {
-        let asked = match settings.one_at_a_time {
-            Some(times) => analysts::one_at_a_time(stage, start, queries, times, &mut random).await,
-            None => analysts::open_loop(stage, start, queries, count, settings.rate, &mut random).await,
-        };
-        stage.stop.cancel();
-        asked
-    };
+    let asking = desk.run({
+        let (stage, times, rate) = (stage.clone(), settings.one_at_a_time, settings.rate);
+        async move {
+            let asked = match times {
+                Some(times) => analysts::one_at_a_time(&stage, start, &queries, times, &mut random).await,
+                None => analysts::open_loop(&stage, start, &queries, count, rate, &mut random).await,
+            };
+            stage.stop.cancel();
+            asked
+        }
+    });
     let appending = producers::produce(stage, append_rate);
     let troubling = faults::trouble(stage, start, cluster, settings, fault_random);
     let (asked, produced, faults) = tokio::join!(asking, appending, troubling);
