@@ -18,7 +18,7 @@ use shardcount_aggregate::*;
 use sql::{Planner, Statement};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const STRIPE_ROWS: u32 = 250_000;
 

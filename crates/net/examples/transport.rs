@@ -18,7 +18,7 @@ use shardcount_net::{Config, Health, Net, PeerId, Request};
 use tokio::time::sleep;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 #[derive(Serialize, Deserialize)]
 struct Work {

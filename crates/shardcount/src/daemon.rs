@@ -57,7 +57,6 @@ async fn serve(file: PeerFile) -> anyhow::Result<()> {
     let peer = Peer::start(file.peer, host.clone()).await.context("cannot start the peer")?;
     tracing::info!(http = %file.http, postgres = %file.postgres, dir = %file.dir.display(), "started");
     tokio::join!(
-        crate::memory::watch(peer.clone()),
         front::serve_http(http, door.clone(), peer.clone(), host.clone()),
         front::serve_postgres(postgres, door, peer, host)
     );

@@ -6,6 +6,7 @@
 #![allow(clippy::disallowed_methods, reason = "commands, which no simulation replays")]
 
 mod access;
+mod allocator;
 mod benchmark;
 mod config;
 mod connect;
@@ -16,15 +17,11 @@ mod drain;
 mod init;
 mod invitation;
 mod load;
-mod memory;
 mod recover;
 mod shell;
 mod status;
 
 use clap::{Parser, Subcommand};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Exact SQL aggregates over erasure-coded logs, computed where the fragments sit.
 #[derive(Parser)]

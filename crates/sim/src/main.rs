@@ -30,7 +30,7 @@ use crate::history::History;
 use crate::world::World;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Planning recurses, and here it has no thread of its own.
 const STACK_BYTES: usize = 64 << 20;

@@ -27,7 +27,7 @@ impl Peer {
     }
 
     /// Frees what can be read from this peer's own disk again.
-    pub fn shed_caches(&self) {
+    fn shed_caches(&self) {
         self.0.store.shed_caches();
         self.0.engine.shed_cache();
     }
