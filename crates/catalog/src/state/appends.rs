@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Decision, State};
 use crate::change::CellChange;
+use crate::command::Verdict;
 use crate::{CellId, Commit, Outcome, Refusal, Stripe};
 
 /// Every peer of a cell keeps an open stripe's entries, so tiny appends close it early.
@@ -33,12 +34,33 @@ impl State {
         Ok(holdings.and_then(|holdings| holdings.stripes.get(&id)).ok_or(Refusal::Outdated)?)
     }
 
-    /// Whether its producer has gone on since it was born, so that an earlier delivery may have committed.
-    pub(super) fn is_overtaken(&self, commit: &Commit) -> bool {
-        commit.producer.as_ref().is_some_and(|(name, sequence)| {
-            let latest = self.producers.get(producer_key(commit.table, name).as_str());
-            latest.is_some_and(|latest| latest.sequence > *sequence && latest.snapshot > commit.born)
-        })
+    /// What became of the earlier deliveries of a commit whose producer has gone on since it was born, and so has a
+    /// record that no longer tells. `None` if they certainly added nothing.
+    ///
+    /// A writer's view lags, so a sequence that was stale all along can look like this too. The stripes know which it
+    /// is, until they are sealed.
+    pub(super) fn recall_overtaken(&self, commit: &Commit) -> Option<Verdict> {
+        let (name, sequence) = commit.producer.as_ref()?;
+        let latest = self.producers.get(producer_key(commit.table, name).as_str())?;
+        if latest.sequence <= *sequence || latest.snapshot <= commit.born {
+            return None;
+        }
+        let holdings = self.holdings.get(&CellId::of_group(commit.group))?;
+        let suspects = || {
+            holdings.stripes.values().filter(|stripe| {
+                stripe.table == commit.table
+                    && (stripe.group == commit.group || stripe.moves > 0)
+                    && stripe.first <= latest.snapshot
+                    && stripe.last > commit.born
+            })
+        };
+        let mut entries = suspects().filter_map(|stripe| stripe.entries(0)).flatten();
+        match entries.find(|entry| entry.append == commit.append) {
+            Some(Entry { snapshot, .. }) => {
+                Some(Some(Outcome::Committed { snapshot, rows: commit.summary.rows }))
+            }
+            None => suspects().any(|stripe| stripe.is_sealed()).then_some(None),
+        }
     }
 
     pub(super) fn commit(&mut self, commit: Commit) -> Decision {

@@ -91,8 +91,11 @@ impl State {
         if remembered && let Some(verdict) = self.recent.recall(id, born) {
             return verdict;
         }
-        if again && matches!(&command, Command::Commit(commit) if self.is_overtaken(commit)) {
-            return None;
+        if again
+            && let Command::Commit(commit) = &command
+            && let Some(verdict) = self.recall_overtaken(commit)
+        {
+            return verdict;
         }
         let outcome = self.decide(command).unwrap_or_else(Outcome::Refused);
         if remembered && !sequenced {

@@ -187,11 +187,32 @@ fn a_commit_sent_again_after_its_producer_has_gone_on_is_not_called_stale() {
     let (first, again) = (script.deliver(commit.clone()), Proposal { again: true, ..commit });
     assert_eq!(script.deliver(again.clone()), first);
     script.append(group, 1, Some(8));
+    assert_eq!((script.deliver(again.clone()), script.rows()), (first, 6));
+
+    // A sealed stripe no longer lists its appends.
+    let stripe = script.stripe().id;
+    script.run(Command::CloseStripe { stripe });
+    script.report(stripe, group, 0..14);
     assert_eq!((script.deliver(again), script.rows()), (None, 6));
 
     // One that was stale from its birth has never committed, however often it was sent.
     let stale = Proposal { again: true, ..script.proposal(script.commit(group, 5, Some(7))) };
     assert_eq!(script.deliver(stale), Some(Outcome::Refused(Refusal::StaleSequence { latest: 8 })));
+}
+
+#[test]
+fn a_stale_commit_sent_twice_by_a_writer_whose_view_lags_is_called_stale() {
+    let mut script = Script::small(28);
+    let group = script.home().id;
+    script.append(group, 100, Some(7));
+    script.report(script.stripe().id, group, 0..14);
+    let born_early = script.proposal(script.commit(group, 100, Some(7)));
+    for latest in [8, 9] {
+        script.append(group, 1, Some(latest));
+        let verdict = script.deliver(Proposal { again: true, ..born_early.clone() });
+        assert_eq!(verdict, Some(Outcome::Refused(Refusal::StaleSequence { latest })));
+    }
+    assert_eq!(script.rows(), 102);
 }
 
 #[test]
