@@ -55,6 +55,22 @@ def test_peers_lost_for_good_are_replaced_while_appends_go_on(start_cluster):
     table.check()
 
 
+def test_the_one_spare_peer_replaces_one_of_two_lost_members(start_cluster):
+    cluster = start_cluster(peers=15, flags=["--grace-seconds", 3, "--stripe-rows", 600])
+    # Draining keeps the spare out of every stripe, and so free for any slot.
+    eventually(lambda: cluster.request("/v1/peers/p14/drain", "") == {"groups": 0, "stripes": 0, "votes": False}, "a spare")
+    table = Table(cluster).fill(14)
+    cluster.request("/v1/peers/p14/undrain", "")
+    status = cluster.status()
+    victims = [peer for peer in range(14) if f"p{peer}" not in status["catalog"]["voters"]]
+    cluster.kill(*victims[:2])
+    eventually(lambda: total(cluster, "fragments_repaired") == status["stripes"]["total"], "a fragment of each stripe")
+    eventually(lambda: not cluster.status()["stripes"]["moving"], "the moves to end")
+    assert cluster.status()["stripes"]["stranded"] == status["stripes"]["total"]
+    cluster.kill(*victims[2:5])
+    table.check()
+
+
 def test_a_short_restart_repairs_nothing_and_an_empty_disk_is_refilled(start_cluster):
     cluster = start_cluster(flags=["--stripe-rows", 600])
     table = Table(cluster).fill(14)

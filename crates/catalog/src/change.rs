@@ -44,6 +44,7 @@ pub(crate) enum CellChange {
     Sealed(StripeId, SlotSet),
     Moving(StripeId, Option<GroupId>),
     Arrived(StripeId, SlotSet),
+    Moved(StripeId),
     Rechained(Rechain),
     ChainsInherited {
         from: GroupId,
@@ -103,28 +104,10 @@ impl Holdings {
                 self.append(stripe, table, group, entry, summary);
             }
             CellChange::Closed(stripe) => self.stripe(stripe).closed = true,
-            CellChange::Sealed(stripe, slots) => {
-                let stripe = self.stripe(stripe);
-                stripe.sealed = slots;
-                if slots.len() == crate::WIDTH {
-                    stripe.entries = None;
-                }
-            }
+            CellChange::Sealed(stripe, slots) => self.stripe(stripe).set_sealed(slots),
             CellChange::Moving(stripe, target) => self.start_move(stripe, target),
-            CellChange::Arrived(stripe, slots) => {
-                let stripe = self.stripe(stripe);
-                stripe.arrived = slots;
-                if slots.len() == crate::WIDTH {
-                    let (id, left) = (stripe.id, stripe.group);
-                    stripe.group = stripe.moving_to.take().expect("fragments arrive only during a move");
-                    stripe.sealed = std::mem::take(&mut stripe.arrived);
-                    stripe.entries = None;
-                    let now = stripe.group;
-                    if self.groups[&left].home() != self.groups[&now].home() {
-                        self.drop_chains_with(id, self.groups[&left].home());
-                    }
-                }
-            }
+            CellChange::Arrived(stripe, slots) => self.stripe(stripe).arrived = slots,
+            CellChange::Moved(stripe) => self.end_move(stripe),
             CellChange::ChainsInherited { from, by } => {
                 let heir = |((home, rollup), chain)| ((if home == from { by } else { home }, rollup), chain);
                 self.chains = std::mem::take(&mut self.chains).into_iter().map(heir).collect();
@@ -188,6 +171,18 @@ impl Holdings {
         stripe.last = entry.snapshot;
         stripe.digest = stripe.digest.then(entry);
         stripe.entries.as_mut().expect("an open stripe has entries").push_back((entry, stripe.digest));
+    }
+
+    fn end_move(&mut self, id: StripeId) {
+        let stripe = self.stripe(id);
+        let (left, now) = (stripe.group, stripe.moving_to.take().expect("only a move that has begun ends"));
+        // A slot that has not arrived has the same member as before, who may yet need the entries to seal.
+        let sealed = std::mem::take(&mut stripe.arrived).union(stripe.sealed);
+        stripe.set_sealed(sealed);
+        stripe.group = now;
+        if self.groups[&left].home() != self.groups[&now].home() {
+            self.drop_chains_with(id, self.groups[&left].home());
+        }
     }
 
     fn start_move(&mut self, id: StripeId, target: Option<GroupId>) {

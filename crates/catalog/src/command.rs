@@ -76,7 +76,8 @@ pub enum Command {
         floor: Snapshot,
     },
     /// `peer` has its whole, sealed fragment of the closed stripe, as a member of `group`: the stripe's own
-    /// or the one it is moving to. The fourteenth report ends the sealing or the move.
+    /// or the one it is moving to. The fourteenth report ends the sealing or the move, but a move does not wait for
+    /// a member that is down and keeps its slot.
     Holds {
         stripe: StripeId,
         group: GroupId,
@@ -102,8 +103,8 @@ pub enum Command {
         group: GroupId,
         without: Vec<PeerId>,
     },
-    /// Closes the stripe and starts it towards a group with none of `without`: its home if it can, after a
-    /// `Succeed`. With nobody to leave out, this folds a detour. Gives the group where it will end up.
+    /// Closes the stripe and starts it towards a group with as few of `without` as may be: its home if it can,
+    /// after a `Succeed`. With nobody to leave out, this folds a detour. Gives the group where it will end up.
     Move {
         stripe: StripeId,
         without: Vec<PeerId>,

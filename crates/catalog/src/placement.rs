@@ -43,13 +43,23 @@ impl View {
         self.groups().filter(move |group| group.open && group.fits(without, held) && whole(group))
     }
 
-    /// Whether [`Command::Move`](crate::Command::Move) would send the stripe somewhere new.
+    /// Whether [`Command::Move`](crate::Command::Move) would send the stripe somewhere new, or end its move.
     pub fn wants_move(&self, stripe: &Stripe, without: &[PeerId]) -> bool {
         let heading = Target::Existing(stripe.moving_to.unwrap_or(stripe.group));
-        self.target(stripe, without).is_some_and(|target| target != heading)
+        self.best_target(stripe, without).0 != heading || self.has_arrived(stripe)
     }
 
-    /// Whether the stripe cannot do without these peers, because all who could take their slots have held others.
+    /// Whether its move waits for nobody. It does not wait for a member that is down and keeps its slot, since that one
+    /// owes the stripe the same fragment in either group.
+    pub(crate) fn has_arrived(&self, stripe: &Stripe) -> bool {
+        stripe.moving_to.is_some_and(|target| {
+            let [from, to] = [stripe.group, target].map(|id| &self.holdings.groups[&id].members);
+            let excused = |old, new| old == new && !self.is_up(old);
+            seats(from).zip(to).all(|((old, slot), &new)| stripe.arrived.contains(slot) || excused(old, new))
+        })
+    }
+
+    /// Whether the stripe cannot do without all of these peers, because all who could take some slot have held others.
     pub fn is_stranded(&self, stripe: &Stripe, without: &[PeerId]) -> bool {
         !self.holdings.groups[&stripe.group].fits(without, &[]) && self.target(stripe, without).is_none()
     }
@@ -115,8 +125,27 @@ impl View {
         members
     }
 
-    /// Where the stripe should be: at home, or else where it is or is heading, or else as near as may be.
-    pub(crate) fn target(&self, stripe: &Stripe, without: &[PeerId]) -> Option<Target> {
+    /// Where the stripe should be, and whom that leaves out. A stranded stripe keeps the members that it cannot
+    /// replace. Those that are down are replaced first, since the others still serve their fragments.
+    pub(crate) fn best_target(&self, stripe: &Stripe, without: &[PeerId]) -> (Target, Vec<PeerId>) {
+        if let Some(target) = self.target(stripe, without) {
+            return (target, without.to_vec());
+        }
+        let current = &self.holdings.groups[&stripe.group];
+        let (mut members, mut left_out): (Vec<_>, Vec<_>) =
+            without.iter().partition(|peer| current.members.contains(peer));
+        members.sort_by_key(|&peer| self.is_up(peer));
+        for member in members {
+            left_out.push(member);
+            if self.target(stripe, &left_out).is_none() {
+                left_out.pop();
+            }
+        }
+        (self.target(stripe, &left_out).unwrap_or(Target::Existing(current.id)), left_out)
+    }
+
+    /// Where the stripe can do without all of them: at home, or else where it is or is heading, or else as near as may be.
+    fn target(&self, stripe: &Stripe, without: &[PeerId]) -> Option<Target> {
         let (current, held) = self.history(stripe);
         let newcomers_up = |group: &Group| {
             group.members.iter().all(|peer| current.members.contains(peer) || self.is_eligible(*peer))

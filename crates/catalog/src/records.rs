@@ -129,6 +129,13 @@ impl Stripe {
         self.entries.is_none()
     }
 
+    pub(crate) fn set_sealed(&mut self, slots: SlotSet) {
+        self.sealed = slots;
+        if slots.len() == crate::WIDTH {
+            self.entries = None;
+        }
+    }
+
     /// Names all of its appends.
     pub fn name(&self) -> StripeName {
         StripeName { id: self.id, appends: self.appends, digest: self.digest }

@@ -148,11 +148,10 @@ impl Peer {
             stripes.total += 1;
             stripes.degraded += usize::from(lost > 0);
             stripes.unreadable += usize::from(lost > PARITY);
-            let stranded = view.is_stranded(stripe, &leaving);
-            stripes.stranded += usize::from(stranded);
+            stripes.stranded += usize::from(view.is_stranded(stripe, &leaving));
             stripes.crowded += usize::from(crowded.contains(&stripe.group));
             stripes.unsealed += usize::from(!stripe.is_sealed());
-            stripes.moving += usize::from(stripe.moving_to.is_some() && !stranded);
+            stripes.moving += usize::from(stripe.moving_to.is_some());
         }
         Survey { silent, groups: view.groups().len(), stripes, pending_rollups: view.pending_rollups() }
     }

@@ -124,8 +124,8 @@ impl State {
     pub(super) fn holds(&mut self, id: StripeId, group: GroupId, peer: PeerId, moves: u32) -> Decision {
         let slot = self.group(group)?.slot_of(peer).ok_or(Refusal::Outdated)?;
         let stripe = self.stripe(id)?;
-        let (source, arriving) = (stripe.group, stripe.moving_to == Some(group) && stripe.moves == moves);
-        if !stripe.closed || !(arriving || source == group) {
+        let arriving = stripe.moving_to == Some(group) && stripe.moves == moves;
+        if !stripe.closed || !(arriving || stripe.group == group) {
             return Err(Refusal::Outdated);
         }
         let mut slots = if arriving { stripe.arrived } else { stripe.sealed };
@@ -134,10 +134,7 @@ impl State {
             let change =
                 if arriving { CellChange::Arrived(id, slots) } else { CellChange::Sealed(id, slots) };
             self.change_cell(CellId::of_stripe(id), change);
-            if arriving && slots.len() == crate::WIDTH {
-                self.drop_if_spent(source);
-            }
         }
-        Ok(Outcome::Done)
+        if arriving { self.end_move(id) } else { Ok(Outcome::Done) }
     }
 }

@@ -104,10 +104,10 @@ impl State {
             let _ = self.succeed(stripe.group, without);
         }
         let view = self.view(CellId::of_stripe(id));
-        let target = match view.target(&stripe, without).ok_or(Refusal::TooFewPeers)? {
-            Target::Existing(group) => group,
-            Target::New(members) => {
-                let members = view.side_group(&stripe, without).unwrap_or(members);
+        let target = match view.best_target(&stripe, without) {
+            (Target::Existing(group), _) => group,
+            (Target::New(members), left_out) => {
+                let members = view.side_group(&stripe, &left_out).unwrap_or(members);
                 let home = self.group(stripe.group)?.home();
                 self.create_group(view.cell, members, Some(home), false)
             }
@@ -118,7 +118,19 @@ impl State {
             self.change_cell(view.cell, CellChange::Moving(id, moving_to));
             stripe.moving_to.into_iter().for_each(|abandoned| self.drop_if_spent(abandoned));
         }
+        self.end_move(id)?;
         Ok(Outcome::Group(target))
+    }
+
+    /// Switches the stripe to the group that it is moving to, if it waits for nobody.
+    pub(super) fn end_move(&mut self, id: StripeId) -> Decision {
+        let (cell, stripe) = (CellId::of_stripe(id), self.stripe(id)?);
+        if self.view(cell).has_arrived(stripe) {
+            let source = stripe.group;
+            self.change_cell(cell, CellChange::Moved(id));
+            self.drop_if_spent(source);
+        }
+        Ok(Outcome::Done)
     }
 
     pub(super) fn drop_if_spent(&mut self, id: GroupId) {

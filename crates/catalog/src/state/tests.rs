@@ -277,6 +277,60 @@ fn a_detour_is_reused_then_folded_back_and_dropped() {
     assert_eq!((script.stripe().group, script.followed.groups().len()), (home.id, groups));
 }
 
+#[test]
+fn the_one_spare_peer_replaces_one_of_two_lost_members() {
+    for (sealed, lost_late) in [(14, false), (12, false), (14, true)] {
+        let mut script = Script::small(15);
+        let home = script.home();
+        script.append(home.id, 100, None);
+        let id = script.stripe().id;
+        script.report(id, home.id, 0..sealed);
+        let lost = vec![home.members[12], home.members[13]];
+        let fall = |script: &mut Script| {
+            lost.iter().for_each(|&peer| _ = script.run(Command::SetUp { peer, up: false }));
+        };
+        if !lost_late {
+            fall(&mut script);
+        }
+        let ask = Command::Move { stripe: id, without: lost.clone() };
+        assert!(script.followed.wants_move(&script.stripe(), &lost));
+        let Outcome::Group(side) = script.run(ask.clone()) else { panic!() };
+        let members = script.followed.group(side).unwrap().members;
+        assert_eq!(Vec::from_iter((0..14).filter(|&slot| members[slot] != home.members[slot])), [12]);
+        assert!(!script.followed.wants_move(&script.stripe(), &lost));
+
+        script.report(id, side, 1..13);
+        assert_eq!(script.stripe().group, home.id, "it did not wait for a member that is up");
+        script.report(id, side, 0..1);
+        if lost_late {
+            assert_eq!(script.stripe().group, home.id);
+            fall(&mut script);
+            assert!(script.followed.wants_move(&script.stripe(), &lost));
+            script.run(ask);
+        }
+        let stripe = script.stripe();
+        assert_eq!((stripe.group, stripe.is_sealed()), (side, sealed == 14));
+        assert!(script.followed.is_stranded(&stripe, &lost) && !script.followed.wants_move(&stripe, &lost));
+        script.report(id, side, 13..14);
+        assert!(script.stripe().is_sealed());
+    }
+}
+
+#[test]
+fn a_move_waits_for_a_newcomer_that_is_down() {
+    let mut script = Script::small(15);
+    let home = script.home();
+    script.append(home.id, 100, None);
+    let stripe = script.stripe().id;
+    let Outcome::Group(next) = script.run(Command::Move { stripe, without: vec![home.members[13]] }) else {
+        panic!()
+    };
+    let peer = script.followed.group(next).unwrap().members[13];
+    script.run(Command::SetUp { peer, up: false });
+    script.report(stripe, next, 0..13);
+    assert_eq!(script.stripe().group, home.id);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
@@ -322,6 +376,15 @@ proptest! {
                     let may_take = |peer| peer != lost && slots.get(&(stripe.id, peer)).is_none_or(|&held| held == slot);
                     prop_assert_eq!(view.is_stranded(stripe, &[lost]), !(0..peers).map(PeerId).any(may_take));
                 }
+                // With several lost, a slot goes to a peer that has had it, or else to one that has had none.
+                let members = view.group(stripe.group).unwrap().members;
+                let lost = &members[pick % 11..][..4];
+                let others = || (0..peers).map(PeerId).filter(|peer| !members.contains(peer));
+                let had = |slot| others().any(|peer| slots.get(&(stripe.id, peer)) == Some(&slot));
+                let owned = seats(&members).filter(|&(peer, slot)| lost.contains(&peer) && had(slot)).count();
+                let fresh = others().filter(|&peer| !slots.contains_key(&(stripe.id, peer))).count();
+                prop_assert_eq!(view.best_target(stripe, lost).1.len(), lost.len().min(owned + fresh));
+                prop_assert_eq!(view.is_stranded(stripe, lost), owned + fresh < lost.len());
             }
             let used = |id| view.all_stripes().any(|stripe| stripe.group == id || stripe.moving_to == Some(id));
             prop_assert!(view.groups().all(|group| group.open || used(group.id)));

@@ -74,7 +74,9 @@ impl Churn {
             for (peer, slot) in seats(&from).chain(seats(&to)) {
                 assert_eq!(*self.slots.entry((stripe.id, peer)).or_insert(slot), slot, "a second slot");
             }
-            self.script.report(stripe.id, target, 0..14);
+            for slot in (0..14).filter(|&slot| view.is_up(to[slot])) {
+                self.script.report(stripe.id, target, slot..slot + 1);
+            }
         }
         for peer in self.dead.clone() {
             self.script.run(Command::Remove { peer });
