@@ -39,7 +39,8 @@ def run(args):
     for percent in SLOW_PERCENTS:
         for way, flags in WAYS.items():
             waits = measure("--only", "totals", "--no-rollups", "--whole-hours", "--append-rate", 0, "--rate", 18_000,
-                            "--duration", args.seconds, "--rough", "--outage", 0, "--slow-percent", percent, *flags)
+                            "--duration", args.seconds, "--rough", "--slow", "frozen", "--outage", 0,
+                            "--slow-percent", percent, *flags)
             out.writerow([seed, percent, way, waits["count"], *(f"{waits[p]:.1f}" for p in ("p50", "p90", "p99"))])
             sys.stdout.flush()
 

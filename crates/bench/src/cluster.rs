@@ -39,6 +39,8 @@ pub struct Process {
     pub http: String,
     pub dir: PathBuf,
     pub argv: Vec<String>,
+    /// The file that says how slow its disk and link are, if `dev` was given `--drag`.
+    pub drag: Option<PathBuf>,
 }
 
 impl Description {
@@ -134,6 +136,14 @@ impl Cluster {
         Frozen(pid)
     }
 
+    /// Slows a peer's disk or link until the guard is dropped.
+    pub fn drag(&self, peer: usize, slowness: &Value) -> Result<Dragged, Error> {
+        let file = self.peers()[peer].drag.clone().ok_or(Error::NoDrag)?;
+        let draft = file.with_extension("draft");
+        fs::write(&draft, slowness.to_string()).and_then(|()| fs::rename(&draft, &file)).at(&file)?;
+        Ok(Dragged(file))
+    }
+
     pub fn kill(&self, peer: usize) {
         let _ = kill(self.pids.lock()[peer], Signal::SIGKILL);
     }
@@ -183,6 +193,20 @@ impl Drop for Frozen {
     fn drop(&mut self) {
         let _ = kill(self.0, Signal::SIGCONT);
     }
+}
+
+pub struct Dragged(PathBuf);
+
+impl Drop for Dragged {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.0);
+    }
+}
+
+/// Whether the binary's `dev` knows `--drag`, as older ones do not.
+pub fn can_drag(binary: &Path) -> Result<bool, Error> {
+    let help = Command::new(binary).args(["dev", "--help"]).output().at(binary)?.stdout;
+    Ok(String::from_utf8_lossy(&help).contains("--drag"))
 }
 
 struct Dev(Child);

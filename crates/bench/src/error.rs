@@ -21,6 +21,8 @@ pub enum Error {
     Miscounted { sent: u32, acknowledged: u64 },
     #[error("the mix has no query or class named {0}")]
     UnknownQuery(String),
+    #[error("slow disks and links need a cluster from `dev --drag`; with any other, use `--slow frozen`")]
+    NoDrag,
     #[error("interrupted")]
     Interrupted,
 }

@@ -30,7 +30,11 @@ pub(crate) const USE_TLS: &str = "this peer takes your token only over TLS; conn
 pub struct Door {
     tls: TlsAcceptor,
     plaintext: Plaintext,
+    passage: Arc<Passage>,
 }
+
+/// What the stream of a client that has been let in is put through.
+type Passage = dyn Fn(Box<dyn Stream>) -> Box<dyn Stream> + Send + Sync;
 
 /// From where tokens are taken without TLS.
 #[derive(Clone, Copy, Default, Serialize, Deserialize, clap::ValueEnum)]
@@ -61,7 +65,16 @@ impl Door {
         let config = ServerConfig::builder_with_provider(net::identity::ciphers())
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key));
-        Ok(Self { tls: Arc::new(config.map_err(io::Error::other)?).into(), plaintext })
+        let tls = Arc::new(config.map_err(io::Error::other)?).into();
+        Ok(Self { tls, plaintext, passage: Arc::new(|stream| stream) })
+    }
+
+    /// Clients do not come through `host`, so this is where a test slows their streams.
+    pub fn behind(
+        self,
+        passage: impl Fn(Box<dyn Stream>) -> Box<dyn Stream> + Send + Sync + 'static,
+    ) -> Self {
+        Self { passage: Arc::new(passage), ..self }
     }
 
     pub(crate) async fn admit_http(&self, stream: TcpStream) -> io::Result<Visitor> {
@@ -71,7 +84,7 @@ impl Door {
             if first == [TLS_HANDSHAKE] {
                 return self.secure(stream).await;
             }
-            Ok(Visitor { private: self.is_private(&stream)?, stream: Box::new(stream) })
+            Ok(self.visitor(self.is_private(&stream)?, stream))
         };
         timeout(GREETING, greet).await?
     }
@@ -91,16 +104,17 @@ impl Door {
             }
             let private = self.is_private(&stream)?;
             let (reader, writer) = stream.into_split();
-            Ok(Visitor {
-                private,
-                stream: Box::new(tokio::io::join(Cursor::new(first).chain(reader), writer)),
-            })
+            Ok(self.visitor(private, tokio::io::join(Cursor::new(first).chain(reader), writer)))
         };
         timeout(GREETING, greet).await?
     }
 
     async fn secure(&self, stream: TcpStream) -> io::Result<Visitor> {
-        Ok(Visitor { stream: Box::new(Box::pin(self.tls.accept(stream)).await?), private: true })
+        Ok(self.visitor(true, Box::pin(self.tls.accept(stream)).await?))
+    }
+
+    fn visitor(&self, private: bool, stream: impl Stream) -> Visitor {
+        Visitor { stream: (self.passage)(Box::new(stream)), private }
     }
 
     fn is_private(&self, stream: &TcpStream) -> io::Result<bool> {

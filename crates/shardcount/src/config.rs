@@ -64,6 +64,13 @@ impl PeerFile {
         self.peer.id.to_string()
     }
 
+    /// Whether its cluster is confined to this machine.
+    pub fn is_on_loopback(&self) -> bool {
+        let peer::Config { listen, advertise, seeds, .. } = &self.peer;
+        let mut addresses = seeds.iter().map(|(_, address)| address).chain([listen]).chain(advertise);
+        addresses.all(|address| address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback()))
+    }
+
     pub fn door(&self) -> anyhow::Result<front::Door> {
         let read =
             |path: &Path| fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
@@ -286,19 +293,19 @@ impl ConfigDir {
         self.0.join(format!("{id}.json"))
     }
 
-    pub fn argv(&self, file: &PeerFile, program: &Path) -> [PathBuf; 4] {
-        [program.into(), "peer".into(), "--config".into(), self.path(file.peer.id)]
+    pub fn argv(&self, file: &PeerFile, program: &Path) -> Vec<PathBuf> {
+        vec![program.into(), "peer".into(), "--config".into(), self.path(file.peer.id)]
     }
 
     /// The peer's entry in `cluster.json`. A peer that is not started here has the pid 0.
-    pub fn describe(&self, file: &PeerFile, program: &Path, pid: Option<u32>) -> Value {
+    pub fn describe(&self, file: &PeerFile, argv: &[PathBuf], pid: Option<u32>) -> Value {
         json!({
             "id": file.name(),
             "pid": pid.unwrap_or(0),
             "http": file.http,
             "postgres": file.postgres,
             "dir": file.dir,
-            "argv": self.argv(file, program),
+            "argv": argv,
         })
     }
 

@@ -7,13 +7,14 @@ use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use host::{Host, LocalDisk, LocalMachine, Tcp};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use peer::Peer;
 use tracing_subscriber::EnvFilter;
 
 use crate::config::PeerFile;
+use crate::drag::{Drag, SlowDisk, SlowNetwork, slow_stream};
 
 /// Set by `dev` to its own pid, for a peer that must not outlive it.
 pub const PARENT: &str = "SHARDCOUNT_PARENT";
@@ -27,6 +28,9 @@ pub struct Args {
     /// The peer's file, as `init` or `dev` wrote it
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// As `dev --drag` gives it
+    #[arg(long, value_name = "FILE", hide = true)]
+    drag: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -39,21 +43,33 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     logs.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).init();
 
     let file = PeerFile::read(&args.config)?;
+    ensure!(
+        args.drag.is_none() || file.is_on_loopback(),
+        "--drag is only for a cluster on loopback addresses"
+    );
+    let drag = args.drag.map(Drag::following);
     let io_thread = std::thread::Builder::new().name("io".into()).stack_size(STACK_BYTES).spawn(|| {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         runtime.max_blocking_threads(DISK_THREADS).thread_stack_size(2 << 20).enable_all();
-        runtime.build()?.block_on(host::vital(serve(file)))
+        runtime.build()?.block_on(host::vital(serve(file, drag)))
     })?;
     io_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
-async fn serve(file: PeerFile) -> anyhow::Result<()> {
+async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
     // The ports come first: while they are held, no second process can be writing to this peer's files.
     let bind = |address| front::bind(address).with_context(|| format!("cannot listen on {address}"));
     let (http, postgres) = (bind(file.http)?, bind(file.postgres)?);
     let door = file.door()?;
     let machine = file.threads.map_or_else(LocalMachine::default, LocalMachine::with_cores);
-    let host = Host::new(Arc::new(LocalDisk::new(&file.dir)), Arc::new(Tcp), Arc::new(machine));
+    let (disk, machine) = (LocalDisk::new(&file.dir), Arc::new(machine));
+    let (host, door) = match drag {
+        None => (Host::new(Arc::new(disk), Arc::new(Tcp), machine), door),
+        Some(drag) => (
+            Host::new(Arc::new(SlowDisk(disk, drag.clone())), Arc::new(SlowNetwork(drag.clone())), machine),
+            door.behind(move |stream| slow_stream(stream, &drag)),
+        ),
+    };
     let peer = Peer::start(file.peer, host.clone()).await.context("cannot start the peer")?;
     tracing::info!(http = %file.http, postgres = %file.postgres, dir = %file.dir.display(), "started");
     tokio::join!(

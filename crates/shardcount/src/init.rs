@@ -43,7 +43,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let machines: Vec<_> = args.machines.iter().map(several).try_collect()?;
     let sites = machines.into_iter().flatten().sorted_by_key(|site| site.first.port());
     let files = dir.found(sites.collect(), &args.data, peer::Settings::default(), &args.tuning)?;
-    let peers = files.iter().map(|file| dir.describe(file, "shardcount".as_ref(), None));
+    let peers = files.iter().map(|file| dir.describe(file, &dir.argv(file, "shardcount".as_ref()), None));
     dir.publish(&args.out, peers)?;
     println!(
         "Wrote {} peers' files. Copy each {}/pN.json to its machine, and run `shardcount peer --config` on it.",

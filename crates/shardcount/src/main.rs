@@ -13,6 +13,7 @@ mod connect;
 mod daemon;
 mod demo;
 mod dev;
+mod drag;
 mod drain;
 mod init;
 mod invitation;

@@ -122,6 +122,8 @@ pub struct Fault {
 #[serde(rename_all = "snake_case")]
 pub enum FaultKind {
     Frozen,
+    SlowDisk,
+    SlowLink,
     Killed,
     KilledAndWiped,
 }

@@ -39,7 +39,7 @@ impl Display for Report {
             self.queries.len(),
             count(|verdict| matches!(verdict, Verdict::Wrong(_))),
             count(|verdict| matches!(verdict, Verdict::Failed(_))),
-            if facts.settings.rough { "rough" } else { "calm" },
+            self.conditions(),
             facts.peers,
             HumanCount(facts.loaded_rows),
             facts.settings.seed,
@@ -48,6 +48,12 @@ impl Display for Report {
 }
 
 impl Report {
+    fn conditions(&self) -> String {
+        let settings = &self.facts.settings;
+        let kinds: Vec<_> = settings.slow.iter().map(|kind| format!("{kind:?}").to_lowercase()).collect();
+        if settings.rough { format!("rough ({})", kinds.join("+")) } else { "calm".into() }
+    }
+
     fn faults(&self, out: &mut Formatter) -> Result {
         let faults = &self.facts.faults;
         if faults.is_empty() {
@@ -56,7 +62,9 @@ impl Report {
         let count = |kind| faults.iter().filter(|fault| fault.kind == kind).count();
         let (frozen, wiped) = (count(FaultKind::Frozen), count(FaultKind::KilledAndWiped));
         let deaths = count(FaultKind::Killed) + wiped;
-        write!(out, "faults: {frozen} freezes, {deaths} deaths ({wiped} with the disk emptied); ")?;
+        let (disks, links) = (count(FaultKind::SlowDisk), count(FaultKind::SlowLink));
+        write!(out, "faults: {frozen} freezes, {disks} slow disks, {links} slow links, ")?;
+        write!(out, "{deaths} deaths ({wiped} with the disk emptied); ")?;
         match faults.iter().filter(|fault| fault.was_leader == Some(true)).count() {
             0 if faults.iter().all(|fault| fault.was_leader.is_none()) => {
                 writeln!(out, "the leader is unknown")

@@ -1,20 +1,19 @@
-//! Rough conditions: peers that freeze, and peers that die.
+//! Rough conditions: peers that freeze, peers on a slow disk or link, and peers that die.
 //!
-//! Victims are drawn with no regard to their role or their data. Slow disks and links are left out, since an
-//! unprivileged process cannot impose them on another.
+//! Victims are drawn with no regard to their role or their data.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
-use super::{Settings, Stage};
+use super::{Settings, Slow, Stage};
 use crate::cluster::Cluster;
 use crate::error::Error;
 use crate::logs::Random;
@@ -55,31 +54,67 @@ pub async fn trouble(
         log: Mutex::default(),
     };
     let slow = (cluster.peers().len() as f64 * settings.slow_percent / 100.0).ceil() as usize;
-    let slowing = join_all((0..slow).map(|_| trouble.slow_spells(start, Random::from_rng(&mut random))));
+    let kinds =
+        |nth| settings.slow.iter().copied().cycle().skip(settings.seed as usize % settings.slow.len() + nth);
+    let slowing = try_join_all(
+        (0..slow).map(|nth| trouble.slow_spells(start, kinds(nth), Random::from_rng(&mut random))),
+    );
     let killing = trouble.deaths(start, Duration::from_secs(settings.outage.into()), random);
     let watching = stage.stop.run_until_cancelled(trouble.watch_leader());
-    tokio::join!(slowing, killing, watching).1?;
+    let (slowed, killed, _) = tokio::join!(slowing, killing, watching);
+    slowed.and(killed)?;
     Ok(trouble.log.into_inner())
 }
 
 impl Trouble<'_> {
     /// Keeps one peer slow, and another every 30 seconds.
-    async fn slow_spells(&self, mut spell: Instant, mut random: Random) {
-        while self.stage.wait_until(spell).await {
+    async fn slow_spells(
+        &self,
+        mut spell: Instant,
+        mut kinds: impl Iterator<Item = Slow>,
+        mut random: Random,
+    ) -> Result<(), Error> {
+        while self.stage.wait_until(spell).await
+            && let Some(kind) = kinds.next()
+        {
             spell += SLOW_SPELL;
             let Some(peer) = self.choose(&mut random) else { continue };
-            while Instant::now() < spell && !self.stage.stop.is_cancelled() {
-                let until = Instant::now() + Duration::from_millis(random.random_range(1_000..=10_000));
-                self.note(peer, FaultKind::Frozen);
-                let frozen = self.cluster.freeze(peer);
-                self.stage.wait_until(until.min(spell)).await;
-                drop(frozen);
-                // Long enough to be taken for healthy again, which is what makes the next freeze hurt.
-                let awake = Duration::from_millis(random.random_range(200..=2_000));
-                self.stage.wait_until(spell.min(Instant::now() + awake)).await;
+            match kind {
+                Slow::Frozen => self.keep_freezing(peer, spell, &mut random).await,
+                // A failing hard disk, or a cheap memory card.
+                Slow::Disk => {
+                    let slowness = json!({"access_ms": 10, "sync_ms": 200, "disk_kib_s": 10 << 10});
+                    self.drag(peer, FaultKind::SlowDisk, slowness, spell).await?;
+                }
+                // A congested line of 10 Mbit/s.
+                Slow::Link => {
+                    let slowness = json!({"round_trip_ms": 200, "link_kib_s": 1220});
+                    self.drag(peer, FaultKind::SlowLink, slowness, spell).await?;
+                }
             }
             self.victims.lock().remove(&peer);
         }
+        Ok(())
+    }
+
+    async fn keep_freezing(&self, peer: usize, end: Instant, random: &mut Random) {
+        while Instant::now() < end && !self.stage.stop.is_cancelled() {
+            let until = Instant::now() + Duration::from_millis(random.random_range(1_000..=10_000));
+            self.note(peer, FaultKind::Frozen);
+            let frozen = self.cluster.freeze(peer);
+            self.stage.wait_until(until.min(end)).await;
+            drop(frozen);
+            // Long enough to be taken for healthy again, which is what makes the next freeze hurt.
+            let awake = Duration::from_millis(random.random_range(200..=2_000));
+            self.stage.wait_until(end.min(Instant::now() + awake)).await;
+        }
+    }
+
+    async fn drag(&self, peer: usize, kind: FaultKind, slowness: Value, end: Instant) -> Result<(), Error> {
+        self.note(peer, kind);
+        let _dragged = self.cluster.drag(peer, &slowness)?;
+        self.stage.wait_until(end).await;
+        Ok(())
     }
 
     async fn deaths(&self, start: Instant, outage: Duration, mut random: Random) -> Result<(), Error> {

@@ -20,7 +20,7 @@ use rand::SeedableRng;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-pub use settings::Settings;
+pub use settings::{Settings, Slow};
 
 use crate::client::{Client, Patience};
 use crate::cluster::{Cluster, interruption};
@@ -86,11 +86,13 @@ pub async fn run(settings: &Settings) -> Result<Report, Error> {
     let scratch = tempfile::Builder::new().prefix("shardcount-bench-").tempdir().at(&std::env::temp_dir())?;
     let ready = interrupted.run_until_cancelled(async {
         let cluster = Arc::new(prepare::cluster(settings, scratch.path()).await?);
+        let slow = settings.slow_kinds(cluster.peers().iter().all(|peer| peer.drag.is_some()))?;
         let monitor = Monitor::start(&cluster);
         let (ledger, loading) = prepare::ledger(settings, &cluster, &monitor).await?;
-        Ok::<_, Error>((cluster, monitor, ledger, loading))
+        Ok::<_, Error>((cluster, slow, monitor, ledger, loading))
     });
-    let (cluster, monitor, mut ledger, loading) = ready.await.ok_or(Error::Interrupted)??;
+    let (cluster, slow, monitor, mut ledger, loading) = ready.await.ok_or(Error::Interrupted)??;
+    let settings = &Settings { slow, ..settings.clone() };
     let loaded_rows = ledger.rows();
 
     let stage = Arc::new(Stage {

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::Settings;
 use super::monitor::Monitor;
-use crate::cluster::{Cluster, Description};
+use super::{Settings, Slow};
+use crate::cluster::{Cluster, Description, can_drag};
 use crate::error::{At, Error};
 use crate::ledger::{Entry, Ledger};
 use crate::logs::World;
@@ -26,6 +26,8 @@ pub async fn cluster(settings: &Settings, scratch: &Path) -> Result<Cluster, Err
         settings.binary.clone().map_or_else(std::env::current_exe, Ok).at(Path::new("this binary"))?;
     let mut flags = settings.dev_flags.clone();
     flags.extend(settings.cell_size.map(|size| format!("--cell-size={size}")));
+    let kinds = settings.slow_kinds(settings.rough && can_drag(&binary)?)?;
+    flags.extend(kinds.iter().any(|&kind| kind != Slow::Frozen).then(|| "--drag".into()));
     eprintln!("Starting {} peers", settings.peers);
     Cluster::start(&binary, settings.dir.as_deref().unwrap_or(scratch), settings.peers, &flags).await
 }

@@ -74,12 +74,15 @@ pub struct Settings {
     #[arg(long, value_name = "ROWS", default_value = "120k", value_parser = count, help_heading = "Load")]
     pub append_rate: u64,
 
-    /// Freeze and kill peers while queries run
+    /// Slow and kill peers while queries run
     #[arg(long, help_heading = "Faults")]
     pub rough: bool,
     /// The share of peers that are slow at any time, rounded up
     #[arg(long, value_name = "PERCENT", default_value_t = 1.0, requires = "rough", help_heading = "Faults")]
     pub slow_percent: f64,
+    /// The ways in which they are slow, a spell of each in turn [default: all that the cluster allows]
+    #[arg(long, value_name = "KINDS", value_delimiter = ',', requires = "rough", help_heading = "Faults")]
+    pub slow: Vec<Slow>,
     /// How long a killed peer stays away, and the longest time between deaths. With 0 none dies
     #[arg(long, value_name = "SECONDS", default_value_t = 60, requires = "rough", help_heading = "Faults")]
     pub outage: u32,
@@ -92,7 +95,26 @@ pub struct Settings {
     pub export: Option<PathBuf>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Slow {
+    Frozen,
+    Disk,
+    Link,
+}
+
 impl Settings {
+    /// The kinds of slowness to impose on a cluster whose disks and links can be slowed, or cannot.
+    pub(super) fn slow_kinds(&self, can_drag: bool) -> Result<Vec<Slow>, Error> {
+        match (&self.slow[..], can_drag) {
+            _ if !self.rough => Ok(Vec::new()),
+            ([], true) => Ok(vec![Slow::Frozen, Slow::Disk, Slow::Link]),
+            ([], false) => Ok(vec![Slow::Frozen]),
+            (kinds, false) if kinds.iter().any(|&kind| kind != Slow::Frozen) => Err(Error::NoDrag),
+            (kinds, _) => Ok(kinds.to_vec()),
+        }
+    }
+
     pub(super) fn chosen_queries(&self) -> Result<Vec<&'static Query>, Error> {
         let matches = |query: &Query, name: &String| query.name == name || query.class == name;
         if let Some(unknown) = self.only.iter().find(|name| !QUERIES.iter().any(|query| matches(query, name)))

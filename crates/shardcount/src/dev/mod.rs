@@ -34,6 +34,9 @@ pub struct Args {
     /// Where the cluster lives. Given again, it brings the same cluster back
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
+    /// Let a benchmark or a test slow each peer's disk and link, through the file that cluster.json names as its `drag`
+    #[arg(long)]
+    drag: bool,
     #[command(flatten)]
     tuning: Tuning,
 }
@@ -79,8 +82,16 @@ async fn supervise(args: Args, running: &mut Running, stop: &CancellationToken) 
     let program = std::env::current_exe()?;
     let mut entries = Vec::new();
     for (index, file) in files.iter().enumerate() {
-        let child = spawn(&dir.argv(file, &program), file, &home)?;
-        entries.push(dir.describe(file, &program, child.id()));
+        let (mut argv, drag) = (dir.argv(file, &program), home.join(format!("{}.drag", file.name())));
+        if args.drag {
+            _ = fs::remove_file(&drag);
+            argv.extend(["--drag".into(), drag.clone()]);
+        }
+        let child = spawn(&argv, file, &home)?;
+        entries.push(dir.describe(file, &argv, child.id()));
+        if args.drag {
+            entries[index]["drag"] = serde_json::to_value(drag)?;
+        }
         let ending = watch(child, stop.clone());
         running.spawn(async move { (index, ending.await) });
     }
