@@ -1,7 +1,8 @@
 """A query outlasts the peers that it was planned on. It must finish right, and not start over.
 
 A costly expression on few cores makes it slow. LONG_QUERY_SECONDS=180 runs the brief's own case: three minutes,
-with a death every 10 s. The default is about half a minute, and deaths come faster.
+with a death every 10 s, however far behind repair is. The default is about half a minute. Its deaths come faster,
+and so one waits for repair if it would be the fifth.
 """
 import itertools
 import os
@@ -58,6 +59,9 @@ class Trial:
     def __init__(self, cluster):
         self.cluster, self.over = cluster, threading.Event()
         self.appended, self.deaths = [], 0
+        # When each of the absent died, and how many deaths are known to have been repaired.
+        self.died, self.repaired = {}, 0
+        self.latest_death = self.most_unrepaired = 0
         self.counts_of_the_dead = {"rows_scanned": 0, "fragments_repaired": 0}
         self.counting = threading.Lock()
         self.cores = sorted(os.sched_getaffinity(0))[-CORES:]
@@ -88,25 +92,34 @@ class Trial:
             return [self.deaths] + [dead + alive(metric) for metric, dead in self.counts_of_the_dead.items()]
 
     def keep_killing(self):
-        """A death waits for repair only if it would be the fifth. The dead come back with empty disks."""
         victims = itertools.cycle(sorted(range(ROOT), key=lambda peer: peer * 11 % ROOT))
-        died, unrepaired, due = {}, 0, 0
-        while not self.over.wait(0.2):
-            if not eventually(lambda: self.cluster.status(peer=ROOT), "status")["stripes"]["degraded"]:
-                unrepaired = 0
+        due = time.monotonic()
+        while not self.over.wait(max(0.02, due - time.monotonic())):
+            if not SECONDS and self.deaths - self.repaired >= 4:
+                continue
             with self.counting:
-                for peer in [peer for peer, at in died.items() if not unrepaired or time.monotonic() > at + LONGEST_ABSENCE]:
-                    del died[peer]
-                    self.cluster.restart(peer, empty=True, wait=False)
-                    eventually(lambda: self.cluster.listens(peer), "a restarted peer")
-                    self.confine(peer)
-                if unrepaired < 4 and time.monotonic() >= due:
-                    victim = next(victims)
-                    for metric in self.counts_of_the_dead:
-                        self.counts_of_the_dead[metric] += self.count(victim, metric)
-                    self.cluster.kill(victim)
-                    died[victim], unrepaired, self.deaths = time.monotonic(), unrepaired + 1, self.deaths + 1
-                    due = died[victim] + BETWEEN_DEATHS
+                victim = next(victims)
+                for metric in self.counts_of_the_dead:
+                    self.counts_of_the_dead[metric] += self.count(victim, metric)
+                self.cluster.kill(victim)
+                self.died[victim], self.deaths = time.monotonic(), self.deaths + 1
+                self.latest_death = max(self.latest_death, self.died[victim] - due)
+                self.most_unrepaired = max(self.most_unrepaired, self.deaths - self.repaired)
+                due = (due if SECONDS else self.died[victim]) + BETWEEN_DEATHS
+
+    def keep_reviving(self):
+        """The dead come back with empty disks, once nothing is degraded or they have been away for long."""
+        while not self.over.wait(0.2):
+            deaths = self.deaths
+            degraded = eventually(lambda: self.cluster.status(peer=ROOT), "status")["stripes"]["degraded"]
+            with self.counting:
+                self.repaired = self.repaired if degraded else deaths
+                for peer, at in list(self.died.items()):
+                    if self.repaired == self.deaths or time.monotonic() > at + LONGEST_ABSENCE:
+                        del self.died[peer]
+                        self.cluster.restart(peer, empty=True, wait=False)
+                        eventually(lambda: self.cluster.listens(peer), "a restarted peer")
+                        self.confine(peer)
 
     def ask(self, copies):
         """Checks the answer. Returns the seconds that it took, and the progress made meanwhile."""
@@ -135,7 +148,7 @@ def test_a_long_query_outlasts_its_peers_without_starting_over(start_cluster):
     seconds, *_ = trial.ask(copies)
 
     with ThreadPoolExecutor() as pool:
-        helpers = [pool.submit(trial.keep_appending), pool.submit(trial.keep_killing)]
+        helpers = [pool.submit(job) for job in (trial.keep_appending, trial.keep_killing, trial.keep_reviving)]
         try:
             # Machines differ, so the query is made costlier until it has lasted long enough. Every answer counts.
             deaths, aim = 0, max(SECONDS, 25)
@@ -146,4 +159,6 @@ def test_a_long_query_outlasts_its_peers_without_starting_over(start_cluster):
             trial.over.set()
     for helper in helpers:
         helper.result()
+    print(f"a death was at most {trial.latest_death:.1f} s late, and at most {trial.most_unrepaired} were unrepaired")
     assert work <= MOST_WORK * calm_work
+    assert not SECONDS or deaths >= seconds // BETWEEN_DEATHS
