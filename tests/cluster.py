@@ -117,6 +117,12 @@ class Cluster:
         finally:
             self.thaw(*peers)
 
+    def drag(self, peer, **slowness):
+        """Makes a peer's disk and link this slow, in a cluster with the flag --drag."""
+        file = Path(self.peers[peer]["drag"])
+        file.with_suffix(".draft").write_text(json.dumps(slowness))
+        file.with_suffix(".draft").replace(file)
+
     def kill(self, *peers):
         for peer in peers:
             self.signal(peer, signal.SIGKILL)

@@ -111,6 +111,10 @@ pub enum Command {
     },
 
     Access(crate::AccessChange),
+    SetSlow {
+        peer: PeerId,
+        slow: bool,
+    },
 }
 
 /// An append whose 14 pieces are synced.

@@ -30,7 +30,7 @@ mod voter;
 pub use access::{Access, AccessChange, Fingerprint, Invitation, ROOT_TOKEN, Role};
 pub use command::{Command, Commit, Outcome, Refusal};
 pub use handle::{Catalog, CatalogError};
-pub use records::{CellId, Group, Members, PeerInfo, Stripe, seats};
+pub use records::{CellId, Condition, Group, Members, PeerInfo, Stripe, seats};
 pub use rollups::{Build, BuildId, Rechain, Rollup, RollupId, SheetSize};
 pub use settings::{Config, Settings};
 pub use view::View;

@@ -45,14 +45,42 @@ pub struct PeerInfo {
     pub up: bool,
     /// Takes no new slot and no vote: it is leaving.
     pub draining: bool,
-    /// Likewise, for as long as its disk is full or failing.
-    pub full: bool,
+    pub condition: Condition,
+}
+
+/// A peer that is not sound takes no new slot and no vote either.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    #[default]
+    Sound,
+    /// Its disk is full or failing, by its own word.
+    Full,
+    /// Its disk or link has long been far slower than its fellows', by the warden's.
+    Slow,
 }
 
 impl PeerInfo {
     /// Whether the peer may be given a new slot or a vote.
     pub fn is_eligible(&self) -> bool {
-        self.up && !self.draining && !self.full
+        self.up && self.is_willing()
+    }
+
+    /// Whether it is eligible whenever it is up.
+    pub(crate) fn is_willing(&self) -> bool {
+        !self.draining && self.condition == Condition::Sound
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.condition == Condition::Full
+    }
+
+    /// Gives it a condition, or takes that one away. A full disk matters more than a slow one.
+    pub(crate) fn set(&mut self, condition: Condition, has: bool) {
+        if has && !self.is_full() {
+            self.condition = condition;
+        } else if !has && self.condition == condition {
+            self.condition = Condition::Sound;
+        }
     }
 }
 

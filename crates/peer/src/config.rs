@@ -29,6 +29,8 @@ pub struct Settings {
     pub catalog: catalog::Settings,
     /// How long a peer may be away before its fragments are rebuilt on others.
     pub grace_ms: u64,
+    /// How long its disk or link may be far slower than its fellows' before its fragments are moved to others.
+    pub slow_ms: u64,
     /// A stripe is closed at this age, however small.
     pub stripe_age_ms: u64,
     /// Every fragment is read and checked once in this time.
@@ -46,6 +48,7 @@ impl Default for Settings {
         Self {
             catalog: catalog::Settings::default(),
             grace_ms: 15 * MINUTE,
+            slow_ms: 5 * MINUTE,
             stripe_age_ms: 30 * MINUTE,
             scrub_ms: 24 * 60 * MINUTE,
             linger_ms: 5 * MINUTE,

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use catalog::{CellId, View};
+use catalog::{CellId, Condition, View};
 use futures::future::join_all;
 use layout::{PARITY, Snapshot, StripeId};
 use net::{PeerId, Request};
@@ -51,6 +51,8 @@ pub struct PeerCounts {
     pub draining: Vec<String>,
     /// Those whose disks are full or failing.
     pub full: Vec<String>,
+    /// Those whose fragments go to others because their disks or links stay slow.
+    pub slow: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -210,7 +212,8 @@ impl Peer {
                 up: view.peers().len().saturating_sub(all.silent.len()),
                 down: all.silent.iter().map(PeerId::to_string).collect(),
                 draining: names(|peer| peer.draining),
-                full: names(|peer| peer.full),
+                full: names(|peer| peer.is_full()),
+                slow: names(|peer| peer.condition == Condition::Slow),
             },
             stripes: all.stripes,
             rollups: RollupStatus {

@@ -110,6 +110,9 @@ pub struct Tuning {
     /// How long a peer may be away before its fragments are rebuilt on others [default: 900; 15 under dev]
     #[arg(long, value_name = "SECONDS")]
     grace_seconds: Option<u32>,
+    /// How long a peer's disk or link may be far slower than the others' before its fragments move [default: 300]
+    #[arg(long, value_name = "SECONDS")]
+    slow_seconds: Option<NonZero<u32>>,
     /// The age at which a stripe is sealed, however small [default: 1800]
     #[arg(long, value_name = "SECONDS")]
     stripe_seconds: Option<NonZero<u32>>,
@@ -133,12 +136,14 @@ impl Tuning {
     }
 
     fn apply(&self, file: &mut PeerFile) {
-        let peer::Settings { catalog, grace_ms, stripe_age_ms, scrub_ms, .. } = &mut file.peer.settings;
+        let peer::Settings { catalog, grace_ms, slow_ms, stripe_age_ms, scrub_ms, .. } =
+            &mut file.peer.settings;
         catalog.cell_size = self.cell_size.unwrap_or(catalog.cell_size);
         catalog.groups_per_peer = self.groups_per_peer.map_or(catalog.groups_per_peer, NonZero::get);
         catalog.stripe_rows = self.stripe_rows.map_or(catalog.stripe_rows, NonZero::get);
         for (millis, seconds) in [
             (grace_ms, self.grace_seconds),
+            (slow_ms, self.slow_seconds.map(NonZero::get)),
             (stripe_age_ms, self.stripe_seconds.map(NonZero::get)),
             (scrub_ms, self.scrub_seconds.map(NonZero::get)),
         ] {

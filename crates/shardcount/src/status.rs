@@ -30,6 +30,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let [peers, stripes, catalog]: [&Value; 3] = ["peers", "stripes", "catalog"].map(|key| &status[key]);
     println!("snapshot  {}", status["snapshot"]);
     println!("peers     {} of {} up", peers["up"], peers["total"]);
+    for slow in peers["slow"].as_array().into_iter().flatten().filter_map(Value::as_str) {
+        println!("          {slow} stays slow, so others get its fragments: check its disk and its link");
+    }
     println!(
         "stripes   {}, of which {} degraded and {} unreadable",
         stripes["total"], stripes["degraded"], stripes["unreadable"]

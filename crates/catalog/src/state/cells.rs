@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Decision, State};
 use crate::change::CommonChange;
-use crate::{CellId, Outcome, PeerInfo, Refusal, WIDTH};
+use crate::{CellId, Condition, Outcome, PeerInfo, Refusal, WIDTH};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Applicant {
@@ -73,7 +73,15 @@ impl State {
             .collect();
         turns.sort_by(|a, b| (a.0 * b.1).cmp(&(b.0 * a.1)));
         for ((id, Applicant { address, domain }), (_, _, cell)) in waiting.into_iter().zip(turns) {
-            let peer = PeerInfo { id, address, cell, domain, up: true, draining: false, full: false };
+            let peer = PeerInfo {
+                id,
+                address,
+                cell,
+                domain,
+                up: true,
+                draining: false,
+                condition: Condition::Sound,
+            };
             self.change_common(CommonChange::Peer(Arc::new(peer)));
         }
         self.common.cells.clone().keys().for_each(|&cell| self.form_homes(cell));

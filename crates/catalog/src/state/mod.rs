@@ -25,7 +25,7 @@ use crate::change::{CellChange, Change, CommonChange};
 use crate::command::{Proposal, Verdict};
 use crate::roster::ClusterId;
 use crate::view::{Common, Holdings};
-use crate::{AccessChange, CellId, Command, Outcome, Refusal, Settings, View};
+use crate::{AccessChange, CellId, Command, Condition, Outcome, Refusal, Settings, View};
 
 type Decision = Result<Outcome, Refusal>;
 
@@ -120,7 +120,8 @@ impl State {
             Command::SetDraining { peer, draining } => {
                 self.update_peer(peer, |peer| peer.draining = draining)
             }
-            Command::SetFull { peer, full } => self.update_peer(peer, |peer| peer.full = full),
+            Command::SetFull { peer, full } => self.update_peer(peer, |peer| peer.set(Condition::Full, full)),
+            Command::SetSlow { peer, slow } => self.update_peer(peer, |peer| peer.set(Condition::Slow, slow)),
             Command::Remove { peer } => self.remove_peer(peer),
             Command::Commit(commit) => self.commit(commit),
             Command::CloseStripe { stripe } => self.close_stripe(stripe),

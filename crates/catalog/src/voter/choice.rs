@@ -55,7 +55,7 @@ impl Situation<'_> {
 
     fn is_unfit(&self, peer: PeerId) -> bool {
         self.members[&peer].silent_for > self.grace
-            || self.common.peers.get(&peer).is_none_or(|it| it.draining || it.full)
+            || self.common.peers.get(&peer).is_none_or(|it| !it.is_willing())
     }
 
     pub fn next_step(&self, reachable: impl Fn(PeerId) -> bool) -> Option<Step> {
@@ -87,11 +87,8 @@ impl Situation<'_> {
         if !short && leaving.is_none() {
             return None;
         }
-        let candidates = self
-            .common
-            .peers
-            .values()
-            .filter(|it| !it.draining && !it.full && !self.members.contains_key(&it.id));
+        let candidates =
+            self.common.peers.values().filter(|it| it.is_willing() && !self.members.contains_key(&it.id));
         // While voters are short nobody can be marked up, so the mark is only a preference then.
         let candidates = candidates.filter(|it| (it.up || short) && helps(it.id) && reachable(it.id));
         let lot = |peer: PeerId| xxh3_64_with_seed(&peer.0.to_le_bytes(), self.lot);
@@ -113,7 +110,15 @@ mod tests {
         let mut common = Common::default();
         for id in (0..60).map(PeerId) {
             let (address, domain, up) = (String::new(), machine_of(id.0).to_string(), !dead.contains(&id.0));
-            let peer = PeerInfo { id, address, cell: CellId(0), domain, up, draining: false, full: false };
+            let peer = PeerInfo {
+                id,
+                address,
+                cell: CellId(0),
+                domain,
+                up,
+                draining: false,
+                condition: Default::default(),
+            };
             common.peers.insert(id, Arc::new(peer));
         }
         let member = |peer: PeerId, votes| {

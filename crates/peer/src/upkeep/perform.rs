@@ -118,7 +118,7 @@ impl Peer {
             tracing::debug!(%error, "the log could not be tidied");
         }
         let (peer, trouble) = (self.0.config.id, self.0.store.trouble());
-        if self.0.catalog.view().peer(peer).is_some_and(|me| me.full != trouble.is_some()) {
+        if self.0.catalog.view().peer(peer).is_some_and(|me| me.is_full() != trouble.is_some()) {
             tracing::warn!(?trouble, "the disk's condition has changed");
             commands.push(Command::SetFull { peer, full: trouble.is_some() });
         }

@@ -42,8 +42,11 @@ impl Attendance {
         for (peer, here) in roll {
             let Record { missed, debt } = earlier.get(&peer.id).copied().unwrap_or_default();
             let missed = if here { 0 } else { missed.saturating_add(1) };
-            let debt =
-                if here && !peer.full { debt.saturating_sub(1) } else { self.grace_rounds.min(debt + 1) };
+            let debt = if here && !peer.is_full() {
+                debt.saturating_sub(1)
+            } else {
+                self.grace_rounds.min(debt + 1)
+            };
             if here != peer.up && (here || missed >= DOWN_AFTER) {
                 tracing::info!(peer = %peer.id, up = here, "a peer of the cell has come or gone");
                 commands.push(Command::SetUp { peer: peer.id, up: here });
@@ -80,8 +83,8 @@ mod tests {
     }
 
     fn cell() -> Vec<PeerInfo> {
-        let (address, domain, cell) = Default::default();
-        let first = PeerInfo { id: PeerId(0), address, cell, domain, up: true, draining: false, full: false };
+        let (address, domain, cell, condition) = Default::default();
+        let first = PeerInfo { id: PeerId(0), address, cell, domain, up: true, draining: false, condition };
         (0..28).map(|id| PeerInfo { id: PeerId(id), ..first.clone() }).collect()
     }
 
