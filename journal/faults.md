@@ -44,8 +44,8 @@ The runs of the next two sections were not repeated on this code.
 
 ## A three-minute query
 
-`LONG_QUERY_SECONDS=180` with `tests/test_long_query.py`: 28 peers on four cores, appends running, and a peer due to die every
-10 s and come back empty. A death waits if it would be the fifth unrepaired one. A calm query scans each row twice, and
+`LONG_QUERY_SECONDS=180` with `tests/test_long_query.py`: 28 peers on four cores, appends running, and a peer that dies every
+10 s and comes back empty. A calm query scans each row twice, and
 one that started over would scan more.
 
 | code | the query took | deaths | fragments moved | scans of a row | answer |
@@ -53,8 +53,10 @@ one that started over would scan more.
 | a44e438 | 108 s | 11 | 1,444 | 2.17 | right |
 | a44e438 | 263 s | 20 | 5,505 | 2.16 | right |
 | f4fb823 | 104, 143, 142 s | 10, 13, 10 | 1,433 to 3,559 | 2.12 to 2.17 | right |
+| **223c059, every 10 s** | **292 s** | **30** | 5,625 | 2.17 | right |
 
-So deaths came every 13 s in the long run, not every 10: repair shares those cores. With 20 peers it was every 17 s. The run
+The last row is one run, in which no death was over 0.7 s late, and up to five came before status next showed nothing degraded. In
+the others a death waited if it would be that fifth, so they came every 13 s in the long run. With 20 peers it was every 17 s. The run
 on f4fb823 was stopped after ten minutes, before its query had grown to three. A longer
 patience before hedging such a query's legs was written, and dropped, since these runs had no need of it.
 

@@ -91,6 +91,28 @@ At 1 group a peer, 35, 42 and 140 peers had no extra group in any run, nor had 2
   extra groups; with deaths 216 to 360, and 6 to 9% stranded. Without the counts within a kind, 16 to 26% were stranded where
   all return. Doing (2) only for an owner that many stripes had had changed little.
 
+## Repairing what can be repaired
+
+A stripe with two members gone and a peer for only one of the slots used to get neither repaired, since a move ended when all 14
+had reported. It now moves to a side group that keeps the members it cannot replace, those that are down being replaced first.
+A move no longer waits for a member that is down and keeps its slot: that peer owes the same fragment in either group. If it had
+not sealed, the catalog keeps the stripe's entries for it. The stripe still counts as stranded.
+
+The same model, at 1 group a peer and three seeds. *Two short* is the mean share of stripes that stay without both of the absent
+peers, in the last 50 outages.
+
+| peers | outages for good | two short before | two short after | stranded before | stranded after | extra before | extra after |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 20 | none | 24 to 29% | **14 to 16%** | 66 to 69% | 66 to 69% | 765 to 1,086 | 821 to 1,054 |
+| 20 | 1 in 10 | 18 to 26% | **15 to 19%** | 58 to 62% | 64 to 66% | 907 to 1,141 | 1,051 to 1,230 |
+| 28 | none | 1.0 to 3.2% | **0.2 to 0.5%** | 8 to 14% | 8 to 14% | 0 | 0 |
+| 28 | 1 in 10 | 2.2 to 3.1% | **0.4 to 1.0%** | 11 to 14% | 12 to 15% | 103 to 208 | 161 to 211 |
+| 35, 42, 140 | either | 0 | 0 | 0 | 0 | 0 | 0 |
+
+It has a price where peers die for good: each repair spends a spare, so a few more stripes are stranded later, in more groups. A
+fragment now was judged worth more than a spare for later. The property test checks, against its own record of who has held what,
+that with four members lost as many slots are filled as can be.
+
 ## Newcomers wait
 
 The first idea was to put each joining peer into the newest cell. Machines start their 36 peers together, so a cell of 140
@@ -124,5 +146,4 @@ the number of peers that share a repair.
 - Peers that join one at a time make the cells grow, since no new cell can be formed from them.
 - If no other failure domain has a peer to give, a group takes two from one domain, and is not put right when the domain returns.
   Status counts its stripes as `crowded`.
-- A stripe with two members gone and a peer for only one of the slots gets neither repaired: a move ends when all 14 hold it.
 - Appends do not spill to another cell.

@@ -73,9 +73,11 @@ stepping idle peers is about 15% of it, so it was left alone. `tests/run` runs 2
   stayed right, by the raw routes. Fixed in a6c6535.
 - **A stale sequence got `no_quorum` from a healthy cluster.** A proposal counted as sent before when it had only gone to a
   former leader, and the catalog then would not call it stale. Fixed in b0a49e2.
-- **Not fixed: seed 203978.** A sequence that was long stale was proposed just as the leader handed over, and the producer
-  committed a later one at the same moment. The catalog cannot then rule out that a first delivery committed, and says
-  `no_quorum` with nobody down. That is safe, and a retry gets `stale_sequence`.
+- **And again, with seed 203978.** We first blamed a later sequence that was committed at the same moment. It had been acknowledged
+  before the stale one was sent, but the writer's view lagged, so the commit looked older than it. The leader then handed over, the
+  commit was sent twice, and the catalog could not rule out that the first had landed. It now looks for the append in the entries of
+  the stripes of that span, and answers with the first reply or `stale_sequence`. Only if one of them has been sealed meanwhile is it
+  still `no_quorum`. Remembering every commit would close that too, at megabytes for each voter.
 
 ## What it cannot see
 

@@ -83,7 +83,7 @@ impl Trouble<'_> {
                 Slow::Frozen => self.keep_freezing(peer, spell, &mut random).await,
                 // A failing hard disk, or a cheap memory card.
                 Slow::Disk => {
-                    let slowness = json!({"access_ms": 10, "sync_ms": 200, "disk_kib_s": 10 << 10});
+                    let slowness = json!({"seek_ms": 10, "sync_ms": 200, "disk_kib_s": 10 << 10});
                     self.drag(peer, FaultKind::SlowDisk, slowness, spell).await?;
                 }
                 // A congested line of 10 Mbit/s.

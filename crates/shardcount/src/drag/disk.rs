@@ -1,4 +1,7 @@
-//! A disk with one head and no cache: reads, writes and syncs queue behind each other.
+//! A disk with one head, behind a page cache that is empty when the drag begins.
+//!
+//! Syncs, writes and the first read of each block queue behind each other. Without the cache, each of an open stripe's
+//! thousands of pieces would cost a seek, which no real disk asks for.
 
 use std::io;
 use std::sync::Arc;
@@ -6,18 +9,52 @@ use std::time::{Duration, Instant};
 
 use host::{Disk, File, LocalDisk};
 
-use super::{Drag, millis, transfer};
+use super::{Drag, Slowness, millis, transfer};
+
+/// What Linux reads ahead.
+const BLOCK: u64 = 128 << 10;
 
 pub struct SlowDisk(pub LocalDisk, pub Arc<Drag>);
 
-struct SlowFile(Arc<dyn File>, Arc<Drag>);
+struct SlowFile {
+    file: Arc<dyn File>,
+    name: Arc<str>,
+    drag: Arc<Drag>,
+}
 
-impl Drag {
-    fn access(&self, bytes: usize) {
-        let slowness = self.slowness();
-        self.occupy_disk(millis(slowness.access_ms) + transfer(bytes, slowness.disk_kib_s));
+impl SlowDisk {
+    fn slow(&self, name: &str, file: Arc<dyn File>) -> Arc<dyn File> {
+        Arc::new(SlowFile { file, name: name.into(), drag: self.1.clone() })
+    }
+}
+
+impl SlowFile {
+    /// Puts these bytes in the cache, and says how many blocks were not there.
+    fn touch(&self, len: usize, offset: u64) -> usize {
+        let (mut cached, blocks) =
+            (self.drag.cached.lock(), offset / BLOCK..(offset + len as u64).div_ceil(BLOCK));
+        blocks.filter(|&block| cached.insert((self.name.clone(), block))).count()
     }
 
+    fn await_read(&self, len: usize, offset: u64) {
+        let Slowness { seek_ms, disk_kib_s, .. } = self.drag.slowness();
+        if (seek_ms, disk_kib_s) != (0, 0)
+            && let missed @ 1.. = self.touch(len, offset)
+        {
+            self.drag.occupy_disk(millis(seek_ms) + transfer(missed * BLOCK as usize, disk_kib_s));
+        }
+    }
+
+    fn await_write(&self, len: usize, offset: u64) {
+        let Slowness { seek_ms, disk_kib_s, .. } = self.drag.slowness();
+        if (seek_ms, disk_kib_s) != (0, 0) {
+            self.touch(len, offset);
+            self.drag.occupy_disk(transfer(len, disk_kib_s));
+        }
+    }
+}
+
+impl Drag {
     fn sync(&self) {
         self.occupy_disk(millis(self.slowness().sync_ms));
     }
@@ -31,11 +68,11 @@ impl Drag {
 
 impl Disk for SlowDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(SlowFile(self.0.open(name)?, self.1.clone())))
+        Ok(self.slow(name, self.0.open(name)?))
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(SlowFile(self.0.create(name)?, self.1.clone())))
+        Ok(self.slow(name, self.0.create(name)?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -62,30 +99,30 @@ impl Disk for SlowDisk {
 
 impl File for SlowFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.1.access(buffer.len());
-        self.0.read_at(buffer, offset)
+        self.await_read(buffer.len(), offset);
+        self.file.read_at(buffer, offset)
     }
 
     fn read(&self, len: usize, offset: u64) -> io::Result<Vec<u8>> {
-        self.1.access(len);
-        self.0.read(len, offset)
+        self.await_read(len, offset);
+        self.file.read(len, offset)
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.1.access(bytes.len());
-        self.0.write_at(bytes, offset)
+        self.await_write(bytes.len(), offset);
+        self.file.write_at(bytes, offset)
     }
 
     fn len(&self) -> io::Result<u64> {
-        self.0.len()
+        self.file.len()
     }
 
     fn set_len(&self, len: u64) -> io::Result<()> {
-        self.0.set_len(len)
+        self.file.set_len(len)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.1.sync();
-        self.0.sync()
+        self.drag.sync();
+        self.file.sync()
     }
 }

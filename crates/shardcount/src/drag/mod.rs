@@ -6,6 +6,7 @@
 mod disk;
 mod link;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -22,8 +23,8 @@ const POLL: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct Slowness {
-    /// For each read or write.
-    access_ms: u32,
+    /// For each read that misses the cache.
+    seek_ms: u32,
     sync_ms: u32,
     disk_kib_s: u32,
     round_trip_ms: u32,
@@ -36,6 +37,8 @@ struct Slowness {
 pub struct Drag {
     slowness: Mutex<Slowness>,
     disk: Line,
+    /// The blocks of each file that have been read or written since the slowness last changed.
+    cached: Mutex<BTreeSet<(Arc<str>, u64)>>,
     inbound: Line,
     outbound: Line,
 }
@@ -64,6 +67,7 @@ impl Drag {
             Ok(slowness) => {
                 tracing::info!(?slowness, "the drag has changed");
                 *self.slowness.lock() = slowness;
+                self.cached.lock().clear();
             }
             Err(error) => tracing::warn!(%error, "the drag's file makes no sense"),
         }
