@@ -1,0 +1,40 @@
+# Peers that stay slow
+
+## The problem
+
+The grace deals with a peer that misses roll calls. One whose disk takes 200 ms to sync, or whose link adds 200 ms, answers every
+call in time, and so kept its fragments for ever, and slowed each append and query that touched it.
+
+## Making one
+
+| way | why not |
+| --- | --- |
+| `tc`, cgroups, FUSE | they need root or a device, and only Linux has them all |
+| a proxy before the peer's ports | two peers share one connection, dialled by either, so every peer would need one at all times, and calm traffic would be copied twice more. It does nothing for a disk |
+| **wrappers at the `host` seam** | chosen. They are in the binary under test, so older versions get freezes only |
+
+[docs/benchmark.md](../docs/benchmark.md) describes them. The first slow disk charged a seek for every read. An open stripe is
+thousands of small reads of a log that was just written, which a real machine has in its page cache, so the disk was given one.
+
+## Finding one
+
+| who measures | |
+| --- | --- |
+| the warden times its roll calls | says nothing of disks, and a warden on a slow link finds everyone slow but itself |
+| writers and leads report who kept them waiting | a peer that has been emptied gets no work, so nobody sees it recover |
+| **each peer probes itself** | chosen: a synced block, and the quickest echo from three fellows, every 15 s. The times ride on the roll call |
+
+Only the last was built. The warden keeps a debt for each peer, as for the grace: up one for each round in which it is 8 times slower
+than the cell's upper quartile, and down one otherwise. At 300 it is marked, and at 0 cleared. So a spell of 30 s comes to 45 at
+most, and when over a quarter of a cell is slow nobody is.
+
+The mark is in the catalog. Kept by the warden alone, it would leave an emptied peer looking like the least loaded one, and every
+detour would choose it. A marked peer is not eligible, so the moves and the change of voter are those of a drain. The warden marks two
+at most, and only while no stripe would be stranded and 18 others are eligible. It clears a mark as soon as either stops being true.
+
+## Limits
+
+- The probes see latency. A narrow link shows only while it is full, and slow reads only if syncs are slow too. A slow CPU does not show.
+- Fragments do not move back, and at one group a peer the substitute carries twice its share.
+- A new warden keeps the marks, but starts the other debts again.
+- The simulation runs the probes, but no run of it is long enough for a mark.
