@@ -16,6 +16,23 @@ call in time, and so kept its fragments for ever, and slowed each append and que
 [docs/benchmark.md](../docs/benchmark.md) describes them. The first slow disk charged a seek for every read. An open stripe is
 thousands of small reads of a log that was just written, which a real machine has in its page cache, so the disk was given one.
 
+## What one costs
+
+One slow peer of 20, another every 30 s: 2 million rows, 2,000 more a second, 300 queries, six cores of a crowded machine. One run
+each, and three calm ones, which show how rough the figures are. Every answer was right. Waits are in ms.
+
+| the slow peer | query p50 | query p99 | acknowledgement p50 | acknowledgement p99 | attempts refused |
+| --- | --- | --- | --- | --- | --- |
+| none | 26 to 70 | 154 to 1,169 | 80 to 116 | 188 to 1,546 | 0 |
+| frozen | 48 | 742 | 91 | 475 | 0 |
+| a slow disk | 104 | 1,919 | 414 | 5,427 | 2.7% |
+| a slow disk with no cache | 8,278 | 79,815 | 779 | 6,851 | 6.2% |
+| a slow link | 1,334 | 4,372 | 1,109 | 6,366 | 4.2% |
+
+**A peer that is slow costs far more than one that is frozen,** and moving its fragments does nothing for a spell of 30 s. We believe,
+from the code and not from a profile, that it is hedged too late: any byte from a peer makes it healthy again, however late the byte
+is, and appends bear a lag of 400 ms.
+
 ## Finding one
 
 | who measures | |
@@ -31,6 +48,9 @@ most, and when over a quarter of a cell is slow nobody is.
 The mark is in the catalog. Kept by the warden alone, it would leave an emptied peer looking like the least loaded one, and every
 detour would choose it. A marked peer is not eligible, so the moves and the change of voter are those of a drain. The warden marks two
 at most, and only while no stripe would be stranded and 18 others are eligible. It clears a mark as soon as either stops being true.
+
+With 28 peers and `--slow-seconds 60`, a peer with 200 ms more in its round trips was marked after 62 and 64 s in two runs, and
+its few stripes had moved within 4 s. What that gains was not measured: waits with nobody slow varied eightfold on that machine.
 
 ## Limits
 
