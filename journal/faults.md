@@ -22,7 +22,7 @@ and bad input. Other work kept the machine's load average as high as 420.
 | 582bb55, harder | 11 | 12 of 12 | 8,361 | 4,885 | 158 |
 | 055cb62 | 16, 17 | 20 of 20 | 15,154 | 9,561 | 191 |
 | 055cb62, harder | 16 | 4 of 4 | 2,518 | 1,620 | 60 |
-| 7751b54, six scenarios | 31 | 6 of 6 | 4,657 | 2,769 | 105 |
+| 43bf137 without 39e7bf3, six scenarios | 31 | 6 of 6 | 4,657 | 2,769 | 105 |
 
 Half a minute fills no stripe, so the plain audit says little about sealing, moves and rollups. The harder runs
 (`tools/harder_audit.py`) have stripes of 2,000 rows, a grace of 3 s, forced routes, and rollups and tables
@@ -55,7 +55,7 @@ one that started over would scan more.
 | a44e438 | 263 s | 20 | 5,505 | 2.16 | right |
 | f4fb823 | 104, 143, 142 s | 10, 13, 10 | 1,433 to 3,559 | 2.12 to 2.17 | right |
 | **223c059, every 10 s** | **292 s** | **30** | 5,625 | 2.17 | right |
-| **7751b54, every 10 s** | **208 s** | **21** | 3,314 | 2.10 | right |
+| **43bf137 without 39e7bf3, every 10 s** | **208 s** | **21** | 3,314 | 2.10 | right |
 
 The last two rows are one run each, in which no death was over 0.7 s late, and up to five came before status next showed nothing degraded. In
 the others a death waited if it would be that fifth, so they came every 13 s in the long run. With 20 peers it was every 17 s. The run

@@ -54,7 +54,7 @@ The last went unseen in 41 seeds while the losses fell at any time in the 2 s af
 | 055cb62, from seed 200,000 | 2,000 | 0 | |
 | 582bb55, seeds 200,000 to 209,999 | 10,000 | 2 | that one, and 203978: see below |
 | the same, with moved stripes followed by steps and by the roll call | 10,000 | 1 | 203978 |
-| 8f454f5, from seed 200,000 | 1,000 | 0 | |
+| db3f61c without 39e7bf3, from seed 200,000 | 1,000 | 0 | |
 
 The long run had 566,535 acknowledgements, 1,113,764 answers, and 5,014 queries that rightly named lost ranges. It took
 18,700 s of CPU, or five minutes on ten machines of eight cores. `simulate 100000 --count 10000` makes such a run on one.
@@ -78,7 +78,7 @@ stepping idle peers is about 15% of it, so it was left alone. `tests/run` runs 2
   before the stale one was sent, but the writer's view lagged, so the commit looked older than it. The leader then handed over, the
   commit was sent twice, and the catalog could not rule out that the first had landed. It now looks for the append in the entries of
   the stripes of that span, and answers with the first reply or `stale_sequence`. Only if one of them has been sealed meanwhile is it
-  still `no_quorum`. Remembering every commit would close that too, at megabytes for each voter. Fixed in a61e026, where
+  still `no_quorum`. Remembering every commit would close that too, at megabytes for each voter. Fixed in be09ac7, where
   the seed replays to the same instant and gets `stale_sequence`.
 
 ## What it cannot see

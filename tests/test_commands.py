@@ -75,7 +75,8 @@ def test_a_resumed_load_adds_no_row_twice(cluster, client, tmp_path):
 
 
 def test_bench_checks_every_answer_calm_and_then_rough(binary, tmp_path):
-    for flags in ([], ["--rough", "--outage", 3]):
+    frozen, dragged = ["--slow", "frozen", "--outage", 3], ["--slow", "disk,link", "--slow-percent", 10, "--outage", 0]
+    for flags in ([], ["--rough", *frozen], ["--rough", *dragged]):
         report = tmp_path / "report.json"
         done = run(binary, "bench", *SMALL_RUN, "--queries", 100, "--dir", tmp_path, "--json", report, *flags)
         assert done.stdout.splitlines()[-1].startswith("p99 ")
@@ -83,6 +84,7 @@ def test_bench_checks_every_answer_calm_and_then_rough(binary, tmp_path):
         assert len(report["by_query"]) == 19 and report["appends"]["rows"] > 0
         assert {query["verdict"] for query in report["queries"]} <= {"right", "unlucky"}
         assert (bool(report["faults"]), bool(report["loading"])) == (bool(flags), not flags)
+    assert {fault["kind"] for fault in report["faults"]} == {"slow_disk", "slow_link"}
 
 
 def test_bench_fails_on_a_row_that_it_did_not_append(cluster, client):
