@@ -19,7 +19,7 @@ use crate::pace::Pace;
 use crate::share::{Reach, Share};
 use crate::source::{Source, read_by};
 use crate::steps::{Needs, Test, fits};
-use crate::{Node, Options, Route};
+use crate::{Node, Options, Route, second_phase};
 
 /// The most memory that one step's keys or states may take.
 const STEP_BYTES: usize = 96 << 20;
@@ -349,6 +349,11 @@ impl Fold {
         };
         if !numbers.as_ref().map_or(groups > 0, numbered) {
             return Err(unable("a fold's rows and numbers differ"));
+        }
+        if let Some(done) =
+            second_phase::fold(node, &portion, &table, (&rows, &numbers, groups), &measures).await
+        {
+            return done;
         }
         let columns = portion.needs(&table).columns(arguments(&measures));
         let fold = move |source: &Source, rows: Rows| {

@@ -20,7 +20,7 @@ use crate::error::{Failure, unable};
 use crate::source::{Source, read_by};
 use crate::step::{self, Done, Effort, Filter, Fold, Portion, Rows, Trim};
 use crate::steps::{Steps, Tally, Test};
-use crate::{Node, QueryId, kept, place};
+use crate::{Node, QueryId, kept, place, second_phase};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Task {
@@ -82,8 +82,11 @@ impl Lead<'_> {
             return Ok(Partial::default());
         }
 
-        let (near, far): (Vec<&Tally>, Vec<&Tally>) =
-            steps.tallies.iter().partition(|tally| tally.only.is_none() && self.is_best_for(tally.families));
+        let coded =
+            |tally: &Tally| second_phase::lanes(self.node, &self.task.portion, &self.table, &tally.measures);
+        let (near, far): (Vec<&Tally>, Vec<&Tally>) = steps.tallies.iter().partition(|tally| {
+            tally.only.is_none() && self.is_best_for(tally.families) && coded(tally).is_none()
+        });
         let measures = near.iter().flat_map(|tally| tally.measures.clone()).collect();
         let numbered = self.number(rows.clone(), measures, !far.is_empty()).await?;
         let folded = try_join_all(far.iter().map(|tally| self.fold(tally, &rows, &numbered))).await?;
