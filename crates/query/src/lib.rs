@@ -61,8 +61,6 @@ pub struct Options {
     pub no_rollups: bool,
     /// A holder is waited for until its call fails, however slow it is or was.
     pub no_hedges: bool,
-    /// A stand-in decodes sums by group where it can, and does not rebuild their columns.
-    pub second_phase: bool,
     /// Nobody waits for the answer, so other work goes first.
     pub background: bool,
 }

@@ -14,10 +14,11 @@ use store::Fragment;
 
 use crate::gather::Errand;
 use crate::scan::{Stamp, digest_of};
-use crate::{ReadError, Reader, Result, Scan, lacking};
+use crate::show::is_dense;
+use crate::{Context, ReadError, Reader, Result, Scan, lacking};
 
-/// Lines that are unpacked at a time.
-const BATCH_LINES: usize = 4096;
+/// With fewer rows to a group, the numbers and the sums weigh about as much as the symbols would.
+const ROWS_A_GROUP: usize = 8;
 
 /// Sums each lane over `rows`, under their group numbers.
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,8 +37,8 @@ pub struct Sums {
 pub struct Summed {
     /// One for each stripe that has rows.
     stamps: Vec<Stamp>,
-    /// By lane: each group's sum modulo 2^64, and how often it wrapped.
-    lanes: Vec<[Packed; 2]>,
+    /// By lane, then by group. A lane of zeros has none.
+    lanes: Vec<Vec<i128>>,
 }
 
 impl Request for Sums {
@@ -45,138 +46,99 @@ impl Request for Sums {
     const NAME: &'static str = "rebuild.sums";
 }
 
-/// One lane's sums. Both are empty while all are zero.
-#[derive(Clone, Default)]
-struct Running {
-    low: Vec<i64>,
-    wraps: Vec<i64>,
-}
-
-impl Running {
-    fn add(&mut self, groups: usize, terms: impl Iterator<Item = (usize, i64)>) {
-        self.low.resize(groups, 0);
-        for (group, symbol) in terms {
-            let (low, wrapped) = self.low[group].overflowing_add(symbol);
-            self.low[group] = low;
-            if wrapped {
-                self.wraps.resize(groups, 0);
-                self.wraps[group] += symbol.signum();
-            }
-        }
-    }
-
-    fn add_to_the_only_group(&mut self, symbols: &[i64]) {
-        let before = i128::from(*self.low.first().unwrap_or(&0))
-            + (i128::from(*self.wraps.first().unwrap_or(&0)) << 64);
-        let sum = symbols.iter().fold(before, |sum, &symbol| sum + i128::from(symbol));
-        (self.low, self.wraps) = (vec![sum as i64], vec![((sum - i128::from(sum as i64)) >> 64) as i64]);
-    }
-}
-
 impl Sums {
     fn stripes(&self) -> impl Iterator<Item = usize> {
         (0..self.rows.len()).filter(|&stripe| !self.rows[stripe].is_empty())
     }
 
-    fn is_sound(&self) -> bool {
-        let numbered = |numbers: &Arc<Vec<Packed>>| {
-            numbers.iter().map(Packed::len).eq(self.rows.iter().map(Selection::count))
-        };
-        let rows: usize = self.rows.iter().map(Selection::count).sum();
+    /// Whether its parts fit each other, and its groups are few.
+    fn is_fit(&self) -> bool {
+        let counts = || self.rows.iter().map(Selection::count);
+        let numbered = |numbers: &Arc<Vec<Packed>>| numbers.iter().map(Packed::len).eq(counts());
         self.rows.len() == self.scan.stripes.len()
             && self.numbers.as_ref().map_or(self.groups == 1, numbered)
-            && self.groups <= rows
+            && self.groups <= counts().sum::<usize>() / ROWS_A_GROUP
+    }
+
+    /// Refuses unless the lanes have a symbol a line, and `peer` may be shown all of them.
+    fn check(&self, context: &Context, peer: PeerId) -> Result<()> {
+        let (schema, columns) = (&context.table.schema, self.lanes.iter().map(|lane| lane.column));
+        let families = context.families_of(&columns.collect::<Vec<_>>())?;
+        let is_heap = |lane: &Lane| lane.part == Part::High && schema.column(lane.column).ty == Type::Varchar;
+        if families.len() != 1 || self.lanes.iter().any(is_heap) || !self.is_fit() {
+            return Err(ReadError::Inconsistent);
+        }
+        let may_decode = |slot| families.iter().all(|family| schema.diagonal().may_decode(slot, family));
+        context.check_seat(peer, |seat| seat.is_some_and(may_decode))
     }
 
     fn sum(&self, fragments: &[Option<Fragment>]) -> Result<Summed> {
-        let (asked, mut stamps) = (digest_of(self), Vec::new());
-        let mut sums = vec![Running::default(); self.lanes.len()];
-        let (mut numbers, mut symbols) = (Vec::new(), Vec::new());
+        let (asked, mut symbols) = (digest_of(self), Vec::new());
+        let mut summed = Summed { stamps: Vec::new(), lanes: vec![Vec::new(); self.lanes.len()] };
         for stripe in self.stripes() {
             let (name, rows) = (&self.scan.stripes[stripe], &self.rows[stripe]);
-            let fragment = fragments[stripe].as_ref().filter(|fragment| rows.len() <= fragment.lines());
-            let fragment = fragment.ok_or(ReadError::Missing(vec![name.id]))?;
+            let fragment = fragments[stripe].as_ref().ok_or_else(|| ReadError::Missing(vec![name.id]))?;
+            let numbers = self.numbers.as_ref().map(|numbers| numbers[stripe].to_vec());
+            let is_stray = |&number: &i64| number as usize >= self.groups;
+            if rows.len() > fragment.lines() || numbers.iter().flatten().any(is_stray) {
+                return Err(ReadError::Inconsistent);
+            }
+            summed.stamps.push(Stamp::of(self.scan.group, asked, fragment));
             let lanes = fragment.excerpts(&self.lanes, rows).map_err(lacking(name))?;
-            stamps.push(Stamp::of(self.scan.group, asked, fragment));
-            let mut done = 0;
-            for part in rows.parts(BATCH_LINES) {
-                if let Some(all) = &self.numbers {
-                    numbers.clear();
-                    all[stripe].decode(done..done + part.count(), &mut numbers);
-                    done += numbers.len();
-                    if numbers.iter().fold(0, |most, &number| (number as usize).max(most)) >= self.groups {
-                        return Err(ReadError::Inconsistent);
+            for (lane, sums) in lanes.iter().zip(&mut summed.lanes).filter(|(lane, _)| !lane.is_zero()) {
+                sums.resize(self.groups, 0);
+                symbols.clear();
+                lane.select(rows, &mut symbols);
+                let terms = symbols.iter().map(|&symbol| i128::from(symbol));
+                match &numbers {
+                    Some(numbers) => {
+                        terms.zip(numbers).for_each(|(term, &group)| sums[group as usize] += term)
                     }
-                }
-                for (lane, sums) in lanes.iter().zip(&mut sums).filter(|(lane, _)| !lane.is_zero()) {
-                    symbols.clear();
-                    lane.select(&part, &mut symbols);
-                    let groups = numbers.iter().map(|&number| number as usize);
-                    match self.numbers {
-                        Some(_) => sums.add(self.groups, groups.zip(symbols.iter().copied())),
-                        None => sums.add_to_the_only_group(&symbols),
-                    }
+                    None => sums[0] += terms.sum::<i128>(),
                 }
             }
         }
-        let lanes =
-            sums.iter().map(|sums| [Packed::encode(&sums.low), Packed::encode(&sums.wraps)]).collect();
-        Ok(Summed { stamps, lanes })
+        Ok(summed)
     }
 
-    /// By lane, then by group. An eleventh reply is checked against the ten.
-    fn decode(&self, replies: &[(Position, Summed)], target: Position) -> Result<Vec<Vec<i128>>> {
-        let decoder = Decoder::new(std::array::from_fn(|reply| replies[reply].0));
-        let combine = |lane: usize, target| {
-            let (recipe, mut sums) = (decoder.recipe(target), vec![0i128; self.groups]);
-            for (input, (_, reply)) in replies[..DATA].iter().enumerate() {
-                add_weighted(&mut sums, &reply.lanes[lane], recipe.weight(input));
-            }
-            let divide =
-                |sum| if sum == 0 { Ok(0) } else { recipe.divide(sum).or(Err(ReadError::Inconsistent)) };
-            sums.into_iter().map(divide).collect::<Result<Vec<_>>>()
+    fn decode(&self, replies: &[(Position, Summed)], slice: Slice) -> Result<Vec<Vec<i128>>> {
+        let recipe = Decoder::new(std::array::from_fn(|reply| replies[reply].0)).recipe(slice.position());
+        let sum = |lane: usize, group: usize| {
+            let sums = std::array::from_fn(|reply| *replies[reply].1.lanes[lane].get(group).unwrap_or(&0));
+            recipe.apply(&sums).or(Err(ReadError::Inconsistent))
         };
-        let lane = |lane| {
-            if let Some((position, surplus)) = replies.get(DATA) {
-                let mut rest = combine(lane, *position)?;
-                add_weighted(&mut rest, &surplus.lanes[lane], -1);
-                rest.iter().all(|&sum| sum == 0).then_some(()).ok_or(ReadError::Inconsistent)?;
-            }
-            combine(lane, target)
-        };
-        (0..self.lanes.len()).map(lane).collect()
-    }
-}
-
-fn add_weighted(sums: &mut [i128], [low, wraps]: &[Packed; 2], weight: i64) {
-    for (limb, shift) in [(low, 0), (wraps, 64)].into_iter().filter(|(limb, _)| !limb.is_zero()) {
-        let terms = limb.to_vec().into_iter().map(|word| (i128::from(word) * i128::from(weight)) << shift);
-        sums.iter_mut().zip(terms).for_each(|(sum, term)| *sum = sum.wrapping_add(term));
+        (0..self.lanes.len()).map(|lane| (0..self.groups).map(|group| sum(lane, group)).collect()).collect()
     }
 }
 
 impl Reader {
-    /// The sums of `slice`, by lane and then by group. Ten members must each have all the stripes.
+    /// The sums of `slice`, by lane and then by group. `None` if it is better to rebuild the columns.
+    ///
+    /// That is so if they would be kept or already are, as these sums serve no second query. It is also so if no ten
+    /// members have all the stripes, as rebuilding can take each stripe from another ten.
     pub async fn sums(
         &self,
         request: Sums,
         slice: Slice,
         avoid: SlotSet,
         meter: &Meter,
-    ) -> Result<Vec<Vec<i128>>> {
-        let (scan, context) = (&request.scan, self.context(&request.scan, None).await?);
-        let (schema, me) = (&context.table.schema, scan.slot_of(self.net.me()));
-        let family = schema.column(request.lanes[0].column).family;
-        let position = |slot| schema.diagonal().position(family, slot);
-        context.check_seat(self.net.me(), |seat| {
-            seat.is_some_and(|slot| schema.diagonal().may_decode(slot, family))
-        })?;
-        if !request.is_sound() {
-            return Err(ReadError::Inconsistent);
+    ) -> Result<Option<Vec<Vec<i128>>>> {
+        let scan = &request.scan;
+        let is_kept = |stripe: usize| {
+            let key = |lane: &Lane| (scan.stripes[stripe], slice.position(), lane.column);
+            is_dense(&request.rows[stripe])
+                || request.lanes.iter().any(|lane| self.cache.get(&key(lane)).is_some())
+        };
+        if !request.is_fit() || request.stripes().any(is_kept) {
+            return Ok(None);
         }
+        let context = self.context(scan, None).await?;
+        request.check(&context, self.net.me())?;
         let errand = Errand { avoid, meter: meter.clone(), repair: false };
         let shapes = self.shapes(&context, &errand, |stripe| !request.rows[stripe].is_empty()).await?;
 
+        let (schema, me) = (&context.table.schema, scan.slot_of(self.net.me()));
+        let position = |slot| schema.diagonal().position(schema.column(request.lanes[0].column).family, slot);
         let (asked, mut replies) = (digest_of(&request), Vec::new());
         let accept = |slot, reply: Result<Summed>| {
             let stamp = |stripe: usize| {
@@ -186,7 +148,7 @@ impl Reader {
             let is_like = |reply: &Summed| {
                 reply.stamps.iter().copied().eq(request.stripes().map(stamp))
                     && reply.lanes.len() == request.lanes.len()
-                    && reply.lanes.iter().flatten().all(|limb| limb.is_zero() || limb.len() == request.groups)
+                    && reply.lanes.iter().all(|sums| sums.is_empty() || sums.len() == request.groups)
             };
             replies.extend(reply.ok().filter(is_like).map(|reply| (position(slot), reply)));
             DATA.saturating_sub(replies.len())
@@ -195,22 +157,14 @@ impl Reader {
         slots.sort_by_key(|&slot| (position(slot) == slice.position(), Some(slot) != me, position(slot)));
         self.gather(scan, &errand, &request, slots, DATA, accept).await;
         if replies.len() < DATA {
-            return Err(ReadError::TooFew { reachable: replies.len() as u8 });
+            return Ok(None);
         }
-        self.host.compute(errand.priority(), move || request.decode(&replies, slice.position())).await
+        self.host.compute(errand.priority(), move || request.decode(&replies, slice).map(Some)).await
     }
 
     pub(crate) async fn serve_sums(self, from: PeerId, request: Sums) -> Result<Summed> {
         let context = self.context(&request.scan, Some(from)).await?;
-        let schema = &context.table.schema;
-        let columns: Vec<_> = request.lanes.iter().map(|lane| lane.column).collect();
-        let families = context.families_of(&columns)?;
-        let may_decode = |slot| families.iter().all(|family| schema.diagonal().may_decode(slot, family));
-        context.check_seat(from, |seat| seat.is_some_and(may_decode))?;
-        let is_heap = |lane: &Lane| lane.part == Part::High && schema.column(lane.column).ty == Type::Varchar;
-        if !request.is_sound() || request.lanes.iter().any(is_heap) {
-            return Err(ReadError::Inconsistent);
-        }
+        request.check(&context, from)?;
         let fragments: Vec<_> = self.own_fragments(&context).collect();
         self.host.compute(Errand::default().priority(), move || request.sum(&fragments)).await
     }

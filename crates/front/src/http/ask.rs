@@ -36,7 +36,6 @@ struct Question {
     route: Option<query::Route>,
     rollups: Option<bool>,
     hedges: Option<bool>,
-    second_phase: Option<bool>,
 }
 
 pub async fn ask(
@@ -67,7 +66,6 @@ impl Question {
                 route: self.route,
                 no_rollups: self.rollups == Some(false),
                 no_hedges: self.hedges == Some(false),
-                second_phase: self.second_phase == Some(true),
                 background: false,
             },
         }

@@ -2,6 +2,7 @@
 //! `fuzz` borrows the cluster, whose messages can be overheard.
 
 mod fuzz;
+mod second_phase;
 mod spy;
 
 use std::collections::BTreeSet;
