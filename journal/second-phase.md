@@ -57,11 +57,11 @@ unpack every symbol, and with many groups the numbers are nearly as wide as the 
 
 ## The decision
 
-It is kept where it wins both cold and warm (`rebuild::sums`, `query::second_phase`): no stripe is dense enough to be kept,
+f3820ea narrows it to where it wins both cold and warm: no stripe is dense enough to be kept,
 none of the columns is in the cache, and there are at least 8 rows to a group. That number is a guess between the rows above.
-A lead that stands in for both keys and measures still rebuilds both, in one pass. The switch is gone. Medians of 15:
+A lead that stands in for both keys and measures still rebuilds both, in one pass. Medians of 15:
 
-| | rebuilt | as kept |
+| | rebuilt | narrowed |
 | --- | --- | --- |
 | 18%, no groups | 256 / 52 / 16 | 210 / 44 / 4.7 |
 | 18%, 5 groups | 356 / 80 / 17 | 318 / 69 / 7.2 |
@@ -72,6 +72,9 @@ A lead that stands in for both keys and measures still rebuilds both, in one pas
 
 Where both do the same work, CPU differs by up to 15%, and mostly by under 5%. So the gain is small: at most a fifth of
 the CPU and two thirds of the bytes, for few queries, and for none of the benchmark's heavy ones.
+
+**It was removed.** The slowest queries are cold, dense rebuilds of keys and filters, which it cannot serve. That left 300 lines,
+one more place where invariant 1 must be checked, and ten peers who see the group numbers, for a gain that no user would notice.
 
 Not measured: a real network, where the bytes would count for more; columns too large for the cache, where dense selections
 are never warm; and the effect on the rough p99.

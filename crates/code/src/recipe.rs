@@ -42,8 +42,7 @@ impl Recipe {
         if quotient * divisor == sum { Ok(quotient) } else { Err(Error::Inconsistent) }
     }
 
-    /// One symbol, or one sum of symbols, from its ten inputs.
-    pub fn apply(&self, inputs: &[i128; DATA]) -> Result<i128, Error> {
+    pub(crate) fn apply(&self, inputs: &[i128; DATA]) -> Result<i128, Error> {
         let mut terms = inputs.iter().zip(self.weights);
         let sum =
             terms.try_fold(0i128, |sum, (input, weight)| sum.checked_add(input.checked_mul(weight.into())?));

@@ -25,7 +25,6 @@ mod relay;
 mod report;
 mod rollups;
 mod root;
-mod second_phase;
 mod share;
 mod source;
 mod step;

@@ -19,7 +19,7 @@ use crate::pace::Pace;
 use crate::share::{Reach, Share};
 use crate::source::{Source, read_by};
 use crate::steps::{Needs, Test, fits};
-use crate::{Node, Options, Route, second_phase};
+use crate::{Node, Options, Route};
 
 /// The most memory that one step's keys or states may take.
 const STEP_BYTES: usize = 96 << 20;
@@ -158,7 +158,7 @@ impl Portion {
     }
 
     /// Every other stand-in would wait as long for the absent members, only to find the same.
-    pub fn failure(&self, node: &Node, error: ReadError) -> Failure {
+    fn failure(&self, node: &Node, error: ReadError) -> Failure {
         let scan = &self.share.scan;
         match error {
             ReadError::TooFew { .. }
@@ -339,21 +339,17 @@ impl Filter {
 
 impl Fold {
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
-        let Fold { portion, rows, numbers, groups, measures } = &self;
+        let Fold { portion, rows, numbers, groups, measures } = self;
         // States are sized by this number before they are weighed.
         within_memory(groups.saturating_mul(size_of::<u64>()))?;
         let table = node.table(&portion.share.scan, asker).await?;
-        portion.check(&table, arguments(measures), &[])?;
+        portion.check(&table, arguments(&measures), &[])?;
         let numbered = |numbers: &Arc<Vec<Packed>>| {
             numbers.iter().map(Packed::len).eq(rows.iter().map(Selection::count))
         };
-        if !numbers.as_ref().map_or(*groups > 0, numbered) {
+        if !numbers.as_ref().map_or(groups > 0, numbered) {
             return Err(unable("a fold's rows and numbers differ"));
         }
-        if let Some(done) = second_phase::fold(node, &table, &self).await? {
-            return Ok(done);
-        }
-        let Fold { portion, rows, numbers, groups, measures } = self;
         let columns = portion.needs(&table).columns(arguments(&measures));
         let fold = move |source: &Source, rows: Rows| {
             let mut accumulators = accumulators(&measures, &source.table)?;

@@ -20,7 +20,7 @@ use crate::error::{Failure, unable};
 use crate::source::{Source, read_by};
 use crate::step::{self, Done, Effort, Filter, Fold, Portion, Rows, Trim};
 use crate::steps::{Steps, Tally, Test};
-use crate::{Node, QueryId, kept, place, second_phase};
+use crate::{Node, QueryId, kept, place};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Task {
@@ -82,15 +82,8 @@ impl Lead<'_> {
             return Ok(Partial::default());
         }
 
-        // With no keys there is no pass to share, so a stand-in loses nothing by folding its sums apart.
-        let apart = |tally: &Tally| {
-            job.keys.is_empty()
-                && second_phase::lanes(self.node, &self.task.portion, &self.table, &tally.measures).is_some()
-        };
-        let (near, far): (Vec<&Tally>, Vec<&Tally>) = steps
-            .tallies
-            .iter()
-            .partition(|tally| tally.only.is_none() && self.is_best_for(tally.families) && !apart(tally));
+        let (near, far): (Vec<&Tally>, Vec<&Tally>) =
+            steps.tallies.iter().partition(|tally| tally.only.is_none() && self.is_best_for(tally.families));
         let measures = near.iter().flat_map(|tally| tally.measures.clone()).collect();
         let numbered = self.number(rows.clone(), measures, !far.is_empty()).await?;
         let folded = try_join_all(far.iter().map(|tally| self.fold(tally, &rows, &numbered))).await?;

@@ -21,7 +21,6 @@ mod show;
 mod sight;
 mod slice;
 mod stand_in;
-mod sums;
 
 use std::sync::Arc;
 
@@ -36,7 +35,6 @@ use tokio::sync::Semaphore;
 pub use scan::Scan;
 pub use sight::sees;
 pub use slice::{Opened, SliceData};
-pub use sums::Sums;
 
 /// How many batches a peer rebuilds at once. With the size of a batch, it bounds their memory.
 const BATCHES_AT_ONCE: usize = 6;
@@ -125,7 +123,6 @@ impl Reader {
         reader.serve(Reader::serve_show);
         reader.serve(Reader::serve_hop);
         reader.serve(Reader::serve_mask);
-        reader.serve(Reader::serve_sums);
         reader
     }
 

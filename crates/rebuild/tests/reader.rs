@@ -12,7 +12,7 @@ use rig::{Question, Rig};
 use serde::de::{Deserializer, SeqAccess, Visitor};
 use serde::ser::{SerializeTuple, Serializer};
 use serde::{Deserialize, Serialize};
-use shardcount_rebuild::{ReadError, Sums, sees};
+use shardcount_rebuild::{ReadError, sees};
 
 const FOUR: &[&str] = &["at", "size", "note", "wide"];
 const SHAPES: [&[&str]; 4] = [FOUR, &["wide", "at", "note"], &["note", "wide"], &["size", "at"]];
@@ -256,40 +256,4 @@ async fn a_member_sends_its_lanes_only_to_a_parity_slot() {
     let Raw(refused) = curious.net.call(sender.net.me(), RawLanes(request)).await.unwrap();
     assert!(served.len() > 100);
     assert_eq!(postcard::from_bytes::<Result<(), ReadError>>(&refused).unwrap(), Err(ReadError::Blind));
-}
-
-#[derive(Serialize, Deserialize)]
-struct RawSums(Sums);
-
-impl Request for RawSums {
-    type Reply = Raw;
-    const NAME: &'static str = Sums::NAME;
-}
-
-#[tokio::test]
-async fn sums_go_only_to_a_parity_slot_and_only_like_ones_are_decoded() {
-    let rig = loaded(FOUR).await;
-    let question = rig.question("size", Slice(0), 37).await;
-    let (lanes, rows) = (layout::Lane::of(question.column).into(), Arc::new(question.rows.clone()));
-    let request = Sums { scan: question.scan.clone(), lanes, rows, numbers: None, groups: 1 };
-    let meter = Meter::default();
-    let sums =
-        async |node: &rig::Node| node.reader.sums(request.clone(), Slice(0), SlotSet::EMPTY, &meter).await;
-    let [stand_in, parrot, ..] = question.parity.map(|slot| rig.member(slot));
-    let curious = rig.member(rig.table.schema.diagonal().holder(layout::Family(1), Slice(1)));
-
-    assert_eq!(sums(curious).await, Err(ReadError::Blind));
-    let refused = curious.net.call(parrot.net.me(), request.clone()).await.unwrap();
-    assert_eq!(refused.err(), Some(ReadError::Blind));
-
-    for slot in [question.holder, question.parity[2], question.parity[3]] {
-        rig.member(slot).net.shutdown();
-    }
-    curious.net.shutdown();
-    assert!(sums(stand_in).await.unwrap().is_some());
-    // The sums of other rows of the same stripes.
-    let other = Sums { rows: Arc::new(rig.question("size", Slice(0), 38).await.rows), ..request.clone() };
-    let stale = stand_in.net.call(parrot.net.me(), RawSums(other)).await.unwrap();
-    parrot.net.serve(move |_, RawSums(_)| std::future::ready(stale.clone()));
-    assert_eq!(sums(stand_in).await, Ok(None));
 }

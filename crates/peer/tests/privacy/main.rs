@@ -2,7 +2,6 @@
 //! `fuzz` borrows the cluster, whose messages can be overheard.
 
 mod fuzz;
-mod second_phase;
 mod spy;
 
 use std::collections::BTreeSet;
