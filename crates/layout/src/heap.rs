@@ -3,6 +3,8 @@
 //! In each zone, a slice's bytes are joined in order of line and cut into words of seven, which are
 //! padded to the longest slice's. A reader finds a row's bytes from the tags before it in its zone.
 
+use std::ops::Range;
+
 use code::DATA;
 use pack::{Packed, Selection};
 
@@ -11,6 +13,7 @@ use crate::zoning::Zoning;
 use crate::{Directory, Error, Lane, Symbols, Texts};
 
 const WORD_BYTES: usize = 7;
+const ADDRESS_BYTES: usize = 16;
 /// Zones with selected lines within so many lines are unpacked together: a small append's has only seven.
 const STRETCH: usize = 1024;
 
@@ -36,71 +39,75 @@ pub(crate) fn read(
     symbols: &Symbols,
     directory: &Directory,
     selection: &Selection,
-    selected_tags: &[i64],
 ) -> Result<Vec<u8>, Error> {
     let high = if symbols.high.is_zero() { &Packed::zeros(directory.lane_len(lane)) } else { &symbols.high };
-    let len = selected_tags.iter().fold(0usize, |len, &tag| len.saturating_add(heap_len(tag)));
-    let mut heap = Vec::with_capacity(len.min(high.len() * WORD_BYTES));
-    let (mut tags, mut buffer) = (Vec::new(), Vec::new());
     let ends = directory.heap_ends(lane.column).ok_or(Error::Malformed)?;
     if directory.lines() < selection.len() {
         return Err(Error::Malformed);
     }
-    let mut from = 0;
+    let (mut heap, mut tags, mut buffer, mut from) = (Vec::new(), Vec::new(), Vec::new(), 0);
     while let Some(line) = selection.next_from(from) {
-        let (first, last) =
-            (directory.zone_at(line), directory.zone_at(selection.last_before(line + STRETCH)));
-        let first_line = directory.zone(first).lines.start;
-        from = directory.zone(last).lines.end;
-        let span = directory.span(lane, first..last + 1);
-        let lines = first_line..directory.zone(last).lines.end.min(selection.len());
+        let zones = directory.zone_at(line)..directory.zone_at(selection.last_before(line + STRETCH)) + 1;
+        from = directory.lines_before(zones.end);
+        let lines = directory.lines_before(zones.start)..from.min(selection.len());
+        let span = directory.span(lane, zones.clone());
         if span.is_empty() {
             continue;
         }
         if span.end > high.len() {
             return Err(Error::Malformed);
         }
-        let bytes = high.text(span.clone(), &mut buffer);
         tags.clear();
         symbols.low.decode(lines.clone(), &mut tags);
-
-        // Only lines that have bytes are visited. Neighbours are copied together.
-        let (mut next_zone, mut zone_end, mut own, mut pending) = (first, 0, 0..0, 0..0);
-        for line in negative(&tags) {
-            while first_line + line >= zone_end {
-                let start = ends[..next_zone].last().map_or(0, |&end| end as usize);
-                own = (start - span.start) * WORD_BYTES..(ends[next_zone] as usize - span.start) * WORD_BYTES;
-                (zone_end, next_zone) = (directory.zone(next_zone).lines.end, next_zone + 1);
-            }
-            let (start, len) = (own.start, heap_len(tags[line]));
-            if len > own.len() {
-                return Err(Error::Malformed);
-            }
-            own.start += len;
-            if selection.contains(first_line + line) {
-                if start != pending.end {
-                    heap.extend_from_slice(&bytes[pending]);
-                    pending = start..start;
-                }
-                pending.end += len;
-            }
-        }
-        heap.extend_from_slice(&bytes[pending]);
+        let zones =
+            zones.map(|zone| (directory.zone(zone).lines, (ends[zone] as usize - span.start) * WORD_BYTES));
+        let ranges = locate(&tags, lines.start, zones, selection)?;
+        gather(high.text(span, &mut buffer), &ranges, &mut heap);
     }
     Ok(heap)
 }
 
+/// Where the bytes of the selected lines are. `tags` begin at `first_line`, as do `zones`, each of which is its lines and
+/// the end of its bytes. Whether a line has bytes, and whether it is selected, cannot be predicted, so neither is a branch.
+fn locate(
+    tags: &[i64],
+    first_line: usize,
+    zones: impl Iterator<Item = (Range<usize>, usize)>,
+    selection: &Selection,
+) -> Result<Vec<Range<usize>>, Error> {
+    let with_bytes = negative(tags);
+    let (mut ranges, mut found) = (vec![0..0; with_bytes.count() + 1], 0);
+    let (mut places, mut start) = (with_bytes.ones().peekable(), 0usize);
+    for (lines, zone_end) in zones {
+        while let Some(place) = places.next_if(|place| first_line + place < lines.end) {
+            let end = start.saturating_add(heap_len(tags[place]));
+            ranges[found] = std::mem::replace(&mut start, end)..end;
+            found += usize::from(selection.contains(first_line + place));
+        }
+        if start > zone_end {
+            return Err(Error::Malformed);
+        }
+        start = zone_end;
+    }
+    ranges.truncate(found);
+    Ok(ranges)
+}
+
+/// Addresses are copied without a call, and longer neighbours together.
+fn gather(bytes: &[u8], ranges: &[Range<usize>], heap: &mut Vec<u8>) {
+    if ranges.iter().all(|range| range.len() == ADDRESS_BYTES) {
+        let address = |range: &Range<usize>| bytes[range.start..].first_chunk::<ADDRESS_BYTES>().copied();
+        return heap.extend(ranges.iter().flat_map(|range| address(range).expect("it is within its zone")));
+    }
+    for run in ranges.chunk_by(|range, next| range.end == next.start) {
+        heap.extend_from_slice(&bytes[run[0].start..run[run.len() - 1].end]);
+    }
+}
+
 /// The places of the negative tags.
-fn negative(tags: &[i64]) -> impl Iterator<Item = usize> {
+fn negative(tags: &[i64]) -> Selection {
     let signs =
         |tags: &[i64]| (0..).zip(tags).fold(0, |signs, (bit, &tag)| signs | (tag as u64 >> 63) << bit);
     let (whole, rest) = tags.as_chunks::<64>();
-    let words = whole.iter().map(move |tags| signs(tags)).chain([signs(rest)]);
-    (0..).step_by(64).zip(words).flat_map(|(first, mut signs): (usize, u64)| {
-        std::iter::from_fn(move || {
-            let place = (signs != 0).then(|| first + signs.trailing_zeros() as usize);
-            signs &= signs.wrapping_sub(1);
-            place
-        })
-    })
+    Selection::from_words(whole.iter().map(|tags| signs(tags)).chain([signs(rest)]).collect(), tags.len())
 }

@@ -51,7 +51,7 @@ impl Values {
         let nulls = read_nulls(&symbols.null, selection)?;
         if table.schema.column(column).ty == Type::Varchar {
             let heap = if directory.has_heap(column) && any_on_heap(&values) {
-                heap::read(Lane { column, part: Part::High }, symbols, directory, selection, &values)?
+                heap::read(Lane { column, part: Part::High }, symbols, directory, selection)?
             } else {
                 Vec::new()
             };

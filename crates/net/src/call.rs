@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use host::Priority;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,8 @@ use crate::{Net, PeerId};
 
 /// Most messages are encoded without their buffer growing.
 const USUAL_BYTES: usize = 1024;
+/// A longer reply is decoded off the I/O thread. A stand-in gets ten at a time, and that thread is its bottleneck.
+const INLINE_BYTES: usize = 64 << 10;
 
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
@@ -161,7 +164,9 @@ impl Net {
         let payload = reply.await?;
         count(payload.len());
         self.observe(Received { from: peer, name: R::NAME, is_reply: true, payload: &payload });
-        postcard::from_bytes(&payload).map_err(|_| NetError::Garbled(peer))
+        let inline = payload.len() <= INLINE_BYTES;
+        let decode = move || postcard::from_bytes(&payload).map_err(|_| NetError::Garbled(peer));
+        if inline { decode() } else { self.0.host.compute(Priority::Urgent, decode).await }
     }
 
     /// The work that a request's bytes ask for.

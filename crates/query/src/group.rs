@@ -23,8 +23,6 @@ use crate::{Report, Route};
 /// About how many rows one task scans. Smaller tasks cost messages and repeat their keys; larger
 /// ones leave cores idle, and lose more work to a stall.
 const TASK_LINES: u64 = 1 << 20;
-/// A line that must be rebuilt first counts as this many.
-const REBUILDING: u64 = 3;
 
 /// A stripe that the snapshot sees.
 #[derive(Clone)]
@@ -184,26 +182,35 @@ impl<'a> Attempt<'a> {
                     tasks.push(self.relay.pursue(portion, steps, spread + self.tries as usize));
                 }
             };
-            // These take longest, so they go first and in smaller parts. A stripe always goes to the
-            // same stand-in, whatever the query, so that what has been rebuilt is found again.
-            for stand_in in (0..PARITY).filter(|_| !orphans.is_empty()) {
-                let its = |stripe: &&(&Wanted, Cut)| {
-                    Digest::EMPTY.mix(stripe.0.name.id.0).0 as usize % PARITY == stand_in
-                };
-                let stripes: Vec<_> = stripes.iter().filter(its).copied().collect();
-                even_parts(&stripes, |stripe| left(stripe) * REBUILDING)
-                    .for_each(|part| start(part, &orphans, stand_in));
+            // A stripe always goes to the same stand-in, whatever the query, so that what has been rebuilt is found
+            // again. A long scan is cut that way whoever is out, so that a stall changes none of its tasks: hedges then
+            // find the same caches, and later rounds the same partial results.
+            let is_long = stripes.iter().map(left).sum::<u64>() > TASK_LINES;
+            let by_stand_in: [Vec<_>; PARITY] = std::array::from_fn(|stand_in| {
+                stripes.iter().filter(|(stripe, _)| stand_in_of(stripe) == stand_in).copied().collect()
+            });
+            // Orphans take longest, so they go first.
+            for slices in [&orphans[..], if is_long { &held } else { &[] }] {
+                for (stand_in, stripes) in by_stand_in.iter().enumerate().filter(|_| !slices.is_empty()) {
+                    even_parts(stripes, left).for_each(|part| start(part, slices, stand_in));
+                }
             }
-            even_parts(&stripes, left).enumerate().for_each(|(spread, part)| start(part, &held, spread));
+            if !is_long && !stripes.is_empty() {
+                start(&stripes, &held, 0);
+            }
         }
         Gathered::all(tasks, node).await
     }
 }
 
-/// Runs of `items` whose weights are about equal, and about [`TASK_LINES`] at most.
+fn stand_in_of(stripe: &Wanted) -> usize {
+    Digest::EMPTY.mix(stripe.name.id.0).0 as usize % PARITY
+}
+
+/// Runs of `items` whose weights are about equal, and as near to [`TASK_LINES`] as can be.
 fn even_parts<T>(items: &[T], weight: impl Fn(&T) -> u64) -> impl Iterator<Item = &[T]> {
     let total: u64 = items.iter().map(&weight).sum();
-    let each = total.div_ceil(total.div_ceil(TASK_LINES).max(1));
+    let each = total.div_ceil(((total + TASK_LINES / 2) / TASK_LINES).max(1));
     let mut filled = 0;
     items.split_inclusive(move |item| {
         filled += weight(item);

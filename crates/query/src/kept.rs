@@ -10,6 +10,7 @@ use std::time::Duration;
 use aggregate::{Ask, Job, Partial, Reply};
 use host::Priority;
 use layout::Digest;
+use net::PeerId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -56,6 +57,24 @@ pub(crate) async fn answer<C: Default>(
     let answer = move || partial.answer(&job, &ask);
     let reply = if small { answer() } else { node.host.compute(Priority::Urgent, answer).await };
     Ok((reply?, cost))
+}
+
+/// Which stand-ins a relay has left partial results with. A holder that is back by the next round would scan again.
+#[derive(Default)]
+pub(crate) struct Keepers(Mutex<VecDeque<(Digest, PeerId)>>);
+
+impl Keepers {
+    const MOST: usize = 256;
+
+    pub fn note(&self, task: Digest, lead: PeerId) {
+        let mut latest = self.0.lock();
+        latest.truncate(Self::MOST - 1);
+        latest.push_front((task, lead));
+    }
+
+    pub fn get(&self, task: Digest) -> Option<PeerId> {
+        self.0.lock().iter().find(|(known, _)| *known == task).map(|&(_, lead)| lead)
+    }
 }
 
 #[derive(Default)]

@@ -79,6 +79,7 @@ struct Node {
     catalog: Catalog,
     reader: Reader,
     kept: kept::Kept,
+    keepers: kept::Keepers,
     shelf: rollups::Shelf,
     impatience: hedge::Impatience,
     door: door::Door,
@@ -112,6 +113,7 @@ impl Engine {
             catalog,
             reader,
             kept: kept::Kept::default(),
+            keepers: kept::Keepers::default(),
             impatience,
             rows_scanned: Arc::default(),
         });

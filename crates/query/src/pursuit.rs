@@ -80,15 +80,21 @@ impl Relay<'_> {
     async fn task(&self, portion: Portion, steps: &Steps, spread: usize) -> Result<Gathered, Failure> {
         let Relay { node, round, table, .. } = self;
         let meter = Meter::default();
-        let leads = place::candidates(node, table, &portion, steps.anchor, spread);
+        let mut leads = place::candidates(node, table, &portion, steps.anchor, spread);
+        let name = portion.large.then(|| portion.name(round.query, &round.job));
+        let keeper = name.and_then(|name| node.keepers.get(name));
+        leads.sort_by_key(|&lead| Some(lead) != keeper);
         let ask = |lead, out: &[PeerId]| {
             let portion = portion.without(out);
             let task =
                 Task { query: round.query, job: round.job.clone(), ask: round.ask.clone(), portion, spread };
             let call = node.net.call_metered(lead, task, &meter);
-            async { call.await? }
+            async move { Ok((lead, call.await??)) }
         };
-        let done = place::run_at(node, round.options, steps.anchor, leads, ask).await?;
+        let (lead, done) = place::run_at(node, round.options, steps.anchor, leads, ask).await?;
+        if let Some(name) = name.filter(|_| done.effort.rebuilt && !round.ask.is_last()) {
+            node.keepers.note(name, lead);
+        }
         let mut report = Report::default();
         report.count(if done.effort.rebuilt { Route::Rebuilt } else { Route::TwoPhase }, done.effort.rows);
         report.network_bytes = done.effort.network_bytes + meter.total();

@@ -6,20 +6,21 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use aggregate::{Accumulator, Between, Expr, Measure, States};
+use aggregate::{Accumulator, Between, Expr, Job, Measure, States};
 use host::Priority;
-use layout::{ColumnId, FamilySet, Slice, Slot, SlotSet, Table};
+use layout::{ColumnId, Digest, FamilySet, Slice, Slot, SlotSet, Table};
 use net::{Meter, PeerId, Request};
 use pack::{Packed, Selection};
 use rebuild::{Local, ReadError};
 use serde::{Deserialize, Serialize};
 
+use crate::ballot::digest_of;
 use crate::error::{Failure, unable};
 use crate::pace::Pace;
 use crate::share::{Reach, Share};
 use crate::source::{Source, read_by};
 use crate::steps::{Needs, Test, fits};
-use crate::{Node, Options, Route};
+use crate::{Node, Options, QueryId, Route};
 
 /// The most memory that one step's keys or states may take.
 const STEP_BYTES: usize = 96 << 20;
@@ -117,6 +118,11 @@ impl Request for Fold {
 impl Portion {
     pub fn needs<'a>(&self, table: &'a Table) -> Needs<'a> {
         Needs { schema: &table.schema, hourly: self.hourly }
+    }
+
+    /// Tells a task from all others, in whichever round it is asked.
+    pub fn name(&self, query: QueryId, job: &Job) -> Digest {
+        digest_of(&(query, job, &self.share, self.slice))
     }
 
     /// Refuses a request whose portion, expressions or ranges name what the table or the share does not have.

@@ -9,13 +9,12 @@ use std::sync::Arc;
 use aggregate::{Accumulator, Ask, Grouper, Job, Keys, Measure, Partial, Reply, States};
 use futures::future::try_join_all;
 use host::Priority;
-use layout::{Digest, FamilySet, Table};
+use layout::{FamilySet, Table};
 use net::{Health, Meter, PeerId, Request};
 use pack::{Packed, Selection};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::ballot::digest_of;
 use crate::error::{Failure, unable};
 use crate::source::{Source, read_by};
 use crate::step::{self, Done, Effort, Filter, Fold, Portion, Rows, Trim};
@@ -48,13 +47,9 @@ impl Task {
             let lead = Lead { node, task: &self, table, effort: Mutex::default() };
             Ok((lead.partial().await?, lead.effort.into_inner()))
         };
-        let (value, effort) = kept::answer(node, self.name(), &self.job, &self.ask, work).await?;
+        let (value, effort) =
+            kept::answer(node, self.portion.name(self.query, &self.job), &self.job, &self.ask, work).await?;
         Ok(Done { value, effort })
-    }
-
-    /// Tells this task from all others, in whichever round it is asked.
-    fn name(&self) -> Digest {
-        digest_of(&(self.query, &self.job, &self.portion.share, self.portion.slice))
     }
 }
 

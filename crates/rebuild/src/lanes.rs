@@ -41,8 +41,8 @@ impl Pick {
             }
             let mut symbols = Selection::none(len(lane));
             let heap = |zone| directory.span(Lane { column, part: Part::High }, zone..zone + 1);
-            for (number, zone) in directory.zones().take(zones).enumerate() {
-                if !heap(number).is_empty() && rows.count_range(zone.lines) > 0 {
+            for (number, _) in directory.zones_of(rows) {
+                if !heap(number).is_empty() {
                     symbols.set_range(directory.span(lane, number..number + 1));
                 }
             }
@@ -86,8 +86,12 @@ pub(crate) fn picked(fragment: &Fragment, column: ColumnId, rows: Option<&Select
     if rows.is_some_and(|rows| rows.len() != fragment.lines()) {
         return None;
     }
-    let symbols = fragment.symbols(column).ok()?;
-    let [low, high, null] = Pick::of(column, &*fragment.directory().ok()?, fragment.zones(), rows);
+    let directory = fragment.directory().ok()?;
+    let symbols = match rows {
+        Some(rows) => fragment.symbols_of(column, rows, directory.has_heap(column)),
+        None => fragment.symbols(column),
+    };
+    let (symbols, [low, high, null]) = (symbols.ok()?, Pick::of(column, &directory, fragment.zones(), rows));
     Some(Symbols::new([low.take(&symbols.low), high.take(&symbols.high), null.take(&symbols.null)]))
 }
 

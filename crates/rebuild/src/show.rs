@@ -16,9 +16,11 @@ use crate::{Context, ReadError, Reader, Result, Scan};
 
 /// From one line in this many, whole lanes travel as they are stored, and are worth keeping.
 const DENSE: usize = 4;
+/// Strings on a heap can only be rebuilt by whole zones, so far fewer of them need nearly all of a lane.
+const DENSE_STRINGS: usize = 16;
 
-pub(crate) fn is_dense(rows: &Selection) -> bool {
-    rows.count() * DENSE >= rows.len()
+pub(crate) fn is_dense(rows: &Selection, has_strings: bool) -> bool {
+    rows.count() * if has_strings { DENSE_STRINGS } else { DENSE } >= rows.len()
 }
 
 #[derive(Clone, Serialize, Deserialize)]
