@@ -12,11 +12,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::connection::Outcome;
 use crate::frame::{self, MAX_MESSAGE_BYTES, Method, Refusal};
+use crate::payload::Payload;
 use crate::{Net, PeerId};
 
 /// Most messages are encoded without their buffer growing.
 const USUAL_BYTES: usize = 1024;
-/// A longer reply is decoded off the I/O thread. A stand-in gets ten at a time, and that thread is its bottleneck.
+/// A longer message is decoded off the I/O thread. A stand-in gets ten at a time, and that thread is its bottleneck.
 const INLINE_BYTES: usize = 64 << 10;
 
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -84,7 +85,7 @@ pub(crate) type Observer = Arc<dyn Fn(Received<'_>) + Send + Sync>;
 
 pub(crate) trait Handler: Any + Send + Sync {
     fn name(&self) -> &'static str;
-    fn handle(&self, from: PeerId, payload: &[u8]) -> Result<BoxFuture<'static, Outcome>, Refusal>;
+    fn handle(self: Arc<Self>, net: Net, from: PeerId, message: Payload) -> BoxFuture<'static, Outcome>;
 }
 
 struct Typed<R: Request>(Box<dyn Fn(PeerId, R) -> BoxFuture<'static, R::Reply> + Send + Sync>);
@@ -94,15 +95,19 @@ impl<R: Request> Handler for Typed<R> {
         R::NAME
     }
 
-    fn handle(&self, from: PeerId, payload: &[u8]) -> Result<BoxFuture<'static, Outcome>, Refusal> {
-        let request = postcard::from_bytes(payload).map_err(|_| Refusal::Garbled)?;
-        Ok(self.0(from, request).map(|reply| encode(&reply, Vec::with_capacity(USUAL_BYTES))).boxed())
+    fn handle(self: Arc<Self>, net: Net, from: PeerId, message: Payload) -> BoxFuture<'static, Outcome> {
+        Box::pin(async move {
+            let request = net.decode(from, R::NAME, false, message).await.ok_or(Refusal::Garbled)?;
+            encode(&[], &self.0(from, request).await)
+        })
     }
 }
 
-fn encode(message: &impl Serialize, mut buffer: Vec<u8>) -> Outcome {
-    postcard::to_io(message, &mut buffer).map_err(|_| Refusal::Garbled)?;
-    if buffer.len() > MAX_MESSAGE_BYTES { Err(Refusal::TooLarge) } else { Ok(buffer) }
+fn encode(head: &[u8], message: &impl Serialize) -> Outcome {
+    let mut payload = Payload::with_capacity(USUAL_BYTES);
+    payload.extend(head);
+    postcard::to_io(message, &mut payload).map_err(|_| Refusal::Garbled)?;
+    if payload.len() > MAX_MESSAGE_BYTES { Err(Refusal::TooLarge) } else { Ok(payload) }
 }
 
 impl Net {
@@ -125,7 +130,7 @@ impl Net {
     /// For fuzzing: handles these bytes as if `from` had sent them, and says whether they made a request. Unlike
     /// on a connection, a panic of the handler is the caller's.
     pub async fn replay(&self, from: PeerId, name: &str, payload: &[u8]) -> bool {
-        self.clone().dispatch(from, [&Method::named(name).0, payload].concat()).await.is_ok()
+        self.clone().dispatch(from, Payload::of(&[&Method::named(name).0, payload].concat())).await.is_ok()
     }
 
     /// Dropping the future cancels the handler. A call to oneself is neither encoded nor sent.
@@ -154,39 +159,38 @@ impl Net {
             let handler = handler.downcast::<Typed<R>>().map_err(|_| NetError::NotServed(peer))?;
             return Ok(handler.0(peer, request).await);
         }
-        let mut message = Vec::with_capacity(USUAL_BYTES);
-        message.extend(Method::of::<R>().0);
-        let message = encode(&request, message).map_err(|refusal| NetError::refused(peer, refusal))?;
+        let message =
+            encode(&Method::of::<R>().0, &request).map_err(|refusal| NetError::refused(peer, refusal))?;
         drop(request);
         let sent = message.len();
         let reply = self.link(peer).call(self, message)?;
         count(sent);
         let payload = reply.await?;
         count(payload.len());
-        self.observe(Received { from: peer, name: R::NAME, is_reply: true, payload: &payload });
-        let inline = payload.len() <= INLINE_BYTES;
-        let decode = move || postcard::from_bytes(&payload).map_err(|_| NetError::Garbled(peer));
-        if inline { decode() } else { self.0.host.compute(Priority::Urgent, decode).await }
+        self.decode(peer, R::NAME, true, payload).await.ok_or(NetError::Garbled(peer))
     }
 
     /// The work that a request's bytes ask for.
-    pub(crate) async fn dispatch(self, from: PeerId, message: Vec<u8>) -> Outcome {
-        let (method, payload) = message.split_first_chunk().ok_or(Refusal::Garbled)?;
-        let handler = self.handler(Method(*method)).ok_or(Refusal::NotServed)?;
-        self.observe(Received { from, name: handler.name(), is_reply: false, payload });
-        let reply = handler.handle(from, payload)?;
-        drop(message);
-        reply.await
+    pub(crate) async fn dispatch(self, from: PeerId, message: Payload) -> Outcome {
+        let method = message.start().first_chunk().ok_or(Refusal::Garbled)?;
+        self.handler(Method(*method)).ok_or(Refusal::NotServed)?.handle(self, from, message).await
     }
 
     fn handler(&self, method: Method) -> Option<Arc<dyn Handler>> {
         self.0.handlers.read().get(&method).cloned()
     }
 
-    fn observe(&self, received: Received<'_>) {
-        let observer = self.0.observer.read().clone();
-        if let Some(observer) = observer {
-            observer(received);
-        }
+    async fn decode<T>(&self, from: PeerId, name: &'static str, is_reply: bool, message: Payload) -> Option<T>
+    where
+        T: DeserializeOwned + Send + 'static,
+    {
+        let (inline, observer) = (message.len() <= INLINE_BYTES, self.0.observer.read().clone());
+        let decode = move || {
+            let message = message.join();
+            let payload = message.get(if is_reply { 0 } else { size_of::<Method>() }..)?;
+            observer.inspect(|observer| observer(Received { from, name, is_reply, payload }));
+            postcard::from_bytes(payload).ok()
+        };
+        if inline { decode() } else { self.0.host.compute(Priority::Urgent, decode).await }
     }
 }

@@ -16,9 +16,10 @@ use tokio::task::AbortHandle;
 
 use crate::frame::{CallId, Kind, MAX_CALLS, Message, ProtocolError, Refusal};
 use crate::outbox::Outbox;
+use crate::payload::Payload;
 use crate::{Net, NetError, PeerId};
 
-pub(crate) type Outcome = Result<Vec<u8>, Refusal>;
+pub(crate) type Outcome = Result<Payload, Refusal>;
 
 pub(crate) struct Connection {
     pub peer: PeerId,
@@ -30,7 +31,7 @@ struct State {
     outbox: Outbox,
     driver: Option<Waker>,
     last_call: CallId,
-    calling: BTreeMap<CallId, oneshot::Sender<Result<Vec<u8>, NetError>>>,
+    calling: BTreeMap<CallId, oneshot::Sender<Result<Payload, NetError>>>,
     serving: BTreeMap<CallId, AbortHandle>,
     /// Whether a call has started, either way, since the driver last asked.
     used: bool,
@@ -60,7 +61,7 @@ impl Connection {
         Arc::new(Self { peer, state: Mutex::default() })
     }
 
-    pub(crate) fn call(self: &Arc<Self>, request: Vec<u8>) -> Result<Call, NetError> {
+    pub(crate) fn call(self: &Arc<Self>, request: Payload) -> Result<Call, NetError> {
         let mut state = self.state.lock();
         if state.closed {
             return Err(NetError::Unreachable(self.peer));
@@ -124,7 +125,7 @@ impl Connection {
         if state.outbox.is_flooded() { Err(ProtocolError::Excess) } else { Ok(()) }
     }
 
-    async fn serve(self: Arc<Self>, net: Net, call: CallId, request: Vec<u8>) {
+    async fn serve(self: Arc<Self>, net: Net, call: CallId, request: Payload) {
         let reply = AssertUnwindSafe(net.dispatch(self.peer, request)).catch_unwind().await;
         let reply = reply.unwrap_or(Err(Refusal::Garbled));
         let mut state = self.state.lock();
@@ -179,11 +180,11 @@ impl Connection {
 pub(crate) struct Call {
     connection: Arc<Connection>,
     id: CallId,
-    reply: oneshot::Receiver<Result<Vec<u8>, NetError>>,
+    reply: oneshot::Receiver<Result<Payload, NetError>>,
 }
 
 impl Future for Call {
-    type Output = Result<Vec<u8>, NetError>;
+    type Output = Result<Payload, NetError>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         self.reply.poll_unpin(context).map(|reply| reply.unwrap_or(Err(NetError::Lost(self.connection.peer))))

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use crate::Request;
+use crate::payload::Payload;
 
 pub const MAX_MESSAGE_BYTES: usize = 96 << 20;
 /// For one connection and direction: the most that may be queued, and so the most that may be half received.
@@ -94,7 +95,7 @@ pub(crate) fn write(out: &mut Vec<u8>, kind: Kind, call: CallId, body: &[u8]) {
 pub(crate) struct Message {
     pub kind: Kind,
     pub call: CallId,
-    pub body: Vec<u8>,
+    pub body: Payload,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -115,23 +116,23 @@ pub(crate) struct Parser {
 
 #[derive(Default)]
 struct Unfinished {
-    bodies: BTreeMap<CallId, Vec<u8>>,
+    bodies: BTreeMap<CallId, Payload>,
     bytes: usize,
 }
 
 impl Unfinished {
     fn add(&mut self, call: CallId, part: &[u8]) -> Result<(), ProtocolError> {
         let body = self.bodies.entry(call).or_default();
-        body.extend_from_slice(part);
+        body.extend(part);
         self.bytes += part.len();
         let within = body.len() <= MAX_MESSAGE_BYTES && self.bodies.len() <= MAX_CALLS;
         within.then_some(()).ok_or(ProtocolError::Excess)
     }
 
-    fn finish(&mut self, call: CallId, last: &[u8]) -> Vec<u8> {
+    fn finish(&mut self, call: CallId, last: &[u8]) -> Payload {
         let mut body = self.bodies.remove(&call).unwrap_or_default();
         self.bytes -= body.len();
-        body.extend_from_slice(last);
+        body.extend(last);
         body
     }
 }
@@ -171,7 +172,7 @@ impl Parser {
             Kind::ReplyPart => self.replies.add(call, body)?,
             Kind::Request | Kind::Cancel => deliver(self.requests.finish(call, body)),
             Kind::Reply | Kind::Refuse(_) => deliver(self.replies.finish(call, body)),
-            Kind::Ping | Kind::Pong | Kind::Goodbye => deliver(Vec::new()),
+            Kind::Ping | Kind::Pong | Kind::Goodbye => deliver(Payload::default()),
         }
         (self.requests.bytes + self.replies.bytes <= MAX_QUEUED_BYTES)
             .then_some(())

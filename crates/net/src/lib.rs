@@ -14,6 +14,7 @@ mod health;
 pub mod identity;
 mod link;
 mod outbox;
+mod payload;
 mod read_ahead;
 
 use std::collections::BTreeMap;

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::connection::{Call, Connection};
 use crate::driver::Driver;
 use crate::handshake::Greeted;
+use crate::payload::Payload;
 use crate::{Health, Net, NetError, PeerId};
 
 /// How soon after a failed dial a call, or a question about health, may cause another.
@@ -120,7 +121,7 @@ impl Link {
         self.state.lock().uses(connection)
     }
 
-    pub(crate) fn call(self: &Arc<Self>, net: &Net, request: Vec<u8>) -> Result<Call, NetError> {
+    pub(crate) fn call(self: &Arc<Self>, net: &Net, request: Payload) -> Result<Call, NetError> {
         let mut state = self.state.lock();
         self.want(net, &mut state);
         let hopeless = state.health == Health::Down && !state.dialled_within(HOPEFUL_DIAL);

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use crate::frame::{self, CHUNK_BYTES, CallId, Kind, MAX_QUEUED_BYTES, Refusal};
+use crate::payload::Payload;
 
 /// The bytes of large messages in one write.
 const BATCH_BYTES: usize = 3 * CHUNK_BYTES;
@@ -20,8 +21,9 @@ pub(crate) struct Outbox {
 struct Large {
     kind: Kind,
     call: CallId,
-    body: Vec<u8>,
-    sent: usize,
+    /// What has been sent still counts against the limit, since the other end holds it.
+    len: usize,
+    unsent: Payload,
 }
 
 impl Outbox {
@@ -39,15 +41,15 @@ impl Outbox {
     }
 
     /// Queues a request or a reply.
-    pub(crate) fn message(&mut self, kind: Kind, call: CallId, body: Vec<u8>) -> Result<(), Refusal> {
+    pub(crate) fn message(&mut self, kind: Kind, call: CallId, body: Payload) -> Result<(), Refusal> {
         if self.small.len() + self.large_bytes + body.len() > MAX_QUEUED_BYTES {
             return Err(Refusal::Overloaded);
         }
         if body.len() <= CHUNK_BYTES {
-            frame::write(&mut self.small, kind, call, &body);
+            frame::write(&mut self.small, kind, call, &body.join());
         } else {
             self.large_bytes += body.len();
-            self.large.push_back(Large { kind, call, body, sent: 0 });
+            self.large.push_back(Large { kind, call, len: body.len(), unsent: body });
         }
         Ok(())
     }
@@ -56,7 +58,7 @@ impl Outbox {
     pub(crate) fn withdraw(&mut self, kind: Kind, call: CallId) -> bool {
         let place = self.large.iter().position(|large| (large.kind, large.call) == (kind, call));
         let large = place.and_then(|place| self.large.remove(place));
-        large.inspect(|large| self.large_bytes -= large.body.len()).is_some()
+        large.inspect(|large| self.large_bytes -= large.len).is_some()
     }
 
     pub(crate) fn next_batch(&mut self) -> Vec<u8> {
@@ -66,15 +68,13 @@ impl Outbox {
         while batch.len() < full
             && let Some(mut large) = self.large.pop_front()
         {
-            let rest = &large.body[large.sent..];
-            if rest.len() <= CHUNK_BYTES {
-                frame::write(&mut batch, large.kind, large.call, rest);
-                self.large_bytes -= large.body.len();
-            } else {
+            if let Some(chunk) = large.unsent.pop_part() {
                 let part = if large.kind == Kind::Request { Kind::RequestPart } else { Kind::ReplyPart };
-                frame::write(&mut batch, part, large.call, &rest[..CHUNK_BYTES]);
-                large.sent += CHUNK_BYTES;
+                frame::write(&mut batch, part, large.call, &chunk);
                 self.large.push_back(large);
+            } else {
+                self.large_bytes -= large.len;
+                frame::write(&mut batch, large.kind, large.call, &large.unsent.join());
             }
         }
         batch
@@ -89,6 +89,7 @@ mod tests {
     #[test]
     fn smaller_messages_overtake_and_all_arrive_whole() {
         let body = |len: usize| (0..len).map(|i| (i % 251) as u8).collect::<Vec<_>>();
+        let body = |len| Payload::of(&body(len));
         let (mut outbox, mut parser, mut arrived) = (Outbox::default(), Parser::default(), Vec::new());
         outbox.message(Kind::Request, CallId(1), body(1_000_000)).unwrap();
         parser.feed(&outbox.next_batch(), &mut arrived).unwrap();
