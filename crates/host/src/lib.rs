@@ -10,11 +10,12 @@ mod disk;
 mod machine;
 mod network;
 mod pool;
+mod watched;
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use tokio::sync::oneshot;
 
@@ -28,11 +29,13 @@ pub struct Host {
     disk: Arc<dyn Disk>,
     network: Arc<dyn Network>,
     machine: Arc<dyn Machine>,
+    read_waits: Arc<watched::Waits>,
 }
 
 impl Host {
     pub fn new(disk: Arc<dyn Disk>, network: Arc<dyn Network>, machine: Arc<dyn Machine>) -> Self {
-        Self { disk, network, machine }
+        let read_waits = Arc::<watched::Waits>::default();
+        Self { disk: Arc::new(watched::Watched(disk, read_waits.clone())), network, machine, read_waits }
     }
 
     /// This machine, storing under `dir`, which is made with the first file.
@@ -42,6 +45,11 @@ impl Host {
 
     pub fn disk(&self) -> &Arc<dyn Disk> {
         &self.disk
+    }
+
+    /// How long slow reads have kept this peer waiting in the last few seconds.
+    pub fn read_waits(&self) -> Duration {
+        self.read_waits.lately()
     }
 
     pub fn network(&self) -> &Arc<dyn Network> {

@@ -16,6 +16,8 @@ const PRIORITIES: usize = 3;
 /// By priority. When the machine is full, the threads that answer pings and appends must still run at once, also
 /// other peers': one that is kept waiting looks frozen, and hedging it costs ten times the work.
 const NICENESS: [i32; PRIORITIES] = [3, 10, 13];
+/// Urgent work reads the disk too. If that is slow, planning and merging must not find every thread waiting for it.
+const URGENT_THREADS: usize = 8;
 const LINGER: Duration = Duration::from_secs(10);
 /// However busy the peer is, background work may have one thread for one part in this many of the time.
 /// Otherwise a long query would stop repair, while more peers die.
@@ -87,7 +89,7 @@ impl Shared {
             if !state.is_ready(priority, self.cores)
                 || self.work_arrived[priority].notify_one()
                 || state.threads[priority] > state.running[priority]
-                || state.threads[priority] == self.cores.max(2)
+                || state.threads[priority] == self.most_threads(priority)
             {
                 continue;
             }
@@ -98,6 +100,10 @@ impl Shared {
                 Err(error) => assert!(state.threads[priority] > 0, "cannot start a compute thread: {error}"),
             }
         }
+    }
+
+    fn most_threads(&self, priority: usize) -> usize {
+        self.cores.max(if priority == Priority::Urgent as usize { URGENT_THREADS } else { 2 })
     }
 
     fn work(self: Arc<Self>, priority: usize) {

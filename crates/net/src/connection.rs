@@ -79,8 +79,8 @@ impl Connection {
         Ok(Call { connection: self.clone(), id, reply })
     }
 
-    pub(crate) fn ping(&self) {
-        self.state.lock().signal(Kind::Ping, CallId::default());
+    pub(crate) fn ping(&self, number: CallId) {
+        self.state.lock().signal(Kind::Ping, number);
     }
 
     /// Says goodbye once this end's calls have ended. The link must have stopped handing out the connection.
@@ -118,7 +118,11 @@ impl Connection {
                     state.signal(Kind::Refuse(Refusal::Garbled), call);
                 }
             }
-            Kind::Ping => state.signal(Kind::Pong, call),
+            Kind::Ping => {
+                let millis = u16::try_from(net.0.host.read_waits().as_millis()).unwrap_or(u16::MAX);
+                state.outbox.signal_with(Kind::Pong, call, &millis.to_le_bytes());
+                state.wake();
+            }
             Kind::Goodbye => state.heard_goodbye = true,
             Kind::Pong | Kind::RequestPart | Kind::ReplyPart => {}
         }

@@ -30,7 +30,7 @@ const TURN: usize = 8;
 
 pub(crate) struct Driver<'a> {
     net: &'a Net,
-    link: &'a Link,
+    link: &'a Arc<Link>,
     connection: &'a Arc<Connection>,
     stream: Box<dyn Stream>,
     parser: Parser,
@@ -49,7 +49,7 @@ impl Drop for Driver<'_> {
 impl<'a> Driver<'a> {
     pub(crate) fn new(
         net: &'a Net,
-        link: &'a Link,
+        link: &'a Arc<Link>,
         connection: &'a Arc<Connection>,
         stream: Box<dyn Stream>,
     ) -> Self {
@@ -103,8 +103,13 @@ impl<'a> Driver<'a> {
             self.net.0.bytes_received.fetch_add(buffer.filled().len() as u64, Relaxed);
             self.parser.feed(buffer.filled(), &mut messages).map_err(io::Error::other)?;
             for message in messages.drain(..) {
-                if message.kind == Kind::Goodbye {
-                    self.link.retire(self.connection);
+                match (message.kind, message.body.start()) {
+                    (Kind::Goodbye, _) => self.link.retire(self.connection),
+                    (Kind::Pong, &[low, high]) => {
+                        let read_waits = Duration::from_millis(u16::from_le_bytes([low, high]).into());
+                        self.link.answered(self.net, self.connection, message.call, read_waits);
+                    }
+                    _ => {}
                 }
                 self.connection.receive(self.net, message).map_err(io::Error::other)?;
             }

@@ -60,6 +60,7 @@ pub(crate) enum Kind {
     /// In place of a reply, or of the rest of one.
     Refuse(Refusal),
     Ping,
+    /// Repeats the ping's number. Its two bytes are the sender's [`host::Host::read_waits`], in milliseconds.
     Pong,
     /// The sender has no calls left here, and starts no more. When both have said so, both close.
     Goodbye,
@@ -172,7 +173,7 @@ impl Parser {
             Kind::ReplyPart => self.replies.add(call, body)?,
             Kind::Request | Kind::Cancel => deliver(self.requests.finish(call, body)),
             Kind::Reply | Kind::Refuse(_) => deliver(self.replies.finish(call, body)),
-            Kind::Ping | Kind::Pong | Kind::Goodbye => deliver(Payload::default()),
+            Kind::Ping | Kind::Pong | Kind::Goodbye => deliver(Payload::of(body)),
         }
         (self.requests.bytes + self.replies.bytes <= MAX_QUEUED_BYTES)
             .then_some(())

@@ -12,10 +12,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::connection::Connection;
-use crate::link::Link;
+use crate::frame::CallId;
+use crate::lag::Limits;
+use crate::link::{Link, State};
 use crate::{Net, PeerId};
 
 const LEAST_PATIENCE: Duration = Duration::from_millis(20);
@@ -23,6 +25,8 @@ const MOST_PATIENCE: Duration = Duration::from_secs(1);
 const MEMORY: Duration = Duration::from_secs(3);
 /// So many slow peers, or a fifth of those connected, never raise the patience: hedges are made for them.
 const STRAGGLERS: usize = 4;
+/// No peer is late at less, since doing without it for long costs more than hedging one stall.
+const LEAST_LAG: Duration = Duration::from_millis(80);
 /// A dial is three round trips and two signatures.
 const DIAL_FACTOR: u32 = 4;
 /// Timers are this late even on an idle machine.
@@ -32,10 +36,19 @@ const TIMER_SLACK: Duration = Duration::from_millis(3);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Health {
     Up,
+    /// It answers, but its link or its disk is far slower than the other peers'.
+    Late,
     /// It has not answered a ping in time.
     Suspect,
     /// There is no connection to it, and the last one broke or could not be made.
     Down,
+}
+
+impl Health {
+    /// Whether waiting for it may be in vain. A peer that is only late is hedged, but never given up.
+    pub fn is_silent(self) -> bool {
+        self >= Health::Suspect
+    }
 }
 
 /// Each peer's slowest recent answer, of those slow enough to matter.
@@ -66,10 +79,20 @@ impl Patience {
 impl Net {
     /// From what is known here, without waiting. A peer never tried is Up.
     pub fn health(&self, peer: PeerId) -> Health {
+        if peer == self.me() {
+            return if self.0.host.read_waits() > self.limits().read_waits {
+                Health::Late
+            } else {
+                Health::Up
+            };
+        }
         let Some(link) = self.0.links.read().get(&peer).cloned() else { return Health::Up };
         let mut state = link.state.lock();
         if state.health != Health::Up {
             link.want(self, &mut state);
+        }
+        if state.health == Health::Late {
+            link.enlist(self, &mut state);
         }
         state.health
     }
@@ -80,10 +103,18 @@ impl Net {
         self.0.patience.lock().at(Instant::now(), peers)
     }
 
-    /// Resolves once `peer` is not Up, pinging it meanwhile whenever it falls quiet. Never for this peer itself.
+    fn limits(&self) -> Limits {
+        let disks = self.0.disk_patience.lock().at(Instant::now(), self.0.open.load(Relaxed));
+        Limits { round_trip: LEAST_LAG.max(self.patience()), read_waits: LEAST_LAG.max(disks * 2) }
+    }
+
+    /// Resolves once `peer` is not Up, pinging it meanwhile. For this peer itself, that is if its disk is slow.
     pub async fn stalled(&self, peer: PeerId) {
         if peer == self.me() {
-            return std::future::pending().await;
+            while self.health(peer) == Health::Up {
+                sleep(LEAST_PATIENCE * 2).await;
+            }
+            return;
         }
         let link = self.link(peer);
         let unwell = link.unwell.notified();
@@ -109,7 +140,8 @@ impl Net {
             pause = if excused { late.min(MOST_PATIENCE / 4) } else { patience / 4 };
             tokio::task::yield_now().await;
             links.extend(std::iter::from_fn(|| wanted.try_recv().ok()));
-            links.retain(|link| link.look(&self, patience, excused));
+            let limits = self.limits();
+            links.retain(|link| link.look(&self, patience, limits, excused));
         }
     }
 }
@@ -129,9 +161,7 @@ impl<'a> Waiter<'a> {
             state.awaited = Instant::now();
         }
         state.waiters += 1;
-        if !std::mem::replace(&mut state.watched, true) {
-            net.0.to_watch.send(link.clone()).ok();
-        }
+        link.enlist(net, &mut state);
         Some(Self(link))
     }
 }
@@ -143,19 +173,33 @@ impl Drop for Waiter<'_> {
 }
 
 impl Link {
-    /// Pings or suspects the peer if that is due. Says whether anyone still waits.
-    fn look(self: &Arc<Self>, net: &Net, patience: Duration, excused: bool) -> bool {
+    fn enlist(self: &Arc<Self>, net: &Net, state: &mut State) {
+        if !std::mem::replace(&mut state.watched, true) {
+            net.0.to_watch.send(self.clone()).ok();
+        }
+    }
+
+    /// Pings, suspects or judges the peer if that is due. Says whether to go on: while anyone waits, and while a peer
+    /// that somebody may want is late or in doubt.
+    fn look(self: &Arc<Self>, net: &Net, patience: Duration, limits: Limits, excused: bool) -> bool {
         let mut state = self.state.lock();
-        state.watched = state.waiters > 0;
+        let is_doubtful = state.alive == Health::Late || state.lag.is_in_doubt();
+        state.watched = state.waiters > 0 || is_doubtful && state.is_connected() && state.is_of_interest();
         if !state.watched {
             return false;
+        } else if state.waiters > 0 {
+            self.want(net, &mut state);
         }
-        self.want(net, &mut state);
+        if !excused {
+            self.judge(&mut state, limits);
+        }
         let allowed = if state.is_connected() { patience } else { patience * DIAL_FACTOR };
-        match (&state.current, state.asked) {
-            // Most calls end within half a patience, and cost no ping.
-            (Some(connection), None) if state.heard.max(state.awaited).elapsed() >= patience / 2 => {
-                connection.ping();
+        // Most calls end within half a patience, and cost no ping.
+        let is_quiet = state.waiters > 0 && state.heard.elapsed() >= patience / 2;
+        let is_due = state.awaited.elapsed() >= patience / 2 && (is_quiet || state.lag.wants_ping());
+        match (state.current.clone(), state.asked) {
+            (Some(connection), None) if is_due => {
+                connection.ping(state.lag.ping());
                 state.asked = Some(Instant::now());
             }
             (_, Some(asked)) if asked.elapsed() >= allowed && !excused => {
@@ -167,12 +211,45 @@ impl Link {
         true
     }
 
+    fn judge(&self, state: &mut State, limits: Limits) {
+        state.alive = if state.lag.is_late(limits) { Health::Late } else { Health::Up };
+        if !state.health.is_silent() && state.health != state.alive {
+            state.health = state.alive;
+            if state.health == Health::Late {
+                self.unwell.notify_waiters();
+            }
+        }
+    }
+
+    pub(crate) fn answered(
+        self: &Arc<Self>,
+        net: &Net,
+        connection: &Arc<Connection>,
+        ping: CallId,
+        read_waits: Duration,
+    ) {
+        let (limits, now, mut state) = (net.limits(), Instant::now(), self.state.lock());
+        if state.uses(connection)
+            && let Some(took) = state.lag.pong(ping, read_waits, limits)
+        {
+            net.0.patience.lock().record(self.peer, took, now);
+            net.0.disk_patience.lock().record(self.peer, read_waits, now);
+            // That a peer is late is left to the watcher, which by then has the other peers' pongs to compare.
+            if !state.lag.is_late(limits) {
+                self.judge(&mut state, limits);
+            }
+            if state.lag.is_in_doubt() {
+                self.enlist(net, &mut state);
+            }
+        }
+    }
+
     pub(crate) fn heard(&self, net: &Net) {
         let now = Instant::now();
         let mut state = self.state.lock();
         state.heard = now;
         if state.is_connected() {
-            state.health = Health::Up;
+            state.health = state.alive;
             if let Some(asked) = state.asked.take() {
                 net.0.patience.lock().record(self.peer, now - asked, now);
             }
@@ -181,10 +258,11 @@ impl Link {
 
     pub(crate) fn ping(&self, connection: &Arc<Connection>) {
         let mut state = self.state.lock();
-        if state.uses(connection) {
-            state.asked.get_or_insert_with(Instant::now);
+        if !state.uses(connection) {
+            return connection.ping(CallId::default());
         }
-        connection.ping();
+        state.asked.get_or_insert_with(Instant::now);
+        connection.ping(state.lag.ping());
     }
 
     pub(crate) fn awaits_answer(&self) -> bool {
@@ -194,7 +272,7 @@ impl Link {
     /// Only with a ping or a dial under way, whose answer or failure will settle the matter.
     pub(crate) fn suspect(&self, net: &Net) {
         let mut state = self.state.lock();
-        if state.health == Health::Up && state.asked.is_some() {
+        if !state.health.is_silent() && state.asked.is_some() {
             state.health = Health::Suspect;
             self.unwell.notify_waiters();
             net.0.stalls.fetch_add(1, Relaxed);

@@ -12,6 +12,7 @@ mod frame;
 mod handshake;
 mod health;
 pub mod identity;
+mod lag;
 mod link;
 mod outbox;
 mod payload;
@@ -73,6 +74,8 @@ struct Shared {
     handlers: RwLock<BTreeMap<frame::Method, Arc<dyn call::Handler>>>,
     observer: RwLock<Option<call::Observer>>,
     patience: Mutex<health::Patience>,
+    /// The same measure, of what pongs say about disks.
+    disk_patience: Mutex<health::Patience>,
     /// Holds each link once at most.
     to_watch: mpsc::UnboundedSender<Arc<link::Link>>,
     stopped: watch::Sender<bool>,
@@ -98,6 +101,7 @@ impl Net {
             handlers: RwLock::default(),
             observer: RwLock::default(),
             patience: Mutex::default(),
+            disk_patience: Mutex::default(),
             to_watch,
             stopped: watch::Sender::new(false),
             bytes_sent: AtomicU64::new(0),

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::connection::{Call, Connection};
 use crate::driver::Driver;
 use crate::handshake::Greeted;
+use crate::lag::Lag;
 use crate::payload::Payload;
 use crate::{Health, Net, NetError, PeerId};
 
@@ -35,6 +36,10 @@ pub(crate) struct Link {
 pub(crate) struct State {
     pub health: Health,
     pub heard: Instant,
+    /// Of the current connection.
+    pub lag: Lag,
+    /// What it is while it shows signs of life: Up or Late.
+    pub alive: Health,
     /// When a ping or a dial went out that nothing has answered yet.
     pub asked: Option<Instant>,
     /// How many wait for it to stall, since when anyone has, and whether the watcher knows.
@@ -59,6 +64,10 @@ impl State {
 
     pub(crate) fn is_connected(&self) -> bool {
         self.open.iter().any(|open| self.uses(open))
+    }
+
+    pub(crate) fn is_of_interest(&self) -> bool {
+        self.wanted.elapsed() < INTEREST
     }
 
     fn dialled_within(&self, span: Duration) -> bool {
@@ -97,6 +106,8 @@ impl Link {
         let state = State {
             health: Health::Up,
             heard: Instant::now(),
+            lag: Lag::default(),
+            alive: Health::Up,
             asked: None,
             waiters: 0,
             awaited: Instant::now(),
@@ -179,7 +190,7 @@ impl Link {
         loop {
             sleep(REDIAL_UNASKED).await;
             let mut state = self.state.lock();
-            state.probing = state.health == Health::Down && state.wanted.elapsed() < INTEREST;
+            state.probing = state.health == Health::Down && state.is_of_interest();
             if !state.probing {
                 return;
             }
@@ -213,6 +224,7 @@ impl Attempt {
             if preferred || !state.is_connected() {
                 state.open.iter().for_each(|former| former.leave());
                 state.current = Some(connection.clone());
+                (state.lag, state.alive) = (Lag::default(), Health::Up);
             } else {
                 connection.leave();
             }

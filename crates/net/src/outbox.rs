@@ -37,7 +37,11 @@ impl Outbox {
     }
 
     pub(crate) fn signal(&mut self, kind: Kind, call: CallId) {
-        frame::write(&mut self.small, kind, call, &[]);
+        self.signal_with(kind, call, &[]);
+    }
+
+    pub(crate) fn signal_with(&mut self, kind: Kind, call: CallId, body: &[u8]) {
+        frame::write(&mut self.small, kind, call, body);
     }
 
     /// Queues a request or a reply.

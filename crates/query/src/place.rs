@@ -66,7 +66,7 @@ where
 {
     let hedge = if options.no_hedges { Hedge::Never } else { Hedge::IfStalledOrSlow };
     let outcome = first_of(node, candidates.clone(), hedge, ask).await;
-    let all_out = || candidates.iter().all(|&peer| node.net.health(peer) != Health::Up);
+    let all_out = || candidates.iter().all(|&peer| node.net.health(peer).is_silent());
     match outcome {
         Err(Failure::Unable) if families.len() > 1 && all_out() => Err(Failure::NoMeetingPlace),
         outcome => outcome,

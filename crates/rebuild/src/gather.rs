@@ -117,7 +117,7 @@ pub(crate) async fn patient_call<R: Request>(
         loop {
             net.stalled(peer).await;
             sleep(GRACE).await;
-            if net.health(peer) != Health::Up {
+            if net.health(peer).is_silent() {
                 return;
             }
         }

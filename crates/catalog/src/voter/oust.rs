@@ -9,7 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use net::PeerId;
+use net::{Health, PeerId};
 use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::TransferLeaderRequest;
@@ -49,7 +49,8 @@ impl Voter {
         let vote = self.raft.server_metrics().borrow_watched().vote;
         let leader = self.stalled_leader(node).await?;
         let heard = self.raft.metrics().borrow_watched().last_leader_contact;
-        if heard.is_some_and(|when| when.elapsed() < BORNE) {
+        // A leader on a slow link is heard all the time, and holds up every commit all the same.
+        if heard.is_some_and(|when| when.elapsed() < BORNE) && node.net.health(leader) != Health::Late {
             return None;
         }
         // A transfer to the leader itself makes nobody stand, and does nothing if the vote has changed meanwhile.

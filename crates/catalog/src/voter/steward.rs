@@ -130,7 +130,7 @@ impl Voter {
             grace,
             lot: node.host.random(),
         };
-        let step = situation.next_step(|peer| node.is_healthy(peer))?;
+        let step = situation.next_step(|peer| !node.net.health(peer).is_silent())?;
         tracing::info!(?step, "changing the catalog's voters");
         let change = match step {
             Step::HandOver(heir) => return self.raft.trigger().transfer_leader(heir.0).await.ok(),

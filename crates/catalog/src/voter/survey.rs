@@ -146,7 +146,7 @@ impl Node {
         loop {
             self.net.stalled(peer).await;
             sleep(STALL_GRACE).await;
-            if !self.is_healthy(peer) {
+            if self.net.health(peer).is_silent() {
                 return;
             }
         }

@@ -52,7 +52,8 @@ impl Intake {
         }
         let share = self.share(declared.unwrap_or(limit) * growth).await?;
         let mut bytes = Vec::with_capacity(declared.unwrap_or(0));
-        let stalled = |_| Refusal::bad_request("the body stopped arriving; send the request again");
+        // The fault may be this peer's, frozen or on a slow link, so the client must be told to try again.
+        let stalled = |_| Error::Overloaded;
         while let Some(frame) = timeout(WAIT_FOR_BYTES, body.frame()).await.map_err(stalled)? {
             let frame =
                 frame.map_err(|error| Refusal::bad_request(format!("the body is cut short: {error}")))?;

@@ -143,8 +143,11 @@ impl<'a> Delivery<'a> {
     fn reconsider(&mut self) {
         let (now, net) = (Instant::now(), &self.peer.0.net);
         for attempt in self.attempts.iter().filter(|attempt| !attempt.over) {
-            if attempt.awaited().all(|member| net.health(member) == Health::Up) {
+            let worst = attempt.awaited().map(|member| net.health(member)).max().unwrap_or(Health::Up);
+            if !worst.is_silent() {
                 self.hopeful = now;
+            }
+            if worst == Health::Up {
                 let lags = attempt.tenth_took.is_some_and(|tenth| {
                     let awaited: Vec<_> = attempt.awaited().collect();
                     self.peer.0.writer.laggards.lock().judge(&awaited, now - attempt.started, tenth)

@@ -1,0 +1,142 @@
+//! How long reads have lately kept a peer waiting. Its pings are prompt however slow its disk is, so it has to say.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::{Disk, File};
+
+/// A quicker read came from memory, or from a disk that is fast enough.
+const NOTICEABLE: Duration = Duration::from_millis(5);
+/// One read counts for no more, since the whole process may have been frozen meanwhile.
+const MOST_FOR_ONE: Duration = Duration::from_millis(50);
+const HALF_LIFE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Waits(Mutex<Record>);
+
+#[derive(Default)]
+struct Record {
+    /// What noticeable reads have taken, and when that was last added to.
+    total: Option<(Duration, Instant)>,
+    reading: usize,
+    /// When a read last ended, or the first of those under way began.
+    progress: Option<Instant>,
+}
+
+impl Record {
+    fn faded(&self, now: Instant) -> Duration {
+        let fade = |(total, then): (Duration, Instant)| {
+            total.mul_f64(0.5f64.powf((now - then).div_duration_f64(HALF_LIFE)))
+        };
+        self.total.map(fade).unwrap_or_default()
+    }
+}
+
+impl Waits {
+    /// A read that hangs counts in full.
+    pub(crate) fn lately(&self) -> Duration {
+        let (record, now) = (self.0.lock(), Instant::now());
+        let stuck = record.progress.filter(|_| record.reading > 0).map(|since| now - since);
+        record.faded(now) + stuck.unwrap_or_default()
+    }
+
+    fn time<T>(&self, read: impl FnOnce() -> T) -> T {
+        let began = Instant::now();
+        {
+            let mut record = self.0.lock();
+            record.progress = record.progress.filter(|_| record.reading > 0).or(Some(began));
+            record.reading += 1;
+        }
+        let outcome = read();
+        let (now, mut record) = (Instant::now(), self.0.lock());
+        (record.reading, record.progress) = (record.reading - 1, Some(now));
+        if now - began >= NOTICEABLE {
+            record.total = Some((record.faded(now) + (now - began).min(MOST_FOR_ONE), now));
+        }
+        outcome
+    }
+}
+
+/// A disk or a file whose reads are timed.
+pub(crate) struct Watched<T: ?Sized>(pub Arc<T>, pub Arc<Waits>);
+
+impl Disk for Watched<dyn Disk> {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(Watched(self.0.open(name)?, self.1.clone())))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(Watched(self.0.create(name)?, self.1.clone())))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+        self.0.list(dir)
+    }
+
+    fn sync_dir(&self, dir: &str) -> io::Result<()> {
+        self.0.sync_dir(dir)
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.0.free_bytes()
+    }
+}
+
+impl File for Watched<dyn File> {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.1.time(|| self.0.read_at(buffer, offset))
+    }
+
+    fn read(&self, len: usize, offset: u64) -> io::Result<Vec<u8>> {
+        self.1.time(|| self.0.read(len, offset))
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_at(bytes, offset)
+    }
+
+    fn len(&self) -> io::Result<u64> {
+        self.0.len()
+    }
+
+    fn set_len(&self, len: u64) -> io::Result<()> {
+        self.0.set_len(len)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_reads_add_up_and_fade_but_quick_ones_and_one_freeze_do_not_count() {
+        let (waits, millis) = (Waits::default(), Duration::from_millis);
+        let pass = |time| tokio::time::advance(time).now_or_never();
+        (0..1000).for_each(|_| _ = waits.time(|| pass(millis(1))));
+        assert_eq!(waits.lately(), Duration::ZERO);
+        let hanging = waits.time(|| (pass(millis(9000)), waits.lately()).1);
+        assert_eq!((hanging, waits.lately()), (millis(9000), MOST_FOR_ONE));
+        (0..10).for_each(|_| _ = waits.time(|| pass(millis(20))));
+        assert!(waits.lately() > millis(200));
+        pass(HALF_LIFE * 4);
+        assert!(waits.lately() < millis(20));
+    }
+}
