@@ -126,7 +126,7 @@ impl Engine {
                 });
             )*};
         }
-        serve!(relay::Round, coded::Sum, task::Task, step::Trim, step::Filter, step::Fold);
+        serve!(relay::Round, coded::Sum, task::Task, step::Trim, step::Filter, step::Prepare, step::Fold);
         serve!(rollups::Read, rollups::Put, rollups::Merge);
         tokio::spawn(host::vital(rollups::tend(node.clone())));
         Engine(node)

@@ -100,6 +100,19 @@ pub(crate) struct Fold {
     pub measures: Vec<Measure>,
 }
 
+/// Has a stand-in rebuild the columns of a [`Fold`] while the lead is still numbering its rows.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Prepare {
+    pub portion: Portion,
+    pub rows: Rows,
+    pub measures: Vec<Measure>,
+}
+
+impl Request for Prepare {
+    type Reply = Result<Done<()>, Failure>;
+    const NAME: &'static str = "query.prepare";
+}
+
 impl Request for Trim {
     type Reply = Result<Done<Vec<Selection>>, Failure>;
     const NAME: &'static str = "query.trim";
@@ -177,11 +190,12 @@ impl Portion {
         }
     }
 
-    fn priority(&self, rows: usize) -> Priority {
-        match rows {
-            _ if self.options.background => Priority::Background,
-            ..SMALL_STEP if !self.costly => Priority::Urgent,
-            _ => Priority::Normal,
+    /// What had to be rebuilt starts last, and its query waits for it, so it goes ahead of the other scans.
+    fn priority(&self, rows: usize, rebuilt: bool) -> Priority {
+        match () {
+            () if self.options.background => Priority::Background,
+            () if (rows < SMALL_STEP || rebuilt) && !self.costly => Priority::Urgent,
+            () => Priority::Normal,
         }
     }
 
@@ -205,7 +219,7 @@ impl Portion {
             let rows = Arc::new(portion.derive(&local, wanted)?);
             let found = count(&rows);
             // A holder goes straight on with a small step, which takes less time than changing threads twice.
-            Ok::<_, Failure>(match source.filter(|_| portion.priority(found) == Priority::Urgent) {
+            Ok::<_, Failure>(match source.filter(|_| portion.priority(found, false) == Priority::Urgent) {
                 Some(source) => (found, ControlFlow::Break(work(&source, rows)?)),
                 None => (found, ControlFlow::Continue((rows, work))),
             })
@@ -235,7 +249,7 @@ impl Portion {
         let data = node.reader.slice(&self.share.scan, self.slice, &columns, &rows, avoid, &meter).await;
         let data = data.map_err(|error| self.failure(node, error))?;
         let effort = Effort { rows: 0, network_bytes: meter.total(), rebuilt: data.rebuilt() };
-        let (priority, (pace, _waiting)) = (self.priority(count(&rows)), self.pace(node));
+        let (priority, (pace, _waiting)) = (self.priority(count(&rows), data.rebuilt()), self.pace(node));
         let source = Source { table, columns, data, pace };
         let value = node.host.compute(priority, move || work(&source, rows)).await?;
         Ok(Done { value, effort })
@@ -340,6 +354,16 @@ impl Filter {
             return portion.with_derived(node, local, columns, LEFT, filter).await;
         };
         portion.with_columns(node, table, columns, rows, filter).await
+    }
+}
+
+impl Prepare {
+    pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
+        let Prepare { portion, rows, measures } = self;
+        let table = node.table(&portion.share.scan, asker).await?;
+        portion.check(&table, arguments(&measures), &[])?;
+        let columns = portion.needs(&table).columns(arguments(&measures));
+        portion.with_columns(node, table, columns, rows, |_, _| Ok(())).await
     }
 }
 

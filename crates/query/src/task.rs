@@ -7,7 +7,8 @@
 use std::sync::Arc;
 
 use aggregate::{Accumulator, Ask, Grouper, Job, Keys, Measure, Partial, Reply, States};
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{join_all, try_join_all};
 use host::Priority;
 use layout::{FamilySet, Table};
 use net::{Health, Meter, PeerId, Request};
@@ -17,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Failure, unable};
 use crate::source::{Source, read_by};
-use crate::step::{self, Done, Effort, Filter, Fold, Portion, Rows, Trim};
+use crate::step::{self, Done, Effort, Filter, Fold, Portion, Prepare, Rows, Trim};
 use crate::steps::{Steps, Tally, Test};
 use crate::{Node, QueryId, kept, place};
 
@@ -80,8 +81,17 @@ impl Lead<'_> {
         let (near, far): (Vec<&Tally>, Vec<&Tally>) =
             steps.tallies.iter().partition(|tally| tally.only.is_none() && self.is_best_for(tally.families));
         let measures = near.iter().flat_map(|tally| tally.measures.clone()).collect();
-        let numbered = self.number(rows.clone(), measures, !far.is_empty()).await?;
-        let folded = try_join_all(far.iter().map(|tally| self.fold(tally, &rows, &numbered))).await?;
+        let tallied = async {
+            let numbered = self.number(rows.clone(), measures, !far.is_empty()).await?;
+            let folded = try_join_all(far.iter().map(|tally| self.fold(tally, &rows, &numbered))).await?;
+            Ok::<_, Failure>((numbered, folded))
+        };
+        let prepared = join_all(far.iter().map(|tally| self.prepare(tally, &rows)));
+        let (numbered, folded) = tokio::select! {
+            biased;
+            tallied = tallied => tallied?,
+            never = prepared.then(|_| std::future::pending()) => never,
+        };
 
         let places = near.iter().chain(&far).flat_map(|tally| &tally.places);
         let mut states: Vec<_> =
@@ -167,6 +177,20 @@ impl Lead<'_> {
         let done = portion.with_columns(self.node, self.table.clone(), columns, rows, number).await?;
         self.effort.lock().add(done.effort);
         Ok(done.value)
+    }
+
+    /// Only for rows that are dense enough for the stand-in to keep. If it fails, the fold finds that out for itself.
+    async fn prepare(&self, tally: &Tally, rows: &Rows) {
+        let (portion, families) = (&self.task.portion, tally.families);
+        let holder = |family| self.table.schema.diagonal().holder(family, portion.slice);
+        let lacks_holder = families.iter().any(|family| portion.avoid.contains(holder(family)));
+        if portion.large && lacks_holder && tally.only.is_none() && !self.task.job.keys.is_empty() {
+            let dense =
+                |lines: &Selection| rebuild::is_kept(lines).then(|| lines.clone()).unwrap_or_default();
+            let rows: Rows = Arc::new(rows.iter().map(dense).collect());
+            let request = |portion| Prepare { portion, rows: rows.clone(), measures: tally.measures.clone() };
+            _ = self.call(families, request).await;
+        }
     }
 
     async fn fold(&self, tally: &Tally, rows: &Rows, numbered: &Numbered) -> Result<Vec<States>, Failure> {

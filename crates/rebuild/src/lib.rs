@@ -33,6 +33,7 @@ use store::{Fragment, FragmentError, Store};
 use tokio::sync::Semaphore;
 
 pub use scan::Scan;
+pub use show::is_kept;
 pub use sight::sees;
 pub use slice::{Opened, SliceData};
 

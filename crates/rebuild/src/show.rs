@@ -19,6 +19,11 @@ const DENSE: usize = 4;
 /// Strings on a heap can only be rebuilt by whole zones, so far fewer of them need nearly all of a lane.
 const DENSE_STRINGS: usize = 16;
 
+/// Whether a stand-in keeps what it rebuilds for these rows, whatever the column.
+pub fn is_kept(rows: &Selection) -> bool {
+    is_dense(rows, false)
+}
+
 pub(crate) fn is_dense(rows: &Selection, has_strings: bool) -> bool {
     rows.count() * if has_strings { DENSE_STRINGS } else { DENSE } >= rows.len()
 }
