@@ -18,19 +18,22 @@ are off in all four.
 
 ## Under the limit
 
-The caches' budgets add up to over 200 MiB, and an append of 63 MiB needs over 100 more. Smaller budgets would slow every
-ordinary query for a case that is rare. So a peer watches its own total (`shardcount/src/memory.rs`): above 256 MiB the
-allocator purges at once, and above 384 MiB the caches of its own disk are emptied. They are also emptied after 20 to 40 s
-without a query or a commit.
+The caches' budgets add up to over 200 MiB, and an append of 63 MiB needs over 100 more. So a peer watched its own total (d0e5dce):
+near the limit the allocator purged at once, and beyond it the caches were emptied. That took the peak under four bodies of 63 MiB
+from 333 to 193 MiB. It also made long runs collapse ([overload.md](overload.md)), and was removed.
 
-| peak of the receiving peer, MiB | 12 bodies of 12 MiB at once | 4 of 63 MiB |
+What was the memory? A sampling profile of one peer in the main job, with 120 million rows, found 55 to 127 MiB alive while the
+peer had 130 to 270. Of the live part, directories were 37 MiB and the partial results of running queries about 25. So half was the
+allocator's: mimalloc keeps a heap for each thread, and compute threads come and go.
+
+| 30 s of the main job, one run each | median peer, MiB | largest |
 | --- | --- | --- |
-| before | 225 | 333 |
-| watched | 172 | 193 |
+| mimalloc, not watched | 231 | 280 |
+| jemalloc, two arenas, pages kept for 3 s | 161 | 208 |
 
-These were taken when purging began at 144 MiB; [scanning.md](scanning.md) says why it was raised.
-One run each, after different loads; in the second, two of the four waited over 10 s on a crowded machine and were refused. It
-is a valve, not a proof: it looks ten times a second, and cannot take memory from a running query. After 6 million rows in small
-appends and 50 s of rest, peers had 23 to 30 MiB and voters 35 to 44, with stripes still open. **That misses the 20**; those peers had also
-taken the large bodies above. After 3 million rows, a third of them in small appends, they had 10 to 12 and 15 to 18, and fresh
-ones 7 to 9. An idle peer's I/O thread takes 0.1% of a core, a voter's 0.3 to 0.4%, and the leader's 0.6 to 0.8%.
+The 19 queries took the same CPU under both, within the noise. jemalloc also gives pages back from a thread of its own, so
+nothing has to call it. It stays, with pages kept for 5 s. **Nothing enforces the 256 MiB now.** Calm runs peak at about 160, and rough
+ones near 300: see [the results](../docs/results.md).
+
+Caches of a peer's own disk are emptied after 20 to 40 s without a query or a commit. An idle peer's I/O thread takes 0.1% of a
+core, a voter's 0.3 to 0.4%, and the leader's 0.6 to 0.8%.

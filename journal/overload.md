@@ -65,17 +65,18 @@ each query about 30 times. A limit for the whole cell, and a budget for hedging 
 
 ## A cliff after five minutes
 
-Every run above lasted about three minutes or less. The first calm one of full length (055cb62, an idle machine) was steady for
-280 s, with medians creeping from 23 to 35 ms, and then collapsed within 20 s: 88 of 2,000 queries failed.
+Every run above lasted about three minutes or less. The first calm one of full length (055cb62) was steady for 280 s, and then
+collapsed within 20 s: 88 of 2,000 queries failed. Under rough load 582bb55 finished none of three runs.
 
-The suspect is a cache. By then 1.2 million small appends had been stored, each with a zone or two of its own. A week-long query
-visits every directory, and a peer keeps 48 MiB of them and 512 open files, and drops all its caches above 208 MiB. Once they do
-not fit, most are read and unpacked again by every step. No profile was taken at the cliff. The real cure would be smaller
-directories: sealing keeps a zone for every append, though only old snapshots and index bounds need that.
+The first guess was that directories had outgrown their cache, and 223c059 made the caches larger. That was wrong. Sampling CPU and
+memory every 5 s showed the collapse begin just as the median peer reached 256 MiB, the point at which a watch on memory had the
+allocator give back every freed page at once. In a profile taken then, `madvise` and page faults were 35% of the machine. Slower
+peers have more work in hand, and so more memory, so the watch never let go. It is gone (39e7bf3);
+[idle-memory.md](idle-memory.md) has what replaced it. **A guard that costs CPU when it trips must be tried where it trips.** This
+one had been measured only on short runs, which never reached it.
 
-It is also a regression: under rough load 03dcfde finished six runs of six, and 582bb55 none of three. Between them came the
-watch on memory, a new gate for appends, the door, one group for each peer, and fewer threads. Each was measured on small or
-short runs, and none on the main job. The watch is the first suspect, since rough peers reach 400 MiB and it then empties their
-caches ten times a second. Its limits are now 256 and 384 MiB, with room for 128 MiB of directories and 2,048 files. **That is not
-shown to help.** One calm run with them collapsed beside the test suite, and another was stopped unfinished, with the machine
-overloaded. Bisect those commits at full size before anything else.
+## The benchmark's own queue
+
+On a machine short of CPU, queries that their root answered in 300 ms were reported at over 4 s, with one attempt. `curl` got an
+answer from the same peers in under 90 ms. The analysts shared threads and connections with 9,000 producers, and waited behind
+them. They now have their own (b95ea84). Figures from before that overstate waits under overload.

@@ -27,7 +27,7 @@ machines each ran every point for 300 queries, on their own data (00a9585). Line
   times better. Its tail includes the client's own 50 ms when its root is the frozen one.
 - It is faster with nobody slow, too: 14 calls a group, against 14 and a task for each slice.
 - Its p99 is worst with nobody slow. That point is the first after loading, which we suspect, but did not check.
-- Only freezes were imposed. A slow disk answers pings, and is hedged only after 750 ms, which would favour the coded route.
+- Only freezes were imposed. [slow-peers.md](slow-peers.md) is about slow disks and links.
 
 ## What the first attempt found
 
