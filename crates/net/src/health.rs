@@ -27,6 +27,7 @@ const MEMORY: Duration = Duration::from_secs(3);
 const STRAGGLERS: usize = 4;
 /// No peer is late at less, since doing without it for long costs more than hedging one stall.
 const LEAST_LAG: Duration = Duration::from_millis(80);
+const FORGIVEN_FACTOR: u32 = 4;
 /// A dial is three round trips and two signatures.
 const DIAL_FACTOR: u32 = 4;
 /// Timers are this late even on an idle machine.
@@ -62,6 +63,14 @@ impl Patience {
         let outdone = |&(slowest, when): &(Duration, Instant)| took > slowest || now - when > MEMORY / 2;
         if took * 3 > LEAST_PATIENCE && self.slowest.get(&peer).is_none_or(outdone) {
             self.slowest.insert(peer, (took, now));
+        }
+    }
+
+    /// A call that ends promptly shows that a far slower answer is history. Otherwise a peer that was itself frozen, or
+    /// on a slow link, would go on thinking that everyone is slow, and would hedge nobody.
+    pub(crate) fn forgive(&mut self, peer: PeerId, call_took: Duration) {
+        if let Some((slowest, _)) = self.slowest.get_mut(&peer) {
+            *slowest = (*slowest).min((call_took * FORGIVEN_FACTOR).max(LEAST_LAG / 3));
         }
     }
 
@@ -292,6 +301,8 @@ mod tests {
         (4..14).for_each(|peer| patience.record(PeerId(peer), Duration::from_millis(50), now));
         assert_eq!(patience.at(now, 14), Duration::from_millis(150));
         assert_eq!(patience.at(now, 140), LEAST_PATIENCE);
+        (0..14).for_each(|peer| patience.forgive(PeerId(peer), Duration::from_millis(10)));
+        assert_eq!(patience.at(now, 14), Duration::from_millis(120));
         assert_eq!(patience.at(now + MEMORY, 14), LEAST_PATIENCE);
     }
 }
