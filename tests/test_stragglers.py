@@ -34,3 +34,15 @@ def test_a_slow_peer_that_is_needed_is_waited_for(start_cluster):
     table.fill(2)
     cluster.kill(10, 11, 12, 13)
     table.check()
+
+
+def test_appends_keep_a_slow_peer_when_the_cell_has_no_other(start_cluster):
+    cluster = start_cluster(peers=18, flags=[*FLAGS, "--grace-seconds", 900])
+    table = Table(cluster).fill(8)
+    cluster.kill(14, 15, 16, 17)
+    cluster.drag(9, round_trip_ms=300)
+    table.fill(1)
+    # Not `fill`, which would send again after a refusal.
+    for _ in range(10):
+        cluster.append("t", "at,n,note\n2027-01-04 09:00:00,1,odd\n", peer=0)
+    table.check()

@@ -3,7 +3,7 @@
 //! Any byte from a peer is a sign of life, and pings are answered by its I/O task, so long work does not look
 //! like a stall. How long silence is borne follows how long *other* peers have lately taken to answer: a
 //! straggler is slow among its fellows. Health only steers hedges and choices. Being wrong costs time, never
-//! an answer.
+//! an answer. [`crate::lag`] is about peers that are never silent, and slow all the same.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,6 +27,7 @@ const MEMORY: Duration = Duration::from_secs(3);
 const STRAGGLERS: usize = 4;
 /// No peer is late at less, since doing without it for long costs more than hedging one stall.
 const LEAST_LAG: Duration = Duration::from_millis(80);
+/// After a call, the slowest answer of its peer counts as at most this many times what the call took.
 const FORGIVEN_FACTOR: u32 = 4;
 /// A dial is three round trips and two signatures.
 const DIAL_FACTOR: u32 = 4;
@@ -132,6 +133,17 @@ impl Net {
         }
     }
 
+    /// Resolves once `peer` has stalled and is still silent after `grace`, for calls that are costly to give up.
+    pub async fn stays_silent(&self, peer: PeerId, grace: Duration) {
+        loop {
+            self.stalled(peer).await;
+            sleep(grace).await;
+            if self.health(peer).is_silent() {
+                return;
+            }
+        }
+    }
+
     /// Watches every link that has waiters. One task and one timer do it, so that a backlog of waiters adds
     /// nothing to the load that caused it.
     pub(crate) async fn watch(self, mut wanted: UnboundedReceiver<Arc<Link>>) {
@@ -202,7 +214,8 @@ impl Link {
         if !excused {
             self.judge(&mut state, limits);
         }
-        let allowed = if state.is_connected() { patience } else { patience * DIAL_FACTOR };
+        let allowed =
+            if state.is_connected() { patience.max(state.lag.allowance()) } else { patience * DIAL_FACTOR };
         // Most calls end within half a patience, and cost no ping.
         let is_quiet = state.waiters > 0 && state.heard.elapsed() >= patience / 2;
         let is_due = state.awaited.elapsed() >= patience / 2 && (is_quiet || state.lag.wants_ping());

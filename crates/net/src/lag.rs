@@ -28,6 +28,7 @@ pub(crate) struct Lag {
     probe: Option<Instant>,
     number: CallId,
     answered: Option<Instant>,
+    round_trip: Duration,
     slow_in_a_row: u32,
     read_waits: Duration,
 }
@@ -44,8 +45,13 @@ impl Lag {
         let took = self.probe.take_if(|_| number == self.number)?.elapsed();
         self.slow_in_a_row = if took > limits.round_trip { (self.slow_in_a_row + 1).min(STRIKES) } else { 0 };
         (self.number, self.answered) = (CallId(number.0.wrapping_add(1)), Some(Instant::now()));
-        self.read_waits = read_waits;
+        (self.round_trip, self.read_waits) = (took, read_waits);
         Some(took)
+    }
+
+    /// How long a peer that is known to be late may be quiet, before it is taken for silent.
+    pub(crate) fn allowance(&self) -> Duration {
+        if self.slow_in_a_row == STRIKES { self.round_trip * 2 } else { Duration::ZERO }
     }
 
     pub(crate) fn wants_ping(&self) -> bool {

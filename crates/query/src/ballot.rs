@@ -144,12 +144,12 @@ where
     let mut count = Count::new(group, digest_of(question));
     let meters: [Meter; WIDTH] = Default::default();
     let lacked = &CancellationToken::new();
-    let is_spare = members.iter().filter(|&&peer| node.net.health(peer) == Health::Up).count() > DATA;
+    let has_spare = members.iter().filter(|&&peer| node.net.health(peer) == Health::Up).count() > DATA;
     let mut calls: FuturesUnordered<_> = Slot::all()
         .zip(members.iter().zip(&meters))
         .map(|(slot, (&peer, meter))| async move {
             // Questions would pile up in front of a straggler, and most are settled without it.
-            if node.net.health(peer) != Health::Up && is_spare {
+            if node.net.health(peer) != Health::Up && has_spare {
                 tokio::time::sleep(node.net.patience()).await;
             }
             let given_up = async {

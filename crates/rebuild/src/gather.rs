@@ -113,19 +113,10 @@ pub(crate) async fn patient_call<R: Request>(
     request: R,
     meter: &Meter,
 ) -> Option<R::Reply> {
-    let lost = async {
-        loop {
-            net.stalled(peer).await;
-            sleep(GRACE).await;
-            if net.health(peer).is_silent() {
-                return;
-            }
-        }
-    };
     tokio::select! {
         biased;
         reply = net.call_metered(peer, request, meter) => reply.ok(),
-        () = lost => None,
+        () = net.stays_silent(peer, GRACE) => None,
         () = sleep(LONGEST_CALL) => None,
     }
 }

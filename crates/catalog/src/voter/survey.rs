@@ -8,7 +8,6 @@ use futures::future::join_all;
 use net::{PeerId, Request};
 use openraft::type_config::alias::MembershipOf;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
 
 use super::{LogId, Types, Vote, Voter};
 use crate::node::{Node, within};
@@ -143,12 +142,6 @@ impl Node {
 
     /// Resolves once `peer` is frozen rather than slow, for calls that are costly to start again.
     pub async fn stays_stalled(&self, peer: PeerId) {
-        loop {
-            self.net.stalled(peer).await;
-            sleep(STALL_GRACE).await;
-            if self.net.health(peer).is_silent() {
-                return;
-            }
-        }
+        self.net.stays_silent(peer, STALL_GRACE).await;
     }
 }

@@ -169,6 +169,11 @@ impl<'a> Delivery<'a> {
         if !without.is_empty() || !self.attempts.is_empty() {
             without = self.unwell(&view, view.peers_of(view.cell()).map(|peer| peer.id));
         }
+        let cell = view.peers_of(view.cell()).count();
+        if cell < without.len() + WIDTH || self.detour_refused {
+            // Those who are merely slow are needed after all.
+            without.retain(|&peer| self.is_out(&view, peer));
+        }
         let untried =
             |group: &&Group| self.attempts.iter().all(|attempt| attempt.over || attempt.group != group.id);
         let nearness = |group: &&Group| (group.id != home.id, group.home() != home.id);
@@ -181,7 +186,7 @@ impl<'a> Delivery<'a> {
         let written_off =
             |member: &PeerId| gone(member) || !view.peer(*member).is_some_and(|it| it.is_eligible());
         let certain = home.members.iter().any(written_off) || !self.failed.is_empty();
-        let possible = view.peers_of(view.cell()).count() >= without.len() + WIDTH;
+        let possible = cell >= without.len() + WIDTH;
         // The home is worth a try while its trouble may pass, and as a last resort.
         let try_home = (!certain || !possible || self.detour_refused)
             && !home.members.iter().any(gone)
@@ -198,13 +203,14 @@ impl<'a> Delivery<'a> {
 
     fn unwell(&self, view: &View, peers: impl Iterator<Item = PeerId>) -> Vec<PeerId> {
         let laggards = self.peer.0.writer.laggards.lock();
-        let well = |peer: &PeerId| {
-            view.peer(*peer).is_some_and(|peer| peer.is_eligible())
-                && self.peer.0.net.health(*peer) == Health::Up
-                && !self.failed.contains(peer)
-                && !laggards.is_shunned(*peer)
-        };
-        peers.filter(|peer| !well(peer)).collect()
+        let is_slow = |peer| self.peer.0.net.health(peer) == Health::Late || laggards.is_shunned(peer);
+        peers.filter(|&peer| self.is_out(view, peer) || is_slow(peer)).collect()
+    }
+
+    fn is_out(&self, view: &View, peer: PeerId) -> bool {
+        !view.peer(peer).is_some_and(|peer| peer.is_eligible())
+            || self.peer.0.net.health(peer).is_silent()
+            || self.failed.contains(&peer)
     }
 
     fn start(&mut self, group: &Group, born: Snapshot) {

@@ -9,7 +9,7 @@ use code::{DATA, PARITY};
 use futures::future::join_all;
 use host::Priority;
 use layout::{Slot, Summary};
-use net::{Meter, Request};
+use net::{Health, Meter, Request};
 use rollup::{Cells, Definition, Names, Sheet};
 
 use super::cover::{NO_TIME, codeword, decode, position};
@@ -168,12 +168,18 @@ impl Chain<'_> {
         R: Request<Reply = Result<Vec<u32>, Failure>>,
     {
         let net = &self.node.net;
+        let has_ten =
+            self.group.members.iter().filter(|&&peer| net.health(peer) == Health::Up).count() >= DATA;
         let tell = |(peer, slot)| {
             let call = net.call(peer, request(slot));
+            let given_up = async move {
+                tokio::time::sleep(PATIENCE).await;
+                if has_ten { net.stalled(peer).await } else { net.stays_silent(peer, PATIENCE).await }
+            };
             async move {
                 tokio::select! {
                     reply = call => reply.ok()?.ok(),
-                    () = async { tokio::time::sleep(PATIENCE).await; net.stalled(peer).await } => None,
+                    () = given_up => None,
                 }
             }
         };
