@@ -35,5 +35,7 @@ The 19 queries took the same CPU under both, within the noise. jemalloc also giv
 nothing has to call it. It stays, with pages kept for 5 s. **Nothing enforces the 256 MiB now.** Calm runs peak at about 160, and rough
 ones near 300: see [the results](../docs/results.md).
 
-Caches of a peer's own disk are emptied after 20 to 40 s without a query or a commit. An idle peer's I/O thread takes 0.1% of a
-core, a voter's 0.3 to 0.4%, and the leader's 0.6 to 0.8%.
+Four bodies of 58 MiB at once take their peer to 294.
+
+Caches of a peer's own disk are emptied after 20 to 40 s without a query or a commit. Fresh peers have 5 MiB. A minute after a run with
+5 million rows the median had 16, and the largest 28. The median then took 0.14% of a core, and the busiest 1%.

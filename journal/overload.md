@@ -63,6 +63,21 @@ patience with pings reaches 100 ms, and one at 400 ms. Others wait 3 s and are r
 of 56 roots is still 56 at once, a twentieth of the rows were rebuilt for holders that were merely late, and clients tried
 each query about 30 times. A limit for the whole cell, and a budget for hedging on stalls, are next.
 
+## A burst, and the highest rate
+
+28 peers and 20 million rows on 8 cores, 6,000 rows a second from 9,000 producers, calm (db61058). Beside the usual load, 400 heavy
+queries were sent at once. 366 were refused within 0.9 s, and 34 were answered within 2.8 s. The usual queries' median was 229 ms for the
+next 2 s, and 18 ms after that. Acknowledgements took 811 ms at worst, and none was refused.
+
+The p99 in ms of 50 s of the mix, on two such machines. No query failed, and acknowledgements kept a p99 under 250 ms:
+
+| queries an hour | 20,000 | 50,000 | 100,000 | 150,000 |
+| --- | --- | --- | --- | --- |
+| one machine | 115 | 123 | 188 | 146 |
+| the other | 98 | 117 | 1,290 | 337 |
+
+So 50,000 an hour costs almost nothing there, and at 100,000 a chance run of heavy queries can cost seconds. It was not tried at full size.
+
 ## A cliff after five minutes
 
 Every run above lasted about three minutes or less. The first calm one of full length (055cb62) was steady for 280 s, and then

@@ -66,4 +66,31 @@ comparison removed, it decodes to plausible wrong numbers with no error.
 Whole rebuilt columns are kept, 48 MiB of them, for a minute after their last use, and concurrent queries share one
 rebuild. Scans cycle through the same stripes, and under least-recently-used eviction a scan larger than the cache would
 never hit. So a full cache gives up only entries idle for 10 s, and otherwise admits nothing. Selections of under a
-quarter of a stripe are rebuilt by themselves and not kept. That threshold is a guess, between invariant 2 and reuse.
+quarter of a stripe (a sixteenth, for strings) are rebuilt by themselves and not kept. That threshold is a guess, between invariant 2 and reuse.
+
+## Cold rebuilds are the tail
+
+With 100 million rows, a calm p99 was 224 to 235 ms and a rough one 412 to 485 (39e7bf3). Listing the slowest queries showed why. Nearly all
+were the first to need a column of a holder that was out, and moved 200 to 650 MB. In the worst, a freeze began or ended during the
+query. Tasks were cut differently once the relay knew of it, so the second round found none of the first's results, and rebuilt it
+all again at other stand-ins.
+
+| change | |
+| --- | --- |
+| a long scan is always cut by its stripes' stand-ins, and a later round goes back to the stand-in that answered (0b0ff09) | a stall costs one rebuild, not two |
+| strings travel as stored from a sixteenth of the rows, and are kept (0b0ff09) | members had been unpacking and packing nearly whole lanes, for each query anew |
+| long messages stay in chunks, and are decoded off the I/O thread (e888852) | four stand-ins' I/O threads were seen full for 0.7 s. Its share of the CPU did not fall |
+| a measure is rebuilt while its rows are numbered, and rebuilt rows go ahead of other scans (db61058) | they had waited their turn |
+
+They were measured only together, with freezes, on the same three seeds of 700 queries, and not alternately. In ms:
+
+| | p99 | heavy p99 | slowest | dashboard p99 |
+| --- | --- | --- | --- | --- |
+| calm | 224, 235, 226 | 305, 326, 335 | 324, 475, 350 | 84, 146, 86 |
+| before | 412, 485, 426 | 799, 687, 596 | 1,217, 770, 852 | 174, 192, 195 |
+| after | 415, 354, 434 | 588, 516, 558 | 713, 665, 704 | 258, 147, 228 |
+
+**The worst queries gained, and the p99 hardly did.** We had expected a cold rebuild to cost 50 ms more than calm, and it still costs
+about 300. Only a family's four parity slots may decode it, so each takes in 75 MB or more through one thread, and then scans it on one.
+[A coded second phase](second-phase.md) does not serve keys and filters. What is left to try: partial sums at members that may see
+both slices, which would spread the traffic over all 13; and scanning batches as they arrive.

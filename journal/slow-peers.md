@@ -29,11 +29,41 @@ each, and three calm ones, which show how rough the figures are. Every answer wa
 | a slow disk with no cache | 8,278 | 79,815 | 779 | 6,851 | 6.2% |
 | a slow link | 1,334 | 4,372 | 1,109 | 6,366 | 4.2% |
 
-**A peer that is slow costs far more than one that is frozen,** and moving its fragments does nothing for a spell of 30 s. We believe,
-from the code and not from a profile, that it is hedged too late: any byte from a peer makes it healthy again, however late the byte
-is, and appends bear a lag of 400 ms.
+**A peer that was slow cost far more than one that was frozen,** and moving its fragments does nothing for a spell of 30 s. Any byte
+made a peer healthy again, however late it came, and a slow disk does not delay pings at all.
 
-## Finding one
+## Doing without one at once
+
+| sign | |
+| --- | --- |
+| a call takes longer than usual | it was the only one, at 750 ms. Calls differ a thousandfold by nature, and under load all are slow |
+| a bound on each step's time from its rows | not built: it needs a cost for every expression, and says nothing to the next query |
+| **pings that are timed by their own pongs, and pongs that report the disk** | chosen (`net::lag`, d6815c0) |
+
+A peer is *late* after two slow pongs in a row, or while its reads have lately waited far longer than its fellows' have. It is then
+passed over like a frozen one, and is pinged until it is prompt. The reads that count are those of over 5 ms, each for 50 ms at most,
+so that one freeze does not look like a disk. 28 peers and 20 million rows on 8 cores, 344 queries, one run each:
+
+| one peer has | query p50, before and after | query p99 | slowest query | acknowledgement p99 |
+| --- | --- | --- | --- | --- |
+| a slow disk | 134, 17 | 6,360, 232 | 7,541, 298 | 988, 241 |
+| a slow link | 45, 21 | 756, 598 | 5,152, 1,009 | 253, 207 |
+| freezes | 15, 16 | 131, 150 | 166, 213 | 159, 160 |
+
+At full size, slow disks and links now cost about what freezes do: a p99 of 359, 444 and 593 ms, against 415, 354 and 434 (db61058).
+
+What went wrong on the way:
+
+- **The link's tail stayed,** at 1,062 ms in another run, and all of it in the first seconds of a spell. We first blamed too lax a limit,
+  and tightening it did not help. Then a root that had just been slow itself was seen with a patience of 1 s: it still took everyone
+  for slow, and hedged nobody. A prompt call now ends that (b15ddf4). That small run was not repeated.
+- **Late is not absent.** Three places gave up on a peer that was not healthy, and had to learn the difference. A fourth was missed:
+  with 4 of 18 peers dead and one slow, appends were refused, since no group could do without all five. A check of the promises found it
+  (fdb8608).
+
+A slow sync alone makes nobody late, and a narrow link with a short round trip is late only while it is full.
+
+## Moving off one that stays slow
 
 | who measures | |
 | --- | --- |
