@@ -221,9 +221,13 @@ async fn appends_on_a_beat_share_messages_and_each_is_committed_once_past_a_fail
     cluster.set(cluster.member_for(1), Syncs::Fail);
 
     // Every producer sends to two peers at once, so bundles mix appends that count with ones that do not.
-    let cluster = &cluster;
+    let cluster = &Arc::new(cluster);
     let twice = |number: i64| async move {
-        let send = |at| cluster.append_as(format!("switch {number}"), at, 1, number);
+        // A task each, as in a peer. One task would have to yield after a few appends, and so cut every bundle short.
+        let send = async |at| {
+            let (cluster, name) = (cluster.clone(), format!("switch {number}"));
+            tokio::spawn(async move { cluster.append_as(name, at, 1, number).await }).await.unwrap()
+        };
         let (one, other) = tokio::join!(send(0), send(1));
         assert_eq!((one.as_ref().unwrap().rows, &one), (number as u64, &other));
     };
