@@ -5,7 +5,8 @@ Shardcount and is not in this repository. It records all that its 6 producers an
 then checks the record against each promise, and every answer against its own oracle.
 
 **No run gave a wrong answer or lost an acknowledged row.** Four runs missed a limit on availability or repair, one
-client hung, and one simulated run of the last check timed out. They are all below.
+client hung, and one simulated run timed out. Two more passed the audit's limits, but showed a slow peer costing
+availability. They are all below.
 
 ## On one machine
 
@@ -23,12 +24,42 @@ and bad input. Other work kept the machine's load average as high as 420.
 | 055cb62 | 16, 17 | 20 of 20 | 15,154 | 9,561 | 191 |
 | 055cb62, harder | 16 | 4 of 4 | 2,518 | 1,620 | 60 |
 | 43bf137 without 39e7bf3, six scenarios | 31 | 6 of 6 | 4,657 | 2,769 | 105 |
+| **fdb8608** | 51 to 55 | **50 of 50** | 65,551 | 38,515 | 718 |
+| fdb8608, harder | 51, 52 | 8 of 8 | 9,847 | 6,404 | 125 |
+| fdb8608, slow peers | 51, 52 | 8 of 8 | 9,488 | 4,963 | 34 |
 
 Half a minute fills no stripe, so the plain audit says little about sealing, moves and rollups. The harder runs
 (`tools/harder_audit.py`) have stripes of 2,000 rows, a grace of 3 s, forced routes, and rollups and tables
-dropped under the queries. Two of those on 582bb55 had three cells.
+dropped under the queries. Two of those on 582bb55 had three cells. The runs with slow peers last 45 s, on 14, 18 and
+28 peers. Three that count as healthy, in every other round the leader among them, have a slow link, disk or both, and four others are killed or frozen.
 
 ## The last check
+
+fdb8608 has late peers, chunked messages, partial repair and slow marks. Someone who wrote none of it read the changes, and made
+the runs of its rows above, [10,000 simulated runs](simulation.md), and those below. On b15ddf4, the commit before, the ten
+scenarios passed once each, and the runs with slow peers found (6). There too, 13M rows with long strings, and a table of two
+families, agreed with DuckDB in 84 of 84 queries on 14 peers, with two or four out and up to two slow. They took up to 28 s when slow
+peers were among the ten.
+
+The 20 machines were set up [as before](#on-20-machines), with 50M rows and 700 appends a second. One run of each, in this
+order, on one cluster. The audit passed all six and judged 17,751 answers, and `bench`'s 800 were right.
+
+| faults | longest gap: answers, acknowledgements | `bench`'s p99 |
+| --- | --- | --- |
+| a voter's machine destroyed, and replaced | 0.15 s, 0.45 s | 0.9 s |
+| the leader killed 5 times and frozen 5 times | **0.15 s, 0.59 s** | 0.8 s |
+| 4 cut off with the leader; power lost on 4; one-way and partial partitions; 4 cut off beside a slow disk, a lossy link and a narrow one | **10.8 s** (7), 1.85 s | 16 s |
+| power lost on all, 3 times; split in halves for 20 s | the outages, and up to 3 s more | 29 s |
+| 4 cut off beside a link of 200 ms, and then beside one of 200 ms and 50 Mbit/s | 0.79 s, 0.51 s | 9.3 s |
+| 3 machines destroyed with the leader, and replaced | 0.25 s, 0.57 s | 4.2 s |
+
+- **Repairing one peer** took 31 s from the machine's end, 15 s of them grace: 203 MiB in about 200 fragments, under load.
+- The audit's own clients, who seek out troubled peers, went up to 4.2 s without an answer in the leader's run, and 5.6 s in the last.
+- In the last run some stripes stayed degraded until the new machines came, 135 s later.
+
+The SQL fuzzer, `tests/plant.py`, the three-minute query and the run with 40 peers a machine were no part of this check.
+
+## The check before it
 
 582bb55 has one group a peer, turns, the door, and new holes in rollups. Besides its rows above:
 
@@ -113,6 +144,14 @@ had 14 fragments on 14 of the other machines, and the one lost voter had been re
    dropped its fragment at once, as that seed lingers for 0 ms where the default is 5 minutes. Each stand-in of each lead then
    waited a second for the dead, to find nine fragments, and three queries timed out at 7.5 s. Since 055cb62 a step that is short
    of fragments, and sees that a stripe has moved, sends the relay straight to the new group. The same queries take 1.8 s.
+6. **Appends were refused with 14 peers alive** (b15ddf4, 18 peers, four out, three slow): 22 and 48 in two runs, and none was
+   acknowledged for 8.4 s. A writer left slow peers out of its detours even when there were no others. Since fdb8608 it keeps them, and
+   the same seeds have 2 refusals each, of appends that were under way when the four went, or sent just after.
+7. **A link too narrow for its load is a fifth loss.** One machine had 200 ms and 10 Mbit/s, where it otherwise receives 6 to 22. Status
+   had it down for nearly all of those 42 s. That did little harm until four others were cut off for 10 s. Then no query succeeded for
+   10.8 s: they timed out, or named their range with nine fragments in reach. The audit passed only because it allows 12 s. With the
+   delay alone, 168 of 200 queries were answered, as expected with a fifth of the peers cut off. With 50 Mbit/s it was 147, and the link
+   filled again. What a needed slow peer receives grows to 33 to 50 Mbit/s, and we did not find out of what. Not fixed.
 
 ## Tests that had been changed after failing
 

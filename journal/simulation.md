@@ -55,9 +55,12 @@ The last went unseen in 41 seeds while the losses fell at any time in the 2 s af
 | 582bb55, seeds 200,000 to 209,999 | 10,000 | 2 | that one, and 203978: see below |
 | the same, with moved stripes followed by steps and by the roll call | 10,000 | 1 | 203978 |
 | db3f61c without 39e7bf3, from seed 200,000 | 1,000 | 0 | |
+| b15ddf4, from seed 300,000 | 2,000 | 0 | |
+| **fdb8608, seeds 400,000 to 409,999** | **10,000** | **0** | |
 
-The long run had 566,535 acknowledgements, 1,113,764 answers, and 5,014 queries that rightly named lost ranges. It took
+The first long run had 566,535 acknowledgements, 1,113,764 answers, and 5,014 queries that rightly named lost ranges. It took
 18,700 s of CPU, or five minutes on ten machines of eight cores. `simulate 100000 --count 10000` makes such a run on one.
+The last had 564,106 acknowledgements, 1,122,065 answers and 4,834 such queries, and took 11,400 s of CPU.
 
 No run has given a wrong answer or lost an acknowledged row. A seed takes about 2 s of CPU. The profile is flat, and
 stepping idle peers is about 15% of it, so it was left alone. `tests/run` runs 25 seeds for each core, up to 400.
