@@ -57,7 +57,8 @@ order, on one cluster. The audit passed all six and judged 17,751 answers, and `
 - The audit's own clients, who seek out troubled peers, went up to 4.2 s without an answer in the leader's run, and 5.6 s in the last.
 - In the last run some stripes stayed degraded until the new machines came, 135 s later.
 
-The SQL fuzzer, `tests/plant.py`, the three-minute query and the run with 40 peers a machine were no part of this check.
+The SQL fuzzer, the three-minute query and the run with 40 peers a machine were no part of this check. `tests/plant.py` was run
+by itself on the same code, and all seven bugs were caught.
 
 ## The check before it
 

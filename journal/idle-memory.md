@@ -32,8 +32,8 @@ allocator's: mimalloc keeps a heap for each thread, and compute threads come and
 | jemalloc, two arenas, pages kept for 3 s | 161 | 208 |
 
 The 19 queries took the same CPU under both, within the noise. jemalloc also gives pages back from a thread of its own, so
-nothing has to call it. It stays, with pages kept for 5 s. **Nothing enforces the 256 MiB now.** Calm runs peak at about 160, and rough
-ones near 300: see [the results](../docs/results.md).
+nothing has to call it. It stays, with pages kept for 5 s. **Nothing enforces the 256 MiB now.** Short calm runs peak at about 160, short rough
+ones near 300, and full rough ones at 382 to 513: see [the results](../docs/results.md).
 
 Four bodies of 58 MiB at once take their peer to 294.
 

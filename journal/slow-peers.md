@@ -56,7 +56,8 @@ What went wrong on the way:
 
 - **The link's tail stayed,** at 1,062 ms in another run, and all of it in the first seconds of a spell. We first blamed too lax a limit,
   and tightening it did not help. Then a root that had just been slow itself was seen with a patience of 1 s: it still took everyone
-  for slow, and hedged nobody. A prompt call now ends that (b15ddf4). That small run was not repeated.
+  for slow, and hedged nobody. A prompt call now ends that (b15ddf4). **It was not the whole cause.** In three full runs of
+  that commit, the four slowest queries of each took 1.3 to 3.9 s, and all twelve began within about 3 s of a change of the slow peer.
 - **Late is not absent.** Three places gave up on a peer that was not healthy, and had to learn the difference. A fourth was missed:
   with 4 of 18 peers dead and one slow, appends were refused, since no group could do without all five. A check of the promises found it
   (fdb8608).

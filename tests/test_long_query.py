@@ -148,17 +148,17 @@ def test_a_long_query_outlasts_its_peers_without_starting_over(start_cluster):
     seconds, *_ = trial.ask(copies)
 
     with ThreadPoolExecutor() as pool:
-        helpers = [pool.submit(job) for job in (trial.keep_appending, trial.keep_killing, trial.keep_reviving)]
+        jobs = [pool.submit(job) for job in (trial.keep_appending, trial.keep_killing, trial.keep_reviving)]
         try:
             # Machines differ, so the query is made costlier until it has lasted long enough. Every answer counts.
             deaths, aim = 0, max(SECONDS, 25)
-            while (deaths < LEAST_DEATHS or seconds < SECONDS) and not any(helper.done() for helper in helpers):
+            while (deaths < LEAST_DEATHS or seconds < SECONDS) and not any(job.done() for job in jobs):
                 copies = int(copies * max(1.5, 1.2 * aim / seconds))
                 seconds, deaths, work = trial.ask(copies)
         finally:
             trial.over.set()
-    for helper in helpers:
-        helper.result()
+    for job in jobs:
+        job.result()
     print(f"a death was at most {trial.latest_death:.1f} s late, and at most {trial.most_unrepaired} were unrepaired")
     assert work <= MOST_WORK * calm_work
     assert not SECONDS or deaths >= seconds // BETWEEN_DEATHS
