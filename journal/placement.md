@@ -113,6 +113,10 @@ It has a price where peers die for good: each repair spends a spare, so a few mo
 fragment now was judged worth more than a spare for later. The property test checks, against its own record of who has held what,
 that with four members lost as many slots are filled as can be.
 
+On running clusters (fdb8608), two peers at a time were killed for 7 s with a grace of 3, and one of each pair came back with an empty
+disk, while appends went on. After each of 44 rounds an answer was checked, and the groups were counted. 28 peers had 3 to 8 and
+ended with their 2 homes; 42 peers had 3 to 8 and ended with their 3. No stripe was left stranded. One run each, and every peer returned.
+
 ## Newcomers wait
 
 The first idea was to put each joining peer into the newest cell. Machines start their 36 peers together, so a cell of 140
