@@ -3,8 +3,10 @@
 //! Row `i` of a zone is in slice `i % 10` and line `i / 10`, so only a zone's last line is padded.
 
 mod lookup;
+mod narrow;
 mod wire;
 
+use std::iter::repeat_n;
 use std::ops::Range;
 
 use code::{DATA, Slice};
@@ -12,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use self::lookup::Lookups;
 pub use self::lookup::Period;
+use self::narrow::{Narrow, Spans};
 use crate::summary::hull;
 use crate::{ColumnId, Digest, Lane, Part, Snapshot, Summary};
 
@@ -44,60 +47,33 @@ impl Zone {
     }
 }
 
-/// A range that is empty for `None`, which takes a third less memory than an `Option`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Span(i64, i64);
+/// Of a zone's flags. The bits above it say which index columns have NULLs.
+const STARTS_APPEND: i64 = 1;
 
-impl Span {
-    fn new(range: Option<(i64, i64)>) -> Span {
-        range.map_or(Span(0, -1), |(lo, hi)| Span(lo, hi))
-    }
-
-    #[inline]
-    fn get(self) -> Option<(i64, i64)> {
-        (self.0 <= self.1).then_some((self.0, self.1))
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Record {
-    time: Span,
-    snapshot: Snapshot,
-    first_line: u32,
-    rows: u16,
-    starts_append: bool,
-    /// A bit for each index column.
-    nulls: u8,
-}
-
-impl Record {
-    #[inline]
-    fn zone(&self) -> Zone {
-        let first = self.first_line as usize;
-        let lines = first..first + usize::from(self.rows).div_ceil(DATA);
-        Zone { lines, rows: self.rows.into(), time: self.time.get(), snapshot: self.snapshot }
-    }
-}
-
+/// Each field has one entry for each zone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "wire::Wire", into = "wire::Wire")]
 pub struct Directory {
-    zones: Vec<Record>,
-    /// Each index column's bounds, by zone.
-    index: Vec<(ColumnId, Vec<Span>)>,
+    line_ends: Narrow,
+    rows: Narrow,
+    flags: Narrow,
+    snapshots: Narrow,
+    minutes: Spans,
+    /// Each index column's bounds.
+    index: Vec<(ColumnId, Spans)>,
     /// Where each zone's heap words end, for the columns that have any, in order of column.
-    heaps: Vec<(ColumnId, Vec<u32>)>,
+    heaps: Vec<(ColumnId, Narrow)>,
     lookups: Lookups,
 }
 
 impl Directory {
     /// How many zones there are.
     pub fn len(&self) -> usize {
-        self.zones.len()
+        self.rows.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.zones.is_empty()
+        self.len() == 0
     }
 
     pub fn lines(&self) -> usize {
@@ -105,48 +81,66 @@ impl Directory {
     }
 
     /// How many lines the first `zones` zones have.
+    #[inline]
     pub fn lines_before(&self, zones: usize) -> usize {
-        self.zones[..zones].last().map_or(0, |last| last.zone().lines.end)
+        self.line_ends.before(zones) as usize
     }
 
     /// How many zones a snapshot sees.
     pub fn zones_at(&self, snapshot: Snapshot) -> usize {
-        match self.zones.last() {
-            Some(last) if last.snapshot <= snapshot => self.len(),
-            _ => self.zones.partition_point(|zone| zone.snapshot <= snapshot),
+        let is_seen = |committed: i64| committed as u64 <= snapshot.0;
+        match is_seen(self.snapshots.before(self.len())) {
+            true => self.len(),
+            false => self.snapshots.partition_point(0..self.len(), is_seen),
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn zone(&self, zone: usize) -> Zone {
-        self.zones[zone].zone()
+        let (rows, end) = (self.rows.get(zone) as usize, self.line_ends.get(zone) as usize);
+        let snapshot = Snapshot(self.snapshots.get(zone) as u64);
+        Zone { lines: end - rows.div_ceil(DATA)..end, rows: rows as u32, time: self.time(zone), snapshot }
+    }
+
+    /// As in [`Directory::zone`], for less.
+    #[inline]
+    pub fn time(&self, zone: usize) -> Option<(i64, i64)> {
+        self.minutes.get(zone).map(wire::from_minutes)
+    }
+
+    fn starts_append(&self, zone: usize) -> bool {
+        self.flags.get(zone) & STARTS_APPEND != 0
+    }
+
+    /// A bit for each index column.
+    #[inline]
+    fn nulls(&self, zone: usize) -> u64 {
+        self.flags.get(zone) as u64 >> 1
     }
 
     #[inline]
     pub fn zones(&self) -> impl ExactSizeIterator<Item = Zone> + DoubleEndedIterator + Clone + '_ {
-        self.zones.iter().map(Record::zone)
+        (0..self.len()).map(|zone| self.zone(zone))
     }
 
     /// The zones of each append, in order.
     pub fn appends(&self) -> impl Iterator<Item = Range<usize>> + '_ {
-        self.zones.chunk_by(|_, next| !next.starts_append).scan(0, |end, zones| {
-            *end += zones.len();
-            Some(*end - zones.len()..*end)
-        })
+        let ends = (1..=self.len()).filter(|&next| next == self.len() || self.starts_append(next));
+        ends.scan(0, |start, end| Some(std::mem::replace(start, end)..end))
     }
 
     /// The least and greatest value of an index column. `None` if the zone has only NULLs there, or
     /// if it is not an index column.
     #[inline]
     pub fn bounds(&self, column: ColumnId, zone: usize) -> Option<(i64, i64)> {
-        self.index.iter().find(|(id, _)| *id == column)?.1[zone].get()
+        self.index.iter().find(|(id, _)| *id == column)?.1.get(zone)
     }
 
     /// Whether the zone may have NULLs in `column`. It is exact for index columns.
     #[inline]
     pub fn has_nulls(&self, column: ColumnId, zone: usize) -> bool {
         let place = self.index.iter().position(|(id, _)| *id == column);
-        place.is_none_or(|place| (self.zones[zone].nulls >> place) & 1 == 1)
+        place.is_none_or(|place| (self.nulls(zone) >> place) & 1 == 1)
     }
 
     /// Whether the column's High lane is a heap, with words in it.
@@ -155,17 +149,14 @@ impl Directory {
     }
 
     /// Where each zone's heap words end.
-    pub(crate) fn heap_ends(&self, column: ColumnId) -> Option<&[u32]> {
-        self.heaps.iter().find(|(id, _)| *id == column).map(|(_, ends)| &ends[..])
+    pub(crate) fn heap_ends(&self, column: ColumnId) -> Option<&Narrow> {
+        self.heaps.iter().find(|(id, _)| *id == column).map(|(_, ends)| ends)
     }
 
     /// Which symbols of a lane belong to these zones.
     pub fn span(&self, lane: Lane, zones: Range<usize>) -> Range<usize> {
         match self.heap_ends(lane.column).filter(|_| lane.part == Part::High) {
-            Some(ends) => {
-                let before = |zones: usize| ends[..zones].last().map_or(0, |&end| end as usize);
-                before(zones.start)..before(zones.end)
-            }
+            Some(ends) => ends.before(zones.start) as usize..ends.before(zones.end) as usize,
             None => self.lines_before(zones.start)..self.lines_before(zones.end),
         }
     }
@@ -184,43 +175,48 @@ impl Directory {
         assert!(u32::try_from(lines + other.lines()).is_ok(), "a stripe has too many lines");
         self.lookups.forget();
         if before == 0 {
-            self.index = other.index.iter().map(|(column, _)| (*column, Vec::new())).collect();
+            self.index = other.index.iter().map(|(column, _)| (*column, Spans::default())).collect();
         }
         assert!(self.index.iter().map(|index| index.0).eq(other.index.iter().map(|index| index.0)));
         for ((_, bounds), (_, more)) in self.index.iter_mut().zip(&other.index) {
-            bounds.extend_from_slice(more);
+            bounds.append(more);
         }
-        let moved = |zone: &Record| Record { snapshot, first_line: zone.first_line + lines as u32, ..*zone };
-        self.zones.extend(other.zones.iter().map(moved));
+        self.line_ends.extend(other.line_ends.iter().map(|end| end + lines as i64));
+        self.rows.extend(other.rows.iter());
+        self.flags.extend(other.flags.iter());
+        self.snapshots.extend(repeat_n(snapshot.0 as i64, other.len()));
+        self.minutes.append(&other.minutes);
         for (column, _) in &other.heaps {
             if let Err(place) = self.heaps.binary_search_by_key(column, |heap| heap.0) {
-                self.heaps.insert(place, (*column, vec![0; before]));
+                self.heaps.insert(place, (*column, repeat_n(0, before).collect()));
             }
         }
         for (column, ends) in &mut self.heaps {
-            let words = ends.last().copied().unwrap_or(0);
-            let more = other.heap_ends(*column).unwrap_or_default();
-            ends.extend(more.iter().map(|end| end.checked_add(words).expect("a heap is under 28 GiB")));
-            ends.resize(self.zones.len(), words);
+            let (words, more) = (ends.before(before), other.heap_ends(*column));
+            ends.extend((0..other.len()).map(|zone| words + more.map_or(0, |more| more.get(zone))));
+            assert!(u32::try_from(ends.before(ends.len())).is_ok(), "a heap is under 28 GiB");
         }
         before..self.len()
     }
 
     /// The directory as it was when it had `zones` zones.
     pub fn prefix(&self, zones: usize) -> Directory {
-        let heaps = self.heaps.iter().map(|(column, ends)| (*column, ends[..zones].to_vec()));
+        let heaps = self.heaps.iter().filter(|(_, ends)| ends.before(zones) > 0);
         Directory {
-            zones: self.zones[..zones].to_vec(),
-            index: self.index.iter().map(|(column, bounds)| (*column, bounds[..zones].to_vec())).collect(),
-            heaps: heaps.filter(|(_, ends)| ends.last() > Some(&0)).collect(),
+            line_ends: self.line_ends.prefix(zones),
+            rows: self.rows.prefix(zones),
+            flags: self.flags.prefix(zones),
+            snapshots: self.snapshots.prefix(zones),
+            minutes: self.minutes.prefix(zones),
+            index: self.index.iter().map(|(column, bounds)| (*column, bounds.prefix(zones))).collect(),
+            heaps: heaps.map(|(column, ends)| (*column, ends.prefix(zones))).collect(),
             lookups: Lookups::default(),
         }
     }
 
     pub fn summary(&self) -> Summary {
         let within_an_hour = |(lo, hi): (i64, i64)| lo.div_euclid(HOUR) == hi.div_euclid(HOUR);
-        let heap_words: usize =
-            self.heaps.iter().filter_map(|(_, ends)| ends.last()).map(|&end| end as usize).sum();
+        let heap_words: usize = self.heaps.iter().map(|(_, ends)| ends.before(self.len()) as usize).sum();
         Summary {
             rows: self.zones().map(|zone| u64::from(zone.rows)).sum(),
             weight: self.lines().max(heap_words / WORDS_TO_A_LINE) as u64,
@@ -232,16 +228,19 @@ impl Directory {
 
     /// The memory that it takes.
     pub fn byte_len(&self) -> usize {
-        self.len() * (size_of::<Record>() + self.index.len() * size_of::<Span>() + self.heaps.len() * 4 + 4)
-            + self.lines() / 2
+        let columns = [&self.line_ends, &self.rows, &self.flags, &self.snapshots].into_iter();
+        let columns = columns.chain(self.heaps.iter().map(|(_, ends)| ends)).map(Narrow::byte_len);
+        let spans = self.index.iter().map(|(_, bounds)| bounds).chain([&self.minutes]).map(Spans::byte_len);
+        let lookups = self.len() * 4 + self.lines();
+        columns.chain(spans).sum::<usize>() + lookups
     }
 
     /// Covers all that was known of these zones before they were committed.
     pub(crate) fn digest(&self, zones: Range<usize>) -> Digest {
         zones.fold(Digest::EMPTY, |digest, zone| {
-            let Record { time, rows, nulls, .. } = self.zones[zone];
-            let spans = self.index.iter().map(|(_, bounds)| bounds[zone]).chain([time]);
-            let digest = digest.mix(rows.into()).mix(nulls.into());
+            let spans = self.index.iter().map(|(_, bounds)| bounds.get(zone)).chain([self.time(zone)]);
+            let digest = digest.mix(self.rows.get(zone) as u64).mix(self.nulls(zone));
+            let spans = spans.map(|span| span.unwrap_or(narrow::EMPTY));
             spans.fold(digest, |digest, span| digest.mix(span.0 as u64).mix(span.1 as u64))
         })
     }
@@ -249,34 +248,23 @@ impl Directory {
     /// Adds a zone to the directory of a single append.
     pub(crate) fn push(&mut self, rows: usize, time: Option<(i64, i64)>) {
         assert!((1..=MAX_ZONE_LINES * DATA).contains(&rows));
-        let outward =
-            |(lo, hi): (i64, i64)| wire::from_minutes((lo.div_euclid(MINUTE), hi.div_euclid(MINUTE)));
-        self.zones.push(Record {
-            time: Span::new(time.map(outward)),
-            snapshot: Snapshot(0),
-            first_line: self.lines() as u32,
-            rows: rows as u16,
-            starts_append: self.is_empty(),
-            nulls: 0,
-        });
+        self.flags.push(if self.is_empty() { STARTS_APPEND } else { 0 });
+        self.line_ends.push((self.lines() + rows.div_ceil(DATA)) as i64);
+        self.rows.push(rows as i64);
+        self.snapshots.push(0);
+        self.minutes.push(time.map(|(lo, hi)| (lo.div_euclid(MINUTE), hi.div_euclid(MINUTE))));
     }
 
     /// Takes each zone's bounds, and whether it has NULLs.
-    pub(crate) fn add_index(
-        &mut self,
-        column: ColumnId,
-        zones: impl Iterator<Item = (Option<(i64, i64)>, bool)>,
-    ) {
-        let place = self.index.len();
-        let bounds = self.zones.iter_mut().zip(zones).map(|(zone, (bounds, nulls))| {
-            zone.nulls |= u8::from(nulls) << place;
-            Span::new(bounds)
-        });
-        self.index.push((column, bounds.collect()));
+    pub(crate) fn add_index(&mut self, column: ColumnId, zones: &[(Option<(i64, i64)>, bool)]) {
+        let bit = self.index.len() + 1;
+        let flags = self.flags.iter().zip(zones).map(|(flags, &(_, nulls))| flags | i64::from(nulls) << bit);
+        self.flags = flags.collect();
+        self.index.push((column, Spans::of(zones.iter().map(|&(bounds, _)| bounds))));
     }
 
     pub(crate) fn add_heap(&mut self, column: ColumnId, ends: Vec<u32>) {
         assert!(ends.len() == self.len() && self.heaps.last().is_none_or(|last| last.0 < column));
-        self.heaps.push((column, ends));
+        self.heaps.push((column, ends.into_iter().map(i64::from).collect()));
     }
 }

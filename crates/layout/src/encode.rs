@@ -41,7 +41,7 @@ pub fn encode(table: &Table, batch: &RecordBatch) -> Result<Encoded, Error> {
             (bounds(words.clone().flatten()), words.clone().any(|word| word.is_none()))
         };
         let zones: Vec<_> = zoning.zones().map(of_zone).collect();
-        zoning.directory.add_index(column, zones.into_iter());
+        zoning.directory.add_index(column, &zones);
     }
 
     let usual_bytes = schema.columns().len() * (8 + 4 * zoning.directory.lines());

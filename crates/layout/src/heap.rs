@@ -59,8 +59,8 @@ pub(crate) fn read(
         }
         tags.clear();
         symbols.low.decode(lines.clone(), &mut tags);
-        let zones =
-            zones.map(|zone| (directory.zone(zone).lines, (ends[zone] as usize - span.start) * WORD_BYTES));
+        let zones = zones
+            .map(|zone| (directory.zone(zone).lines, (ends.get(zone) as usize - span.start) * WORD_BYTES));
         let ranges = locate(&tags, lines.start, zones, selection)?;
         gather(high.text(span, &mut buffer), &ranges, &mut heap);
     }

@@ -113,7 +113,7 @@ impl Share {
             let held = directory.bounds(range.column, number).filter(|&held| overlaps(wanted, held))?;
             settled &= contains(wanted, held) && !directory.has_nulls(range.column, number);
         }
-        self.reach(stripe, directory.zone(number).time, settled)
+        self.reach(stripe, directory.time(number), settled)
     }
 
     /// Whether all or none of a period's zones are `wanted`, if its times are enough to tell.
@@ -178,7 +178,7 @@ impl Share {
         lines.clear_range(directory.lines_before(directory.zones_at(self.scan.snapshot).min(zones))..len);
         for number in doubtful.flat_map(|period| period.zones).map(|&number| number as usize) {
             if number < zones && !self.is_wanted(stripe, directory, number, wanted) {
-                lines.clear_range(directory.zone(number).lines);
+                lines.clear_range(directory.lines_before(number)..directory.lines_before(number + 1));
             }
         }
         lines
@@ -215,10 +215,8 @@ mod tests {
             let ids: ArrayRef = Arc::new(Int64Array::from_iter(ids));
             let arrays = vec![Arc::new(times), ids.clone(), ids.clone(), ids];
             let batch = RecordBatch::try_new(table.schema.arrow(), arrays).unwrap();
-            directory.append(
-                &layout::encode(&table, &batch).unwrap().pieces[0].directory,
-                Snapshot(append as u64),
-            );
+            directory
+                .append(&layout::encode(&table, batch).unwrap().pieces[0].directory, Snapshot(append as u64));
         }
         directory
     }

@@ -9,7 +9,7 @@ use std::sync::OnceLock;
 use code::{DATA, Slice};
 use pack::Selection;
 
-use super::{Directory, HOUR, Record, Zone};
+use super::{Directory, HOUR, Zone};
 use crate::ColumnId;
 use crate::summary::hull;
 
@@ -52,15 +52,15 @@ pub struct Period<'a> {
 }
 
 impl Periods {
-    fn of(records: &[Record]) -> Periods {
+    fn of(directory: &Directory) -> Periods {
         let mut by_hours: BTreeMap<Time, (Time, Vec<u32>)> = BTreeMap::new();
-        for (number, time) in (0..).zip(records.iter().map(|record| record.time.get())) {
+        for (number, time) in (0..).zip((0..directory.len()).map(|zone| directory.time(zone))) {
             let hours = time.map(|(lo, hi)| (lo.div_euclid(HOUR), hi.div_euclid(HOUR)));
             let (all, zones) = by_hours.entry(hours).or_default();
             *all = hull(*all, time);
             zones.push(number);
         }
-        let mut periods = Periods { times: Vec::new(), zones: Vec::with_capacity(records.len()) };
+        let mut periods = Periods { times: Vec::new(), zones: Vec::with_capacity(directory.len()) };
         for (time, zones) in by_hours.into_values() {
             let start = periods.zones.len() as u32;
             periods.zones.extend(zones);
@@ -77,13 +77,13 @@ impl Directory {
         let (mut number, mut from) = (0, 0);
         std::iter::from_fn(move || {
             let line = selection.next_from(from)?;
-            let is_before = |zone: &Record| zone.first_line as usize <= line;
-            if self.zones.get(number + 1).is_some_and(is_before) {
+            let is_before = |end: i64| end as usize <= line;
+            if number + 1 < self.len() && is_before(self.line_ends.get(number)) {
                 // No zone is empty, so the line is at most as many zones on as it is lines.
-                let reach = self.zones.len().min(number + line - from + 1);
-                number += self.zones[number + 1..reach].partition_point(is_before);
+                let last = (self.len() - 1).min(number + line - from);
+                number = self.line_ends.partition_point(number + 1..last, is_before);
             }
-            let zone = self.zones.get(number)?.zone();
+            let zone = (number < self.len()).then(|| self.zone(number))?;
             (number, from) = (number + 1, zone.lines.end);
             Some((number - 1, Zone { lines: zone.lines.start..from.min(selection.len()), ..zone }))
         })
@@ -91,7 +91,7 @@ impl Directory {
 
     /// The number of the zone that has this line.
     pub(crate) fn zone_at(&self, line: usize) -> usize {
-        self.zones.partition_point(|zone| zone.first_line as usize <= line) - 1
+        self.line_ends.partition_point(0..self.len() - 1, |end| end as usize <= line)
     }
 
     /// The lines in which `slice` has a row.
@@ -105,7 +105,7 @@ impl Directory {
 
     /// Every zone is in exactly one.
     pub fn periods(&self) -> impl Iterator<Item = Period<'_>> + Clone {
-        let Periods { times, zones } = self.lookups.periods.get_or_init(|| Periods::of(&self.zones));
+        let Periods { times, zones } = self.lookups.periods.get_or_init(|| Periods::of(self));
         times
             .iter()
             .map(|(time, own)| Period { time: *time, zones: &zones[own.start as usize..own.end as usize] })
@@ -113,11 +113,7 @@ impl Directory {
 
     /// A bit for each zone: whether its [`Directory::bounds`] on `column` overlap `lo..=hi`.
     pub fn zones_overlapping(&self, column: ColumnId, lo: i64, hi: i64) -> Selection {
-        let bounds = self.index.iter().find(|(id, _)| *id == column).map_or(&[][..], |(_, bounds)| bounds);
-        let words = bounds.chunks(64).map(|bounds| {
-            let bits = bounds.iter().map(|held| u64::from(held.0.max(lo) <= held.1.min(hi)));
-            bits.enumerate().fold(0, |word, (place, bit)| word | bit << place)
-        });
-        Selection::from_words(words.collect(), self.len())
+        let bounds = self.index.iter().find(|(id, _)| *id == column);
+        Selection::from_words(bounds.map_or(Vec::new(), |(_, bounds)| bounds.overlapping(lo, hi)), self.len())
     }
 }

@@ -3,9 +3,9 @@
 use code::DATA;
 use serde::{Deserialize, Serialize};
 
-use super::{Directory, MAX_ZONE_LINES, MINUTE, Record, Span};
+use super::{Directory, MAX_ZONE_LINES, MINUTE, Narrow, STARTS_APPEND, Spans};
 use crate::schema::MAX_INDEX_COLUMNS;
-use crate::{ColumnId, Error, Snapshot};
+use crate::{ColumnId, Error};
 
 /// A range's start, less the start before it, and its width plus one: 0 for no range.
 type Step = (i64, u128);
@@ -23,6 +23,7 @@ pub(super) struct Wire {
 }
 
 /// From the start of one minute to the end of another, as far as 64 bits reach.
+#[inline]
 pub(super) fn from_minutes((lo, hi): (i64, i64)) -> (i64, i64) {
     let end = hi.saturating_add(1).checked_mul(MINUTE).map_or(i64::MAX, |next| next - 1);
     (lo.saturating_mul(MINUTE), end)
@@ -36,31 +37,42 @@ fn to_steps(ranges: impl Iterator<Item = Option<(i64, i64)>>) -> Vec<Step> {
         .collect()
 }
 
-fn from_steps(steps: Vec<Step>) -> impl Iterator<Item = Option<(i64, i64)>> {
-    steps.into_iter().scan(0i64, |lo, (step, width)| {
+fn from_steps(steps: &[Step]) -> Spans {
+    Spans::of(steps.iter().scan(0i64, |lo, &(step, width)| {
         *lo = lo.wrapping_add(step);
         Some(width.checked_sub(1).map(|width| (*lo, lo.wrapping_add(width as i64))))
-    })
+    }))
+}
+
+/// Each value less the one before it.
+fn differences(values: impl Iterator<Item = i64>) -> impl Iterator<Item = i64> {
+    values.scan(0, |last, next| Some(next.wrapping_sub(std::mem::replace(last, next))))
+}
+
+/// Each value with all before it, provided that those sums fit 32 bits.
+fn ends(lengths: impl Iterator<Item = u32>) -> Result<Narrow, Error> {
+    let mut end = 0u32;
+    let ends = lengths.map(|length| {
+        end.checked_add(length).map(|next| {
+            end = next;
+            i64::from(next)
+        })
+    });
+    ends.collect::<Option<_>>().ok_or(Error::Malformed)
 }
 
 impl From<Directory> for Wire {
-    fn from(Directory { zones, index, heaps, .. }: Directory) -> Wire {
-        let snapshots = zones.iter().filter(|zone| zone.starts_append).map(|zone| zone.snapshot.0);
-        let in_minutes = |(lo, hi): (i64, i64)| (lo.div_euclid(MINUTE), hi.div_euclid(MINUTE));
-        let words =
-            |ends: Vec<u32>| ends.into_iter().scan(0, |last, end| Some(end - std::mem::replace(last, end)));
+    fn from(directory: Directory) -> Wire {
+        let Directory { rows, flags, snapshots, minutes, index, heaps, .. } = &directory;
+        let firsts = (0..directory.len()).filter(|&zone| directory.starts_append(zone));
+        let words = |ends: &Narrow| differences(ends.iter()).map(|words| words as u32).collect();
         Wire {
-            rows: zones.iter().map(|zone| zone.rows).collect(),
-            flags: zones.iter().map(|zone| zone.nulls << 1 | u8::from(zone.starts_append)).collect(),
-            snapshots: snapshots
-                .scan(0, |last, next| Some(next.wrapping_sub(std::mem::replace(last, next))))
-                .collect(),
-            minutes: to_steps(zones.iter().map(|zone| zone.time.get().map(in_minutes))),
-            index: index
-                .into_iter()
-                .map(|(id, spans)| (id, to_steps(spans.into_iter().map(Span::get))))
-                .collect(),
-            heap_words: heaps.into_iter().map(|(id, ends)| (id, words(ends).collect())).collect(),
+            rows: rows.iter().map(|rows| rows as u16).collect(),
+            flags: flags.iter().map(|flags| flags as u8).collect(),
+            snapshots: differences(firsts.map(|zone| snapshots.get(zone))).map(|step| step as u64).collect(),
+            minutes: to_steps(minutes.iter()),
+            index: index.iter().map(|(id, spans)| (*id, to_steps(spans.iter()))).collect(),
+            heap_words: heaps.iter().map(|(id, ends)| (*id, words(ends))).collect(),
         }
     }
 }
@@ -81,26 +93,23 @@ impl TryFrom<Wire> for Directory {
             return Err(Error::Malformed);
         }
 
-        let mut zones = Vec::with_capacity(len);
-        let (mut steps, mut snapshot, mut first_line) = (wire.snapshots.into_iter(), 0u64, 0u32);
-        for ((rows, flags), minutes) in wire.rows.into_iter().zip(wire.flags).zip(from_steps(wire.minutes)) {
-            let starts_append = flags & 1 == 1;
-            if starts_append {
-                snapshot = snapshot.wrapping_add(steps.next().ok_or(Error::Malformed)?);
+        let (mut steps, mut snapshot) = (wire.snapshots.into_iter(), 0u64);
+        let snapshots = wire.flags.iter().map(|&flags| {
+            if i64::from(flags) & STARTS_APPEND != 0 {
+                snapshot = snapshot.wrapping_add(steps.next()?);
             }
-            let (time, snapshot) = (Span::new(minutes.map(from_minutes)), Snapshot(snapshot));
-            zones.push(Record { time, snapshot, first_line, rows, starts_append, nulls: flags >> 1 });
-            first_line =
-                first_line.checked_add(u32::from(rows).div_ceil(DATA as u32)).ok_or(Error::Malformed)?;
-        }
-        let mut heaps = wire.heap_words;
-        for (_, ends) in &mut heaps {
-            for zone in 1..len {
-                ends[zone] = ends[zone].checked_add(ends[zone - 1]).ok_or(Error::Malformed)?;
-            }
-        }
-        let index =
-            wire.index.into_iter().map(|(id, steps)| (id, from_steps(steps).map(Span::new).collect()));
-        Ok(Directory { zones, index: index.collect(), heaps, ..Directory::default() })
+            Some(snapshot as i64)
+        });
+        let heaps = wire.heap_words.into_iter().map(|(id, words)| Ok((id, ends(words.into_iter())?)));
+        Ok(Directory {
+            line_ends: ends(wire.rows.iter().map(|&rows| u32::from(rows).div_ceil(DATA as u32)))?,
+            rows: wire.rows.iter().copied().map(i64::from).collect(),
+            flags: wire.flags.iter().copied().map(i64::from).collect(),
+            snapshots: snapshots.collect::<Option<_>>().ok_or(Error::Malformed)?,
+            minutes: from_steps(&wire.minutes),
+            index: wire.index.iter().map(|(id, steps)| (*id, from_steps(steps))).collect(),
+            heaps: heaps.collect::<Result<_, Error>>()?,
+            ..Directory::default()
+        })
     }
 }
