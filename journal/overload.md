@@ -87,7 +87,7 @@ The first guess was that directories had outgrown their cache, and 223c059 made 
 memory every 5 s showed the collapse begin just as the median peer reached 256 MiB, the point at which a watch on memory had the
 allocator give back every freed page at once. In a profile taken then, `madvise` and page faults were 35% of the machine. Slower
 peers have more work in hand, and so more memory, so the watch never let go. It is gone (39e7bf3);
-[idle-memory.md](idle-memory.md) has what replaced it. **A guard that costs CPU when it trips must be tried where it trips.** This
+[memory.md](memory.md) has what replaced it. **A guard that costs CPU when it trips must be tried where it trips.** This
 one had been measured only on short runs, which never reached it.
 
 ## The benchmark's own queue

@@ -88,7 +88,7 @@ than the cache, and sends every distinct value. Partitioning by hash before numb
 ## Memory that outstays its query
 
 A task's partial result was kept for 20 times as long as it took to make, so heavy queries in a row each faulted in fresh
-memory. When peers began to purge at once above 144 MiB (idle-memory.md), `top_destinations` went from about 50,000 faults
+memory. When peers began to purge at once above 144 MiB (memory.md), `top_destinations` went from about 50,000 faults
 to 240,000, and from 2.8 to 4.1 s of CPU. Now a result is kept a quarter as long after any round but its first, and purging
 started at 176 MiB, until it was removed. The two were not measured apart. The largest peer then peaked at 165 MiB. If a round stalls for longer than
 that, the next one scans again.

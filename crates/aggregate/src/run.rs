@@ -96,8 +96,9 @@ impl Answer<'_> {
         if let Some(top) = self.top {
             self.pages = vec![top.keep(join(std::mem::take(&mut self.pages))?)?];
         }
-        let bytes = self.pages.iter().flat_map(|(_, columns)| columns).map(Array::get_buffer_memory_size);
-        if bytes.sum::<usize>() > ANSWER_BYTES { Err(Error::TooLarge) } else { Ok(()) }
+        let columns = self.pages.iter().flat_map(|(_, columns)| columns);
+        let bytes: usize = columns.map(Array::get_buffer_memory_size).sum();
+        if bytes > ANSWER_BYTES { Err(Error::TooLarge) } else { self.scatter.make_room(bytes) }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Everything that a peer takes from its machine: disk, network, randomness, the wall clock and threads.
+//! Everything that a peer takes from its machine: disk, network, randomness, the wall clock, threads and memory.
 //!
 //! Peer-side crates reach these only through a [`Host`], and take monotonic time only from `tokio::time`.
 //! Given other implementations of [`Disk`], [`Network`] and [`Machine`], the same code therefore runs in a
@@ -8,6 +8,7 @@
 
 mod disk;
 mod machine;
+mod memory;
 mod network;
 mod pool;
 mod watched;
@@ -21,6 +22,7 @@ use tokio::sync::oneshot;
 
 pub use disk::{Disk, File, LocalDisk};
 pub use machine::{Job, LocalMachine, Machine, Priority};
+pub use memory::{Cache, Memory, MemoryUsage, NoRoom, Reservation};
 pub use network::{Listener, Network, Stream, Tcp};
 
 /// One peer's surroundings.
@@ -29,13 +31,19 @@ pub struct Host {
     disk: Arc<dyn Disk>,
     network: Arc<dyn Network>,
     machine: Arc<dyn Machine>,
+    memory: Memory,
     read_waits: Arc<watched::Waits>,
 }
 
 impl Host {
     pub fn new(disk: Arc<dyn Disk>, network: Arc<dyn Network>, machine: Arc<dyn Machine>) -> Self {
         let read_waits = Arc::<watched::Waits>::default();
-        Self { disk: Arc::new(watched::Watched(disk, read_waits.clone())), network, machine, read_waits }
+        let disk = Arc::new(watched::Watched(disk, read_waits.clone()));
+        Self { disk, network, machine, memory: Memory::unlimited(), read_waits }
+    }
+
+    pub fn with_memory(self, memory: Memory) -> Self {
+        Self { memory, ..self }
     }
 
     /// This machine, storing under `dir`, which is made with the first file.
@@ -54,6 +62,10 @@ impl Host {
 
     pub fn network(&self) -> &Arc<dyn Network> {
         &self.network
+    }
+
+    pub fn memory(&self) -> &Memory {
+        &self.memory
     }
 
     /// On a real host, good enough for secrets.

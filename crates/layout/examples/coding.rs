@@ -64,12 +64,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let rows: usize = batches.iter().map(RecordBatch::num_rows).sum();
         let (mut bytes, mut lines) = (0, 0);
         for batch in batches {
-            let encoded = encode(&table, batch)?;
+            let encoded = encode(&table, batch.clone())?;
             bytes += postcard::to_stdvec(&encoded.pieces)?.len();
             lines += encoded.pieces[0].directory.lines();
         }
         let encoding =
-            time(rows * 10, || batches.iter().map(|batch| encode(&table, batch)).for_each(drop)) * 10.0;
+            time(rows * 10, || batches.iter().map(|batch| encode(&table, batch.clone())).for_each(drop))
+                * 10.0;
         let mut counter = LabelCounter::default();
         let counting =
             time(rows * 10, || batches.iter().map(|b| counter.observe(&table, b)).for_each(drop)) * 10.0;
@@ -82,7 +83,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         );
     }
 
-    let encoded = encode(&table, &bulk[0])?;
+    let encoded = encode(&table, bulk[0].clone())?;
     let directory = &encoded.pieces[0].directory;
     let mut rows = Selection::none(directory.lines());
     directory.zones().for_each(|zone| rows.set_range(zone.lines_of(Slice(3))));

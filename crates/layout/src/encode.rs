@@ -21,7 +21,9 @@ pub struct Encoded {
 }
 
 /// `batch` must have the table's columns, in order, with the types of [`crate::Type::arrow`].
-pub fn encode(table: &Table, batch: &RecordBatch) -> Result<Encoded, Error> {
+///
+/// An append may be a quarter of its peer's memory, so each form of a column is freed as soon as the next is made.
+pub fn encode(table: &Table, batch: RecordBatch) -> Result<Encoded, Error> {
     let schema = &table.schema;
     if batch.num_columns() != schema.columns().len() {
         return Err(Error::WrongColumns);
@@ -46,14 +48,18 @@ pub fn encode(table: &Table, batch: &RecordBatch) -> Result<Encoded, Error> {
 
     let usual_bytes = schema.columns().len() * (8 + 4 * zoning.directory.lines());
     let (mut coder, mut heap_words) = (Coder::new(schema.diagonal(), usual_bytes), 0);
-    for column in schema.ids() {
-        let (values, family) = (read(column)?, schema.column(column).family);
+    drop((time, index));
+    for (column, array) in schema.ids().zip(batch.into_parts().1) {
+        let values = Values::from_arrow(table, column, &array)?;
+        drop(array);
+        let (family, nulls) = (schema.column(column).family, values.nulls().cloned());
         let [low, high, null] = Lane::of(column);
-        match &values {
+        match values {
             Values::Texts(texts) => {
                 coder.add(low, family, &zoning.deal(|_, row| texts.tags()[row]));
                 if !texts.is_all_tags() {
-                    let (words, ends) = heap::deal(texts, &zoning);
+                    let (words, ends) = heap::deal(&texts, &zoning);
+                    drop(texts);
                     heap_words += words.len() / DATA;
                     if heap_words > MOST_HEAP_WORDS {
                         return Err(Error::TooLarge);
@@ -71,10 +77,12 @@ pub fn encode(table: &Table, batch: &RecordBatch) -> Result<Encoded, Error> {
                 );
             }
             Values::Words { values, .. } => {
-                coder.add_words(column, family, zoning.deal(|_, row| values[row]))
+                let words = zoning.deal(|_, row| values[row]);
+                drop(values);
+                coder.add_words(column, family, words)
             }
         }
-        if let Some(nulls) = values.nulls() {
+        if let Some(nulls) = nulls {
             coder.add(null, family, &zoning.deal(|_, row| nulls.is_null(row).into()));
         }
     }

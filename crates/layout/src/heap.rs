@@ -18,19 +18,28 @@ const ADDRESS_BYTES: usize = 16;
 const STRETCH: usize = 1024;
 
 /// The heap lane, slice after slice, and where each zone's words end.
-pub(crate) fn deal(texts: &Texts, zoning: &Zoning) -> (Vec<i64>, Vec<u32>) {
-    let mut slices: [Vec<u8>; DATA] = Default::default();
-    let mut ends = Vec::new();
+pub(crate) fn deal<'a>(texts: &'a Texts, zoning: &'a Zoning) -> (Vec<i64>, Vec<u32>) {
+    let strings = |rows: &'a [u32], slice| {
+        rows.iter().skip(slice).step_by(DATA).map(|&row| texts.heap_of(row as usize))
+    };
+    let (mut ends, mut len) = (Vec::new(), 0);
     for rows in zoning.zones() {
-        for (place, &row) in rows.iter().enumerate() {
-            slices[place % DATA].extend_from_slice(texts.heap_of(row as usize));
-        }
-        let words = slices.iter().map(Vec::len).max().unwrap_or(0).div_ceil(WORD_BYTES);
-        slices.iter_mut().for_each(|bytes| bytes.resize(words * WORD_BYTES, 0));
-        ends.push(words as u32);
+        let longest = (0..DATA).map(|slice| strings(rows, slice).map(<[u8]>::len).sum()).max();
+        len += longest.unwrap_or(0usize).div_ceil(WORD_BYTES);
+        ends.push(len as u32);
     }
+    let (mut words, mut bytes) = (vec![0; DATA * len], Vec::new());
     let word = |&[a, b, c, d, e, f, g]: &[u8; WORD_BYTES]| i64::from_le_bytes([a, b, c, d, e, f, g, 0]);
-    (slices.iter().flat_map(|bytes| bytes.as_chunks().0).map(word).collect(), ends)
+    for (rows, &start) in zoning.zones().zip([0].iter().chain(&ends)) {
+        for slice in 0..DATA {
+            bytes.clear();
+            strings(rows, slice).for_each(|string| bytes.extend_from_slice(string));
+            bytes.resize(bytes.len().next_multiple_of(WORD_BYTES), 0);
+            let places = words[slice * len + start as usize..].iter_mut();
+            places.zip(bytes.as_chunks().0).for_each(|(place, bytes)| *place = word(bytes));
+        }
+    }
+    (words, ends)
 }
 
 /// The bytes of the selected lines, joined.

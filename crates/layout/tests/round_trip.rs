@@ -149,7 +149,7 @@ fn check(appends: &[Vec<Row>]) {
     let mut fragments: Vec<_> = Slot::all().map(|_| Fragment::default()).collect();
     let mut summary = Summary::default();
     for (snapshot, rows) in appends.iter().enumerate() {
-        let encoded = encode(&table, &batch(&table, rows)).unwrap();
+        let encoded = encode(&table, batch(&table, rows)).unwrap();
         for (fragment, piece) in fragments.iter_mut().zip(&encoded.pieces) {
             assert!(is_as_written(piece));
             fragment.join(&sent(piece), Snapshot(snapshot as u64));
@@ -231,7 +231,7 @@ proptest! {
     #[test]
     fn a_damaged_piece_is_refused_or_unchanged(row in row(), place: prop::sample::Index, byte: u8) {
         let table = table(&TYPES);
-        let piece = encode(&table, &batch(&table, &[row])).unwrap().pieces[0].clone();
+        let piece = encode(&table, batch(&table, &[row])).unwrap().pieces[0].clone();
         let mut bytes = postcard::to_stdvec(&piece).unwrap();
         *place.get_mut(&mut bytes) = byte;
         if let Ok(damaged) = postcard::from_bytes::<Piece>(&bytes) && is_as_written(&damaged) {
@@ -253,7 +253,7 @@ fn many_zones_and_long_strings_come_back() {
 fn hours_stay_apart_unless_that_pads_too_much() {
     let table = table(&TYPES);
     let summary =
-        |rows, gap| encode(&table, &batch(&table, &plain(rows, gap, |_| "".into()))).unwrap().summary;
+        |rows, gap| encode(&table, batch(&table, &plain(rows, gap, |_| "".into()))).unwrap().summary;
     assert!(summary(5, HOUR).hourly && summary(2000, MINUTE).hourly);
     let scattered = summary(1000, HOUR);
     assert!(!scattered.hourly && scattered.weight <= 125);

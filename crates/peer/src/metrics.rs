@@ -42,6 +42,7 @@ impl Requests {
 impl Peer {
     pub fn metrics(&self) -> String {
         let (metrics, traffic, usage) = (&self.0.metrics, self.0.net.traffic(), self.0.store.usage());
+        let memory = self.0.host.memory().usage();
         let mut registry = Registry::with_prefix("shardcount");
         for (name, requests) in [("append", &metrics.appends), ("statement", &metrics.statements)] {
             registry.register(format!("{name}s"), "Requests by outcome", requests.outcomes.clone());
@@ -56,6 +57,8 @@ impl Peer {
             ("peer_sent_bytes", "Bytes sent to other peers", traffic.bytes_sent),
             ("peer_received_bytes", "Bytes received from other peers", traffic.bytes_received),
             ("peer_stalls", "Times that another peer missed a ping", traffic.stalls),
+            ("memory_shed_bytes", "Bytes that caches gave up to make room for work", memory.shed),
+            ("memory_refusals", "Times that work asked for room in vain", memory.refusals),
         ];
         for (name, help, value) in counters {
             registry.register(name, help, ConstCounter::new(value));
@@ -66,6 +69,9 @@ impl Peer {
             ("open_fragments", "Fragments not yet sealed", usage.open_fragments as f64),
             ("sealed_fragments", "Sealed fragments", usage.sealed_fragments as f64),
             ("sealed_bytes", "The size of the sealed fragments", usage.sealed_bytes as f64),
+            ("memory_budget_bytes", "What caches and work may use together", memory.budget as f64),
+            ("memory_used_bytes", "What is in use", memory.in_use as f64),
+            ("memory_cached_bytes", "The part of that which makes way for work", memory.cached as f64),
             ("peer_connections", "Open connections to other peers", traffic.connections as f64),
             (
                 "peer_patience_seconds",

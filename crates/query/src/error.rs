@@ -1,6 +1,7 @@
 //! What can go wrong, for the client and between peers.
 
 use catalog::CatalogError;
+use host::NoRoom;
 use layout::StripeId;
 use net::NetError;
 use rebuild::ReadError;
@@ -63,9 +64,10 @@ pub(crate) enum Failure {
     Dropped,
     /// Give up: see [`QueryError::NoMeetingPlace`].
     NoMeetingPlace,
-    /// Give up: a lead has too many queries in line, and a stand-in would cost more.
+    /// Give up: a peer has too many queries in line or no memory to spare, and a stand-in would cost more.
     Busy,
-    /// Ask for less at a time: the step would take long anywhere. It got through this many stripes.
+    /// Ask for less at a time: the step would take long anywhere, or has outgrown its room. It got through
+    /// this many stripes.
     Lengthy { stripes: usize },
     /// Ask the stripes' new group: one has left this group, and too few of its members still have it.
     Moved,
@@ -101,8 +103,15 @@ impl From<ReadError> for Failure {
             ReadError::Missing(stripes) => Self::Missing(stripes),
             ReadError::UnknownTable => Self::Dropped,
             ReadError::TooLarge => Self::Data(aggregate::Error::TooLarge),
+            ReadError::NoRoom => Self::Busy,
             other => unable(other),
         }
+    }
+}
+
+impl From<NoRoom> for Failure {
+    fn from(_: NoRoom) -> Self {
+        Self::Busy
     }
 }
 

@@ -7,7 +7,7 @@ use host::Priority;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Failure, LostRange};
-use crate::{Node, Report};
+use crate::{Node, Report, room};
 
 /// Unmerged replies may take this much, or as much as those that are merged already.
 const UNMERGED_BYTES: usize = 16 << 20;
@@ -56,6 +56,8 @@ impl Gathered {
     pub async fn merge(&mut self, node: &Node) -> Result<(), Failure> {
         if self.replies.len() > 1 {
             let small = self.bytes() < INLINE_BYTES;
+            // The merged reply, and a table of its keys.
+            room::to_go_on(node, self.bytes() * 3 / 2).await?;
             let replies = std::mem::take(&mut self.replies);
             let merge = move || Reply::merge(replies);
             self.replies.push(if small {

@@ -8,14 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use aggregate::{Ask, Job, Partial, Reply};
-use host::Priority;
+use host::{Cache, Priority};
 use layout::Digest;
 use net::PeerId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::Node;
 use crate::error::Failure;
+use crate::{Node, room};
 
 const BUDGET: usize = 64 << 20;
 /// The next round comes when the slowest task of this one is done. On a peer that is overloaded that
@@ -53,9 +53,14 @@ pub(crate) async fn answer<C: Default>(
         let stay = if is_first { lifetime } else { lifetime / LATER_ROUND_PARTS };
         node.kept.put(name, partial.clone(), lifetime, stay);
     }
-    let (small, job, ask) = (partial.bytes() < INLINE_BYTES, job.clone(), ask.clone());
+    let (bytes, job, ask) = (partial.bytes(), job.clone(), ask.clone());
     let answer = move || partial.answer(&job, &ask);
-    let reply = if small { answer() } else { node.host.compute(Priority::Urgent, answer).await };
+    let reply = if bytes < INLINE_BYTES {
+        answer()
+    } else {
+        room::to_finish(node, bytes / 2).await;
+        node.host.compute(Priority::Urgent, answer).await
+    };
     Ok((reply?, cost))
 }
 
@@ -78,7 +83,7 @@ impl Keepers {
 }
 
 #[derive(Default)]
-pub(crate) struct Kept(Arc<Mutex<VecDeque<Entry>>>);
+pub(crate) struct Kept(Mutex<VecDeque<Entry>>);
 
 struct Entry {
     name: Digest,
@@ -99,18 +104,30 @@ impl Kept {
     }
 
     /// Keeps it for `stay` from now.
-    fn put(&self, name: Digest, partial: Arc<Partial>, lifetime: Duration, stay: Duration) {
+    fn put(self: &Arc<Self>, name: Digest, partial: Arc<Partial>, lifetime: Duration, stay: Duration) {
         let until = Instant::now() + stay;
         let mut entries = self.0.lock();
         entries.retain(|entry| entry.name != name);
         entries.push_back(Entry { name, until, lifetime, bytes: partial.bytes(), partial });
-        while entries.iter().map(|entry| entry.bytes).sum::<usize>() > BUDGET {
-            entries.pop_front();
-        }
-        let entries = self.0.clone();
+        drop(entries);
+        self.shrink_to(BUDGET);
+        let kept = self.clone();
         tokio::spawn(async move {
             tokio::time::sleep_until(until).await;
-            entries.lock().retain(|entry| entry.until > until);
+            kept.0.lock().retain(|entry| entry.until > until);
         });
+    }
+}
+
+impl Cache for Kept {
+    fn bytes(&self) -> usize {
+        self.0.lock().iter().map(|entry| entry.bytes).sum()
+    }
+
+    fn shrink_to(&self, bytes: usize) {
+        let mut entries = self.0.lock();
+        while entries.iter().map(|entry| entry.bytes).sum::<usize>() > bytes {
+            entries.pop_front();
+        }
     }
 }

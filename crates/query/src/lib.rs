@@ -24,6 +24,7 @@ mod pursuit;
 mod relay;
 mod report;
 mod rollups;
+mod room;
 mod root;
 mod share;
 mod source;
@@ -42,6 +43,7 @@ use net::{Net, PeerId};
 use rebuild::{Reader, Scan};
 use serde::{Deserialize, Serialize};
 use sql::Output;
+use tokio::sync::Semaphore;
 
 use crate::error::Failure;
 pub use crate::error::{LostRange, QueryError};
@@ -78,12 +80,13 @@ struct Node {
     net: Net,
     catalog: Catalog,
     reader: Reader,
-    kept: kept::Kept,
+    kept: Arc<kept::Kept>,
     keepers: kept::Keepers,
     shelf: rollups::Shelf,
     impatience: hedge::Impatience,
     door: door::Door,
     turns: turns::Turns,
+    pages: Semaphore,
     rows_scanned: Arc<AtomicU64>,
 }
 
@@ -105,14 +108,15 @@ impl Engine {
         let shelf = rollups::Shelf::new(host.clone());
         let node = Arc::new(Node {
             shelf,
+            kept: host.memory().enrol(kept::Kept::default()),
             door: door::Door::default(),
             // One more than its cores, as a task also waits for other peers.
             turns: turns::Turns::new(host.cores() + 1),
+            pages: Semaphore::new(room::PAGES_AT_ONCE),
             host,
             net,
             catalog,
             reader,
-            kept: kept::Kept::default(),
             keepers: kept::Keepers::default(),
             impatience,
             rows_scanned: Arc::default(),

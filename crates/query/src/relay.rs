@@ -67,6 +67,7 @@ impl Round {
         if !fits(table, self.job.expressions(), &self.job.ranges) {
             return Err(unable("a job does not fit its table"));
         }
+        let _page = if self.ask.page() > 0 { node.pages.acquire().await.ok() } else { None };
         let relay = Relay::new(node, self, view, table);
 
         let mut homes: BTreeMap<GroupId, Vec<Wanted>> = BTreeMap::new();

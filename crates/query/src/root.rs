@@ -108,11 +108,16 @@ impl Scatter for Root {
         if !lost.is_empty() {
             return Err(self.abort(QueryError::Unavailable(LostRange::coalesce(lost))));
         }
+        self.make_room(replies.iter().map(Reply::bytes).sum())?;
         let mut whole = self.report.lock();
         // Every round asks much the same peers.
         let peers_asked = whole.peers_asked.max(report.peers_asked);
         whole.add(report);
         (whole.peers_asked, whole.rounds) = (peers_asked, whole.rounds + 1);
         Ok(replies.pop().unwrap_or_default())
+    }
+
+    fn make_room(&self, bytes: usize) -> aggregate::Result<()> {
+        self.node.host.memory().try_room(bytes).map_err(|_| self.abort(QueryError::Overloaded))
     }
 }

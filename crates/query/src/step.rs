@@ -20,10 +20,7 @@ use crate::pace::Pace;
 use crate::share::{Reach, Share};
 use crate::source::{Source, read_by};
 use crate::steps::{Needs, Test, fits};
-use crate::{Node, Options, QueryId, Route};
-
-/// The most memory that one step's keys or states may take.
-const STEP_BYTES: usize = 96 << 20;
+use crate::{Node, Options, QueryId, Route, room};
 
 /// Steps over fewer rows than this go ahead of the others, so that scans do not hold up dashboards.
 pub(crate) const SMALL_STEP: usize = 100_000;
@@ -256,13 +253,6 @@ impl Portion {
     }
 }
 
-pub(crate) fn within_memory(bytes: usize) -> Result<(), Failure> {
-    if bytes > STEP_BYTES {
-        return Err(aggregate::Error::TooLarge.into());
-    }
-    Ok(())
-}
-
 impl Trim {
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
         let Trim(portion) = self;
@@ -371,7 +361,8 @@ impl Fold {
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
         let Fold { portion, rows, numbers, groups, measures } = self;
         // States are sized by this number before they are weighed.
-        within_memory(groups.saturating_mul(size_of::<u64>()))?;
+        let memory = node.host.memory().clone();
+        room::to_grow(&memory, groups.saturating_mul(size_of::<u64>()), rows.len())?;
         let table = node.table(&portion.share.scan, asker).await?;
         portion.check(&table, arguments(&measures), &[])?;
         let numbered = |numbers: &Arc<Vec<Packed>>| {
@@ -402,7 +393,7 @@ impl Fold {
                     }
                     Ok(())
                 })?;
-                within_memory(accumulators.iter().map(Accumulator::bytes).sum())?;
+                room::to_grow(&memory, accumulators.iter().map(Accumulator::bytes).sum(), stripe + 1)?;
             }
             Ok(accumulators.into_iter().map(|accumulator| accumulator.finish(groups)).collect())
         };

@@ -20,7 +20,7 @@ use crate::error::{Failure, unable};
 use crate::source::{Source, read_by};
 use crate::step::{self, Done, Effort, Filter, Fold, Portion, Prepare, Rows, Trim};
 use crate::steps::{Steps, Tally, Test};
-use crate::{Node, QueryId, kept, place};
+use crate::{Node, QueryId, kept, place, room};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Task {
@@ -43,6 +43,9 @@ impl Task {
             let Portion { large, costly, options, .. } = self.portion;
             let waits = (large || costly) && !options.background;
             let _turn = if waits { Some(node.turns.take(self.query).await?) } else { None };
+            if large {
+                room::to_begin(node).await?;
+            }
             let table = node.table(&self.portion.share.scan, relay).await?;
             self.portion.check(&table, self.job.expressions(), &self.job.ranges)?;
             let lead = Lead { node, task: &self, table, effort: Mutex::default() };
@@ -143,6 +146,7 @@ impl Lead<'_> {
         let (job, ask) = (self.task.job.clone(), self.task.ask.clone());
         let portion = &self.task.portion;
         let columns = portion.needs(&self.table).columns(job.keys.iter().chain(step::arguments(&measures)));
+        let memory = self.node.host.memory().clone();
         let number = move |source: &Source, rows: Rows| {
             let keyed = !job.keys.is_empty();
             let mut grouper = Grouper::for_ask(&job, &ask, &source.table)?;
@@ -166,9 +170,8 @@ impl Lead<'_> {
                 if keyed && send {
                     packed[stripe] = Packed::encode_narrow(&numbers);
                 }
-                step::within_memory(
-                    grouper.bytes() + accumulators.iter().map(Accumulator::bytes).sum::<usize>(),
-                )?;
+                let states: usize = accumulators.iter().map(Accumulator::bytes).sum();
+                room::to_grow(&memory, grouper.bytes() + states, stripe + 1)?;
             }
             let groups = grouper.len();
             let states = accumulators.into_iter().map(|accumulator| accumulator.finish(groups)).collect();
@@ -204,6 +207,7 @@ impl Lead<'_> {
             }
         }
         let (groups, measures) = (numbered.groups, &tally.measures);
+        let _room = room::to_receive(self.node, measures, groups, rows.len())?;
         let request = |portion| Fold {
             portion,
             rows: rows.clone(),

@@ -104,6 +104,25 @@ impl Cache {
     }
 }
 
+impl host::Cache for Cache {
+    fn bytes(&self) -> usize {
+        self.0.lock().bytes
+    }
+
+    fn shrink_to(&self, bytes: usize) {
+        let entries = &mut *self.0.lock();
+        let mut by_use: Vec<_> = entries.kept.iter().map(|(&key, &(_, used))| (used, key)).collect();
+        by_use.sort_unstable();
+        for (_, key) in by_use {
+            if entries.bytes > bytes
+                && let Some((symbols, _)) = entries.kept.remove(&key)
+            {
+                entries.bytes -= cost(&symbols);
+            }
+        }
+    }
+}
+
 impl Claim {
     pub fn fulfil(mut self, symbols: &Symbols) {
         self.cache.keep(self.key, symbols);

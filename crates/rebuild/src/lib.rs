@@ -56,6 +56,9 @@ pub enum ReadError {
     Blind,
     #[error("the columns are too large to bring to one peer")]
     TooLarge,
+    /// Ask again later.
+    #[error("this peer has no memory to spare")]
+    NoRoom,
     /// A bug, or damage that the checksums missed. Nothing was decoded from it.
     #[error("the request or the symbols contradict the catalog or each other")]
     Inconsistent,
@@ -117,8 +120,8 @@ impl Reader {
     /// Also serves other peers' readers.
     pub fn start(host: Host, net: Net, catalog: Catalog, store: Store) -> Reader {
         let batches = Arc::new(Semaphore::new(BATCHES_AT_ONCE));
-        let reader =
-            Reader { host, net, catalog, store, cache: Arc::default(), masks: Arc::default(), batches };
+        let cache = host.memory().enrol(cache::Cache::default());
+        let reader = Reader { host, net, catalog, store, cache, masks: Arc::default(), batches };
         reader.serve(Reader::serve_describe);
         reader.serve(Reader::serve_lanes);
         reader.serve(Reader::serve_show);

@@ -20,6 +20,8 @@ const BATCH_SYMBOLS: usize = 1 << 17;
 const STRING_SYMBOLS: usize = 3;
 /// The most that one call may bring here.
 const MOST_BYTES: usize = 128 << 20;
+/// A call goes on only while there is room for about this much more.
+const BATCH_ROOM: usize = 8 << 20;
 /// A search is long if it looks at one line in so many.
 const LONG_SEARCH: usize = 16;
 
@@ -78,6 +80,7 @@ impl Reader {
             if bytes > MOST_BYTES {
                 return Err(ReadError::TooLarge);
             }
+            self.host.memory().try_room(bytes.min(BATCH_ROOM)).map_err(|_| ReadError::NoRoom)?;
         }
         drop(fetches);
         Ok(SliceData { fetched, rebuilt, ..data })

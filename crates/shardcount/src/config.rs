@@ -28,6 +28,7 @@ const ISSUED: &str = "issued.json";
 const VERSION: u32 = 1;
 /// While one seed keeps its disk, no second cluster can be founded.
 const SEEDS: usize = 28;
+const MEMORY_MIB: u32 = 256;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PeerFile {
@@ -37,6 +38,8 @@ pub struct PeerFile {
     pub postgres: SocketAddr,
     /// For computing. By default one a core, up to four.
     pub threads: Option<NonZero<usize>>,
+    /// The most private memory that it should take. By default 256.
+    memory_mib: Option<u32>,
     /// What clients are shown, if not the peer's own certificate.
     tls: Option<TlsFiles>,
     #[serde(default)]
@@ -62,6 +65,10 @@ impl PeerFile {
 
     pub fn name(&self) -> String {
         self.peer.id.to_string()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        (self.memory_mib.unwrap_or(MEMORY_MIB) as usize) << 20
     }
 
     /// Whether its cluster is confined to this machine.
@@ -122,6 +129,9 @@ pub struct Tuning {
     /// Threads that each peer computes on [default: one a core, up to 4; fewer if dev's peers share the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
+    /// The most private memory that each peer should take [default: 256]
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(64..))]
+    memory_mib: Option<u32>,
     /// From where clients' tokens are taken without TLS [default: local]
     #[arg(long, value_name = "WHERE")]
     plaintext: Option<front::Plaintext>,
@@ -150,6 +160,7 @@ impl Tuning {
             *millis = seconds.map_or(*millis, |seconds| u64::from(seconds) * 1000);
         }
         file.threads = self.threads.or(file.threads);
+        file.memory_mib = self.memory_mib.or(file.memory_mib);
         file.plaintext = self.plaintext.unwrap_or(file.plaintext);
     }
 }
@@ -220,6 +231,7 @@ impl ConfigDir {
             http,
             postgres,
             threads: None,
+            memory_mib: None,
             tls: None,
             plaintext: front::Plaintext::default(),
             peer,

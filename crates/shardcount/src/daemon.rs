@@ -13,6 +13,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use peer::Peer;
 use tracing_subscriber::EnvFilter;
 
+use crate::allocator;
 use crate::config::PeerFile;
 use crate::drag::{Drag, SlowDisk, SlowNetwork, slow_stream};
 
@@ -70,6 +71,7 @@ async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
             door.behind(move |stream| slow_stream(stream, &drag)),
         ),
     };
+    let host = host.with_memory(allocator::limit_to(file.memory_bytes()));
     let peer = Peer::start(file.peer, host.clone()).await.context("cannot start the peer")?;
     tracing::info!(http = %file.http, postgres = %file.postgres, dir = %file.dir.display(), "started");
     tokio::join!(

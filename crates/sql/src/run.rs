@@ -73,7 +73,7 @@ impl Query {
             true => bounds::of_plan(&self.written, &|gather| gathered[&gather.number].bounds.clone()),
             false => vec![None; self.written.schema().fields().len()],
         };
-        let batches = Planner::shared().above.execute(&self.runnable, gathered).await?;
+        let batches = Planner::shared().above.execute(&self.runnable, gathered, &*run.scatter).await?;
         Output::new(output::columns(self.written.schema(), bounds), &batches)
     }
 }
@@ -99,7 +99,7 @@ impl Run {
         for plan in gather.parts.subqueries() {
             let above = &Planner::shared().above;
             let runnable = above.prepare((*plan).clone())?;
-            let batches = above.execute(&runnable, self.gather_all(&plan).await?).await?;
+            let batches = above.execute(&runnable, self.gather_all(&plan).await?, &*self.scatter).await?;
             answers.push((plan, batches));
         }
         let aggregation = match answers.is_empty() {

@@ -195,7 +195,7 @@ async fn main() -> Result<()> {
             csv += world.csv(append).len() - kind.header().len();
             pieces
                 .iter_mut()
-                .zip(encode(&table, &world.record_batch(append))?.pieces)
+                .zip(encode(&table, world.record_batch(append))?.pieces)
                 .for_each(|(slot, piece)| slot.push(piece));
         }
         let rows: u32 = stripe.iter().map(|append| append.rows).sum();

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
+use host::Memory;
 use layout::{Directory, Lane};
 use pack::Presence;
 use parking_lot::Mutex;
@@ -54,20 +55,39 @@ impl<T> Bounded<T> {
     }
 }
 
+impl<T: Send + Sync + 'static> Bounded<T> {
+    /// One that is weighed in bytes, and makes way for work.
+    fn within(memory: &Memory, bytes: u64) -> Arc<Self> {
+        memory.enrol(Self::new(bytes))
+    }
+}
+
+impl<T: Send + Sync> host::Cache for Bounded<T> {
+    fn bytes(&self) -> usize {
+        self.0.weight() as usize
+    }
+
+    fn shrink_to(&self, bytes: usize) {
+        let capacity = self.0.capacity();
+        self.0.set_capacity(bytes as u64);
+        self.0.set_capacity(capacity);
+    }
+}
+
 pub struct Caches {
     pub files: Bounded<SealedFile>,
-    pub directories: Bounded<Directory>,
-    pub joined: Bounded<Mutex<Joined>>,
-    pub presences: Bounded<Vec<(Lane, Arc<Presence>)>>,
+    pub directories: Arc<Bounded<Directory>>,
+    pub joined: Arc<Bounded<Mutex<Joined>>>,
+    pub presences: Arc<Bounded<Vec<(Lane, Arc<Presence>)>>>,
 }
 
 impl Caches {
-    pub fn new() -> Caches {
+    pub fn new(memory: &Memory) -> Caches {
         Caches {
             files: Bounded::new(FILES),
-            directories: Bounded::new(DIRECTORY_BYTES),
-            joined: Bounded::new(JOINED_BYTES),
-            presences: Bounded::new(PRESENCE_BYTES),
+            directories: Bounded::within(memory, DIRECTORY_BYTES),
+            joined: Bounded::within(memory, JOINED_BYTES),
+            presences: Bounded::within(memory, PRESENCE_BYTES),
         }
     }
 

@@ -119,12 +119,12 @@ impl Store {
                 publish::recover(&**host.disk(), &mut index)?;
                 let log = Log::recover(host.disk().clone(), |record| index.stage(record))?;
                 Ok(Store(Arc::new(Shared {
+                    caches: Caches::new(host.memory()),
                     host,
                     publishing: Mutex::default(),
                     log: Mutex::new(log),
                     queue: Mutex::default(),
                     index: Mutex::new(index),
-                    caches: Caches::new(),
                 })))
             }
         };

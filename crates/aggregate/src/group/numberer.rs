@@ -117,7 +117,9 @@ impl Numberer {
         index + self.columns.iter().map(Column::bytes).sum::<usize>()
     }
 
-    pub fn finish(self) -> Keys {
+    pub fn finish(mut self) -> Keys {
+        // They may be kept for later rounds, and are weighed by their length.
+        self.columns.iter_mut().for_each(|column| column.words.shrink_to_fit());
         let mut keys = Keys::new(self.len, self.columns);
         keys.repeats = self.repeats;
         keys

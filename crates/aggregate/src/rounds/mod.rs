@@ -26,6 +26,11 @@ use crate::{Error, Job, Keys, Kind, Partial, Result};
 pub trait Scatter: Send + Sync {
     /// Cuts the job's rows into tasks, takes [`Partial::answer`] of each, and merges the replies.
     async fn scatter(&self, job: &Job, ask: &Ask) -> Result<Reply>;
+
+    /// The asker is about to take so many more bytes of memory. An error ends the query.
+    fn make_room(&self, _bytes: usize) -> Result<()> {
+        Ok(())
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

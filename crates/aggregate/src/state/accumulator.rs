@@ -229,6 +229,7 @@ impl Accumulator {
             State::Exact(sums) => sums.iter_mut().for_each(Exact::carry),
             _ => {}
         }
+        self.state.shrink_to_fit();
         States(self.state)
     }
 }

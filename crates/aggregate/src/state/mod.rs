@@ -162,6 +162,10 @@ impl State {
         );
     }
 
+    fn shrink_to_fit(&mut self) {
+        with_cells!(self, |cells, _| cells.shrink_to_fit(), Self::Running(sums) => sums.shrink_to_fit(), _ => ());
+    }
+
     /// Leaves the form that only tasks use.
     pub fn settle(&mut self) {
         if let Self::Running(sums) = self {
@@ -249,6 +253,11 @@ impl State {
 }
 
 impl Measure {
+    /// The least that its state takes for each group.
+    pub fn group_bytes(&self) -> usize {
+        State::new(self, 1).bytes()
+    }
+
     /// Whether it sums integers or decimals that each fit a word.
     pub fn is_integer_sum(&self) -> bool {
         let is_narrow = |ty: ValueType| ty.scale().is_some() && ty.fits_word();

@@ -53,6 +53,11 @@ impl Running {
         self.cells.resize(groups, Short(0));
     }
 
+    pub fn shrink_to_fit(&mut self) {
+        self.cells.shrink_to_fit();
+        self.spilled.shrink_to_fit();
+    }
+
     pub fn add(&mut self, groups: &[u32], values: &[i64]) {
         let rows = groups.iter().map(|&group| group as usize).zip(values);
         if values.iter().fold(0, |bits, value| bits | value.wrapping_add(BIAS)) >> VALUE_BITS != 0 {

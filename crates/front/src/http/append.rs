@@ -107,6 +107,7 @@ impl Append {
         // A short Arrow stream may still hold many rows.
         let inline = format != Format::Arrow && bytes.len() <= INLINE_BYTES;
         let schema = table.schema.arrow();
+        front.peer.room_for_append(bytes.len()).await;
         let decode = move || body::decode(format, &bytes, &schema);
         let rows = if inline { decode() } else { front.host.compute(Priority::Normal, decode).await }?;
         front.peer.append_admitted(admission, table, rows, producer).await

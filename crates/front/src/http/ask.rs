@@ -1,15 +1,18 @@
 //! `POST /v1/sql`.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::fmt::Write;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
-use host::Priority;
+use futures::{StreamExt, stream};
+use host::{Memory, Priority};
 use layout::Snapshot;
 use peer::{Answer, Error, Options};
 use serde::Deserialize;
@@ -23,6 +26,7 @@ use crate::cells::Cell;
 
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 const MAX_ANSWER_BYTES: usize = 128 << 20;
+const CHUNK_BYTES: usize = 1 << 20;
 /// Longer answers are written out off the I/O thread.
 const INLINE_CELLS: usize = 2000;
 
@@ -48,12 +52,15 @@ pub async fn ask(
         Refusal::bad_request(format!(r#"send a JSON object such as {{"sql": "SELECT ..."}}: {error}"#))
     })?;
     let answer = front.peer.sql(permit, &question.sql, question.options()).await?;
-    let text = if answer.output.rows() * answer.output.columns.len() <= INLINE_CELLS {
-        render(&answer)
+    let memory = front.host.memory().clone();
+    let chunks = if answer.output.rows() * answer.output.columns.len() <= INLINE_CELLS {
+        render(answer, &memory)
     } else {
-        front.host.compute(Priority::Urgent, move || render(&answer)).await
-    };
-    Ok(([(CONTENT_TYPE, "application/json")], text?).into_response())
+        front.host.compute(Priority::Urgent, move || render(answer, &memory)).await
+    }?;
+    let length = chunks.iter().map(String::len).sum::<usize>().to_string();
+    let body = Body::from_stream(stream::iter(chunks).map(Ok::<_, Infallible>));
+    Ok(([(CONTENT_TYPE, "application/json"), (CONTENT_LENGTH, &length)], body).into_response())
 }
 
 impl Question {
@@ -77,11 +84,14 @@ impl Question {
     }
 }
 
-fn render(answer: &Answer) -> Result<String, Error> {
+/// In chunks, which need no room to grow. Each batch is freed as it is written, and each chunk as it is sent.
+fn render(answer: Answer, memory: &Memory) -> Result<Vec<String>, Error> {
     let Answer { snapshot, output, stats, .. } = answer;
     let columns: Value = output.columns.iter().map(describe).collect();
     let mut out = format!(r#"{{"snapshot":{},"columns":{columns},"rows":["#, snapshot.0);
-    let rows = output.batches.iter().flat_map(|batch| (0..batch.num_rows()).map(move |row| (batch, row)));
+    let (mut chunks, mut bytes) = (Vec::new(), 0);
+    let batches = output.batches.into_iter().map(Rc::new);
+    let rows = batches.flat_map(|batch| (0..batch.num_rows()).map(move |row| (batch.clone(), row)));
     for (number, (batch, row)) in rows.enumerate() {
         out.push_str(if number == 0 { "[" } else { ",[" });
         for (position, array) in batch.columns().iter().enumerate() {
@@ -94,9 +104,15 @@ fn render(answer: &Answer) -> Result<String, Error> {
             }
         }
         out.push(']');
-        if out.len() > MAX_ANSWER_BYTES {
+        if bytes + out.len() > MAX_ANSWER_BYTES {
             let advice = format!("the answer is over {} MiB; add a LIMIT", MAX_ANSWER_BYTES >> 20);
             return Err(Error::TooLarge(advice));
+        }
+        if out.len() >= CHUNK_BYTES {
+            memory.try_room(2 * out.len()).map_err(|_| Error::Overloaded)?;
+            bytes += out.len();
+            out.shrink_to_fit();
+            chunks.push(std::mem::take(&mut out));
         }
     }
     let stats = json!({
@@ -107,7 +123,8 @@ fn render(answer: &Answer) -> Result<String, Error> {
         "network_bytes": stats.network_bytes,
     });
     write!(out, r#"],"stats":{stats}}}"#).expect("a string takes any text");
-    Ok(out)
+    chunks.push(out);
+    Ok(chunks)
 }
 
 fn describe(column: &OutputColumn) -> Value {

@@ -1,13 +1,14 @@
 //! Receives request bodies within a budget, so that no number of clients can exhaust a peer's memory.
 //!
 //! A request takes its whole share before its first byte is read, and so never waits while it holds any.
-//! Large bodies have a budget of their own: a bulk load must not queue ahead of queries or small appends.
+//! Large bodies have a share of their own: a bulk load must not queue ahead of queries or small appends.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
+use host::Memory;
 use http_body_util::BodyExt;
 use peer::Error;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -24,6 +25,7 @@ const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
 const WAIT_FOR_BYTES: Duration = Duration::from_secs(10);
 
 pub struct Intake {
+    memory: Memory,
     small: Arc<Semaphore>,
     large: Arc<Semaphore>,
 }
@@ -32,9 +34,9 @@ pub struct Intake {
 pub type Share = OwnedSemaphorePermit;
 
 impl Intake {
-    pub fn new() -> Self {
+    pub fn new(memory: Memory) -> Self {
         let budget = |bytes| Arc::new(Semaphore::new(bytes));
-        Self { small: budget(SMALL_BUDGET_BYTES), large: budget(MAX_BODY_BYTES) }
+        Self { memory, small: budget(SMALL_BUDGET_BYTES), large: budget(MAX_BODY_BYTES) }
     }
 
     /// `growth` is how many times larger than text the body's contents are expected to be.
@@ -69,10 +71,13 @@ impl Intake {
     async fn share(&self, bytes: usize) -> Result<Share, Error> {
         let budget = if bytes <= SMALL_BODY_BYTES { &self.small } else { &self.large };
         let cost = (bytes + OVERHEAD_BYTES).min(MAX_BODY_BYTES) as u32;
-        match timeout(WAIT_FOR_ROOM, budget.clone().acquire_many_owned(cost)).await {
-            Ok(Ok(share)) => Ok(share),
-            _ => Err(Error::Overloaded),
-        }
+        let share = async {
+            let share = budget.clone().acquire_many_owned(cost).await.ok()?;
+            // The body and its rows are in memory together.
+            self.memory.room(2 * bytes, WAIT_FOR_ROOM).await.ok()?;
+            Some(share)
+        };
+        timeout(WAIT_FOR_ROOM, share).await.ok().flatten().ok_or(Error::Overloaded)
     }
 }
 
@@ -82,7 +87,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_full_budget_refuses_large_bodies_and_lets_small_ones_pass() {
-        let intake = Intake::new();
+        let intake = Intake::new(Memory::unlimited());
         let held = intake.share(MAX_BODY_BYTES).await.unwrap();
         assert_eq!(intake.share(2 * SMALL_BODY_BYTES).await.unwrap_err().code(), "overloaded");
         assert!(intake.share(SMALL_BODY_BYTES).await.is_ok());

@@ -45,7 +45,7 @@ struct Front {
 
 /// Never returns.
 pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
-    let front = Arc::new(Front { peer, host, intake: Intake::new() });
+    let front = Arc::new(Front { peer, intake: Intake::new(host.memory().clone()), host });
     let tokenless = Router::new()
         .route("/v1/ping", get(async || Json(serde_json::json!({}))))
         .route("/v1/join", post(access::join));

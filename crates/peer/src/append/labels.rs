@@ -37,7 +37,7 @@ impl Peer {
         let newest = || self.0.catalog.view().table_by_id(table.id).unwrap_or(table).clone();
         let (known, mut counter) = (newest(), admitter.counter.lock().take().unwrap_or_default());
         let (common, counter) =
-            self.work_on(rows.clone(), move |rows| (counter.observe(&known, rows), counter)).await;
+            self.work_on(rows.clone(), move |rows| (counter.observe(&known, &rows), counter)).await;
         *admitter.counter.lock() = Some(counter);
 
         if !common.is_empty()

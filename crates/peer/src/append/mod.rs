@@ -35,6 +35,7 @@ const SMALL_ROWS: usize = 500;
 const SMALL_BYTES: usize = 256 << 10;
 /// How long a refusal may be held back to see whether the sequence was committed earlier.
 const RECALL: Duration = Duration::from_millis(500);
+const WAIT_FOR_ROOM: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ack {
@@ -95,6 +96,12 @@ impl Peer {
         admission
     }
 
+    /// Has caches make way, and lets other work end, before a stage that takes about `bytes`. An append that has been
+    /// let in goes on in any case, or one that needs most of the budget could never be made.
+    pub async fn room_for_append(&self, bytes: usize) {
+        _ = self.0.host.memory().room(bytes, WAIT_FOR_ROOM).await;
+    }
+
     pub async fn append_admitted(
         &self,
         admission: &Admission,
@@ -112,8 +119,9 @@ impl Peer {
         if rows.num_rows() == 0 {
             return self.commit_nowhere(table, Summary::default(), producer).await;
         }
+        self.room_for_append(rows.get_array_memory_size()).await;
         let labelled = self.with_labels_for(table, &rows).await;
-        let encode = move |rows: &RecordBatch| {
+        let encode = move |rows| {
             layout::encode(&labelled, rows).map(|encoded| (Parcel::all(encoded.pieces), encoded.summary))
         };
         let encoded = self.work_on(rows, encode).await;
@@ -183,11 +191,11 @@ impl Peer {
     async fn work_on<T: Send + 'static>(
         &self,
         rows: RecordBatch,
-        work: impl FnOnce(&RecordBatch) -> T + Send + 'static,
+        work: impl FnOnce(RecordBatch) -> T + Send + 'static,
     ) -> T {
         if is_small(&rows) {
-            return work(&rows);
+            return work(rows);
         }
-        self.0.host.compute(Priority::Normal, move || work(&rows)).await
+        self.0.host.compute(Priority::Normal, move || work(rows)).await
     }
 }

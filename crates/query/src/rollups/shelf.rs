@@ -39,11 +39,24 @@ impl Weighter<BuildId, Arc<Leaf>> for BySize {
     }
 }
 
+struct Leaves(Cache<BuildId, Arc<Leaf>, BySize>);
+
+impl host::Cache for Leaves {
+    fn bytes(&self) -> usize {
+        self.0.weight() as usize
+    }
+
+    fn shrink_to(&self, bytes: usize) {
+        self.0.set_capacity(bytes as u64);
+        self.0.set_capacity(CACHE_BYTES);
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Shelf {
     host: Host,
     held: Arc<Mutex<BTreeSet<BuildId>>>,
-    cache: Arc<Cache<BuildId, Arc<Leaf>, BySize>>,
+    cache: Arc<Leaves>,
 }
 
 fn file_name(build: BuildId) -> String {
@@ -60,7 +73,7 @@ impl Shelf {
             <_>::default(),
             <_>::default(),
         );
-        Shelf { host, held: Arc::default(), cache: Arc::new(cache) }
+        Shelf { cache: host.memory().enrol(Leaves(cache)), host, held: Arc::default() }
     }
 
     /// Finds the files from before a restart.
@@ -73,7 +86,7 @@ impl Shelf {
     }
 
     pub fn shed_cache(&self) {
-        self.cache.clear();
+        self.cache.0.clear();
     }
 
     pub fn held(&self) -> BTreeSet<BuildId> {
@@ -97,7 +110,7 @@ impl Shelf {
 
     fn forget(&self, build: BuildId) {
         self.held.lock().remove(&build);
-        self.cache.remove(&build);
+        self.cache.0.remove(&build);
         // A file that cannot be removed now is found again at the next start.
         let _ = self.host.disk().remove(&file_name(build));
     }
@@ -109,7 +122,7 @@ impl Shelf {
             let len = envelope::measure(&*file, 0, file.len().ok()?)?;
             envelope::open::<Leaf>(&*file, 0, len).ok().filter(|leaf| leaf.build == build).map(Arc::new)
         };
-        self.cache.get_or_insert_with(&build, || read().ok_or(())).inspect_err(|()| self.forget(build)).ok()
+        self.cache.0.get_or_insert_with(&build, || read().ok_or(())).inspect_err(|()| self.forget(build)).ok()
     }
 
     /// Blocks. A peer that left a home may come back to its successor in another slot. The sheets of its old

@@ -5,7 +5,7 @@ mod checked;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use aggregate::Finished;
+use aggregate::{Finished, Scatter};
 use arrow::array::{RecordBatch, RecordBatchOptions, UInt32Array};
 use arrow::compute::{CastOptions, cast_with_options, take_record_batch};
 use async_trait::async_trait;
@@ -111,7 +111,11 @@ impl Above {
         &self,
         plan: &LogicalPlan,
         gathered: BTreeMap<usize, Finished>,
+        scatter: &dyn Scatter,
     ) -> Result<Vec<RecordBatch>, SqlError> {
+        // A copy in batches, and another for a sort or a join.
+        let columns = gathered.values().flat_map(|finished| &finished.columns);
+        scatter.make_room(2 * columns.map(|column| column.get_buffer_memory_size()).sum::<usize>())?;
         let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(Gathered(gathered))]);
         let mut operators = planner.create_physical_plan(plan, &self.state).await?;
         if !is_pipeline(plan) {
@@ -132,6 +136,7 @@ impl Above {
                     "the answer has more than a million rows or 128 MiB; add a LIMIT".into(),
                 ));
             }
+            scatter.make_room(bytes / 4)?;
             batches.push(batch);
         }
         Ok(batches)

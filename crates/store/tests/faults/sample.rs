@@ -30,7 +30,7 @@ impl Sample {
                 Arc::new(StringArray::from_iter_values((0..rows).map(text))),
             ];
             let batch = RecordBatch::try_new(table.schema.arrow(), arrays).unwrap();
-            let piece = encode(&table, &batch).unwrap().pieces[usize::from(slot)].clone();
+            let piece = encode(&table, batch).unwrap().pieces[usize::from(slot)].clone();
             let append = AppendId(id * 1000 + index);
             entries.push(Entry { append, snapshot: Snapshot(5 + index / 2) });
             staged.push(Staged { append, table: table.id, group: GroupId(1), born: Snapshot(index), piece });

@@ -1,0 +1,53 @@
+//! When a query asks its peer's [`Memory`] for room, and what it does without.
+//!
+//! Work that has not begun waits. A step that is growing lets go of its tables, and its task is asked again in short
+//! legs, so the tasks of one query cannot starve each other. A wait that runs out is [`Failure::Busy`], and the client
+//! is told `overloaded`.
+
+use std::time::Duration;
+
+use aggregate::Measure;
+use host::{Memory, Reservation};
+
+use crate::Node;
+use crate::error::Failure;
+
+/// The most that one step's keys or states may take, however idle the peer.
+const STEP_BYTES: usize = 96 << 20;
+/// A large task begins only with this much to spare, so that few have to be given up halfway.
+const TASK_BYTES: usize = 24 << 20;
+/// How many pages of long answers a peer relays at once. Replies arrive unasked for room, and a page's are tens of MiB.
+pub(crate) const PAGES_AT_ONCE: usize = 2;
+const PATIENCE: Duration = Duration::from_secs(5);
+
+pub(crate) async fn to_begin(node: &Node) -> Result<(), Failure> {
+    to_go_on(node, TASK_BYTES).await
+}
+
+pub(crate) async fn to_go_on(node: &Node, bytes: usize) -> Result<(), Failure> {
+    Ok(node.host.memory().room(bytes, PATIENCE).await?)
+}
+
+/// For work after which more is freed than it takes. It is never refused, and waits only a little.
+pub(crate) async fn to_finish(node: &Node, bytes: usize) {
+    _ = node.host.memory().room(bytes, PATIENCE / 20).await;
+}
+
+/// For the states that a fold over so many `stripes` will send, which are here three times over while they are read.
+pub(crate) fn to_receive(
+    node: &Node,
+    measures: &[Measure],
+    groups: usize,
+    stripes: usize,
+) -> Result<Reservation, Failure> {
+    let bytes = groups * measures.iter().map(Measure::group_bytes).sum::<usize>();
+    node.host.memory().try_reserve(3 * bytes).map_err(|_| Failure::Lengthy { stripes })
+}
+
+/// For a step whose tables take `bytes` after so many `stripes`. They grow by doubling, though seldom all at once.
+pub(crate) fn to_grow(memory: &Memory, bytes: usize, stripes: usize) -> Result<(), Failure> {
+    if bytes > STEP_BYTES {
+        return Err(aggregate::Error::TooLarge.into());
+    }
+    memory.try_room(bytes / 2).map_err(|_| Failure::Lengthy { stripes })
+}
