@@ -68,6 +68,7 @@ pub struct Directory {
 
 impl Directory {
     /// How many zones there are.
+    #[inline]
     pub fn len(&self) -> usize {
         self.rows.len()
     }
@@ -151,6 +152,11 @@ impl Directory {
     /// Where each zone's heap words end.
     pub(crate) fn heap_ends(&self, column: ColumnId) -> Option<&Narrow> {
         self.heaps.iter().find(|(id, _)| *id == column).map(|(_, ends)| ends)
+    }
+
+    /// Where the lines of each of these zones end.
+    pub(crate) fn line_ends(&self, zones: Range<usize>) -> Vec<i64> {
+        self.line_ends.to_vec(zones)
     }
 
     /// Which symbols of a lane belong to these zones.

@@ -68,27 +68,27 @@ pub(crate) fn read(
         }
         tags.clear();
         symbols.low.decode(lines.clone(), &mut tags);
-        let zones = zones
-            .map(|zone| (directory.zone(zone).lines, (ends.get(zone) as usize - span.start) * WORD_BYTES));
+        let zones = directory.line_ends(zones.clone()).into_iter().zip(ends.to_vec(zones));
+        let zones = zones.map(|(lines, words)| (lines as usize, (words as usize - span.start) * WORD_BYTES));
         let ranges = locate(&tags, lines.start, zones, selection)?;
         gather(high.text(span, &mut buffer), &ranges, &mut heap);
     }
     Ok(heap)
 }
 
-/// Where the bytes of the selected lines are. `tags` begin at `first_line`, as do `zones`, each of which is its lines and
-/// the end of its bytes. Whether a line has bytes, and whether it is selected, cannot be predicted, so neither is a branch.
+/// Where the bytes of the selected lines are. `tags` begin at `first_line`, as do `zones`, each of which is the end of
+/// its lines and of its bytes. Whether a line has bytes, and whether it is selected, cannot be predicted, so neither is a branch.
 fn locate(
     tags: &[i64],
     first_line: usize,
-    zones: impl Iterator<Item = (Range<usize>, usize)>,
+    zones: impl Iterator<Item = (usize, usize)>,
     selection: &Selection,
 ) -> Result<Vec<Range<usize>>, Error> {
     let with_bytes = negative(tags);
     let (mut ranges, mut found) = (vec![0..0; with_bytes.count() + 1], 0);
     let (mut places, mut start) = (with_bytes.ones().peekable(), 0usize);
-    for (lines, zone_end) in zones {
-        while let Some(place) = places.next_if(|place| first_line + place < lines.end) {
+    for (line_end, zone_end) in zones {
+        while let Some(place) = places.next_if(|place| first_line + place < line_end) {
             let end = start.saturating_add(heap_len(tags[place]));
             ranges[found] = std::mem::replace(&mut start, end)..end;
             found += usize::from(selection.contains(first_line + place));

@@ -71,7 +71,7 @@ fn try_push<T: TryFrom<i64>>(offsets: &mut Vec<T>, offset: i64) -> bool {
 }
 
 impl Narrow {
-    #[inline]
+    #[inline(always)]
     pub fn len(&self) -> usize {
         at_any_width!(&self.offsets, |offsets| offsets.len())
     }
@@ -80,7 +80,7 @@ impl Narrow {
         size_of::<Self>() + at_any_width!(&self.offsets, |offsets| size_of_val(&offsets[..]))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, place: usize) -> i64 {
         at_any_width!(&self.offsets, |offsets| plus(self.first, offsets[place]))
     }
@@ -105,6 +105,13 @@ impl Narrow {
                 .zip(&offsets[places])
                 .for_each(|(value, &offset)| *value = plus(self.first, offset))
         })
+    }
+
+    pub fn to_vec(&self, places: Range<usize>) -> Vec<i64> {
+        at_any_width!(&self.offsets, |offsets| offsets[places]
+            .iter()
+            .map(|&offset| plus(self.first, offset))
+            .collect())
     }
 
     /// The first of `places` whose value is not `early`, or their end. The early ones must all come first.
@@ -178,7 +185,7 @@ impl Spans {
         self.starts.byte_len() + self.widths.byte_len()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, zone: usize) -> Option<(i64, i64)> {
         let start = self.starts.get(zone);
         Some((start, start.wrapping_add(self.widths.get(zone)))).filter(|(start, end)| start <= end)
