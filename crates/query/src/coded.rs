@@ -5,7 +5,8 @@
 //! and the relay makes groups of the hours.
 //!
 //! The same question with nothing to sum is the *roll call*. An answer must not be given from a
-//! stripe with fewer than ten fragments within reach, even if those few would do.
+//! stripe with fewer than ten fragments within reach, even if those few would do. It is spared where
+//! the tasks have found ten members with every stripe.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

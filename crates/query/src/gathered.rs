@@ -4,6 +4,7 @@ use aggregate::Reply;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use host::Priority;
+use layout::SlotSet;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Failure, LostRange};
@@ -22,11 +23,14 @@ pub(crate) struct Gathered {
     pub report: Report,
     /// If there are any, the replies are incomplete and must not be used.
     pub lost: Vec<LostRange>,
+    /// Among one group's tasks: the members that had all the stripes of one.
+    #[serde(skip)]
+    pub witnesses: SlotSet,
 }
 
 impl Gathered {
     pub fn of(reply: Reply, report: Report) -> Gathered {
-        Gathered { replies: vec![reply], report, lost: Vec::new() }
+        Gathered { replies: vec![reply], report, ..Gathered::default() }
     }
 
     /// Gives up at the first failure, which cancels the other parts.
@@ -44,6 +48,7 @@ impl Gathered {
     pub async fn add(&mut self, other: Gathered, node: &Node) -> Result<(), Failure> {
         self.report.add(other.report);
         self.lost.extend(other.lost);
+        self.witnesses = self.witnesses.union(other.witnesses);
         self.replies.extend(other.replies);
         let merged = self.replies.first().map_or(0, Reply::bytes);
         if self.bytes() - merged > UNMERGED_BYTES.max(merged) {

@@ -1,13 +1,18 @@
 //! One attempt at one group's stripes: the cheapest exact route for each part of them.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use aggregate::Partial;
 use catalog::{Group, Stripe};
+use code::DATA;
+use futures::future::maybe_done;
 use futures::stream::FuturesUnordered;
 use layout::{Digest, PARITY, Slice, SlotSet, StripeName, Summary};
 use net::Meter;
 use rebuild::Scan;
+use tokio::time::timeout;
 
 use crate::ballot::{Shortfall, first_ten};
 use crate::coded::{Linear, Sum};
@@ -17,12 +22,14 @@ use crate::relay::Relay;
 use crate::report::Decoding;
 use crate::share::{Cut, Grain, Share, Span, contains, is_whole_hours};
 use crate::step::{Portion, SMALL_STEP};
-use crate::steps::{Needs, Steps};
+use crate::steps::Needs;
 use crate::{Report, Route};
 
 /// About how many rows one task scans. Smaller tasks cost messages and repeat their keys; larger
 /// ones leave cores idle, and lose more work to a stall.
 const TASK_LINES: u64 = 1 << 20;
+/// Tasks that take longer may be waiting for members that are gone, which the roll call finds out sooner.
+const ROLL_CALL_DELAY: Duration = Duration::from_millis(100);
 
 /// A stripe that the snapshot sees.
 #[derive(Clone)]
@@ -31,11 +38,23 @@ pub(crate) struct Wanted {
     pub summary: Summary,
     /// What a rollup answers for.
     pub hole: Option<Span>,
+    /// Even what the coded route could take of it goes to the tasks.
+    pub uncoded: bool,
 }
 
 impl Wanted {
     pub fn new(stripe: &Stripe, name: StripeName) -> Wanted {
-        Wanted { name, summary: stripe.summary, hole: None }
+        Wanted { name, summary: stripe.summary, hole: None, uncoded: false }
+    }
+
+    /// Where a rollup leaves edges, the holders are waited for anyway. A few whole stripes besides cost them less than
+    /// fourteen more calls would cost the relay.
+    pub fn leave_few_to_tasks(rest: &mut [Wanted]) {
+        let whole = rest.iter().filter(|stripe| stripe.hole.is_none());
+        let are_few = whole.map(|stripe| stripe.summary.weight).sum::<u64>() < SMALL_STEP as u64;
+        if are_few && rest.iter().any(|stripe| stripe.hole.is_some()) {
+            rest.iter_mut().for_each(|stripe| stripe.uncoded = true);
+        }
     }
 }
 
@@ -49,6 +68,13 @@ impl<T: Into<Failure>> From<T> for Setback {
     fn from(failure: T) -> Self {
         Setback::Failed(failure.into())
     }
+}
+
+/// Tasks that begin when they are first polled.
+struct Tasks<F> {
+    running: FuturesUnordered<F>,
+    /// Ten holders are each asked about every stripe, so their replies can stand for the roll call.
+    call_the_roll: bool,
 }
 
 pub(crate) struct Attempt<'a> {
@@ -66,17 +92,31 @@ impl<'a> Attempt<'a> {
         Attempt { relay, group, linear, tries }
     }
 
-    pub async fn run(self, wanted: &[Wanted]) -> Result<Gathered, Setback> {
+    pub async fn run(mut self, wanted: &[Wanted]) -> Result<Gathered, Setback> {
+        let Relay { node, round, .. } = self.relay;
+        self.linear.take_if(|_| wanted.iter().all(|stripe| stripe.uncoded));
         let stripes: Vec<(&Wanted, Cut)> = wanted.iter().map(|stripe| (stripe, self.cut(stripe))).collect();
+        let Tasks { running, call_the_roll } = self.tasks(&stripes);
+        let mut tasks = pin!(maybe_done(Gathered::all(running, node)));
+        // Most of a short query's time is its relay's, making calls. So the roll call is made only if it is needed.
+        if self.linear.is_none() && self.tries == 0 && (call_the_roll || round.is_repeat) {
+            _ = timeout(ROLL_CALL_DELAY, &mut tasks).await;
+            if let Some(Ok(gathered)) = tasks.as_mut().output_mut()
+                && (round.is_repeat || call_the_roll && gathered.witnesses.len() >= DATA)
+            {
+                return Ok(std::mem::take(gathered));
+            }
+        }
         // A task that fails for want of members says less than the roll call does, so wait for that.
         let tasks = async {
-            match self.tasks(&stripes).await {
+            (&mut tasks).await;
+            match tasks.take_output().expect("they have ended") {
                 Err(failure @ (Failure::Data(_) | Failure::Dropped | Failure::Busy)) => Err(failure.into()),
                 outcome => Ok(outcome),
             }
         };
         let (mut gathered, tasks) = tokio::try_join!(self.sum(&stripes), tasks)?;
-        gathered.add(tasks?, self.relay.node).await?;
+        gathered.add(tasks?, node).await?;
         Ok(gathered)
     }
 
@@ -136,7 +176,7 @@ impl<'a> Attempt<'a> {
     /// About how many of a stripe's lines are left to the tasks. Zero only if none can be.
     fn lines_left(&self, stripe: &Wanted, cut: Cut) -> u64 {
         let lines = stripe.summary.weight;
-        let edges = if cut.ragged || cut.hole.is_some() { lines / 16 + 1 } else { 0 };
+        let edges = if cut.ragged || cut.hole.is_some() { lines / 32 + 1 } else { 0 };
         match &self.linear {
             Some(linear) if linear.grain == Grain::Hour && !stripe.summary.hourly => lines,
             Some(_) if self.relay.bounds.index.is_empty() => edges,
@@ -145,20 +185,21 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    /// Cuts the stripes into parts of about the same size, and runs a task for each slice of each.
-    async fn tasks(&self, stripes: &[(&Wanted, Cut)]) -> Result<Gathered, Failure> {
-        let Relay { node, round, table, .. } = self.relay;
-        let steps =
-            [false, true].map(|hourly| Steps::new(&round.job, Needs { schema: &table.schema, hourly }));
+    /// Cuts the stripes into parts of about the same size, with a task for each slice of each.
+    fn tasks(
+        &self,
+        stripes: &[(&Wanted, Cut)],
+    ) -> Tasks<impl Future<Output = Result<Gathered, Failure>> + use<'a>> {
+        let Relay { round, table, .. } = self.relay;
         let by_hour = Needs { schema: &table.schema, hourly: true }.spares_time(&round.job);
         let avoid = self.relay.to_avoid(&self.group.members, self.tries);
-        let tasks = FuturesUnordered::new();
+        let (tasks, in_all, mut call_the_roll) = (FuturesUnordered::new(), stripes.len(), false);
         for hourly in [false, true] {
             let left = |&(stripe, cut): &(&Wanted, Cut)| self.lines_left(stripe, cut);
             let alike =
                 |stripe: &&(&Wanted, Cut)| (by_hour && stripe.0.summary.hourly) == hourly && left(stripe) > 0;
             let stripes: Vec<_> = stripes.iter().filter(alike).copied().collect();
-            let steps = &steps[usize::from(hourly)];
+            let steps = &self.relay.steps[usize::from(hourly)];
             let lacks_holder = |&slice: &Slice| {
                 steps
                     .families()
@@ -197,9 +238,10 @@ impl<'a> Attempt<'a> {
             }
             if !is_long && !stripes.is_empty() {
                 start(&stripes, &held, 0);
+                call_the_roll = stripes.len() == in_all && orphans.is_empty();
             }
         }
-        Gathered::all(tasks, node).await
+        Tasks { running: tasks, call_the_roll }
     }
 }
 

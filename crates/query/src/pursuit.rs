@@ -35,10 +35,11 @@ impl Relay<'_> {
         let (mut longest, mut setbacks) = (left.len(), 0);
         let (mut leg, mut gathered) = (whole.clone(), Gathered::default());
         loop {
-            let covered = leg.share.cuts.len();
+            let (covered, is_whole) = (leg.share.cuts.len(), Arc::ptr_eq(&leg.share, &whole.share));
             match self.task(leg, steps, spread + setbacks as usize).await {
                 Ok(done) => {
-                    gathered.add(done, self.node).await?;
+                    let witnesses = if is_whole { done.witnesses } else { SlotSet::default() };
+                    gathered.add(Gathered { witnesses, ..done }, self.node).await?;
                     left.drain(..covered);
                     setbacks = 0;
                 }
@@ -99,7 +100,7 @@ impl Relay<'_> {
         report.count(if done.effort.rebuilt { Route::Rebuilt } else { Route::TwoPhase }, done.effort.rows);
         report.network_bytes = done.effort.network_bytes + meter.total();
         report.tasks = 1;
-        Ok(Gathered::of(done.value, report))
+        Ok(Gathered { witnesses: done.effort.witnesses, ..Gathered::of(done.value, report) })
     }
 }
 

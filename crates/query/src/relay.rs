@@ -25,7 +25,7 @@ use crate::gathered::Gathered;
 use crate::group::{Attempt, Setback, Wanted};
 use crate::rollups::{Candidate, Cover};
 use crate::share::{Bounds, overlaps};
-use crate::steps::fits;
+use crate::steps::{Needs, Steps, fits};
 use crate::{Node, Options, QueryId};
 
 /// How often a group is asked again when ten members are there and the work fails all the same.
@@ -44,6 +44,8 @@ pub(crate) struct Round {
     pub options: Options,
     pub job: Arc<Job>,
     pub ask: Arc<Ask>,
+    /// An earlier round of this job has found enough of every stripe within reach.
+    pub is_repeat: bool,
 }
 
 impl Request for Round {
@@ -109,6 +111,8 @@ pub(crate) struct Relay<'a> {
     pub bounds: Bounds,
     /// The rollups that could serve the job.
     pub rollups: Vec<Candidate>,
+    /// Without and with [`Needs::hourly`].
+    pub steps: [Steps; 2],
 }
 
 impl<'a> Relay<'a> {
@@ -120,6 +124,8 @@ impl<'a> Relay<'a> {
             cell: view.cell(),
             bounds: round.bounds(table),
             rollups: Candidate::all(view, table, round),
+            steps: [false, true]
+                .map(|hourly| Steps::new(&round.job, Needs { schema: &table.schema, hourly })),
         }
     }
 
@@ -128,8 +134,9 @@ impl<'a> Relay<'a> {
     async fn ask_home(&self, view: &View, home: GroupId, wanted: Vec<Wanted>) -> Result<Gathered, Failure> {
         let home = view.group(home).expect("a stripe's home is in the same view");
         if let Some(cover) = Cover::best(self, view, home, &wanted) {
-            let rest = self.scan(view, wanted.iter().filter_map(|stripe| cover.rest_of(stripe)).collect());
-            match tokio::try_join!(cover.read(self, home), rest.map(Ok)) {
+            let mut rest: Vec<_> = wanted.iter().filter_map(|stripe| cover.rest_of(stripe)).collect();
+            Wanted::leave_few_to_tasks(&mut rest);
+            match tokio::try_join!(cover.read(self, home), self.scan(view, rest).map(Ok)) {
                 Ok((mut gathered, rest)) => {
                     gathered.add(rest?, self.node).await?;
                     return Ok(gathered);

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use aggregate::{Ask, Job, Reply, Scatter};
 use catalog::{CellId, View};
 use futures::stream::FuturesUnordered;
-use layout::Snapshot;
+use layout::{Digest, Snapshot};
 use net::{Meter, PeerId};
 use parking_lot::Mutex;
 use sql::SqlError;
 
+use crate::ballot::digest_of;
 use crate::error::{Failure, LostRange, QueryError};
 use crate::gathered::Gathered;
 use crate::hedge::{Hedge, first_of};
@@ -28,6 +29,8 @@ pub(crate) struct Root {
     options: Options,
     /// The catalog when the query began, which still has a table that is dropped meanwhile.
     tables: Arc<View>,
+    /// The jobs of which a round has been answered.
+    answered: Mutex<Vec<Digest>>,
     pub report: Mutex<Report>,
     /// Why a round was aborted. The planner's errors have no room for it.
     pub aborted: Mutex<Option<QueryError>>,
@@ -42,19 +45,25 @@ impl Root {
             query,
             snapshot,
             options,
+            answered: Mutex::default(),
             report: Mutex::default(),
             aborted: Mutex::default(),
         }
     }
 
     async fn round(&self, job: &Job, ask: &Ask) -> Result<Gathered, Failure> {
-        let (job, ask) = (Arc::new(job.clone()), Arc::new(ask.clone()));
-        let round = Round { query: self.query, snapshot: self.snapshot, options: self.options, job, ask };
+        let (name, job, ask) = (digest_of(job), Arc::new(job.clone()), Arc::new(ask.clone()));
+        let is_repeat = self.answered.lock().contains(&name);
+        let round =
+            Round { query: self.query, snapshot: self.snapshot, options: self.options, job, ask, is_repeat };
         let view = self.node.catalog.view_at(self.snapshot, None).await?;
         let cells: FuturesUnordered<_> =
             view.cells().map(|cell| self.ask_cell(&view, cell, &round)).collect();
         let mut gathered = Gathered::all(cells, &self.node).await?;
         gathered.merge(&self.node).await?;
+        if !is_repeat && gathered.lost.is_empty() {
+            self.answered.lock().push(name);
+        }
         Ok(gathered)
     }
 
@@ -94,7 +103,7 @@ impl Root {
 #[async_trait::async_trait]
 impl Scatter for Root {
     async fn scatter(&self, job: &Job, ask: &Ask) -> aggregate::Result<Reply> {
-        let Gathered { mut replies, report, lost } =
+        let Gathered { mut replies, report, lost, .. } =
             self.round(job, ask).await.map_err(|failure| match failure {
                 Failure::Data(error) => error,
                 Failure::Dropped => self.abort(SqlError::UnknownTable(self.table_name(job)).into()),

@@ -86,6 +86,7 @@ impl Share {
 
     /// What must be done for a zone with these times, or `None` if it has no row of this share. `settled` says that
     /// its other bounds settle the filter.
+    #[inline]
     fn reach(&self, stripe: usize, time: Option<Span>, settled: bool) -> Option<Reach> {
         let edge = match (self.bounds.time, time) {
             (None, _) => false,
@@ -163,23 +164,46 @@ impl Share {
         slice: Slice,
         wanted: &[Reach],
     ) -> Selection {
-        let len = directory.lines_before(zones);
-        let doubtful =
-            directory.periods().filter(|period| self.verdict(stripe, period, wanted) != Some(true));
-        if doubtful.clone().map(|period| period.zones.len()).sum::<usize>() > zones / 2 {
-            let mut lines = Selection::none(len);
+        let (len, visible) =
+            (directory.lines_before(zones), directory.zones_at(self.scan.snapshot).min(zones));
+        let mut lines = Selection::none(len);
+        if !self.bounds.index.is_empty() {
             self.zones(stripe, directory, zones, wanted)
                 .iter()
                 .for_each(|zone| lines.set_range(zone.lines_of(slice)));
             return lines;
         }
-        // Most zones are wanted, so it is quicker to take the others away.
-        let mut lines = Selection::from_words(directory.filled(slice).words().to_vec(), len);
-        lines.clear_range(directory.lines_before(directory.zones_at(self.scan.snapshot).min(zones))..len);
-        for number in doubtful.flat_map(|period| period.zones).map(|&number| number as usize) {
-            if number < zones && !self.is_wanted(stripe, directory, number, wanted) {
-                lines.clear_range(directory.lines_before(number)..directory.lines_before(number + 1));
+        let periods = directory.periods().map(|period| (self.verdict(stripe, &period, wanted), period.zones));
+        let periods: Vec<_> = periods.collect();
+        let count = |kind| {
+            periods.iter().filter(move |(verdict, _)| *verdict == Some(kind)).map(|(_, zones)| zones.len())
+        };
+        // Start from what most zones are, and visit only the others.
+        let most_are_wanted = count(true).sum::<usize>() > count(false).sum();
+        if most_are_wanted {
+            lines = Selection::from_words(directory.filled(slice).words().to_vec(), len);
+            lines.clear_range(directory.lines_before(visible)..len);
+        }
+        let mut odd: Vec<usize> = Vec::new();
+        for &(verdict, numbers) in periods.iter().filter(|(verdict, _)| *verdict != Some(most_are_wanted)) {
+            let numbers = numbers[..numbers.partition_point(|&number| (number as usize) < visible)].iter();
+            let numbers = numbers.map(|&number| number as usize);
+            if verdict.is_some() {
+                odd.extend(numbers);
+                continue;
             }
+            // Late rows' zones lie far apart. Fetched before any is judged, their cache misses overlap.
+            let times: Vec<_> = numbers.clone().map(|number| directory.time(number)).collect();
+            let is_wanted = |time| self.reach(stripe, time, true).is_some_and(|reach| wanted.contains(&reach));
+            let judged = numbers.zip(times).filter(|&(_, time)| is_wanted(time) != most_are_wanted);
+            odd.extend(judged.map(|(number, _)| number));
+        }
+        let lines_of = |number: usize| match most_are_wanted {
+            true => directory.lines_before(number)..directory.lines_before(number + 1),
+            false => directory.zone(number).lines_of(slice),
+        };
+        for odd in odd.into_iter().map(lines_of).collect::<Vec<_>>() {
+            if most_are_wanted { lines.clear_range(odd) } else { lines.set_range(odd) }
         }
         lines
     }

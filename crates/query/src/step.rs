@@ -64,6 +64,8 @@ pub(crate) struct Effort {
     pub rows: u64,
     pub network_bytes: u64,
     pub rebuilt: bool,
+    /// The members that were found to have all the stripes.
+    pub witnesses: SlotSet,
 }
 
 impl Effort {
@@ -71,6 +73,7 @@ impl Effort {
         self.rows += other.rows;
         self.network_bytes += other.network_bytes;
         self.rebuilt |= other.rebuilt;
+        self.witnesses = self.witnesses.union(other.witnesses);
     }
 }
 
@@ -210,7 +213,7 @@ impl Portion {
         work: impl FnOnce(&Source, Rows) -> Result<T, Failure> + Send + 'static,
     ) -> Result<Done<T>, Failure> {
         let (portion, table, (pace, _waiting)) = (self.clone(), local.table.clone(), self.pace(node));
-        let held = local.slice(self.slice, &columns);
+        let (held, witnesses) = (local.slice(self.slice, &columns), [local.slot].into_iter().collect());
         let source = held.map(|data| Source { table: table.clone(), columns: columns.clone(), data, pace });
         let begin = move || {
             let rows = Arc::new(portion.derive(&local, wanted)?);
@@ -228,7 +231,7 @@ impl Portion {
                 self.with_columns(node, table, columns, rows, work).await?
             }
         };
-        done.effort.rows = found as u64;
+        done.effort = Effort { rows: found as u64, witnesses, ..done.effort };
         Ok(done)
     }
 
@@ -245,7 +248,7 @@ impl Portion {
         let avoid = self.avoid_for(&table, self.needs(&table).families_of(columns.iter().copied()));
         let data = node.reader.slice(&self.share.scan, self.slice, &columns, &rows, avoid, &meter).await;
         let data = data.map_err(|error| self.failure(node, error))?;
-        let effort = Effort { rows: 0, network_bytes: meter.total(), rebuilt: data.rebuilt() };
+        let effort = Effort { network_bytes: meter.total(), rebuilt: data.rebuilt(), ..Effort::default() };
         let (priority, (pace, _waiting)) = (self.priority(count(&rows), data.rebuilt()), self.pace(node));
         let source = Source { table, columns, data, pace };
         let value = node.host.compute(priority, move || work(&source, rows)).await?;
@@ -312,8 +315,12 @@ impl Filter {
         let Filter { portion, rows, test } = self;
         if test.ranges.is_empty() && test.filters.is_empty() && rows.is_none() {
             let local = node.reader.local(&portion.share.scan, asker).await?;
+            let witnesses = [local.slot].into_iter().collect();
             let value = node.host.compute(Priority::Urgent, move || portion.derive(&local, LEFT)).await?;
-            return Ok(Done { effort: Effort { rows: count(&value) as u64, ..Effort::default() }, value });
+            return Ok(Done {
+                effort: Effort { rows: count(&value) as u64, witnesses, ..Effort::default() },
+                value,
+            });
         }
         let table = node.table(&portion.share.scan, asker).await?;
         let mut columns = portion.needs(&table).columns(&test.filters);

@@ -64,11 +64,14 @@ struct Lead<'a> {
     effort: Mutex<Effort>,
 }
 
+/// As in [`Fold::numbers`].
+type Numbers = Option<Arc<Vec<Packed>>>;
+
 /// What the lead makes of the selected rows by itself.
 struct Numbered {
     keys: Keys,
     groups: usize,
-    numbers: Option<Arc<Vec<Packed>>>,
+    numbers: Numbers,
     states: Vec<States>,
 }
 
@@ -84,9 +87,16 @@ impl Lead<'_> {
         let (near, far): (Vec<&Tally>, Vec<&Tally>) =
             steps.tallies.iter().partition(|tally| tally.only.is_none() && self.is_best_for(tally.families));
         let measures = near.iter().flat_map(|tally| tally.measures.clone()).collect();
+        let fold = |numbers: Numbers, groups| {
+            try_join_all(far.iter().map(|tally| self.fold(tally, &rows, numbers.clone(), groups)))
+        };
         let tallied = async {
-            let numbered = self.number(rows.clone(), measures, !far.is_empty()).await?;
-            let folded = try_join_all(far.iter().map(|tally| self.fold(tally, &rows, &numbered))).await?;
+            let number = self.number(rows.clone(), measures, !far.is_empty());
+            if job.keys.is_empty() {
+                return tokio::try_join!(number, fold(None, 1));
+            }
+            let numbered = number.await?;
+            let folded = fold(numbered.numbers.clone(), numbered.groups).await?;
             Ok::<_, Failure>((numbered, folded))
         };
         let prepared = join_all(far.iter().map(|tally| self.prepare(tally, &rows)));
@@ -195,8 +205,14 @@ impl Lead<'_> {
         }
     }
 
-    async fn fold(&self, tally: &Tally, rows: &Rows, numbered: &Numbered) -> Result<Vec<States>, Failure> {
-        let (mut rows, mut numbers) = (rows.clone(), numbered.numbers.clone());
+    async fn fold(
+        &self,
+        tally: &Tally,
+        rows: &Rows,
+        mut numbers: Numbers,
+        groups: usize,
+    ) -> Result<Vec<States>, Failure> {
+        let mut rows = rows.clone();
         if let Some(only) = &tally.only {
             let test = Test::of(only, self.task.portion.needs(&self.table));
             let passed = self.filter(Some(rows.clone()), &test).await?;
@@ -206,7 +222,7 @@ impl Lead<'_> {
                 numbers = Some(self.node.host.compute(Priority::Normal, narrow).await);
             }
         }
-        let (groups, measures) = (numbered.groups, &tally.measures);
+        let measures = &tally.measures;
         let _room = room::to_receive(self.node, measures, groups, rows.len())?;
         let request = |portion| Fold {
             portion,

@@ -3,10 +3,13 @@
 //! Numbers decide a cell's line and slice. Because every build of a chain uses the same numbers,
 //! members can add builds together without knowing a single key.
 
+use std::cell::RefCell;
+
 use aggregate::ValueType;
 use arrow::array::ArrayRef;
 use arrow::row::{RowConverter, SortField};
 use hashbrown::HashMap;
+use zstd::bulk::Decompressor;
 
 use crate::{Error, Result};
 
@@ -84,7 +87,12 @@ impl Names {
         let size =
             zstd::zstd_safe::get_frame_content_size(chunk).ok().flatten().filter(|&size| size <= room as u64);
         let size = size.ok_or(Error::Unlike)? as usize;
-        self.bytes.extend(zstd::bulk::decompress(chunk, size).map_err(|_| Error::Unlike)?);
+        thread_local! {
+            /// Making one asks the processor what it can do, which costs a virtual machine more than most chunks do.
+            static INFLATER: RefCell<Decompressor<'static>> = RefCell::default();
+        }
+        let bytes = INFLATER.with_borrow_mut(|inflater| inflater.decompress(chunk, size));
+        self.bytes.extend(bytes.map_err(|_| Error::Unlike)?);
         Ok(())
     }
 }

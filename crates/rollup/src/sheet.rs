@@ -10,6 +10,7 @@ use code::{DATA, Decoder, Position};
 use pack::Packed;
 use serde::{Deserialize, Serialize};
 
+use crate::definition::DAY;
 use crate::{Bucket, Error, Result};
 
 /// A counter is four balanced limbs of 32 bits. That leaves room to add millions of them, and the
@@ -26,7 +27,13 @@ pub struct Sheet {
     pub(crate) blocks: Packed,
     /// [`LIMBS`] for each counter.
     pub(crate) lanes: Vec<Packed>,
+    /// See [`Sheet::sum_days`]. Its buckets are the numbers of the days.
+    #[serde(skip)]
+    days: Option<Box<Sheet>>,
 }
+
+/// Some of a sheet's buckets: those that start within a span, or all.
+type Excerpt<'a> = (&'a Sheet, Option<(i64, i64)>);
 
 /// A linear function of a sheet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,7 +58,33 @@ impl Sheet {
 
     pub fn byte_len(&self) -> usize {
         let vectors = self.names.iter().map(|(_, words)| words).chain(&self.lanes).chain([&self.blocks]);
-        vectors.map(Packed::byte_len).sum::<usize>() + size_of_val(&self.buckets[..])
+        vectors.map(Packed::byte_len).sum::<usize>()
+            + size_of_val(&self.buckets[..])
+            + self.days.as_deref().map_or(0, Sheet::byte_len)
+    }
+
+    /// Adds up each day's buckets, and keeps the sums beside them if they are far fewer. A fold of a week then adds
+    /// some days and the odd hours, and gives just what it would without them. They are neither stored nor sent.
+    pub fn sum_days(&mut self) {
+        let lanes: Vec<usize> = (0..self.lanes.len()).collect();
+        let days = sum(&[(self, None)], &lanes, |bucket| bucket.map(|at| at.div_euclid(DAY)));
+        self.days = days.ok().filter(|days| days.lines() * 2 < self.lines()).map(Box::new);
+    }
+
+    /// The same cells as `span` has, in as few lines as can be, for a fold that joins all buckets.
+    fn by_days(&self, span: Option<(i64, i64)>) -> Vec<Excerpt<'_>> {
+        let Some(days) = self.days.as_deref() else { return vec![(self, span)] };
+        let Some((lo, hi)) = span else { return vec![(days, None)] };
+        let first = lo.div_euclid(DAY) + i64::from(lo.rem_euclid(DAY) > 0);
+        let after = hi.saturating_add(1).div_euclid(DAY);
+        if first >= after {
+            return vec![(self, span)];
+        }
+        vec![
+            (self, Some((lo, first * DAY - 1))),
+            (days, Some((first, after - 1))),
+            (self, Some((after * DAY, hi))),
+        ]
     }
 
     pub(crate) fn runs(&self) -> impl Iterator<Item = (Bucket, Range<usize>)> {
@@ -61,28 +94,7 @@ impl Sheet {
 
     /// Adds up the sheets of consecutive builds, at one position. Of each it takes the buckets that
     /// start within its span, or all of them; it takes the keys in any case.
-    pub fn fold(sheets: &[(&Sheet, Option<(i64, i64)>)], reading: &Reading) -> Result<Sheet> {
-        let mut sources: Vec<Source> = Vec::new();
-        let mut runs: Vec<(Bucket, usize, Range<usize>)> = Vec::new();
-        for &(sheet, span) in sheets {
-            let within =
-                |bucket: Bucket| span.is_none_or(|(lo, hi)| bucket.is_some_and(|at| lo <= at && at <= hi));
-            let taken: Vec<_> = sheet.runs().filter(|(bucket, _)| within(*bucket)).collect();
-            let (Some((_, first)), Some((_, last))) = (taken.first(), taken.last()) else { continue };
-            let (lines, mut blocks) = (first.start..last.end, Vec::new());
-            sheet.blocks.decode(lines.clone(), &mut blocks);
-            runs.extend(taken.into_iter().map(|(bucket, run)| {
-                (
-                    bucket.filter(|_| reading.by_time),
-                    sources.len(),
-                    run.start - lines.start..run.end - lines.start,
-                )
-            }));
-            sources.push(Source { sheet, lines, targets: blocks });
-        }
-        runs.sort_by_key(|run| run.0);
-        let (buckets, blocks) = aim(&runs, &mut sources);
-
+    pub fn fold(sheets: &[Excerpt], reading: &Reading) -> Result<Sheet> {
         let all = sheets.first().map_or(0, |(sheet, _)| sheet.lanes.len());
         let lanes: Vec<usize> = match &reading.counters {
             Some(counters) => {
@@ -90,11 +102,15 @@ impl Sheet {
             }
             None => (0..all).collect(),
         };
+        let sums = if reading.by_time {
+            sum(sheets, &lanes, |bucket| bucket)?
+        } else {
+            let fewest: Vec<_> = sheets.iter().flat_map(|&(sheet, span)| sheet.by_days(span)).collect();
+            sum(&fewest, &lanes, |_| None)?
+        };
         Ok(Sheet {
             names: sheets.iter().flat_map(|(sheet, _)| sheet.names.iter().cloned()).collect(),
-            lanes: lanes.into_iter().map(|lane| add(&sources, lane, blocks.len())).collect::<Result<_>>()?,
-            blocks: Packed::encode(&blocks),
-            buckets,
+            ..sums
         })
     }
 
@@ -108,9 +124,33 @@ impl Sheet {
         Ok(Sheet {
             names: first.names.iter().enumerate().map(name).collect(),
             lanes: (0..first.lanes.len()).map(|lane| vector(&|sheet| &sheet.lanes[lane])).collect(),
-            ..first.clone()
+            buckets: first.buckets.clone(),
+            blocks: first.blocks.clone(),
+            days: None,
         })
     }
+}
+
+/// A sheet with no names, in which each cell is added to the bucket that `into` gives for its own.
+fn sum(excerpts: &[Excerpt], lanes: &[usize], into: impl Fn(Bucket) -> Bucket) -> Result<Sheet> {
+    let mut sources: Vec<Source> = Vec::new();
+    let mut runs: Vec<(Bucket, usize, Range<usize>)> = Vec::new();
+    for &(sheet, span) in excerpts {
+        let within =
+            |bucket: Bucket| span.is_none_or(|(lo, hi)| bucket.is_some_and(|at| lo <= at && at <= hi));
+        let taken: Vec<_> = sheet.runs().filter(|(bucket, _)| within(*bucket)).collect();
+        let (Some((_, first)), Some((_, last))) = (taken.first(), taken.last()) else { continue };
+        let (lines, mut blocks) = (first.start..last.end, Vec::new());
+        sheet.blocks.decode(lines.clone(), &mut blocks);
+        runs.extend(taken.into_iter().map(|(bucket, run)| {
+            (into(bucket), sources.len(), run.start - lines.start..run.end - lines.start)
+        }));
+        sources.push(Source { sheet, lines, targets: blocks });
+    }
+    runs.sort_by_key(|run| run.0);
+    let (buckets, blocks) = aim(&runs, &mut sources);
+    let lanes = lanes.iter().map(|&lane| add(&sources, lane, blocks.len())).collect::<Result<_>>()?;
+    Ok(Sheet { lanes, blocks: Packed::encode(&blocks), buckets, ..Sheet::default() })
 }
 
 /// The lines that a fold takes from one sheet.
@@ -207,5 +247,39 @@ impl<'a> Like<'a> {
             }
         };
         targets.iter().map(at).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use layout::HOUR;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn sums_of_days_change_no_fold(
+            hours in prop::collection::btree_set(prop::option::weighted(0.98, -60..60i64), 40..100),
+            ends in prop::option::of([-70..70i64, -70..70i64]),
+            open: [bool; 2],
+        ) {
+            // Two lines to a bucket, one of whose blocks varies.
+            let blocks: Vec<i64> = hours.iter().flat_map(|hour| [0, 1 + hour.unwrap_or(0).rem_euclid(3)]).collect();
+            let plain = Sheet {
+                buckets: hours.iter().map(|hour| hour.map(|hour| hour * HOUR)).zip((2..).step_by(2)).collect(),
+                lanes: vec![Packed::encode(&(1..=blocks.len() as i64).map(|line| line * line).collect::<Vec<_>>())],
+                blocks: Packed::encode(&blocks),
+                ..Sheet::default()
+            };
+            let mut summed = plain.clone();
+            summed.sum_days();
+            prop_assert!(summed.days.is_some());
+            let span = ends.map(|[lo, hi]| {
+                (if open[0] { i64::MIN } else { lo * HOUR }, if open[1] { i64::MAX } else { hi * HOUR - 1 })
+            });
+            let fold = |sheet| Sheet::fold(&[(sheet, span)], &Reading { by_time: false, ..Reading::whole(0) });
+            prop_assert_eq!(fold(&summed).unwrap(), fold(&plain).unwrap());
+        }
     }
 }

@@ -75,6 +75,7 @@ impl Chain<'_> {
             options: Options { no_rollups: true, background: true, ..Options::default() },
             job: Arc::new(definition.job(table)),
             ask: Arc::new(Ask::All),
+            is_repeat: false,
         };
         let known = match self.builds() {
             [] => None,

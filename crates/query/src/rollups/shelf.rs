@@ -120,7 +120,9 @@ impl Shelf {
         let read = || {
             let file = self.host.disk().open(&file_name(build)).ok()?;
             let len = envelope::measure(&*file, 0, file.len().ok()?)?;
-            envelope::open::<Leaf>(&*file, 0, len).ok().filter(|leaf| leaf.build == build).map(Arc::new)
+            let mut leaf = envelope::open::<Leaf>(&*file, 0, len).ok().filter(|leaf| leaf.build == build)?;
+            leaf.sheets.iter_mut().for_each(Sheet::sum_days);
+            Some(Arc::new(leaf))
         };
         self.cache.0.get_or_insert_with(&build, || read().ok_or(())).inspect_err(|()| self.forget(build)).ok()
     }
