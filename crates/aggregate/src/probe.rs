@@ -9,7 +9,7 @@ use memchr::memmem::Finder;
 
 use crate::expr::Subnet;
 use crate::text::{FIRST_IPV4, stored};
-use crate::words::indices;
+use crate::words::{each_where, indices};
 use crate::{Batch, Comparison, Error, Expr, Input, Node, Op, Result, ValueType};
 
 /// In a list this short, each constant gets a vectorised pass over the rows.
@@ -31,7 +31,7 @@ enum Test {
         others: HashSet<Box<[u8]>>,
         ipv6: HashSet<[u8; 16]>,
     },
-    Words(HashSet<i64>),
+    Words(WordSet),
     Within(Subnet),
     /// `LIKE '%text%'`. The heap is searched in one go, and not string by string.
     Contains(String),
@@ -40,6 +40,32 @@ enum Test {
         prefix: String,
         tags: (i64, i64),
     },
+}
+
+/// The integers of a long list. Most others are ruled out by their low bits, unhashed.
+struct WordSet {
+    words: HashSet<i64>,
+    has_low_bits: Box<[bool; WordSet::LOW]>,
+}
+
+impl WordSet {
+    const LOW: usize = 1 << 13;
+
+    fn new(words: impl Iterator<Item = i64>) -> Self {
+        let mut set = Self { words: words.collect(), has_low_bits: Box::new([false; Self::LOW]) };
+        set.words.iter().for_each(|&word| set.has_low_bits[word as usize % Self::LOW] = true);
+        set
+    }
+
+    /// A bit for each value.
+    fn among(&self, values: &[i64]) -> Vec<u64> {
+        let mut found = vec![0; values.len().div_ceil(64)];
+        let may_be = |value: i64| self.has_low_bits[value as usize % Self::LOW];
+        each_where(values, may_be, |row| {
+            found[row / 64] |= u64::from(self.words.contains(&values[row])) << (row % 64)
+        });
+        found
+    }
 }
 
 /// What a string's tag alone says of a test, so that most rows are judged while they are still packed.
@@ -95,7 +121,7 @@ impl Probe {
         let texts = match (batch.input(self.column)?, &self.test) {
             (Input::Values(Values::Texts(texts)), _) => texts,
             (Input::Values(Values::Words { values, nulls }), Test::Words(words)) => {
-                let found = BooleanBuffer::collect_bool(values.len(), |row| words.contains(&values[row]));
+                let found = BooleanBuffer::new(words.among(values).into(), 0, values.len());
                 return Ok(BooleanArray::new(found, nulls.clone()));
             }
             _ => return Err(Error::Mismatch),
@@ -187,7 +213,7 @@ impl Test {
             let numbers: Vec<i128> = constants.iter().map(Expr::as_number).collect::<Option<_>>()?;
             return Some((
                 column,
-                Self::Words(numbers.into_iter().filter_map(|number| number.try_into().ok()).collect()),
+                Self::Words(WordSet::new(numbers.into_iter().filter_map(|number| number.try_into().ok()))),
             ));
         }
         let constants: Vec<_> =

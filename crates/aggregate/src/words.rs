@@ -181,17 +181,26 @@ pub(crate) fn gather(dictionary: &ArrayRef, codes: &UInt32Array) -> Result<Array
     Ok(Arc::new(BooleanArray::new(look_up(truths.values()), nulls)))
 }
 
-/// Where `keep` holds. It has no branch to mispredict.
+/// Where `keep` holds. The tests make a word of bits with no branch, and only the set bits cost more.
+#[inline]
 pub(crate) fn indices<T: Copy>(values: &[T], keep: impl Fn(T) -> bool) -> Vec<u32> {
-    // In short stretches, so that only what is kept takes memory.
-    let (mut kept, mut some) = (Vec::new(), [0; 256]);
-    for (first, values) in (0..).step_by(some.len()).zip(values.chunks(some.len())) {
-        let mut len = 0;
-        for (index, &value) in (first..).zip(values) {
-            some[len % 256] = index;
-            len += usize::from(keep(value));
-        }
-        kept.extend_from_slice(&some[..len]);
-    }
+    let mut kept = Vec::new();
+    each_where(values, keep, |index| kept.push(index as u32));
     kept
+}
+
+/// Visits the [`indices`] in order.
+#[inline]
+pub(crate) fn each_where<T: Copy>(values: &[T], keep: impl Fn(T) -> bool, mut visit: impl FnMut(usize)) {
+    let bits =
+        |values: &[T]| (0..).zip(values).fold(0, |bits, (bit, &value)| bits | u64::from(keep(value)) << bit);
+    let mut visit_all = |first: usize, mut bits: u64| {
+        while bits != 0 {
+            visit(first + bits.trailing_zeros() as usize);
+            bits &= bits - 1;
+        }
+    };
+    let (whole, rest) = values.as_chunks::<64>();
+    (0..).step_by(64).zip(whole).for_each(|(first, values)| visit_all(first, bits(values)));
+    visit_all(whole.len() * 64, bits(rest));
 }

@@ -11,6 +11,8 @@ use super::{Arithmetic, ValueType, cast};
 use crate::words::{Words, span};
 use crate::{Error, Result};
 
+const FEW_BUCKETS: u64 = 32;
+
 pub(super) fn binary(
     how: Arithmetic,
     ty: ValueType,
@@ -99,12 +101,21 @@ fn bits(how: Arithmetic, ty: ValueType, left: &ArrayRef, right: &ArrayRef) -> Re
 pub(super) fn floor(times: &ArrayRef, width: i64, origin: i64) -> Result<ArrayRef> {
     let times =
         times.as_primitive_opt::<TimestampMicrosecondType>().filter(|_| width > 0).ok_or(Error::Mismatch)?;
-    // Rows come nearly in order of time, so most fall where the last one did and need no division.
+    let floor_of = |time: i64| time.checked_sub((time.rem_euclid(width) - origin).rem_euclid(width));
+    // Rows are in order only of their hours. Among many narrow buckets, each is best divided without a branch.
+    if let Some((lo, hi)) = span(times.values())
+        && hi.abs_diff(lo) / FEW_BUCKETS > width as u64
+        && let Some(first) = floor_of(lo)
+    {
+        let floor = |time: &i64| time.wrapping_sub_unsigned(time.abs_diff(first) % width as u64);
+        let words =
+            Words { values: times.values().iter().map(floor).collect(), nulls: times.nulls().cloned() };
+        return words.into_array(ValueType::Timestamp);
+    }
     let (mut start, mut overflowed) = (origin, false);
     let floored = times.values().iter().enumerate().map(|(row, &time)| {
         if time < start || time.abs_diff(start) >= width as u64 {
-            let past = (time.rem_euclid(width) - origin).rem_euclid(width);
-            match time.checked_sub(past) {
+            match floor_of(time) {
                 Some(floor) => start = floor,
                 None => overflowed |= times.is_valid(row),
             }

@@ -115,12 +115,12 @@ impl Expr {
 }
 
 impl Frame {
-    /// The result is coded if the expression reads only one column, and that is.
+    /// The result is coded if the expression reads only one column, and that is; or if it chooses among a few strings.
     pub fn evaluate(&self, expr: &Expr) -> Result<Source> {
         if self.rows == 0 {
             return Ok(Source::Plain(new_null_array(&expr.ty.physical(), 0)));
         }
-        match self.on_dictionary(expr) {
+        match self.coded(expr)? {
             Some(coded) => Ok(coded),
             None => Ok(Source::Plain(self.on_rows(expr)?.spread(self.rows)?)),
         }
@@ -128,6 +128,26 @@ impl Frame {
 
     fn source(&self, id: ColumnId) -> Result<&Source> {
         self.columns.iter().find(|(each, _)| *each == id).map(|(_, source)| source).ok_or(Error::Mismatch)
+    }
+
+    fn coded(&self, expr: &Expr) -> Result<Option<Source>> {
+        self.on_dictionary(expr).map_or_else(|| self.choice_of_texts(expr), |coded| Ok(Some(coded)))
+    }
+
+    /// A `CASE` whose results are all constant strings. A row's code is the number of its arm.
+    fn choice_of_texts(&self, expr: &Expr) -> Result<Option<Source>> {
+        let (Node::Apply(Op::Case, _), [arms @ .., otherwise]) = (&expr.node, expr.operands()) else {
+            return Ok(None);
+        };
+        let results = || arms.iter().skip(1).step_by(2).chain([otherwise]);
+        if expr.ty != ValueType::Varchar || !results().all(|result| matches!(result.node, Node::Literal(_))) {
+            return Ok(None);
+        }
+        let (hits, _) = self.hits(arms)?;
+        let mut codes = vec![hits.len() as u32; self.rows];
+        (0..).zip(&hits).for_each(|(arm, hit)| hit.set_indices().for_each(|row| codes[row] = arm));
+        let dictionary = Arc::new(results().map(Expr::as_text).collect::<StringArray>());
+        Ok(Some(Source::Coded { codes: codes.into(), dictionary }))
     }
 
     /// Gives up on an error, since the value to blame may be one that no row has.
@@ -139,7 +159,7 @@ impl Frame {
     }
 
     fn value(&self, expr: &Expr) -> Result<Value> {
-        match self.on_dictionary(expr) {
+        match self.coded(expr)? {
             Some(coded) => Ok(Value { array: coded.decode()?, constant: false }),
             None => self.on_rows(expr),
         }
@@ -215,18 +235,22 @@ impl Frame {
         Ok(Value::each(so_far))
     }
 
-    fn case(&self, arms: &[Expr], otherwise: &Expr) -> Result<Value> {
-        let mut open = BooleanBuffer::new_set(self.rows);
-        let mut taken = Vec::new();
-        for [when, then] in arms.as_chunks().0 {
+    /// The rows that take each arm of a `CASE`, and those that take none.
+    fn hits(&self, arms: &[Expr]) -> Result<(Vec<BooleanBuffer>, BooleanBuffer)> {
+        let (mut hits, mut open) = (Vec::new(), BooleanBuffer::new_set(self.rows));
+        for [when, _] in arms.as_chunks().0 {
             let hit = &holds(&self.value_where(when, &open)?.truths(self.rows)?) & &open;
             open = &open ^ &hit;
-            taken.push((hit, then));
+            hits.push(hit);
         }
+        Ok((hits, open))
+    }
+
+    fn case(&self, arms: &[Expr], otherwise: &Expr) -> Result<Value> {
+        let (hits, open) = self.hits(arms)?;
         let otherwise = self.value_where(otherwise, &open)?;
-        taken
-            .iter()
-            .try_fold(otherwise, |rest, (hit, then)| choose(hit, &self.value_where(then, hit)?, &rest))
+        let mut taken = hits.iter().zip(arms.as_chunks().0);
+        taken.try_fold(otherwise, |rest, (hit, [_, then])| choose(hit, &self.value_where(then, hit)?, &rest))
     }
 }
 

@@ -1,5 +1,7 @@
 //! Values that fit no word, each kept once and named by a negative word.
 
+use std::hint::black_box;
+
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -107,17 +109,18 @@ impl Interner {
         for fresh in self.index.get_or_insert_with(WordIndex::hashed).number(&hashes, &mut numbers) {
             self.heap.push(entries.get(!i64::from(fresh)).unwrap_or_default());
         }
-        let name = |(number, bytes): (u32, &[u8])| {
-            let name = !i64::from(number);
-            if self.heap.get(name) == Some(bytes) {
-                return name;
-            }
+        let mut names: Vec<i64> = numbers.into_iter().map(|number| !i64::from(number)).collect();
+        // Loops this short keep many cache misses in flight, which the comparing would meet one by one.
+        let kept: Vec<&[u8]> = names.iter().map(|&name| self.heap.get(name).unwrap_or_default()).collect();
+        black_box(kept.iter().fold(0, |any, bytes| any | bytes.last().unwrap_or(&0)));
+        let clashes = entries.iter().enumerate().filter(|&(entry, bytes)| kept[entry] != bytes);
+        for (entry, bytes) in clashes.collect::<Vec<_>>() {
             // Another entry came first with this hash, and keeps it.
             let mut alone = Heap::default();
             alone.push(bytes);
-            self.name_by(&alone, hash, attempt + 1)[0]
-        };
-        numbers.into_iter().zip(entries.iter()).map(name).collect()
+            names[entry] = self.name_by(&alone, hash, attempt + 1)[0];
+        }
+        names
     }
 
     pub fn bytes(&self) -> usize {

@@ -8,6 +8,8 @@
 
 use std::hint::{black_box, select_unpredictable};
 
+use crate::words::each_where;
+
 const CHUNK: usize = 256;
 /// A table that may forget does so at this size, until it has given so many numbers that the
 /// repeats would cost more memory than a large table.
@@ -75,14 +77,15 @@ impl WordIndex {
             let start = numbers.len();
             self.look_up(words, numbers);
             let numbers = &mut numbers[start..];
-            if numbers.iter().fold(0, |most, &number| number.max(most)) < u32::MAX {
-                continue;
-            }
             let mut misses = 0;
-            for (row, &number) in numbers.iter().enumerate() {
-                missed[misses % CHUNK] = row as u8;
-                misses += usize::from(number == u32::MAX);
-            }
+            each_where(
+                numbers,
+                |number| number == u32::MAX,
+                |row| {
+                    missed[misses % CHUNK] = row as u8;
+                    misses += 1;
+                },
+            );
             if let Cells::Recent(slots) = &mut self.cells {
                 // It only writes. Looking again, for a repeat within the chunk, would chain the rows together.
                 for (number, &row) in (self.len..).zip(&missed[..misses]) {
@@ -128,12 +131,8 @@ impl WordIndex {
     /// Gives `u32::MAX` for a word that is not found at once.
     fn look_up(&self, words: &[u64], numbers: &mut Vec<u32>) {
         match &self.cells {
-            Cells::Short(cells) => {
-                numbers.extend(words.iter().map(|&word| u32::from(cells[word as usize]).wrapping_sub(1)))
-            }
-            Cells::Direct(cells) => {
-                numbers.extend(words.iter().map(|&word| cells[word as usize].wrapping_sub(1)))
-            }
+            Cells::Short(cells) => look_up_directly(cells, words, numbers),
+            Cells::Direct(cells) => look_up_directly(cells, words, numbers),
             Cells::Recent(slots) => numbers.extend(words.iter().map(|&word| {
                 let slot = &slots[home(word, RECENT_SLOTS)];
                 select_unpredictable(word_in(slot) == word, slot[2], 0).wrapping_sub(1)
@@ -163,6 +162,15 @@ impl WordIndex {
             Cells::Hashed(slots) | Cells::Recent(slots) => fill(claim(slots, word), next),
         }
     }
+}
+
+/// Every word is within the array, whose length is a power of two. The mask spares the loop a check, and the shorter it
+/// is the more misses overlap.
+#[inline]
+fn look_up_directly<T: Copy + Into<u32>>(cells: &[T], words: &[u64], numbers: &mut Vec<u32>) {
+    let mask = cells.len().checked_sub(1).expect("an array has a cell");
+    let cells = &cells[..=mask];
+    numbers.extend(words.iter().map(move |&word| cells[word as usize & mask].into().wrapping_sub(1)));
 }
 
 /// Empty cells, each page of which has been written. A fresh page that is read first faults twice, and the second time

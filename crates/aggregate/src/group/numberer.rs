@@ -213,6 +213,11 @@ impl Numberer {
 }
 
 fn pack(fields: &[Field], columns: &[Words], rows: usize) -> Option<Vec<u64>> {
+    if let ([field], [Words { values, nulls: None }]) = (fields, columns) {
+        let packed: Vec<u64> = values.iter().map(|word| word.wrapping_sub(field.base) as u64).collect();
+        return (packed.iter().fold(0, |seen, code| seen | code).unbounded_shr(field.bits) == 0)
+            .then_some(packed);
+    }
     let mut packed = vec![0; rows];
     fields.iter().zip(columns).all(|(field, column)| field.pack(column, &mut packed)).then_some(packed)
 }
