@@ -1,8 +1,10 @@
 //! Replies on their way up to the root, merged often enough that their memory stays bounded.
 
+use std::task::Poll;
+
 use aggregate::Reply;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, poll};
 use host::Priority;
 use layout::SlotSet;
 use serde::{Deserialize, Serialize};
@@ -13,6 +15,8 @@ use crate::{Node, Report, room};
 /// Unmerged replies may take this much, or as much as those that are merged already.
 const UNMERGED_BYTES: usize = 16 << 20;
 const MERGED_BYTES: usize = 80 << 20;
+
+const BEGUN_AT_ONCE: usize = 32;
 
 /// Replies this small are merged in less time than it takes to wake another thread.
 const INLINE_BYTES: usize = 8 << 10;
@@ -39,6 +43,13 @@ impl Gathered {
         F: Future<Output = Result<Gathered, Failure>>,
     {
         let mut gathered = Gathered::default();
+        // A set that holds other sets yields after every second of them, and each yield sends what has been asked so far.
+        // Begun in one go, all the calls to a peer share one write and wake it once.
+        for _ in 0..parts.len().min(BEGUN_AT_ONCE) {
+            if let Poll::Ready(Some(part)) = poll!(parts.next()) {
+                gathered.add(part?, node).await?;
+            }
+        }
         while let Some(part) = parts.next().await {
             gathered.add(part?, node).await?;
         }

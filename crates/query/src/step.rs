@@ -35,6 +35,15 @@ pub(crate) fn count(rows: &[Selection]) -> usize {
     rows.iter().map(Selection::count).sum()
 }
 
+pub(crate) fn reject(rows: &mut [Selection], rejected: &[Selection]) {
+    for (lines, rejected) in rows.iter_mut().zip(rejected) {
+        if !rejected.is_empty() && !lines.is_empty() {
+            lines.and_not(rejected);
+            lines.shed();
+        }
+    }
+}
+
 /// One slice of a share.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Portion {
@@ -79,7 +88,11 @@ impl Effort {
 
 /// Finds the rows at the window's edges whose times put them outside the share.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Trim(pub Portion);
+pub(crate) struct Trim {
+    pub portion: Portion,
+    /// Answer with all of the portion's other rows instead.
+    pub invert: bool,
+}
 
 /// Narrows `rows`, or all of the portion's, to those that pass a test.
 #[derive(Serialize, Deserialize)]
@@ -258,13 +271,14 @@ impl Portion {
 
 impl Trim {
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
-        let Trim(portion) = self;
+        let Trim { portion, invert } = self;
         let local = node.reader.local(&portion.share.scan, asker).await?;
         portion.check(&local.table, [], &[])?;
         let (Some(time), Some(window)) = (local.table.schema.time(), portion.share.bounds.time) else {
             return Err(unable("there is no window to trim to"));
         };
         let share = portion.share.clone();
+        let whole = invert.then(|| (portion.clone(), local.clone()));
         let trim = move |source: &Source, edges: Rows| {
             let mut rejected = Arc::unwrap_or_clone(edges);
             for (stripe, lines) in rejected.iter_mut().enumerate().filter(|(_, lines)| !lines.is_empty()) {
@@ -280,10 +294,15 @@ impl Trim {
                 lines.narrow(&unwanted);
                 lines.shed();
             }
-            Ok(rejected)
+            let Some((portion, local)) = whole else { return Ok((rejected, 0)) };
+            let mut left = portion.derive(&local, LEFT)?;
+            let found = count(&left) as u64;
+            reject(&mut left, &rejected);
+            Ok((left, found))
         };
-        let done = portion.with_derived(node, local, vec![time], &[Reach::Edge], trim).await?;
-        Ok(Done { effort: Effort { rows: 0, ..done.effort }, ..done })
+        let Done { value: (value, rows), effort } =
+            portion.with_derived(node, local, vec![time], &[Reach::Edge], trim).await?;
+        Ok(Done { value, effort: Effort { rows, ..effort } })
     }
 }
 

@@ -115,6 +115,8 @@ impl Lead<'_> {
 
     /// The rows that pass the job's whole filter.
     async fn select(&self, steps: &Steps) -> Result<Rows, Failure> {
+        let Portion { share, large, .. } = &self.task.portion;
+        let is_ragged = share.cuts.iter().any(|cut| cut.ragged);
         let safe = async {
             // Only a member has the directories, and a test over several families may go outside.
             let first = steps.safe.first().filter(|test| test.families.len() <= 1);
@@ -124,23 +126,25 @@ impl Lead<'_> {
             }
             Ok(rows)
         };
-        let (mut rows, rejected) = tokio::try_join!(safe, self.trim())?;
-        for (lines, rejected) in Arc::make_mut(&mut rows).iter_mut().zip(&rejected) {
-            if !rejected.is_empty() && !lines.is_empty() {
-                lines.and_not(rejected);
-            }
-        }
+        let mut rows = if !is_ragged {
+            safe.await?
+        } else if steps.safe.is_empty() && !large {
+            // The time's holder visits the same zones anyway, and there is no test to do meanwhile.
+            Arc::new(self.trim(true).await?)
+        } else {
+            let (mut rows, rejected) = tokio::try_join!(safe, self.trim(false))?;
+            step::reject(&mut Arc::make_mut(&mut rows)[..], &rejected);
+            rows
+        };
         for test in &steps.risky {
             rows = self.filter(Some(rows), test).await?;
         }
         Ok(rows)
     }
 
-    async fn trim(&self) -> Result<Vec<Selection>, Failure> {
-        if !self.task.portion.share.cuts.iter().any(|cut| cut.ragged) {
-            return Ok(Vec::new());
-        }
-        self.call(self.task.portion.needs(&self.table).families_of(self.table.schema.time()), Trim).await
+    async fn trim(&self, invert: bool) -> Result<Vec<Selection>, Failure> {
+        let families = self.task.portion.needs(&self.table).families_of(self.table.schema.time());
+        self.call(families, |portion| Trim { portion, invert }).await
     }
 
     async fn filter(&self, rows: Option<Rows>, test: &Test) -> Result<Rows, Failure> {

@@ -83,6 +83,7 @@ impl From<layout::Error> for ReadError {
 type Result<T, E = ReadError> = std::result::Result<T, E>;
 
 /// A member's own fragments of a scan.
+#[derive(Clone)]
 pub struct Local {
     pub table: Arc<Table>,
     pub slot: Slot,

@@ -103,7 +103,8 @@ impl<'a> Cover<'a> {
             |(lo, hi): Span| self.window.map_or((lo, hi), |window| (lo.max(window.0), hi.min(window.1)));
         match (self.span_of(stripe)?, stripe.summary.time.map(clip)) {
             (span, Some(time)) if contains(span, time) => None,
-            (span, Some(time)) if overlaps(span, time) => Some(Wanted { hole: Some(span), ..stripe.clone() }),
+            // Also if all its rows lie beside the hole, since they are then as few as if some did not.
+            (span, Some(_)) if span.0 <= span.1 => Some(Wanted { hole: Some(span), ..stripe.clone() }),
             _ => Some(stripe.clone()),
         }
     }
