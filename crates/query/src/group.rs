@@ -20,7 +20,7 @@ use crate::error::Failure;
 use crate::gathered::Gathered;
 use crate::relay::Relay;
 use crate::report::Decoding;
-use crate::share::{Cut, Grain, Share, Span, contains, is_whole_hours};
+use crate::share::{Cut, Grain, Share, Span, contains, is_whole_hours, share_of};
 use crate::step::{Portion, SMALL_STEP};
 use crate::steps::Needs;
 use crate::{Report, Route};
@@ -176,11 +176,17 @@ impl<'a> Attempt<'a> {
     /// About how many of a stripe's lines are left to the tasks. Zero only if none can be.
     fn lines_left(&self, stripe: &Wanted, cut: Cut) -> u64 {
         let lines = stripe.summary.weight;
-        let edges = if cut.ragged || cut.hole.is_some() { lines / 32 + 1 } else { 0 };
+        let within = |span| share_of(lines, stripe.summary.time, span);
         match &self.linear {
             Some(linear) if linear.grain == Grain::Hour && !stripe.summary.hourly => lines,
-            Some(_) if self.relay.bounds.index.is_empty() => edges,
-            _ if cut.hole.is_some() => edges,
+            _ if cut.hole.is_some() => within(self.relay.bounds.time).saturating_sub(within(cut.hole)) + 1,
+            Some(_) if self.relay.bounds.index.is_empty() => {
+                if cut.ragged {
+                    lines / 16 + 1
+                } else {
+                    0
+                }
+            }
             _ => lines,
         }
     }

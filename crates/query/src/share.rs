@@ -67,6 +67,18 @@ pub(crate) fn overlaps(a: Span, b: Span) -> bool {
     a.0 <= b.1 && b.0 <= a.1 && a.0 <= a.1 && b.0 <= b.1
 }
 
+/// How much of `amount` falls within `span`, if it is spread evenly over `time`. Zero only if none can.
+pub(crate) fn share_of(amount: u64, time: Option<Span>, span: Option<Span>) -> u64 {
+    match (time, span) {
+        (_, None) => amount,
+        (Some(time), Some(span)) if overlaps(time, span) => {
+            let length = |(lo, hi): Span| hi.abs_diff(lo) as f64 + 1.0;
+            (amount as f64 * length((time.0.max(span.0), time.1.min(span.1))) / length(time)).ceil() as u64
+        }
+        _ => 0,
+    }
+}
+
 pub(crate) fn is_whole_hours((lo, hi): Span) -> bool {
     lo == hour_of(lo) && hi.checked_add(1).is_none_or(|end| end == hour_of(end))
 }
@@ -194,7 +206,8 @@ impl Share {
             }
             // Late rows' zones lie far apart. Fetched before any is judged, their cache misses overlap.
             let times: Vec<_> = numbers.clone().map(|number| directory.time(number)).collect();
-            let is_wanted = |time| self.reach(stripe, time, true).is_some_and(|reach| wanted.contains(&reach));
+            let is_wanted =
+                |time| self.reach(stripe, time, true).is_some_and(|reach| wanted.contains(&reach));
             let judged = numbers.zip(times).filter(|&(_, time)| is_wanted(time) != most_are_wanted);
             odd.extend(judged.map(|(number, _)| number));
         }

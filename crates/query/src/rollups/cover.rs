@@ -19,7 +19,7 @@ use crate::gathered::Gathered;
 use crate::group::Wanted;
 use crate::relay::{Relay, Round};
 use crate::report::Decoding;
-use crate::share::{Span, contains, overlaps};
+use crate::share::{Span, contains, share_of};
 use crate::{Report, Route, kept};
 
 /// One relay decodes a cell in about the time that a group's members scan this many rows.
@@ -155,18 +155,6 @@ fn hole(definition: &Definition, window: Span, rows: Option<Span>) -> Span {
     let (from_first, to_last) = (window.0 <= rows.0, rows.1 <= window.1);
     let open = |(lo, hi): Span| (if from_first { i64::MIN } else { lo }, if to_last { i64::MAX } else { hi });
     definition.buckets_within(open(window)).map_or(NO_TIME, open)
-}
-
-/// How much of `amount` falls within `span`, if it is spread evenly over `time`. Zero only if none can.
-fn share_of(amount: u64, time: Option<Span>, span: Option<Span>) -> u64 {
-    match (time, span) {
-        (_, None) => amount,
-        (Some(time), Some(span)) if overlaps(time, span) => {
-            let length = |(lo, hi): Span| hi.abs_diff(lo) as f64 + 1.0;
-            (amount as f64 * length((time.0.max(span.0), time.1.min(span.1))) / length(time)).ceil() as u64
-        }
-        _ => 0,
-    }
 }
 
 /// Sheets have no families, so they are not rotated.
