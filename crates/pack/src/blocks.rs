@@ -1,25 +1,79 @@
-//! A vector's blocks, and the table that finds each of them.
+//! A vector's blocks, the table that finds each of them, and the scans of them all.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
 use crate::Malformed;
-use crate::block::{BLOCK, Block};
-use crate::varint::Cursor;
+use crate::block::{BLOCK, BLOCK_WORDS};
+use crate::dictionary::Dictionary;
+use crate::framed::Scratch;
+use crate::selection::is_clear;
+use crate::sieve::{Bits, Sieve};
+use crate::tiers::Tiers;
+
+/// What must be known to read any block of a vector.
+#[derive(Clone, Copy)]
+pub struct Style {
+    pub len: usize,
+    pub step: u32,
+    pub tiered: bool,
+    /// The length of the dictionary, which is one more block after the others. 0 if there is none.
+    pub entries: u16,
+}
+
+impl Style {
+    pub fn plain(len: usize, step: u32) -> Style {
+        Style { len, step, tiered: false, entries: 0 }
+    }
+
+    /// The dictionary's block, if there is one.
+    pub fn dictionary(self) -> Range<usize> {
+        self.len.div_ceil(BLOCK)..self.blocks()
+    }
+
+    pub fn blocks(self) -> usize {
+        self.len.div_ceil(BLOCK) + usize::from(self.entries > 0)
+    }
+
+    #[inline]
+    fn len_of(self, block: usize) -> usize {
+        if block * BLOCK < self.len { (self.len - block * BLOCK).min(BLOCK) } else { self.entries.into() }
+    }
+}
 
 #[derive(Clone)]
 pub struct Blocks {
     pub bytes: Bytes,
-    pub step: u32,
+    pub style: Style,
     /// Where the offsets of all blocks but the first start, and where the first block does.
-    pub table: u32,
-    pub first: u32,
+    table: u32,
+    first: u32,
     /// Whether blocks have been left out: see [`crate::Outline`].
     pub is_excerpt: bool,
+    dictionary: Option<Arc<Dictionary>>,
 }
 
 impl Blocks {
+    /// Checks the blocks that may be scanned, and the dictionary.
+    pub fn new(
+        bytes: Bytes,
+        style: Style,
+        (table, first): (u32, u32),
+        mut unchecked: impl Iterator<Item = usize>,
+    ) -> Result<Blocks, Malformed> {
+        let mut blocks = Blocks { bytes, style, table, first, is_excerpt: false, dictionary: None };
+        unchecked.try_for_each(|index| blocks.read(index)?.check())?;
+        for index in style.dictionary() {
+            let (block, mut entries) = (blocks.read(index)?, Vec::with_capacity(style.entries.into()));
+            block.check()?;
+            block.decode(0..style.entries.into(), &mut Scratch::default(), &mut entries);
+            blocks.dictionary = Some(Arc::new(Dictionary::new(entries)));
+        }
+        Ok(blocks)
+    }
+
     #[inline]
     pub fn offset(&self, index: usize) -> u32 {
         let offsets = self.bytes[self.table as usize..].as_chunks().0;
@@ -27,24 +81,77 @@ impl Blocks {
     }
 
     #[inline]
-    fn read(&self, index: usize, len: usize) -> Result<Block<'_>, Malformed> {
-        let mut cursor = Cursor(self.bytes.get(self.offset(index) as usize..).ok_or(Malformed)?);
-        Block::read(&mut cursor, (len - index * BLOCK).min(BLOCK), self.step)
+    fn read(&self, index: usize) -> Result<Tiers<'_>, Malformed> {
+        let bytes = self.bytes.get(self.offset(index) as usize..).ok_or(Malformed)?;
+        Tiers::new(bytes, self.style.tiered, self.style.len_of(index), self.style.step)
     }
 
-    pub fn check(&self, mut indices: impl Iterator<Item = usize>, len: usize) -> Result<(), Malformed> {
-        indices.try_for_each(|index| self.read(index, len).map(drop))
-    }
-
-    pub fn block(&self, index: usize, len: usize) -> Block<'_> {
-        self.read(index, len).expect("the block has been checked, unless an excerpt leaves it out")
+    fn block(&self, index: usize) -> Tiers<'_> {
+        self.read(index).expect("the block has been checked, unless an excerpt leaves it out")
     }
 
     /// The blocks that `range` touches, each with its part of the range.
-    pub fn over(&self, range: Range<usize>, len: usize) -> impl Iterator<Item = (Block<'_>, Range<usize>)> {
+    fn over(&self, range: Range<usize>) -> impl Iterator<Item = (Tiers<'_>, Range<usize>)> {
         (range.start / BLOCK..range.end.div_ceil(BLOCK)).map(move |index| {
             let start = index * BLOCK;
-            (self.block(index, len), range.start.saturating_sub(start)..(range.end - start).min(BLOCK))
+            (self.block(index), range.start.saturating_sub(start)..(range.end - start).min(BLOCK))
         })
+    }
+
+    /// Has `fetch` append what a block stores, and leaves its values.
+    #[inline]
+    fn values(&self, out: &mut Vec<i64>, fetch: impl FnOnce(&mut Vec<i64>)) {
+        let start = out.len();
+        fetch(out);
+        if let Some(dictionary) = &self.dictionary {
+            dictionary.look_up(&mut out[start..]);
+        }
+    }
+
+    pub fn decode(&self, range: Range<usize>, out: &mut Vec<i64>) {
+        let scratch = &mut Scratch::default();
+        self.over(range).for_each(|(block, part)| self.values(out, |out| block.decode(part, scratch, out)))
+    }
+
+    pub fn select(&self, words: &[u64], out: &mut Vec<i64>) {
+        let scratch = &mut Scratch::default();
+        for (index, words) in words.chunks(BLOCK_WORDS).enumerate().filter(|(_, words)| !is_clear(words)) {
+            self.values(out, |out| self.block(index).select(words, scratch, out));
+        }
+    }
+
+    pub fn sum(&self, range: Range<usize>) -> i128 {
+        let (scratch, mut values) = (&mut Scratch::default(), Vec::new());
+        let sums = self.over(range).map(|(block, part)| {
+            if self.dictionary.is_none() {
+                return block.sum(part, scratch);
+            }
+            values.clear();
+            self.values(&mut values, |out| block.decode(part, scratch, out));
+            values.iter().copied().map(i128::from).sum()
+        });
+        sums.fold(0, i128::wrapping_add)
+    }
+
+    pub fn retain_between(&self, lo: i64, hi: i64, words: &mut [u64]) {
+        let step = i64::from(self.style.step);
+        let stored = match &self.dictionary {
+            None => Some((lo.div_euclid(step) + i64::from(lo.rem_euclid(step) > 0), hi.div_euclid(step))),
+            Some(dictionary) => dictionary.codes_between(lo, hi),
+        };
+        let (scratch, mut values) = (&mut Scratch::default(), Vec::new());
+        for (index, words) in words.chunks_mut(BLOCK_WORDS).enumerate().filter(|(_, words)| !is_clear(words))
+        {
+            if let Some((lo, hi)) = stored {
+                self.block(index).retain_between(lo, hi, scratch, words);
+                continue;
+            }
+            values.clear();
+            self.values(&mut values, |out| self.block(index).select(words, scratch, out));
+            let mut wanted = Bits::default();
+            wanted[..words.len()].copy_from_slice(words);
+            let kept = Sieve(wanted).spread(&Sieve::of(&values, |value| (lo <= value) & (value <= hi)).0);
+            words.copy_from_slice(&kept[..words.len()]);
+        }
     }
 }

@@ -1,10 +1,4 @@
-//! The encoder's choices: a vector's common divisor, and each block's shape.
-
-use crate::framed::{MOST_MARKS, PLACE_BITS};
-use crate::varint::zigzag;
-
-/// The bits that a mark is charged beyond its own, for the time that it adds to every scan.
-const MARK_PENALTY: usize = 8;
+//! The shapes that a block can have, and a vector's common divisor.
 
 #[derive(Clone, Copy)]
 pub enum Shape {
@@ -15,35 +9,6 @@ pub enum Shape {
 impl Shape {
     pub fn quickest(values: &[i64]) -> Shape {
         Shape::Framed(Frame::covering(values))
-    }
-
-    /// What makes the block smallest. Data has its outliers above; parity has them on both sides.
-    pub fn cheapest(values: &[i64]) -> Shape {
-        let covering = Frame::covering(values);
-        let middle = rough_median(values);
-        let (mut above, mut around) = ([0usize; 65], [0usize; 65]);
-        for &value in values {
-            above[usize::from(bits(value.wrapping_sub(covering.base) as u64))] += 1;
-            around[usize::from(bits(zigzag(value.saturating_sub(middle))))] += 1;
-        }
-        let mut best = (values.len() * usize::from(covering.width), Shape::Framed(covering));
-        let mut consider = |width: u8, marks: usize, shape| {
-            let mark_bits = usize::from(covering.width + PLACE_BITS) + MARK_PENALTY;
-            let cost = values.len() * usize::from(width) + (marks + 1) * mark_bits;
-            if marks <= MOST_MARKS && cost < best.0 {
-                best = (cost, shape);
-            }
-        };
-        let (mut outside_above, mut outside_around) = (values.len(), values.len());
-        for width in 0..covering.width {
-            outside_above -= above[usize::from(width)];
-            outside_around -= around[usize::from(width)];
-            let centred = middle.saturating_sub(((1u64 << width) / 2) as i64).max(covering.base);
-            consider(width, outside_above, Shape::Framed(Frame { base: covering.base, width }));
-            consider(width, outside_around, Shape::Framed(Frame { base: centred, width }));
-        }
-        consider(0, values.windows(2).filter(|pair| pair[0] != pair[1]).count(), Shape::Runs);
-        best.1
     }
 }
 
@@ -70,13 +35,8 @@ impl Frame {
     }
 }
 
-fn bits(value: u64) -> u8 {
+pub fn bits(value: u64) -> u8 {
     (64 - value.leading_zeros()) as u8
-}
-
-fn rough_median(values: &[i64]) -> i64 {
-    let mut sample: [i64; 31] = std::array::from_fn(|i| values[i * values.len() / 31]);
-    *sample.select_nth_unstable(15).1
 }
 
 /// A divisor of every value, such as 1,000 for microseconds that are whole milliseconds. Parity keeps it too.

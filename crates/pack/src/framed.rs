@@ -70,6 +70,18 @@ impl<'a> Framed<'a> {
 pub struct Scratch {
     low: Option<Box<[u32; BLOCK]>>,
     high: Option<Box<[u32; BLOCK]>>,
+    spare: Vec<Vec<i64>>,
+}
+
+impl Scratch {
+    /// Lends `work` an empty vector as well.
+    #[inline]
+    pub fn with_values(&mut self, work: impl FnOnce(&mut Scratch, &mut Vec<i64>)) {
+        let mut values = self.spare.pop().unwrap_or_else(|| Vec::with_capacity(BLOCK + 8));
+        values.clear();
+        work(self, &mut values);
+        self.spare.push(values);
+    }
 }
 
 #[inline]

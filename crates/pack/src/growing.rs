@@ -3,6 +3,7 @@
 
 use crate::Packed;
 use crate::block::{BLOCK, Block};
+use crate::blocks::Style;
 use crate::frame::Shape;
 use crate::framed::Scratch;
 use crate::varint::Cursor;
@@ -62,14 +63,16 @@ impl Growing {
         }
         rest.resize(len - whole * BLOCK, 0);
 
-        Packed::assemble(len, 1, cut + rest.len() * 4, |index, out| match index.checked_sub(whole) {
-            None => {
-                let start = self.ends[..index].last().map_or(0, |&end| end as usize);
-                out.extend_from_slice(&self.bytes[start..self.ends[index] as usize]);
-            }
-            Some(index) => {
-                let block = &rest[index * BLOCK..rest.len().min((index + 1) * BLOCK)];
-                Block::write(block, Shape::quickest(block), out);
+        Packed::assemble(Style::plain(len, 1), cut + rest.len() * 4, |index, out| {
+            match index.checked_sub(whole) {
+                None => {
+                    let start = self.ends[..index].last().map_or(0, |&end| end as usize);
+                    out.extend_from_slice(&self.bytes[start..self.ends[index] as usize]);
+                }
+                Some(index) => {
+                    let block = &rest[index * BLOCK..rest.len().min((index + 1) * BLOCK)];
+                    Block::write(block, Shape::quickest(block), out);
+                }
             }
         })
     }

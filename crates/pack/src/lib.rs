@@ -7,16 +7,20 @@
 mod bits;
 mod block;
 mod blocks;
+mod dictionary;
 mod frame;
 mod framed;
 mod growing;
 mod outline;
 mod packed;
+mod plan;
 mod plane;
 mod presence;
 mod selection;
 mod selection_codec;
+mod sieve;
 mod text;
+mod tiers;
 mod varint;
 
 pub use growing::Growing;

@@ -5,16 +5,15 @@
 
 use std::ops::Range;
 
-use crate::block::{BLOCK, BLOCK_WORDS};
-use crate::blocks::Blocks;
+use crate::block::BLOCK_WORDS;
+use crate::blocks::{Blocks, Style};
 use crate::{Malformed, Packed, Selection};
 
 const LEFT_OUT: u32 = u32::MAX;
 
 /// The places of one vector's blocks, in the bytes that [`Packed::to_bytes`] gives.
 pub struct Outline {
-    len: usize,
-    step: u32,
+    style: Style,
     /// Where each block starts, and where the last one ends.
     starts: Box<[u32]>,
 }
@@ -23,9 +22,9 @@ impl Outline {
     /// `None` if the vector is not made of blocks that lie in order.
     pub fn of(vector: &Packed) -> Option<Outline> {
         let blocks = vector.blocks().filter(|blocks| !blocks.is_excerpt)?;
-        let starts = (0..vector.len().div_ceil(BLOCK)).map(|index| blocks.offset(index));
+        let starts = (0..blocks.style.blocks()).map(|index| blocks.offset(index));
         let starts: Box<[u32]> = starts.chain([blocks.bytes.len().try_into().ok()?]).collect();
-        starts.is_sorted().then_some(Outline { len: vector.len(), step: blocks.step, starts })
+        starts.is_sorted().then_some(Outline { style: blocks.style, starts })
     }
 
     /// How many blocks there are.
@@ -38,12 +37,14 @@ impl Outline {
         self.starts[blocks.start] as usize..self.starts[blocks.end] as usize
     }
 
-    /// The runs of blocks in which `selection` has lines.
+    /// The runs of blocks that a scan of `selection` needs.
     pub fn runs(&self, selection: &Selection) -> Vec<Range<usize>> {
+        let dictionary = self.style.dictionary();
+        let blocks = selection.words().chunks(BLOCK_WORDS).enumerate().take(dictionary.start);
+        let selected = blocks.filter(|(_, words)| !crate::selection::is_clear(words)).map(|(index, _)| index);
         let mut runs: Vec<Range<usize>> = Vec::new();
-        for (index, words) in selection.words().chunks(BLOCK_WORDS).enumerate().take(self.blocks()) {
+        for index in selected.chain(dictionary) {
             match runs.last_mut() {
-                _ if crate::selection::is_clear(words) => {}
                 Some(last) if last.end == index => last.end += 1,
                 _ => runs.push(index..index + 1),
             }
@@ -71,8 +72,9 @@ impl Outline {
             read(run.clone(), own)?;
         }
         let (first, table) = (u32::from_le_bytes(offsets[0]), table as u32 + 4);
-        let blocks = Blocks { bytes: bytes.into(), step: self.step, table, first, is_excerpt: true };
-        blocks.check(runs.iter().cloned().flatten(), self.len)?;
-        Ok(Packed::of_blocks(self.len, blocks))
+        let mut blocks =
+            Blocks::new(bytes.into(), self.style, (table, first), runs.iter().cloned().flatten())?;
+        blocks.is_excerpt = true;
+        Ok(Packed::of_blocks(blocks))
     }
 }

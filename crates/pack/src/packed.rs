@@ -5,8 +5,9 @@
 //!   format 0, zeros:   nothing
 //!   format 1, blocks:  varint(step), a u32 offset for each block but the first, the blocks
 //!   format 2, text:    LZ4 of seven bytes a value
+//!   format 3, tiers:   varint(step), varint(entries), then as format 1, with blocks in tiers and the dictionary last
 //! ```
-//! Format 3 is kept for a later version, and refused.
+//! In format 3 a step of 0 is kept for a later version, and refused.
 
 use std::fmt;
 use std::ops::Range;
@@ -14,18 +15,22 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::block::{BLOCK, BLOCK_WORDS, Block};
-use crate::blocks::Blocks;
+use crate::block::{BLOCK, Block};
+use crate::blocks::{Blocks, Style};
+use crate::dictionary::Dictionary;
 use crate::frame::{Shape, common_step};
-use crate::framed::Scratch;
-use crate::selection::is_clear;
 use crate::text::{self, Text};
+use crate::tiers::Tiers;
 use crate::varint::{self, Cursor};
 use crate::{MAX_LEN, Malformed, Selection};
 
 const ZEROS: u64 = 0;
 const BLOCKS: u64 = 1;
 const TEXT: u64 = 2;
+const TIERS: u64 = 3;
+
+/// The bits that each value is charged for being looked up in a dictionary, in eighths.
+static LOOKUP_PENALTY: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| crate::plan::knob("LOOK", 8));
 
 /// An immutable compressed vector of `i64`, cheap to clone. Two are equal if their values are.
 #[derive(Clone, Default)]
@@ -59,7 +64,7 @@ impl Packed {
 
     /// Packs quickly, for what is about to be sent or will be packed again.
     pub fn encode(values: &[i64]) -> Packed {
-        Packed::in_frames(values, Shape::quickest)
+        Packed::divided(values, false, |block, out| Block::write(block, Shape::quickest(block), out))
     }
 
     /// Like [`Packed::encode`], without widening the values first.
@@ -67,14 +72,16 @@ impl Packed {
         if values.iter().all(|&value| value == 0) {
             return Packed::zeros(values.len());
         }
-        Packed::assemble(values.len(), 1, values.len() * 2, |index, out| {
+        Packed::assemble(Style::plain(values.len(), 1), values.len() * 2, |index, out| {
             Block::write_narrow(&values[index * BLOCK..values.len().min((index + 1) * BLOCK)], out)
         })
     }
 
     /// Packs tightly, for what is kept.
     pub fn compress(values: &[i64]) -> Packed {
-        let framed = Packed::in_frames(values, Shape::cheapest);
+        let framed = Packed::divided(values, true, Tiers::write);
+        let to_beat = framed.byte_len().saturating_sub(values.len() * *LOOKUP_PENALTY / 64);
+        let framed = Packed::coded(values, to_beat).unwrap_or(framed);
         // Text is slower to read, so it is tried only on wide values, and has to win by a margin.
         if framed.byte_len() > values.len()
             && values.iter().any(|value| value >> 40 > 0)
@@ -88,50 +95,58 @@ impl Packed {
         framed
     }
 
-    fn in_frames(values: &[i64], choose: fn(&[i64]) -> Shape) -> Packed {
+    /// With a dictionary, if that takes fewer than `bytes`.
+    fn coded(values: &[i64], bytes: usize) -> Option<Packed> {
+        let (entries, codes) = (bytes > 0).then(|| Dictionary::propose(values, bytes * 8))??;
+        let style = Style { len: values.len(), step: 1, tiered: true, entries: entries.len() as u16 };
+        let coded = Packed::assemble(style, bytes, |index, out| {
+            Tiers::write(codes.chunks(BLOCK).nth(index).unwrap_or(&entries), out)
+        });
+        (coded.byte_len() < bytes).then_some(coded)
+    }
+
+    /// `write` is given each block of the values, divided by their step.
+    fn divided(values: &[i64], tiered: bool, write: impl Fn(&[i64], &mut Vec<u8>)) -> Packed {
         let zeros = Packed::zeros(values.len());
         if values.iter().all(|&value| value == 0) {
             return zeros;
         }
         let (step, mut divided) = (common_step(values), Vec::new());
-        Packed::assemble(values.len(), step, values.len(), |index, out| {
+        Packed::assemble(Style { tiered, ..Style::plain(values.len(), step) }, values.len(), |index, out| {
             let mut block = &values[index * BLOCK..values.len().min((index + 1) * BLOCK)];
             if step > 1 {
                 divided.clear();
                 divided.extend(block.iter().map(|value| value / i64::from(step)));
                 block = &divided;
             }
-            Block::write(block, choose(block), out);
+            write(block, out);
         })
     }
 
     /// `write` appends each block in turn. `room` is a guess at their bytes.
-    pub(crate) fn assemble(
-        len: usize,
-        step: u32,
-        room: usize,
-        mut write: impl FnMut(usize, &mut Vec<u8>),
-    ) -> Packed {
-        let mut out = header(len, BLOCKS);
-        varint::put(&mut out, step.into());
+    pub(crate) fn assemble(style: Style, room: usize, mut write: impl FnMut(usize, &mut Vec<u8>)) -> Packed {
+        let mut out = header(style.len, if style.tiered { TIERS } else { BLOCKS });
+        varint::put(&mut out, style.step.into());
+        if style.tiered {
+            varint::put(&mut out, style.entries.into());
+        }
         let table = out.len();
-        let first = table + 4 * (len.div_ceil(BLOCK) - 1);
+        let first = table + 4 * (style.blocks() - 1);
         out.reserve(first - table + room);
         out.resize(first, 0);
-        for index in 0..len.div_ceil(BLOCK) {
+        for index in 0..style.blocks() {
             if index > 0 {
                 let offset = out.len() as u32;
                 out[table + 4 * (index - 1)..][..4].copy_from_slice(&offset.to_le_bytes());
             }
             write(index, &mut out);
         }
-        let bytes = out.into_boxed_slice().into();
-        let (table, first) = (table as u32, first as u32);
-        Packed::of_blocks(len, Blocks { bytes, step, table, first, is_excerpt: false })
+        let blocks = Blocks::new(out.into_boxed_slice().into(), style, (table as u32, first as u32), 0..0);
+        Packed::of_blocks(blocks.expect("it was packed here"))
     }
 
-    pub(crate) fn of_blocks(len: usize, blocks: Blocks) -> Packed {
-        Packed { len, form: Form::Blocks(blocks) }
+    pub(crate) fn of_blocks(blocks: Blocks) -> Packed {
+        Packed { len: blocks.style.len, form: Form::Blocks(blocks) }
     }
 
     pub(crate) fn blocks(&self) -> Option<&Blocks> {
@@ -145,13 +160,16 @@ impl Packed {
         let len = head / 4;
         let form = match head as u64 % 4 {
             ZEROS => Form::Zeros,
-            BLOCKS if len > 0 => {
-                let step = cursor.at_most(u32::MAX as usize)?.max(1) as u32;
+            format @ (BLOCKS | TIERS) if len > 0 => {
+                let (step, tiered) = (cursor.at_most(u32::MAX as usize)? as u32, format == TIERS);
+                let entries = if tiered { cursor.at_most(BLOCK)? as u16 } else { 0 };
+                if step == 0 {
+                    return Err(Malformed);
+                }
+                let style = Style { len, step, tiered, entries };
                 let table = (bytes.len() - cursor.0.len()) as u32;
-                let first = table + cursor.take(4 * (len.div_ceil(BLOCK) - 1))?.len() as u32;
-                let blocks = Blocks { bytes, step, table, first, is_excerpt: false };
-                blocks.check(0..len.div_ceil(BLOCK), len)?;
-                Form::Blocks(blocks)
+                let first = table + cursor.take(4 * (style.blocks() - 1))?.len() as u32;
+                Form::Blocks(Blocks::new(bytes, style, (table, first), 0..len.div_ceil(BLOCK))?)
             }
             TEXT => Form::Text { text: Text::inflate(cursor.0, len)?, bytes },
             _ => return Err(Malformed),
@@ -207,10 +225,7 @@ impl Packed {
         out.reserve(range.len());
         match &self.form {
             Form::Zeros => out.resize(out.len() + range.len(), 0),
-            Form::Blocks(blocks) => {
-                let scratch = &mut Scratch::default();
-                blocks.over(range, self.len).for_each(|(block, part)| block.decode(part, scratch, out))
-            }
+            Form::Blocks(blocks) => blocks.decode(range, out),
             Form::Text { text, .. } => out.extend(range.map(|index| text.word(index))),
         }
     }
@@ -240,14 +255,7 @@ impl Packed {
         out.reserve(count);
         match &self.form {
             Form::Zeros => out.resize(out.len() + count, 0),
-            Form::Blocks(blocks) => {
-                let scratch = &mut Scratch::default();
-                for (index, words) in selection.words().chunks(BLOCK_WORDS).enumerate() {
-                    if !is_clear(words) {
-                        blocks.block(index, self.len).select(words, scratch, out);
-                    }
-                }
-            }
+            Form::Blocks(blocks) => blocks.select(selection.words(), out),
             Form::Text { text, .. } => out.extend(selection.ones().map(|line| text.word(line))),
         }
     }
@@ -256,11 +264,7 @@ impl Packed {
         self.check(&range);
         match &self.form {
             Form::Zeros => 0,
-            Form::Blocks(blocks) => {
-                let scratch = &mut Scratch::default();
-                let sums = blocks.over(range, self.len).map(|(block, part)| block.sum(part, scratch));
-                sums.fold(0, i128::wrapping_add)
-            }
+            Form::Blocks(blocks) => blocks.sum(range),
             Form::Text { text, .. } => range.map(|index| i128::from(text.word(index))).sum(),
         }
     }
@@ -271,17 +275,7 @@ impl Packed {
         match &self.form {
             Form::Zeros if (lo..=hi).contains(&0) => {}
             Form::Zeros => selection.words_mut().fill(0),
-            Form::Blocks(blocks) => {
-                let step = i64::from(blocks.step);
-                let (lo, hi) =
-                    (lo.div_euclid(step) + i64::from(lo.rem_euclid(step) > 0), hi.div_euclid(step));
-                let scratch = &mut Scratch::default();
-                for (index, words) in selection.words_mut().chunks_mut(BLOCK_WORDS).enumerate() {
-                    if !is_clear(words) {
-                        blocks.block(index, self.len).retain_between(lo, hi, scratch, words);
-                    }
-                }
-            }
+            Form::Blocks(blocks) => blocks.retain_between(lo, hi, selection.words_mut()),
             Form::Text { text, .. } => {
                 for (first, word) in (0..).step_by(64).zip(selection.words_mut()) {
                     let values = (first..self.len.min(first + 64)).map(|index| text.word(index));

@@ -102,8 +102,19 @@ impl<'a> Plane<'a> {
             let packed = &self.bytes[chunk * CHUNK / 8 * self.width..];
             packer.decompress(packed, &mut out[chunk * CHUNK..][..CHUNK], self.width as u8);
         }
-        let tail = range.start.max(chunks * CHUNK);
-        for (index, value) in out[..range.end].iter_mut().enumerate().skip(tail) {
+        let mut next = range.start.max(chunks * CHUNK) / 8 * 8;
+        // Eight values take whole bytes, so every eight lie alike, and one check of bounds serves them all.
+        let width = self.width.min(32);
+        let bits: [usize; 8] = std::array::from_fn(|place| place * width);
+        while next < range.end
+            && let Some(bytes) = self.bytes[next / 8 * width..].first_chunk::<40>()
+        {
+            let word =
+                |bit: usize| u64::from_le_bytes(*bytes[bit / 8 % 32..].first_chunk().expect("it fits"));
+            out[next..][..8].copy_from_slice(&bits.map(|bit| self.masked(word(bit) >> (bit % 8))));
+            next += 8;
+        }
+        for (index, value) in out[..range.end].iter_mut().enumerate().skip(next) {
             *value = self.get_plain(index);
         }
     }
