@@ -1,15 +1,16 @@
 //! A block of up to 1,024 values, and the scans of one.
 //!
-//! A value is `(base + offset) * step`. Values outside the block's frame are *exceptions*: they have offset 0, and
+//! A stored value is `base + offset`; its vector knows what that stands for. Values outside the block's frame are *exceptions*: they have offset 0, and
 //! are marked after the block. Every scan does the frame in bulk, then corrects the exceptions. In a block of *runs*
 //! there are no offsets, and each mark's value lasts until the next.
 //! Arithmetic wraps, and places are bounded where they are used, so that forged bytes cannot cause a panic.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use crate::Malformed;
 use crate::frame::{Frame, Shape};
-use crate::framed::{Framed, MOST_MARKS, Marks, Scratch, join};
+use crate::framed::{Body, Framed, MOST_MARKS, Marks, Scratch, join};
 use crate::plane::Plane;
 use crate::selection::{count_ones, masks, ones};
 use crate::varint::{self, Cursor};
@@ -17,19 +18,19 @@ use crate::varint::{self, Cursor};
 pub const BLOCK: usize = 1024;
 pub const BLOCK_WORDS: usize = BLOCK / 64;
 
-/// Up to this many values are cheaper to fetch one by one than to unpack in bulk.
-const FEW: usize = 24;
+/// Turns a stored value into what it stands for. It is part of the loop that fetches them.
+pub trait Meaning: Fn(i64) -> i64 + Copy {}
+impl<F: Fn(i64) -> i64 + Copy> Meaning for F {}
 
 pub struct Block<'a> {
     len: usize,
-    step: u32,
-    body: Framed<'a>,
+    body: Body<'a>,
     marks: Marks<'a>,
     in_runs: bool,
 }
 
 impl<'a> Block<'a> {
-    /// Appends a block of values that are already divided by their step.
+    /// Appends a block.
     pub fn write(values: &[i64], shape: Shape, out: &mut Vec<u8>) {
         let (mut places, mut marked) = (Vec::new(), Vec::new());
         match shape {
@@ -38,16 +39,11 @@ impl<'a> Block<'a> {
                 let changes = (1..).zip(values.windows(2)).filter(|(_, pair)| pair[0] != pair[1]);
                 (places, marked) = changes.map(|(place, pair)| (place, pair[1])).unzip();
             }
-            Shape::Framed(frame) if values.iter().fold(true, |all, &value| all & frame.holds(value)) => {
-                Framed::write(values, frame, out);
-            }
             Shape::Framed(frame) => {
-                let mut body = values.to_vec();
-                for (place, value) in (0..).zip(&mut body).filter(|(_, value)| !frame.holds(**value)) {
-                    places.push(place);
-                    marked.push(std::mem::replace(value, frame.base));
-                }
-                Framed::write(&body, frame, out);
+                Framed::write(&set_aside(values, frame, &mut places, &mut marked), frame, out)
+            }
+            Shape::Tiered(frame, plans) => {
+                Body::write_tiered(&set_aside(values, frame, &mut places, &mut marked), frame, &plans, out)
             }
         }
         varint::put(out, places.len() as u64 * 2 + u64::from(matches!(shape, Shape::Runs)));
@@ -67,10 +63,10 @@ impl<'a> Block<'a> {
     }
 
     #[inline]
-    pub fn read(cursor: &mut Cursor<'a>, len: usize, step: u32) -> Result<Self, Malformed> {
-        let body = Framed::read(cursor, len)?;
+    pub fn read(cursor: &mut Cursor<'a>, len: usize) -> Result<Self, Malformed> {
+        let body = Body::read(cursor, len)?;
         let tail = cursor.at_most(MOST_MARKS * 2 + 1)?;
-        Ok(Block { len, step, body, marks: Marks::read(cursor, tail / 2)?, in_runs: tail % 2 == 1 })
+        Ok(Block { len, body, marks: Marks::read(cursor, tail / 2)?, in_runs: tail % 2 == 1 })
     }
 
     /// Visits the runs that cover `range`, in order and cut to it.
@@ -78,7 +74,7 @@ impl<'a> Block<'a> {
     fn runs(&self, range: Range<usize>, mut visit: impl FnMut(Range<usize>, i64)) {
         let earlier = self.marks.before(range.start).checked_sub(1);
         let (mut start, mut value) =
-            (range.start, earlier.map_or(self.body.frame.base, |mark| self.marks.value(mark)));
+            (range.start, earlier.map_or(self.body.frame().base, |mark| self.marks.value(mark)));
         self.marks.within(range.clone(), |place, next| {
             visit(start..place.max(start), value);
             (start, value) = (place.max(start), next);
@@ -86,80 +82,81 @@ impl<'a> Block<'a> {
         visit(start..range.end, value);
     }
 
-    #[inline]
-    fn scaled(&self, value: i64) -> i64 {
-        value.wrapping_mul(self.step.into())
-    }
-
-    pub fn decode(&self, range: Range<usize>, scratch: &mut Scratch, out: &mut Vec<i64>) {
+    /// Appends what the values in `range` stand for.
+    pub fn decode(
+        &self,
+        range: Range<usize>,
+        meaning: impl Meaning,
+        scratch: &mut Scratch,
+        out: &mut Vec<i64>,
+    ) {
         if self.in_runs {
-            return self.runs(range, |run, value| out.resize(out.len() + run.len(), self.scaled(value)));
+            return self.runs(range, |run, value| fill_to(out, out.len() + run.len(), meaning(value)));
         }
         let start = out.len();
-        let (base, step) = (self.scaled(self.body.frame.base), u64::from(self.step));
-        let value = |offset: u64| base.wrapping_add_unsigned(offset.wrapping_mul(step));
-        if self.body.frame.width == 0 {
-            out.resize(start + range.len(), base);
-        } else if range.len() <= FEW {
-            out.extend(range.clone().map(|index| value(self.body.offset(index))));
+        let base = self.body.frame().base;
+        let value = move |offset: u64| meaning(base.wrapping_add_unsigned(offset));
+        if self.body.frame().width == 0 {
+            out.resize(start + range.len(), value(0));
+        } else if let Some(body) = self.body.for_few(range.len()) {
+            out.extend(range.clone().map(|index| value(body.offset(index))));
         } else {
             self.body.unpacked(range.clone(), scratch, |low, high| match high {
                 None => out.extend(low[range.clone()].iter().map(|&low| value(low.into()))),
                 Some(high) => out.extend(range.clone().map(|index| value(join(low[index], high[index])))),
             });
         }
-        self.marks
-            .within(range.clone(), |place, value| out[start + place - range.start] = self.scaled(value));
+        self.marks.within(range.clone(), |place, value| out[start + place - range.start] = meaning(value));
     }
 
     /// Appends the values whose bits are set in `words`.
-    pub fn select(&self, words: &[u64], scratch: &mut Scratch, out: &mut Vec<i64>) {
+    pub fn select(&self, words: &[u64], meaning: impl Meaning, scratch: &mut Scratch, out: &mut Vec<i64>) {
         let count = count_ones(words);
         if count == self.len {
-            return self.decode(0..self.len, scratch, out);
+            return self.decode(0..self.len, meaning, scratch, out);
         }
         let (start, ranks, hull) = (out.len(), Ranks::new(words), hull(words));
         if self.in_runs {
-            return self
-                .runs(hull, |run, value| out.resize(start + ranks.before(run.end), self.scaled(value)));
+            return self.runs(hull, |run, value| fill_to(out, start + ranks.before(run.end), meaning(value)));
         }
-        let (base, step) = (self.scaled(self.body.frame.base), u64::from(self.step));
-        let value = |offset: u64| base.wrapping_add_unsigned(offset.wrapping_mul(step));
-        out.resize(start + count, base);
-        let out = &mut out[start..];
-        if self.body.frame.width > 0 && count <= FEW {
-            gather(words, out, |index| value(self.body.offset(index)));
-        } else if self.body.frame.width > 0 {
+        let base = self.body.frame().base;
+        let value = move |offset: u64| meaning(base.wrapping_add_unsigned(offset));
+        if self.body.frame().width == 0 {
+            out.resize(start + count, value(0));
+        } else if let Some(body) = self.body.for_few(count) {
+            out.extend(ones(words).map(|index| value(body.offset(index))));
+        } else {
             self.body.unpacked(hull.clone(), scratch, |low, high| match high {
-                None => gather(words, out, |index| value(low[index % BLOCK].into())),
-                Some(high) => gather(words, out, |index| value(join(low[index], high[index]))),
+                None => gather(words, out, [low], move |[low]| value(low.into())),
+                Some(high) => gather(words, out, [low, high], move |[low, high]| value(join(low, high))),
             });
         }
-        self.marks.among(words, hull, |place, value| out[ranks.before(place)] = self.scaled(value));
+        let out = &mut out[start..];
+        self.marks.among(words, hull, |place, value| out[ranks.before(place)] = meaning(value));
     }
 
     pub fn sum(&self, range: Range<usize>, scratch: &mut Scratch) -> i128 {
         let mut marked = 0i128;
         if self.in_runs {
             self.runs(range, |run, value| marked += i128::from(value) * run.len() as i128);
-            return marked.wrapping_mul(self.step.into());
+            return marked;
         }
         let total = |plane: &[u32; BLOCK]| {
             i128::from(plane[range.clone()].iter().map(|&half| u64::from(half)).sum::<u64>())
         };
-        let offsets = if self.body.frame.width == 0 {
+        let offsets = if self.body.frame().width == 0 {
             0
-        } else if range.len() <= FEW {
-            range.clone().map(|index| i128::from(self.body.offset(index))).sum()
+        } else if let Some(body) = self.body.for_few(range.len()) {
+            range.clone().map(|index| i128::from(body.offset(index))).sum()
         } else {
             self.body.unpacked(range.clone(), scratch, |low, high| total(low) + (high.map_or(0, total) << 32))
         };
-        let base = i128::from(self.body.frame.base);
+        let base = i128::from(self.body.frame().base);
         self.marks.within(range.clone(), |_, value| marked += i128::from(value) - base);
-        (base * range.len() as i128 + offsets + marked).wrapping_mul(self.step.into())
+        base * range.len() as i128 + offsets + marked
     }
 
-    /// Clears the bits of values outside `lo..=hi`, which are already divided by the step.
+    /// Clears the bits of values outside `lo..=hi`.
     pub fn retain_between(&self, lo: i64, hi: i64, scratch: &mut Scratch, words: &mut [u64]) {
         let (mut keep, hull) = ([0; BLOCK_WORDS], hull(words));
         if self.in_runs {
@@ -171,7 +168,7 @@ impl<'a> Block<'a> {
         } else {
             keep = self.frame_between(lo, hi, scratch, words);
             // Every exception got the verdict of offset 0, so those that differ from it are flipped.
-            let base = (lo..=hi).contains(&self.body.frame.base);
+            let base = (lo..=hi).contains(&self.body.frame().base);
             let flip = |place: usize, value: i64| {
                 keep[place / 64] ^= u64::from(((lo <= value) & (value <= hi)) != base) << (place % 64);
             };
@@ -185,7 +182,7 @@ impl<'a> Block<'a> {
     }
 
     fn frame_between(&self, lo: i64, hi: i64, scratch: &mut Scratch, wanted: &[u64]) -> [u64; BLOCK_WORDS] {
-        let frame = self.body.frame;
+        let frame = self.body.frame();
         let first = (i128::from(lo) - i128::from(frame.base)).max(0);
         let last = (i128::from(hi) - i128::from(frame.base)).min(frame.max_offset().into());
         let mut keep = [0; BLOCK_WORDS];
@@ -197,11 +194,11 @@ impl<'a> Block<'a> {
             return [u64::MAX; BLOCK_WORDS];
         }
         let inside = |offset: u64| offset.wrapping_sub(first) <= span;
-        if count_ones(wanted) <= FEW {
-            ones(wanted).for_each(|at| keep[at / 64] |= u64::from(inside(self.body.offset(at))) << (at % 64));
+        if let Some(body) = self.body.for_few(count_ones(wanted)) {
+            ones(wanted).for_each(|at| keep[at / 64] |= u64::from(inside(body.offset(at))) << (at % 64));
             return keep;
         }
-        // A byte for each value, then eight bytes to eight bits by one multiplication: both loops vectorise.
+        // A byte for each value, and only then bits: both loops vectorise.
         let mut flags = [0u8; BLOCK];
         self.body.unpacked(hull(wanted), scratch, |low, high| match high {
             None => flags.iter_mut().zip(low).for_each(|(flag, low)| {
@@ -211,13 +208,34 @@ impl<'a> Block<'a> {
                 *flag = u8::from(inside(join(low, high)));
             }),
         });
-        let bits =
-            |eight: [u8; 8]| (u64::from_le_bytes(eight).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
-        for (keep, flags) in keep.iter_mut().zip(flags.as_chunks::<8>().0.as_chunks::<8>().0) {
-            *keep = u64::from_le_bytes(flags.map(bits));
-        }
-        keep
+        bits_of(&flags)
     }
+}
+
+/// Flags of 0 or 1 as bits, eight by one multiplication.
+#[inline]
+pub fn bits_of(flags: &[u8; BLOCK]) -> [u64; BLOCK_WORDS] {
+    let bits = |eight: [u8; 8]| (u64::from_le_bytes(eight).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
+    let words = flags.as_chunks::<8>().0.as_chunks::<8>().0;
+    std::array::from_fn(|word| u64::from_le_bytes(words[word].map(bits)))
+}
+
+/// The values with the frame's base for each exception, which is added to `places` and `marked`.
+fn set_aside<'v>(
+    values: &'v [i64],
+    frame: Frame,
+    places: &mut Vec<u32>,
+    marked: &mut Vec<i64>,
+) -> Cow<'v, [i64]> {
+    if values.iter().fold(true, |all, &value| all & frame.holds(value)) {
+        return values.into();
+    }
+    let mut body = values.to_vec();
+    for (place, value) in (0..).zip(&mut body).filter(|(_, value)| !frame.holds(**value)) {
+        places.push(place);
+        marked.push(std::mem::replace(value, frame.base));
+    }
+    body.into()
 }
 
 /// From the first set bit to the last.
@@ -253,19 +271,38 @@ impl<'a> Ranks<'a> {
     }
 }
 
-/// Fills `out`, which has room for exactly the set bits of `words`.
+/// Appends a value for each set bit of `words`, made from the numbers at its place in `halves`.
 #[inline]
-fn gather(words: &[u64], mut out: &mut [i64], value: impl Fn(usize) -> i64) {
-    for (index, &word) in words.iter().enumerate() {
-        let places = out.split_off_mut(..word.count_ones() as usize).expect("the bits were counted");
+fn gather<const N: usize>(
+    words: &[u64],
+    out: &mut Vec<i64>,
+    halves: [&[u32; BLOCK]; N],
+    value: impl Fn([u32; N]) -> i64 + Copy,
+) {
+    for (index, &word) in (0..BLOCK_WORDS).zip(words) {
+        let halves = halves.map(|half| &half.as_chunks::<64>().0[index]);
+        let at = move |bit: usize| value(halves.map(|half| half[bit % 64]));
         if word == u64::MAX {
-            places.iter_mut().enumerate().for_each(|(bit, place)| *place = value(index * 64 + bit));
+            out.extend((0..64).map(at));
             continue;
         }
         let mut rest = word;
-        for place in places {
-            *place = value(index * 64 + rest.trailing_zeros() as usize);
-            rest &= rest - 1;
-        }
+        out.extend((0..word.count_ones()).map(move |_| {
+            let bit = rest.trailing_zeros() as usize;
+            rest &= rest.wrapping_sub(1);
+            at(bit)
+        }));
+    }
+}
+
+/// Lengthens `out` to `len` with `value`. Runs are short and their lengths cannot be predicted, so it writes more
+/// than most need.
+#[inline]
+fn fill_to(out: &mut Vec<i64>, len: usize, value: i64) {
+    if len <= out.len() + 16 && out.len() + 16 <= out.capacity() {
+        out.extend([value; 16]);
+        out.truncate(len);
+    } else {
+        out.resize(len, value);
     }
 }

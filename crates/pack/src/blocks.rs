@@ -6,26 +6,24 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::Malformed;
-use crate::block::{BLOCK, BLOCK_WORDS};
+use crate::block::{BLOCK, BLOCK_WORDS, Block, Meaning, bits_of};
 use crate::dictionary::Dictionary;
 use crate::framed::Scratch;
-use crate::selection::is_clear;
-use crate::sieve::{Bits, Sieve};
-use crate::tiers::Tiers;
+use crate::selection::{is_clear, narrow};
+use crate::varint::Cursor;
 
 /// What must be known to read any block of a vector.
 #[derive(Clone, Copy)]
 pub struct Style {
     pub len: usize,
     pub step: u32,
-    pub tiered: bool,
     /// The length of the dictionary, which is one more block after the others. 0 if there is none.
     pub entries: u16,
 }
 
 impl Style {
     pub fn plain(len: usize, step: u32) -> Style {
-        Style { len, step, tiered: false, entries: 0 }
+        Style { len, step, entries: 0 }
     }
 
     /// The dictionary's block, if there is one.
@@ -64,12 +62,11 @@ impl Blocks {
         mut unchecked: impl Iterator<Item = usize>,
     ) -> Result<Blocks, Malformed> {
         let mut blocks = Blocks { bytes, style, table, first, is_excerpt: false, dictionary: None };
-        unchecked.try_for_each(|index| blocks.read(index)?.check())?;
+        unchecked.try_for_each(|index| blocks.read(index).map(drop))?;
         for index in style.dictionary() {
             let (block, mut entries) = (blocks.read(index)?, Vec::with_capacity(style.entries.into()));
-            block.check()?;
-            block.decode(0..style.entries.into(), &mut Scratch::default(), &mut entries);
-            blocks.dictionary = Some(Arc::new(Dictionary::new(entries)));
+            block.decode(0..style.entries.into(), |entry| entry, &mut Scratch::default(), &mut entries);
+            blocks.dictionary = Some(Arc::new(Dictionary::new(&entries)));
         }
         Ok(blocks)
     }
@@ -81,42 +78,54 @@ impl Blocks {
     }
 
     #[inline]
-    fn read(&self, index: usize) -> Result<Tiers<'_>, Malformed> {
+    fn read(&self, index: usize) -> Result<Block<'_>, Malformed> {
         let bytes = self.bytes.get(self.offset(index) as usize..).ok_or(Malformed)?;
-        Tiers::new(bytes, self.style.tiered, self.style.len_of(index), self.style.step)
+        Block::read(&mut Cursor(bytes), self.style.len_of(index))
     }
 
-    fn block(&self, index: usize) -> Tiers<'_> {
+    fn block(&self, index: usize) -> Block<'_> {
         self.read(index).expect("the block has been checked, unless an excerpt leaves it out")
     }
 
     /// The blocks that `range` touches, each with its part of the range.
-    fn over(&self, range: Range<usize>) -> impl Iterator<Item = (Tiers<'_>, Range<usize>)> {
+    fn over(&self, range: Range<usize>) -> impl Iterator<Item = (Block<'_>, Range<usize>)> {
         (range.start / BLOCK..range.end.div_ceil(BLOCK)).map(move |index| {
             let start = index * BLOCK;
             (self.block(index), range.start.saturating_sub(start)..(range.end - start).min(BLOCK))
         })
     }
 
-    /// Has `fetch` append what a block stores, and leaves its values.
+    /// Each meaning gets a loop of its own.
     #[inline]
-    fn values(&self, out: &mut Vec<i64>, fetch: impl FnOnce(&mut Vec<i64>)) {
-        let start = out.len();
-        fetch(out);
-        if let Some(dictionary) = &self.dictionary {
-            dictionary.look_up(&mut out[start..]);
+    fn fetch(&self, block: Block, which: Which, scratch: &mut Scratch, out: &mut Vec<i64>) {
+        fn with(
+            meaning: impl Meaning,
+            block: Block,
+            which: Which,
+            scratch: &mut Scratch,
+            out: &mut Vec<i64>,
+        ) {
+            match which {
+                Which::Range(range) => block.decode(range, meaning, scratch, out),
+                Which::Set(words) => block.select(words, meaning, scratch, out),
+            }
+        }
+        match (&self.dictionary, i64::from(self.style.step)) {
+            (Some(dictionary), _) => with(dictionary.meaning(), block, which, scratch, out),
+            (None, 1) => with(|value| value, block, which, scratch, out),
+            (None, step) => with(move |value: i64| value.wrapping_mul(step), block, which, scratch, out),
         }
     }
 
     pub fn decode(&self, range: Range<usize>, out: &mut Vec<i64>) {
         let scratch = &mut Scratch::default();
-        self.over(range).for_each(|(block, part)| self.values(out, |out| block.decode(part, scratch, out)))
+        self.over(range).for_each(|(block, part)| self.fetch(block, Which::Range(part), scratch, out))
     }
 
     pub fn select(&self, words: &[u64], out: &mut Vec<i64>) {
         let scratch = &mut Scratch::default();
         for (index, words) in words.chunks(BLOCK_WORDS).enumerate().filter(|(_, words)| !is_clear(words)) {
-            self.values(out, |out| self.block(index).select(words, scratch, out));
+            self.fetch(self.block(index), Which::Set(words), scratch, out);
         }
     }
 
@@ -124,10 +133,10 @@ impl Blocks {
         let (scratch, mut values) = (&mut Scratch::default(), Vec::new());
         let sums = self.over(range).map(|(block, part)| {
             if self.dictionary.is_none() {
-                return block.sum(part, scratch);
+                return block.sum(part, scratch).wrapping_mul(self.style.step.into());
             }
             values.clear();
-            self.values(&mut values, |out| block.decode(part, scratch, out));
+            self.fetch(block, Which::Range(part), scratch, &mut values);
             values.iter().copied().map(i128::from).sum()
         });
         sums.fold(0, i128::wrapping_add)
@@ -147,11 +156,19 @@ impl Blocks {
                 continue;
             }
             values.clear();
-            self.values(&mut values, |out| self.block(index).select(words, scratch, out));
-            let mut wanted = Bits::default();
-            wanted[..words.len()].copy_from_slice(words);
-            let kept = Sieve(wanted).spread(&Sieve::of(&values, |value| (lo <= value) & (value <= hi)).0);
-            words.copy_from_slice(&kept[..words.len()]);
+            self.fetch(self.block(index), Which::Set(words), scratch, &mut values);
+            let mut flags = [0; BLOCK];
+            flags
+                .iter_mut()
+                .zip(&values)
+                .for_each(|(flag, &value)| *flag = u8::from((lo <= value) & (value <= hi)));
+            narrow(words, &bits_of(&flags));
         }
     }
+}
+
+/// Some of a block's values.
+enum Which<'a> {
+    Range(Range<usize>),
+    Set(&'a [u64]),
 }

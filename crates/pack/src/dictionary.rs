@@ -9,72 +9,49 @@ use std::collections::HashMap;
 
 use foldhash::fast::FixedState;
 
-use crate::block::BLOCK;
+use crate::block::{BLOCK, Meaning};
 use crate::frame::Frame;
 
 /// With the least value after them, they fill one block.
 const MOST_ENTRIES: usize = BLOCK - 1;
 /// A rarer value saves less than its entry takes.
 const LEAST_COUNT: u32 = 3;
+/// A shorter vector would take more memory for its dictionary than for itself.
+const LEAST_LEN: usize = 3 * BLOCK;
 /// Codes must fit 64 bits however many entries come first.
 const MOST_WIDTH: u8 = 62;
 
-/// The common values in order of code, and then the least value.
 pub struct Dictionary {
-    /// What each code needs added to be its value. The last is for all further codes.
-    shifts: Box<[i64]>,
+    /// What each code needs added to be its value. The last is for all further codes. Its fixed length spares the
+    /// loops that use it a check.
+    shifts: [i64; BLOCK],
+    /// How many common values there are.
+    common: usize,
 }
 
 impl Dictionary {
-    /// `entries` is as [`Dictionary::propose`] gives it, and not empty.
-    pub fn new(entries: Vec<i64>) -> Dictionary {
-        Dictionary { shifts: (0..).zip(entries).map(|(code, value)| value.wrapping_sub(code)).collect() }
+    /// `entries` are as in a [`Coder`]: at least one, and at most a block.
+    pub fn new(entries: &[i64]) -> Dictionary {
+        let common = entries.len() - 1;
+        let mut shifts = [entries[common].wrapping_sub(common as i64); BLOCK];
+        shifts
+            .iter_mut()
+            .zip(0..)
+            .zip(entries)
+            .for_each(|((shift, code), value)| *shift = value.wrapping_sub(code));
+        Dictionary { shifts, common }
     }
 
-    /// Entries for these values, and their codes, if they are likely to take fewer than `bits` bits so.
-    pub fn propose(values: &[i64], bits: usize) -> Option<(Vec<i64>, Vec<i64>)> {
-        let frame = Frame::covering(values);
-        if frame.width > MOST_WIDTH || !has_repeats(values) {
-            return None;
-        }
-        let mut codes =
-            HashMap::<i64, u32, FixedState>::with_capacity_and_hasher(BLOCK, FixedState::default());
-        values.iter().for_each(|&value| *codes.entry(value).or_default() += 1);
-        let mut common: Vec<_> = codes.drain().filter(|&(_, count)| count >= LEAST_COUNT).collect();
-        common.sort_unstable_by_key(|&(value, count)| (Reverse(count), value));
-        // Codes come in whole bits, so a few more than a power of two would widen many for little.
-        common.truncate(MOST_ENTRIES);
-
-        let width = usize::from(frame.width);
-        let coded = |(code, &(_, count)): (usize, _)| count as usize * (code + 1).ilog2() as usize + width;
-        let others = values.len() - common.iter().map(|&(_, count)| count as usize).sum::<usize>();
-        if common.iter().enumerate().map(coded).sum::<usize>() + others * width.min(bits / values.len())
-            >= bits
-        {
-            return None;
-        }
-        codes.extend(common.iter().map(|&(value, _)| value).zip(0..));
-        let code = |value: &i64| {
-            codes.get(value).map_or(value - frame.base + common.len() as i64, |&code| code.into())
-        };
-        Some((
-            common.iter().map(|&(value, _)| value).chain([frame.base]).collect(),
-            values.iter().map(code).collect(),
-        ))
-    }
-
-    /// Turns codes into their values.
+    /// What a code stands for.
     #[inline]
-    pub fn look_up(&self, codes: &mut [i64]) {
-        let Some(last) = self.shifts.len().checked_sub(1) else { return };
-        for code in codes {
-            *code = code.wrapping_add(self.shifts[(*code as u64).min(last as u64) as usize]);
-        }
+    pub fn meaning(&self) -> impl Meaning {
+        let shifts = &self.shifts;
+        move |code: i64| code.wrapping_add(shifts[(code as u64).min(MOST_ENTRIES as u64) as usize])
     }
 
     /// The codes of the values in `lo..=hi`, if they are one range.
     pub fn codes_between(&self, lo: i64, hi: i64) -> Option<(i64, i64)> {
-        let (&shift, common) = self.shifts.split_last()?;
+        let (common, shift) = (&self.shifts[..self.common], self.shifts[self.common]);
         let within = |&(code, shift): &(i64, &i64)| (lo..=hi).contains(&code.wrapping_add(*shift));
         match (0..).zip(common).find(within) {
             // A common value has no other code.
@@ -85,6 +62,40 @@ impl Dictionary {
                 Some((code(lo).max(first), code(hi)))
             }
         }
+    }
+}
+
+/// The encoder's side of a dictionary.
+pub struct Coder {
+    /// The common values in order of code, and then the least value.
+    pub entries: Vec<i64>,
+    codes: HashMap<i64, u32, FixedState>,
+}
+
+impl Coder {
+    /// `None` if the values plainly have no use for one.
+    pub fn of(values: &[i64]) -> Option<Coder> {
+        let frame = Frame::covering(values);
+        if values.len() < LEAST_LEN || frame.width > MOST_WIDTH || !has_repeats(values) {
+            return None;
+        }
+        let mut codes =
+            HashMap::with_capacity_and_hasher(values.len().min(16 * BLOCK), FixedState::default());
+        values.iter().for_each(|&value| *codes.entry(value).or_default() += 1);
+        let mut common: Vec<_> = codes.drain().filter(|&(_, count)| count >= LEAST_COUNT).collect();
+        common.sort_unstable_by_key(|&(value, count)| (Reverse(count), value));
+        let mut entries: Vec<i64> = common.into_iter().take(MOST_ENTRIES).map(|(value, _)| value).collect();
+        codes.extend(entries.iter().copied().zip(0..));
+        entries.push(frame.base);
+        Some(Coder { entries, codes })
+    }
+
+    pub fn codes(&self, values: &[i64]) -> Vec<i64> {
+        let (least, common) = self.entries.split_last().expect("there is a least value");
+        let code = |value: &i64| {
+            self.codes.get(value).map_or(value - least + common.len() as i64, |&code| code.into())
+        };
+        values.iter().map(code).collect()
     }
 }
 

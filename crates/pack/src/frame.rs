@@ -1,14 +1,75 @@
-//! The shapes that a block can have, and a vector's common divisor.
+//! The encoder's choices: a vector's common divisor, and each block's shape.
+
+use crate::framed::{MOST_MARKS, PLACE_BITS};
+use crate::plan::Plan;
+use crate::varint::zigzag;
+
+/// The bits that a mark is charged beyond its own, for the time that it adds to every scan.
+const MARK_PENALTY: usize = 8;
+const FEW_OUTLIERS: usize = 32;
 
 #[derive(Clone, Copy)]
 pub enum Shape {
     Framed(Frame),
+    /// With a plan for each half of the offsets.
+    Tiered(Frame, [Plan; 2]),
     Runs,
 }
 
 impl Shape {
     pub fn quickest(values: &[i64]) -> Shape {
         Shape::Framed(Frame::covering(values))
+    }
+
+    /// What makes the block smallest. Data has its outliers above; parity has them on both sides.
+    pub fn cheapest(values: &[i64]) -> Shape {
+        let covering = Frame::covering(values);
+        let middle = rough_median(values);
+        let (mut above, mut around) = ([0usize; 65], [0usize; 65]);
+        for &value in values {
+            above[usize::from(bits(value.wrapping_sub(covering.base) as u64))] += 1;
+            around[usize::from(bits(zigzag(value.saturating_sub(middle))))] += 1;
+        }
+        let mut best = (values.len() * usize::from(covering.width), Shape::Framed(covering));
+        let mark_bits = usize::from(covering.width + PLACE_BITS) + MARK_PENALTY;
+        let mut consider = |width: u8, marks: usize, shape| {
+            let cost = values.len() * usize::from(width) + (marks + 1) * mark_bits;
+            if marks <= MOST_MARKS && cost < best.0 {
+                best = (cost, shape);
+            }
+        };
+        let (mut outside_above, mut outside_around) = (values.len(), values.len());
+        for width in 0..covering.width {
+            outside_above -= above[usize::from(width)];
+            outside_around -= around[usize::from(width)];
+            let centred = middle.saturating_sub(((1u64 << width) / 2) as i64).max(covering.base);
+            consider(width, outside_above, Shape::Framed(Frame { base: covering.base, width }));
+            consider(width, outside_around, Shape::Framed(Frame { base: centred, width }));
+        }
+        consider(0, values.windows(2).filter(|pair| pair[0] != pair[1]).count(), Shape::Runs);
+
+        // Two halves are twice the work, so a few outliers are better marked.
+        let mut frame = (0, covering);
+        let centred = middle.saturating_sub(1 << 31).max(covering.base);
+        for (base, counts) in
+            [(centred, around), (covering.base, above)].into_iter().filter(|_| covering.width > 32)
+        {
+            let marks: usize = counts[33..].iter().sum();
+            if marks <= values.len() / FEW_OUTLIERS {
+                frame = (marks, Frame { base, width: 32 });
+            }
+        }
+        let (marks, frame) = frame;
+        // A split takes a bit, and has to save more.
+        if best.0 > 3 * values.len() {
+            let mut plans = [Plan::default(); 2];
+            plans.iter_mut().zip(frame.halves(values)).for_each(|(plan, (_, half))| *plan = Plan::of(&half));
+            let cost = plans[0].cost + plans[1].cost + marks * mark_bits;
+            if cost < best.0 && plans.iter().any(|plan| !plan.frames().is_empty()) {
+                return Shape::Tiered(frame, plans);
+            }
+        }
+        best.1
     }
 }
 
@@ -37,6 +98,11 @@ impl Frame {
 
 pub fn bits(value: u64) -> u8 {
     (64 - value.leading_zeros()) as u8
+}
+
+pub fn rough_median(values: &[i64]) -> i64 {
+    let mut sample: [i64; 31] = std::array::from_fn(|i| values[i * values.len() / 31]);
+    *sample.select_nth_unstable(15).1
 }
 
 /// A divisor of every value, such as 1,000 for microseconds that are whole milliseconds. Parity keeps it too.

@@ -5,12 +5,17 @@ use std::ops::Range;
 use crate::Malformed;
 use crate::block::BLOCK;
 use crate::frame::Frame;
-use crate::plane::{CHUNK, Plane};
+use crate::plan::Plan;
+use crate::plane::{CHUNK, Plane, Room};
+use crate::tiers::Tiers;
 use crate::varint::{self, Cursor};
 
 pub const PLACE_BITS: u8 = BLOCK.ilog2() as u8;
 /// Fewer than a chunk, so that each is found by one load.
 pub const MOST_MARKS: usize = CHUNK - 1;
+
+/// Added to a frame's width if its offsets are in tiers.
+const TIERED: u8 = 128;
 
 /// Numbers in one frame: the low 32 bits of their offsets, then the rest.
 #[derive(Clone, Copy, Default)]
@@ -20,21 +25,34 @@ pub struct Framed<'a> {
     high: Plane<'a>,
 }
 
+impl Frame {
+    /// The width of each half of the offsets that has any, and its numbers.
+    pub fn halves(self, values: &[i64]) -> impl Iterator<Item = (u8, Vec<u32>)> {
+        let halves = [(0, self.width.min(32)), (32, self.width.saturating_sub(32))].into_iter();
+        halves.filter(|&(_, width)| width > 0).map(move |(shift, width)| {
+            (
+                width,
+                values.iter().map(|value| (value.wrapping_sub(self.base) as u64 >> shift) as u32).collect(),
+            )
+        })
+    }
+}
+
 impl<'a> Framed<'a> {
     pub fn write(values: &[i64], frame: Frame, out: &mut Vec<u8>) {
         varint::put(out, varint::zigzag(frame.base));
         out.push(frame.width);
-        for (shift, width) in [(0, frame.width.min(32)), (32, frame.width.saturating_sub(32))] {
-            if width > 0 {
-                let part = |&value: &i64| (value.wrapping_sub(frame.base) as u64 >> shift) as u32;
-                Plane::write(&values.iter().map(part).collect::<Vec<_>>(), width, out);
-            }
-        }
+        frame.halves(values).for_each(|(width, half)| Plane::write(&half, width, out));
     }
 
     #[inline(always)]
     pub fn read(cursor: &mut Cursor<'a>, len: usize) -> Result<Self, Malformed> {
         let frame = Frame { base: cursor.signed()?, width: cursor.at_most(64)? as u8 };
+        Framed::read_planes(cursor, len, frame)
+    }
+
+    #[inline(always)]
+    fn read_planes(cursor: &mut Cursor<'a>, len: usize, frame: Frame) -> Result<Self, Malformed> {
         let low = Plane::read(cursor, len, frame.width.min(32))?;
         let high = Plane::read(cursor, len, frame.width.saturating_sub(32))?;
         Ok(Framed { frame, low, high })
@@ -44,6 +62,53 @@ impl<'a> Framed<'a> {
     pub fn offset(&self, index: usize) -> u64 {
         join(self.low.get(index), self.high.get(index))
     }
+}
+
+/// All the offsets of a block.
+#[derive(Clone, Copy)]
+pub enum Body<'a> {
+    Plain(Framed<'a>),
+    /// The low halves and the high halves.
+    Tiered(Frame, [Tiers<'a>; 2]),
+}
+
+impl<'a> Body<'a> {
+    /// `plans` has one for each half that the frame has.
+    pub fn write_tiered(values: &[i64], frame: Frame, plans: &[Plan], out: &mut Vec<u8>) {
+        varint::put(out, varint::zigzag(frame.base));
+        out.push(frame.width + TIERED);
+        frame.halves(values).zip(plans).for_each(|((_, half), plan)| Tiers::write(&half, plan.frames(), out));
+    }
+
+    #[inline(always)]
+    pub fn read(cursor: &mut Cursor<'a>, len: usize) -> Result<Self, Malformed> {
+        let (base, kind) = (cursor.signed()?, cursor.byte()?);
+        let frame = Frame { base, width: kind % TIERED };
+        match (kind >= TIERED, frame.width) {
+            (false, 0..=64) => Framed::read_planes(cursor, len, frame).map(Body::Plain),
+            (true, 1..=32) => Ok(Body::Tiered(frame, [Tiers::read(cursor, len)?, Tiers::default()])),
+            (true, 33..=64) => {
+                Ok(Body::Tiered(frame, [Tiers::read(cursor, len)?, Tiers::read(cursor, len)?]))
+            }
+            _ => Err(Malformed),
+        }
+    }
+
+    #[inline]
+    pub fn frame(&self) -> Frame {
+        let (Body::Plain(Framed { frame, .. }) | Body::Tiered(frame, _)) = self;
+        *frame
+    }
+
+    /// The offsets, if fetching `count` of them one by one is cheaper than unpacking them in bulk.
+    #[inline]
+    pub fn for_few(&self, count: usize) -> Option<&Framed<'a>> {
+        const FEW: usize = 24;
+        match self {
+            Body::Plain(framed) if count <= FEW => Some(framed),
+            _ => None,
+        }
+    }
 
     /// Calls `scan` with the low halves of the offsets, and the high halves if there are any. Each is at its own
     /// place, and only those in `range` mean anything.
@@ -51,37 +116,34 @@ impl<'a> Framed<'a> {
     pub fn unpacked<T>(
         &self,
         range: Range<usize>,
-        scratch: &mut Scratch,
+        Scratch { low, high, loom }: &mut Scratch,
         scan: impl FnOnce(&[u32; BLOCK], Option<&[u32; BLOCK]>) -> T,
     ) -> T {
-        let low = scratch.low.get_or_insert_with(|| Box::new([0; BLOCK]));
-        self.low.unpack(range.clone(), low);
-        if self.frame.width <= 32 {
-            return scan(low, None);
-        }
-        let high = scratch.high.get_or_insert_with(|| Box::new([0; BLOCK]));
-        self.high.unpack(range, high);
-        scan(low, Some(high))
+        const EMPTY: Room = [0; _];
+        let mut unpack = |half: usize, room: &mut Room| match self {
+            Body::Plain(Framed { low, high, .. }) => [low, high][half].unpack(range.clone(), room),
+            Body::Tiered(_, halves) => {
+                halves[half].unpack(range.clone(), room, loom.get_or_insert_with(|| Box::new([EMPTY; 2])))
+            }
+        };
+        let low = low.get_or_insert_with(|| Box::new(EMPTY));
+        unpack(0, low);
+        let high = (self.frame().width > 32).then(|| {
+            let high = high.get_or_insert_with(|| Box::new(EMPTY));
+            unpack(1, high);
+            high
+        });
+        let block = <[u32]>::first_chunk;
+        scan(block(&low[..]).expect("a room holds a block"), high.and_then(|high| block(&high[..])))
     }
 }
 
 /// Room to unpack in, which is cleared at most once for a whole scan.
 #[derive(Default)]
 pub struct Scratch {
-    low: Option<Box<[u32; BLOCK]>>,
-    high: Option<Box<[u32; BLOCK]>>,
-    spare: Vec<Vec<i64>>,
-}
-
-impl Scratch {
-    /// Lends `work` an empty vector as well.
-    #[inline]
-    pub fn with_values(&mut self, work: impl FnOnce(&mut Scratch, &mut Vec<i64>)) {
-        let mut values = self.spare.pop().unwrap_or_else(|| Vec::with_capacity(BLOCK + 8));
-        values.clear();
-        work(self, &mut values);
-        self.spare.push(values);
-    }
+    low: Option<Box<Room>>,
+    high: Option<Box<Room>>,
+    loom: Option<Box<[Room; 2]>>,
 }
 
 #[inline]

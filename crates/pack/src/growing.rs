@@ -56,8 +56,8 @@ impl Growing {
         let cut = self.ends[..whole].last().map_or(0, |&end| end as usize);
         let mut rest = Vec::new();
         if whole < self.ends.len() {
-            let block = Block::read(&mut Cursor(&self.bytes[cut..]), BLOCK, 1).expect("it was packed here");
-            block.decode(0..len % BLOCK, &mut Scratch::default(), &mut rest);
+            let block = Block::read(&mut Cursor(&self.bytes[cut..]), BLOCK).expect("it was packed here");
+            block.decode(0..len % BLOCK, |value| value, &mut Scratch::default(), &mut rest);
         } else {
             rest.extend_from_slice(&self.tail);
         }

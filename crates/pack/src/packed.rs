@@ -5,9 +5,9 @@
 //!   format 0, zeros:   nothing
 //!   format 1, blocks:  varint(step), a u32 offset for each block but the first, the blocks
 //!   format 2, text:    LZ4 of seven bytes a value
-//!   format 3, tiers:   varint(step), varint(entries), then as format 1, with blocks in tiers and the dictionary last
+//!   format 3, codes:   varint(the dictionary's length), then offsets and blocks as in format 1, the dictionary last
 //! ```
-//! In format 3 a step of 0 is kept for a later version, and refused.
+//! In formats 1 and 3 a first varint of 0 is kept for later versions, and refused. So is a block's width above 64.
 
 use std::fmt;
 use std::ops::Range;
@@ -17,18 +17,19 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::block::{BLOCK, Block};
 use crate::blocks::{Blocks, Style};
-use crate::dictionary::Dictionary;
+use crate::dictionary::Coder;
 use crate::frame::{Shape, common_step};
 use crate::text::{self, Text};
-use crate::tiers::Tiers;
 use crate::varint::{self, Cursor};
 use crate::{MAX_LEN, Malformed, Selection};
 
 const ZEROS: u64 = 0;
 const BLOCKS: u64 = 1;
 const TEXT: u64 = 2;
-const TIERS: u64 = 3;
+const CODES: u64 = 3;
 
+/// One block in so many is tried with a dictionary and without.
+const TRIAL_STRIDE: usize = 12;
 /// The bits that each value is charged for being looked up in a dictionary, in eighths.
 static LOOKUP_PENALTY: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| crate::plan::knob("LOOK", 8));
 
@@ -64,7 +65,7 @@ impl Packed {
 
     /// Packs quickly, for what is about to be sent or will be packed again.
     pub fn encode(values: &[i64]) -> Packed {
-        Packed::divided(values, false, |block, out| Block::write(block, Shape::quickest(block), out))
+        Packed::in_frames(values, Shape::quickest)
     }
 
     /// Like [`Packed::encode`], without widening the values first.
@@ -79,9 +80,7 @@ impl Packed {
 
     /// Packs tightly, for what is kept.
     pub fn compress(values: &[i64]) -> Packed {
-        let framed = Packed::divided(values, true, Tiers::write);
-        let to_beat = framed.byte_len().saturating_sub(values.len() * *LOOKUP_PENALTY / 64);
-        let framed = Packed::coded(values, to_beat).unwrap_or(framed);
+        let framed = Packed::coded(values).unwrap_or_else(|| Packed::in_frames(values, Shape::cheapest));
         // Text is slower to read, so it is tried only on wide values, and has to win by a margin.
         if framed.byte_len() > values.len()
             && values.iter().any(|value| value >> 40 > 0)
@@ -95,41 +94,49 @@ impl Packed {
         framed
     }
 
-    /// With a dictionary, if that takes fewer than `bytes`.
-    fn coded(values: &[i64], bytes: usize) -> Option<Packed> {
-        let (entries, codes) = (bytes > 0).then(|| Dictionary::propose(values, bytes * 8))??;
-        let style = Style { len: values.len(), step: 1, tiered: true, entries: entries.len() as u16 };
-        let coded = Packed::assemble(style, bytes, |index, out| {
-            Tiers::write(codes.chunks(BLOCK).nth(index).unwrap_or(&entries), out)
-        });
-        (coded.byte_len() < bytes).then_some(coded)
+    /// With a dictionary, if a trial on a few blocks says that it pays.
+    fn coded(values: &[i64]) -> Option<Packed> {
+        let trial: Vec<i64> = values.chunks(BLOCK).step_by(TRIAL_STRIDE).flatten().copied().collect();
+        let bits = |values: &[i64]| 8 * Packed::in_frames(values, Shape::cheapest).byte_len();
+        let plain = bits(&trial).checked_sub(trial.len() * *LOOKUP_PENALTY / 8)?;
+        // No codes of values that differ much are narrower.
+        let coder = (plain > trial.len() * 4).then(|| Coder::of(values))??;
+        if bits(&coder.codes(&trial)) + bits(&coder.entries) * trial.len() / values.len() >= plain {
+            return None;
+        }
+        let style = Style { len: values.len(), step: 1, entries: coder.entries.len() as u16 };
+        Some(Packed::assemble(style, values.len(), |index, out| {
+            let block = values
+                .chunks(BLOCK)
+                .nth(index)
+                .map_or_else(|| coder.entries.clone(), |values| coder.codes(values));
+            Block::write(&block, Shape::cheapest(&block), out)
+        }))
     }
 
-    /// `write` is given each block of the values, divided by their step.
-    fn divided(values: &[i64], tiered: bool, write: impl Fn(&[i64], &mut Vec<u8>)) -> Packed {
+    fn in_frames(values: &[i64], choose: fn(&[i64]) -> Shape) -> Packed {
         let zeros = Packed::zeros(values.len());
         if values.iter().all(|&value| value == 0) {
             return zeros;
         }
         let (step, mut divided) = (common_step(values), Vec::new());
-        Packed::assemble(Style { tiered, ..Style::plain(values.len(), step) }, values.len(), |index, out| {
+        Packed::assemble(Style::plain(values.len(), step), values.len(), |index, out| {
             let mut block = &values[index * BLOCK..values.len().min((index + 1) * BLOCK)];
             if step > 1 {
                 divided.clear();
                 divided.extend(block.iter().map(|value| value / i64::from(step)));
                 block = &divided;
             }
-            write(block, out);
+            Block::write(block, choose(block), out);
         })
     }
 
     /// `write` appends each block in turn. `room` is a guess at their bytes.
     pub(crate) fn assemble(style: Style, room: usize, mut write: impl FnMut(usize, &mut Vec<u8>)) -> Packed {
-        let mut out = header(style.len, if style.tiered { TIERS } else { BLOCKS });
-        varint::put(&mut out, style.step.into());
-        if style.tiered {
-            varint::put(&mut out, style.entries.into());
-        }
+        let (format, first) =
+            if style.entries > 0 { (CODES, style.entries.into()) } else { (BLOCKS, style.step) };
+        let mut out = header(style.len, format);
+        varint::put(&mut out, first.into());
         let table = out.len();
         let first = table + 4 * (style.blocks() - 1);
         out.reserve(first - table + room);
@@ -160,13 +167,12 @@ impl Packed {
         let len = head / 4;
         let form = match head as u64 % 4 {
             ZEROS => Form::Zeros,
-            format @ (BLOCKS | TIERS) if len > 0 => {
-                let (step, tiered) = (cursor.at_most(u32::MAX as usize)? as u32, format == TIERS);
-                let entries = if tiered { cursor.at_most(BLOCK)? as u16 } else { 0 };
-                if step == 0 {
-                    return Err(Malformed);
-                }
-                let style = Style { len, step, tiered, entries };
+            format @ (BLOCKS | CODES) if len > 0 => {
+                let style = match (format, cursor.at_most(u32::MAX as usize)?) {
+                    (BLOCKS, step @ 1..) => Style::plain(len, step as u32),
+                    (CODES, entries @ 1..=BLOCK) => Style { len, step: 1, entries: entries as u16 },
+                    _ => return Err(Malformed),
+                };
                 let table = (bytes.len() - cursor.0.len()) as u32;
                 let first = table + cursor.take(4 * (style.blocks() - 1))?.len() as u32;
                 Form::Blocks(Blocks::new(bytes, style, (table, first), 0..len.div_ceil(BLOCK))?)

@@ -1,84 +1,79 @@
-//! How the encoder chooses the shape that makes a block smallest, counting the time of its scans as size too.
+//! How the encoder cuts numbers into tiers, counting the time of their scans as size too.
 //!
-//! Values are put in *bands* by how many bits their distance from an anchor has. Data has its outliers above, so one
-//! anchor is the least value. Parity has them on both sides, so the other is the median. Each tier is a run of bands.
+//! A sample is put in *bands* by how many bits its distance from an anchor has. Data has its outliers above, so one
+//! anchor is the least number. Parity has them on both sides, so the other is the median. A tier is a run of bands.
 
-use crate::frame::{Frame, Shape, bits};
-use crate::framed::{MOST_MARKS, PLACE_BITS};
+use crate::frame::{Frame, bits, rough_median};
+use crate::tiers::MOST_SPLITS;
 use crate::varint::zigzag;
 
-/// The bits that a mark is charged beyond its own, for the time that it adds to every scan.
-static MARK_PENALTY: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("MARK", 8));
-/// Likewise for a split, in eighths of a bit for each value that goes through it.
-static SPLIT_PENALTY: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("SPLIT", 4));
+/// The bits that each number is charged for going through a split, with the one that it takes, in eighths.
+static SPLIT_PENALTY: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("SPLIT", 12));
+static TIER_BITS: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("TIER", 512));
 pub fn knob(name: &str, usual: usize) -> usize {
     std::env::var(name).map_or(usual, |v| v.parse().unwrap())
 }
-/// And for each tier, whose header is read whatever its length.
-const TIER_BITS: usize = 160;
-/// A first tier with a smaller share of the values could seldom pay for its sieve.
-const LEAST_SHARE: usize = 16;
+/// One number in so many is sampled. Text and rows that come in a rhythm seldom have this period.
+const STRIDE: usize = 5;
 
-#[derive(Clone, Copy)]
-pub enum Step {
-    /// The values that the frame holds make a tier. It holds some, and not all.
-    Split(Frame),
-    Last(Shape),
+/// The frames of all tiers but the last.
+#[derive(Clone, Copy, Default)]
+pub struct Plan {
+    frames: [Frame; MOST_SPLITS],
+    splits: usize,
+    /// About the bits that it takes, with the charges for time.
+    pub cost: usize,
 }
 
-/// What to do first with these values, of which there is at least one.
-pub fn first_step(values: &[i64], may_split: bool) -> Step {
-    let covering = Frame::covering(values);
-    if covering.width == 0 {
-        return Step::Last(Shape::Framed(covering));
-    }
-    let middle = rough_median(values);
-    let (mut above, mut around) = ([Band::EMPTY; 65], [Band::EMPTY; 65]);
-    for &value in values {
-        above[usize::from(bits(value.wrapping_sub(covering.base) as u64))].add(value);
-        around[usize::from(bits(zigzag(value.saturating_sub(middle))))].add(value);
-    }
-    let changes = values.windows(2).filter(|pair| pair[0] != pair[1]).count();
-    let runs = marks_cost(changes, covering).map(|cost| (cost, Step::Last(Shape::Runs)));
-    let plans = [above, around].map(|bands| cheapest(&bands, values.len(), may_split));
-    plans.into_iter().chain(runs).min_by_key(|(cost, _)| *cost).expect("there are plans").1
-}
-
-fn marks_cost(marks: usize, frame: Frame) -> Option<usize> {
-    (marks <= MOST_MARKS).then(|| (marks + 1) * (usize::from(frame.width + PLACE_BITS) + *MARK_PENALTY))
-}
-
-/// The cost in bits of the best way to cut the bands into tiers, and its first step.
-fn cheapest(all: &[Band], len: usize, may_split: bool) -> (usize, Step) {
-    let mut bands: Vec<Band> = Vec::new();
-    for &band in all.iter().filter(|band| band.count > 0) {
-        match &mut bands[..] {
-            [first] if first.count * LEAST_SHARE < len => *first = first.with(band),
-            _ => bands.push(band),
+impl Plan {
+    /// `numbers` are not negative, fit 32 bits, and are at least one.
+    pub fn of(numbers: &[u32]) -> Plan {
+        let (least, most) = numbers.iter().fold((u32::MAX, 0), |(min, max), &n| (min.min(n), max.max(n)));
+        // The extremes set the widths of their tiers, however rare they are.
+        let sample: Vec<i64> =
+            numbers.iter().step_by(STRIDE).chain([&least, &most]).map(|&n| n.into()).collect();
+        let middle = rough_median(&sample);
+        let (mut above, mut around) = ([Band::EMPTY; 34], [Band::EMPTY; 34]);
+        for &number in &sample {
+            above[usize::from(bits(number.abs_diff(least.into())))].add(number);
+            around[usize::from(bits(zigzag(number - middle)))].add(number);
         }
+        let [above, around] = [above, around].map(|bands| cheapest(&bands));
+        let best = if around.cost < above.cost { around } else { above };
+        Plan { cost: best.cost * numbers.len() / sample.len(), ..best }
     }
-    // For the bands from each one on, the last first: all of them as one, and the best for them.
-    let mut tails: Vec<(Band, (usize, Step))> = Vec::with_capacity(bands.len());
+
+    pub fn frames(&self) -> &[Frame] {
+        &self.frames[..self.splits]
+    }
+
+    /// A tier of `first`, and then this plan for the rest of `all` numbers.
+    fn after(self, first: Band, all: usize) -> Plan {
+        let mut frames = self.frames;
+        frames.rotate_right(1);
+        frames[0] = first.frame();
+        let split = all * *SPLIT_PENALTY / 8 + *TIER_BITS / STRIDE;
+        Plan { frames, splits: self.splits + 1, cost: split + first.cost() + self.cost }
+    }
+}
+
+fn cheapest(bands: &[Band]) -> Plan {
+    let bands: Vec<Band> = bands.iter().copied().filter(|band| band.count > 0).collect();
+    // The best for the bands from each one on, the last first.
+    let (mut tails, mut whole) = (Vec::<Plan>::with_capacity(bands.len()), Band::EMPTY);
     for start in (0..bands.len()).rev() {
-        let whole = tails.last().map_or(bands[start], |(rest, _)| rest.with(bands[start]));
-        let mut best = (whole.cost(), Step::Last(Shape::Framed(whole.frame())));
-        let mut tier = Band::EMPTY;
-        for (&band, &(rest, (rest_cost, _))) in bands[start..].iter().zip(tails.iter().rev()) {
-            tier = tier.with(band);
-            let frame = tier.frame();
-            if frame.width >= whole.frame().width {
-                break;
+        whole = whole.with(bands[start]);
+        let (mut best, mut first) = (Plan { cost: whole.cost(), ..Plan::default() }, Band::EMPTY);
+        for (&band, rest) in bands[start..].iter().zip(tails.iter().rev()) {
+            first = first.with(band);
+            if rest.splits < MOST_SPLITS && first.cost() + rest.cost < best.cost {
+                let split = rest.after(first, whole.count);
+                best = if split.cost < best.cost { split } else { best };
             }
-            let marked = marks_cost(rest.count, rest.frame()).map(|marks| {
-                (whole.count * usize::from(frame.width) + marks, Step::Last(Shape::Framed(frame)))
-            });
-            let sieve = whole.count * (8 + *SPLIT_PENALTY) / 8 + TIER_BITS;
-            let split = may_split.then(|| (sieve + tier.cost() + rest_cost, Step::Split(frame)));
-            best = marked.into_iter().chain(split).fold(best, |a, b| if b.0 < a.0 { b } else { a });
         }
-        tails.push((whole, best));
+        tails.push(best);
     }
-    tails.last().expect("there is a value").1
+    tails.pop().expect("there is a number")
 }
 
 #[derive(Clone, Copy)]
@@ -112,9 +107,4 @@ impl Band {
     fn cost(self) -> usize {
         self.count * usize::from(self.frame().width)
     }
-}
-
-fn rough_median(values: &[i64]) -> i64 {
-    let mut sample: [i64; 31] = std::array::from_fn(|i| values[i * values.len() / 31]);
-    *sample.select_nth_unstable(15).1
 }

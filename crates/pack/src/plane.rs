@@ -9,10 +9,14 @@ use bitpacking::{BitPacker, BitPacker8x};
 
 use crate::Malformed;
 use crate::block::BLOCK;
+use crate::eights::unpacker;
 use crate::varint::Cursor;
 
 pub const CHUNK: usize = BitPacker8x::BLOCK_LEN;
 const LANES: usize = 8;
+
+/// Room for a block of numbers, with slack so that eight can be read from any of its places.
+pub type Room = [u32; BLOCK + 8];
 
 #[derive(Clone, Copy, Default)]
 pub struct Plane<'a> {
@@ -95,7 +99,10 @@ impl<'a> Plane<'a> {
     }
 
     /// Puts at least the values of `range` at their own places in `out`.
-    pub fn unpack(&self, range: Range<usize>, out: &mut [u32; BLOCK]) {
+    pub fn unpack(&self, range: Range<usize>, out: &mut Room) {
+        if self.width == 0 {
+            return out[range].fill(0);
+        }
         let chunks = self.len / CHUNK;
         let packer = BitPacker8x::new();
         for chunk in range.start / CHUNK..range.end.div_ceil(CHUNK).min(chunks) {
@@ -103,15 +110,12 @@ impl<'a> Plane<'a> {
             packer.decompress(packed, &mut out[chunk * CHUNK..][..CHUNK], self.width as u8);
         }
         let mut next = range.start.max(chunks * CHUNK) / 8 * 8;
-        // Eight values take whole bytes, so every eight lie alike, and one check of bounds serves them all.
-        let width = self.width.min(32);
-        let bits: [usize; 8] = std::array::from_fn(|place| place * width);
+        // Eight values take whole bytes, so every eight lie alike.
+        let eight = unpacker(self.width);
         while next < range.end
-            && let Some(bytes) = self.bytes[next / 8 * width..].first_chunk::<40>()
+            && let Some(bytes) = self.bytes[next / 8 * self.width..].first_chunk()
         {
-            let word =
-                |bit: usize| u64::from_le_bytes(*bytes[bit / 8 % 32..].first_chunk().expect("it fits"));
-            out[next..][..8].copy_from_slice(&bits.map(|bit| self.masked(word(bit) >> (bit % 8))));
+            out[next..][..8].copy_from_slice(&eight(bytes));
             next += 8;
         }
         for (index, value) in out[..range.end].iter_mut().enumerate().skip(next) {

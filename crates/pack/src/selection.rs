@@ -169,14 +169,7 @@ impl Selection {
 
     /// Keeps some of the selected lines. `keep` has one bit for each of them, in order.
     pub fn narrow(&mut self, keep: &[u64]) {
-        let mut taken = 0;
-        for word in self.words.iter_mut().filter(|word| **word != 0) {
-            let next = keep.get(taken / 64 + 1).copied().unwrap_or(0);
-            let bits = ((u128::from(next) << 64 | u128::from(keep[taken / 64])) >> (taken % 64)) as u64;
-            taken += word.count_ones() as usize;
-            *word = deposit(bits, *word);
-        }
-        assert!(taken <= keep.len() * 64, "there are fewer bits than selected lines");
+        narrow(&mut self.words, keep);
     }
 
     /// One bit for each line of `others`, in order: whether it is selected here too. It undoes [`Selection::narrow`].
@@ -193,6 +186,17 @@ impl Selection {
         bits.truncate(filled.div_ceil(64));
         bits
     }
+}
+
+pub(crate) fn narrow(words: &mut [u64], keep: &[u64]) {
+    let mut taken = 0;
+    for word in words.iter_mut().filter(|word| **word != 0) {
+        let next = keep.get(taken / 64 + 1).copied().unwrap_or(0);
+        let bits = ((u128::from(next) << 64 | u128::from(keep[taken / 64])) >> (taken % 64)) as u64;
+        taken += word.count_ones() as usize;
+        *word = deposit(bits, *word);
+    }
+    assert!(taken <= keep.len() * 64, "there are fewer bits than selected lines");
 }
 
 /// The words that `lines` touches, each with the bits that it covers.

@@ -1,166 +1,142 @@
-//! A block whose values need very different widths, cut into *tiers* that each have their own frame.
+//! Up to a block of 32-bit numbers that need very different widths, in *tiers* that each have a base and a width.
 //!
 //! ```text
-//! splits u8, then for each split: a bit for each value that is left, and a block of those whose bit is set;
-//! then a block of the rest
+//! a tier:  varint(base), width u8, varint(how many numbers are left for later tiers),
+//!          a bit for each number that is set if it is in this tier (unless none are left), a plane of its own numbers
 //! ```
-//! It is a prefix code whose bits are kept apart, so that every tier is still unpacked in bulk. A sum or a range never
-//! puts the values back in order, and a range skips the tiers whose frames settle it.
+//! It is a prefix code whose bits are kept apart from the numbers, so every tier is still unpacked in bulk, and the
+//! tiers are woven together eight numbers at a step. Forged counts and bits give wrong numbers, but never a panic.
 
 use std::ops::Range;
 
 use crate::Malformed;
-use crate::block::{BLOCK, Block};
-use crate::frame::{Frame, Shape};
-use crate::framed::Scratch;
-use crate::plan::{Step, first_step};
-use crate::selection::is_clear;
-use crate::sieve::{Bits, Sieve};
-use crate::varint::Cursor;
+use crate::block::BLOCK;
+use crate::eights::weave;
+use crate::frame::Frame;
+use crate::plane::{Plane, Room};
+use crate::varint::{self, Cursor};
 
-const MOST_SPLITS: u8 = 3;
+pub const MOST_SPLITS: usize = 3;
 
-/// The tiers of a block from some tier on. They are parsed as they are scanned, so they must have been checked.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Tiers<'a> {
     bytes: &'a [u8],
     len: usize,
-    step: u32,
-    splits: u8,
 }
 
-struct Split<'a> {
-    sieve: Sieve,
-    first: Block<'a>,
+struct Tier<'a> {
+    base: u32,
+    own: Plane<'a>,
+    sieve: &'a [u8],
     rest: Tiers<'a>,
 }
 
-const CHECKED: &str = "the tiers have been checked";
-
 impl<'a> Tiers<'a> {
-    /// Appends a block of values that are already divided by their step.
-    pub fn write(values: &[i64], out: &mut Vec<u8>) {
-        let count = out.len();
-        out.push(0);
-        let mut rest = values.to_vec();
-        loop {
-            let frame = match first_step(&rest, out[count] < MOST_SPLITS) {
-                Step::Last(shape) => return Block::write(&rest, shape, out),
-                Step::Split(frame) => frame,
-            };
-            Sieve::of(&rest, |value| frame.holds(value)).write(rest.len(), out);
-            let first = take_held(&mut rest, frame);
-            Block::write(&first, Shape::quickest(&first), out);
-            out[count] += 1;
-        }
-    }
-
-    /// `bytes` are from a vector whose blocks have tiers, or from one whose blocks are all whole.
-    #[inline]
-    pub fn new(bytes: &'a [u8], tiered: bool, len: usize, step: u32) -> Result<Self, Malformed> {
-        let mut cursor = Cursor(bytes);
-        let splits = if tiered { cursor.at_most(MOST_SPLITS.into())? as u8 } else { 0 };
-        Ok(Tiers { bytes: cursor.0, len, step, splits })
-    }
-
-    pub fn check(mut self) -> Result<(), Malformed> {
-        while self.splits > 0 {
-            self = self.split()?.rest;
-        }
-        self.last().map(drop)
-    }
-
-    #[inline]
-    fn last(&self) -> Result<Block<'a>, Malformed> {
-        Block::read(&mut Cursor(self.bytes), self.len, self.step)
-    }
-
-    #[inline]
-    fn split(&self) -> Result<Split<'a>, Malformed> {
-        let mut cursor = Cursor(self.bytes);
-        let sieve = Sieve::read(&mut cursor, self.len)?;
-        let first = Block::read(&mut cursor, sieve.count(), self.step)?;
-        let rest = Tiers { bytes: cursor.0, len: self.len - sieve.count(), splits: self.splits - 1, ..*self };
-        Ok(Split { sieve, first, rest })
-    }
-
-    pub fn decode(&self, range: Range<usize>, scratch: &mut Scratch, out: &mut Vec<i64>) {
-        if range.is_empty() {
-            return;
-        }
-        if self.splits == 0 {
-            return self.last().expect(CHECKED).decode(range, scratch, out);
-        }
-        let Split { sieve, first, rest } = self.split().expect(CHECKED);
-        let own = sieve.ranks(&range);
-        let others = range.start - own.start..range.end - own.end;
-        let sieve = if range.len() == self.len { sieve } else { sieve.cut(range) };
-        scratch.with_values(|scratch, sides| {
-            first.decode(own, scratch, sides);
-            rest.decode(others, scratch, sides);
-            sieve.join(sides, out);
-        })
-    }
-
-    /// Appends the values whose bits are set in `words`.
-    pub fn select(&self, words: &[u64], scratch: &mut Scratch, out: &mut Vec<i64>) {
-        if is_clear(words) {
-            return;
-        }
-        if self.splits == 0 {
-            return self.last().expect(CHECKED).select(words, scratch, out);
-        }
-        let Split { sieve, first, rest } = self.split().expect(CHECKED);
-        let (own, mut wanted) = (sieve.squeeze(words), Bits::default());
-        wanted[..words.len()].copy_from_slice(words);
-        scratch.with_values(|scratch, sides| {
-            if !is_clear(&own) {
-                first.select(&own, scratch, sides);
+    /// Each of `frames` makes a tier of the numbers that it holds and no earlier one does. The rest make the last.
+    pub fn write(numbers: &[u32], frames: &[Frame], out: &mut Vec<u8>) {
+        assert!(frames.len() <= MOST_SPLITS);
+        let mut rest = numbers.to_vec();
+        for frame in frames.iter().chain(&[Frame { base: 0, width: 32 }]) {
+            let (mut own, sieve) = take_held(&mut rest, *frame);
+            let (base, most) = own.iter().fold((u32::MAX, 0), |(min, max), &n| (min.min(n), max.max(n)));
+            let Some(span) = most.checked_sub(base) else { continue };
+            let width = (32 - span.leading_zeros()) as u8;
+            varint::put(out, base.into());
+            out.push(width);
+            varint::put(out, rest.len() as u64);
+            if !rest.is_empty() {
+                out.extend_from_slice(&sieve);
             }
-            rest.select(&sieve.others().squeeze(words), scratch, sides);
-            Sieve(Sieve(wanted).squeeze(&sieve.0)).join(sides, out);
-        })
+            own.iter_mut().for_each(|number| *number -= base);
+            Plane::write(&own, width, out);
+        }
     }
 
-    pub fn sum(&self, range: Range<usize>, scratch: &mut Scratch) -> i128 {
-        if self.splits == 0 {
-            return self.last().expect(CHECKED).sum(range, scratch);
+    #[inline]
+    pub fn read(cursor: &mut Cursor<'a>, len: usize) -> Result<Self, Malformed> {
+        let all = Tiers { bytes: cursor.0, len };
+        let mut rest = all;
+        for _ in 0..=MOST_SPLITS {
+            rest = rest.first()?.rest;
+            if rest.len == 0 {
+                cursor.0 = rest.bytes;
+                return Ok(all);
+            }
         }
-        let Split { sieve, first, rest } = self.split().expect(CHECKED);
-        let own = sieve.ranks(&range);
-        let others = range.start - own.start..range.end - own.end;
-        first.sum(own, scratch).wrapping_add(rest.sum(others, scratch))
+        Err(Malformed)
     }
 
-    /// Clears the bits of values outside `lo..=hi`, which are already divided by the step.
-    pub fn retain_between(&self, lo: i64, hi: i64, scratch: &mut Scratch, words: &mut [u64]) {
-        if is_clear(words) {
-            return;
+    #[inline(always)]
+    fn first(&self) -> Result<Tier<'a>, Malformed> {
+        let mut cursor = Cursor(self.bytes);
+        let (base, width) = (cursor.at_most(u32::MAX as usize)? as u32, cursor.at_most(32)? as u8);
+        let left = cursor.at_most(self.len)?;
+        let sieve = cursor.take(if left > 0 { self.len.div_ceil(8) } else { 0 })?;
+        let own = Plane::read(&mut cursor, self.len - left, width)?;
+        Ok(Tier { base, own, sieve, rest: Tiers { bytes: cursor.0, len: left } })
+    }
+
+    /// Puts at least the numbers of `range` at their own places in `out`.
+    pub fn unpack(&self, range: Range<usize>, out: &mut Room, [own, rest]: &mut [Room; 2]) {
+        let base = self.unpack_less_base(range.clone(), out, rest, own);
+        if base > 0 {
+            out[range].iter_mut().for_each(|number| *number = number.wrapping_add(base));
         }
-        if self.splits == 0 {
-            return self.last().expect(CHECKED).retain_between(lo, hi, scratch, words);
+    }
+
+    /// Returns what is still to be added to each, which weaving does for nothing.
+    fn unpack_less_base(
+        &self,
+        range: Range<usize>,
+        out: &mut Room,
+        others: &mut Room,
+        mine: &mut Room,
+    ) -> u32 {
+        let Tier { base, own, sieve, rest } = self.first().expect("it was read");
+        if rest.len == 0 {
+            own.unpack(range, out);
+            return base;
         }
-        let Split { sieve, first, rest } = self.split().expect(CHECKED);
-        let (mut own, mut others) = (sieve.squeeze(words), sieve.others().squeeze(words));
-        if !is_clear(&own) {
-            first.retain_between(lo, hi, scratch, &mut own);
+        let steps = range.start / 8..range.end.div_ceil(8);
+        let ranks = |step: usize| match step == sieve.len() {
+            true => (self.len - rest.len, rest.len),
+            false => {
+                let set = count_ones(&sieve[..step]);
+                (set.min(self.len - rest.len), (step * 8 - set).min(rest.len))
+            }
+        };
+        let ((mut next_mine, mut next_other), ends) = (ranks(steps.start), ranks(steps.end));
+        let other_base = rest.unpack_less_base(next_other..ends.1, others, out, mine);
+        own.unpack(next_mine..ends.0, mine);
+
+        let eight = |room: &Room, at: usize| *room[at % BLOCK..].first_chunk().expect("a room has slack");
+        for (woven, &bits) in out.as_chunks_mut().0[steps.clone()].iter_mut().zip(&sieve[steps]) {
+            *woven = weave((eight(mine, next_mine), base), (eight(others, next_other), other_base), bits);
+            next_mine += bits.count_ones() as usize;
+            next_other += bits.count_zeros() as usize;
         }
-        rest.retain_between(lo, hi, scratch, &mut others);
-        let kept = sieve.spread(&own).into_iter().zip(sieve.others().spread(&others));
-        words.iter_mut().zip(kept).for_each(|(word, (own, others))| *word &= own | others);
+        0
     }
 }
 
-/// Moves out the values that `frame` holds, with no branch: which they are cannot be predicted.
-fn take_held(values: &mut Vec<i64>, frame: Frame) -> Vec<i64> {
-    let (mut held, mut taken, mut left) = (vec![0; BLOCK], 0, 0);
-    for place in 0..values.len() {
-        let value = values[place];
-        (held[taken], values[left]) = (value, value);
-        taken += usize::from(frame.holds(value));
-        left = place + 1 - taken;
+fn count_ones(bytes: &[u8]) -> usize {
+    let (words, rest) = bytes.as_chunks();
+    let counts = words.iter().map(|&word| u64::from_le_bytes(word).count_ones());
+    counts.chain(rest.iter().map(|byte| byte.count_ones())).sum::<u32>() as usize
+}
+
+/// Moves out the numbers that `frame` holds, and says which they were. That cannot be predicted, so it is no branch.
+fn take_held(numbers: &mut Vec<u32>, frame: Frame) -> (Vec<u32>, Vec<u8>) {
+    let holds = |number: u32| u64::from(number).wrapping_sub(frame.base as u64) <= frame.max_offset();
+    let bits = |eight: &[u32]| (0..).zip(eight).fold(0, |bits, (bit, &n)| bits | u8::from(holds(n)) << bit);
+    let sieve = numbers.chunks(8).map(bits).collect();
+    let (mut held, mut taken) = (vec![0; numbers.len()], 0);
+    for place in 0..numbers.len() {
+        let number = numbers[place];
+        (held[taken], numbers[place - taken]) = (number, number);
+        taken += usize::from(holds(number));
     }
     held.truncate(taken);
-    values.truncate(left);
-    held
+    numbers.truncate(numbers.len() - taken);
+    (held, sieve)
 }

@@ -1,0 +1,89 @@
+//! Two steps on eight numbers at once, which the compiler does not find for itself.
+
+#[cfg(all(target_arch = "x86_64", target_feature = "avx2"))]
+pub use self::avx2::{unpacker, weave};
+#[cfg(not(all(target_arch = "x86_64", target_feature = "avx2")))]
+pub use self::portable::{unpacker, weave};
+
+/// Eight numbers, and a base to add to each.
+pub type Side = ([u32; 8], u32);
+/// Eight numbers of up to 32 bits, end to end, and whatever follows them.
+pub type Stretch = [u8; 32];
+
+#[cfg(any(test, not(all(target_arch = "x86_64", target_feature = "avx2"))))]
+mod portable {
+    use super::{Side, Stretch};
+
+    /// The next of `set` for each set bit of `bits`, and the next of `clear` for each clear one.
+    pub fn weave(set: Side, clear: Side, bits: u8) -> [u32; 8] {
+        std::array::from_fn(|place| {
+            let rank = (bits & ((1 << place) - 1)).count_ones() as usize;
+            let (set, clear) = (set.0[rank].wrapping_add(set.1), clear.0[place - rank].wrapping_add(clear.1));
+            std::hint::select_unpredictable(bits >> place & 1 == 1, set, clear)
+        })
+    }
+
+    /// Unpacks numbers of 1 to 32 bits.
+    pub fn unpacker(width: usize) -> impl Fn(&Stretch) -> [u32; 8] {
+        move |bytes| {
+            std::array::from_fn(|place| {
+                let word = (place * width / 8).min(bytes.len() - 8);
+                let bits = u64::from_le_bytes(*bytes[word..].first_chunk().expect("it is within"));
+                (bits >> (place * width - word * 8)) as u32 & u32::MAX >> (32 - width)
+            })
+        }
+    }
+}
+
+#[cfg(all(target_arch = "x86_64", target_feature = "avx2"))]
+mod avx2 {
+    use safe_arch::*;
+
+    use super::{Side, Stretch};
+
+    /// Where each number is on its own side, in the low three bits of a byte. Those from `set` are negative too.
+    static SOURCES: [u64; 256] = {
+        let (mut sources, mut cell) = ([0; 256], 0);
+        while cell < 256 * 8 {
+            let (bits, place) = ((cell / 8) as u64, cell % 8);
+            let (side, sign) = if bits >> place & 1 == 1 { (bits, 0xf8) } else { (!bits, 0) };
+            sources[cell / 8] |= ((side & ((1 << place) - 1)).count_ones() as u64 | sign) << (8 * place);
+            cell += 1;
+        }
+        sources
+    };
+
+    #[inline(always)]
+    pub fn weave(set: Side, clear: Side, bits: u8) -> [u32; 8] {
+        let sources = convert_to_i32_m256i_from_lower8_i8_m128i([SOURCES[usize::from(bits)], 0].into());
+        let placed = |(numbers, base): Side| {
+            shuffle_av_i32_all_m256i(add_i32_m256i(numbers.into(), [base; 8].into()), sources)
+        };
+        blend_varying_i8_m256i(placed(clear), placed(set), sources).into()
+    }
+
+    /// Each number lies in two neighbouring words of the first eight. One that ends in the first shifts the second away.
+    #[inline(always)]
+    pub fn unpacker(width: usize) -> impl Fn(&Stretch) -> [u32; 8] {
+        let each =
+            |of: fn(usize) -> usize| m256i::from([0, 1, 2, 3, 4, 5, 6, 7].map(|at| of(at * width) as u32));
+        let (first, second) = (each(|bit| bit / 32), each(|bit| bit / 32 + 1));
+        let (down, up) = (each(|bit| bit % 32), each(|bit| 32 - bit % 32));
+        let mask = m256i::from([u32::MAX >> (32 - width); 8]);
+        move |bytes| {
+            let words = m256i::from(*bytes);
+            let low = shr_each_u32_m256i(shuffle_av_i32_all_m256i(words, first), down);
+            let high = shl_each_u32_m256i(shuffle_av_i32_all_m256i(words, second), up);
+            ((low | high) & mask).into()
+        }
+    }
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn the_portable_versions_agree(set: Side, clear: Side, bits: u8, bytes: Stretch, width in 1..=32usize) {
+        assert_eq!(portable::weave(set, clear, bits), weave(set, clear, bits));
+        assert_eq!(portable::unpacker(width)(&bytes), unpacker(width)(&bytes));
+    }
+}
