@@ -4,6 +4,7 @@
 
 mod lookup;
 mod narrow;
+mod stored;
 mod wire;
 
 use std::iter::repeat_n;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use self::lookup::Lookups;
 pub use self::lookup::Period;
 use self::narrow::{Narrow, Spans};
+pub use self::stored::StoredDirectory;
 use crate::summary::hull;
 use crate::{ColumnId, Digest, Lane, Part, Snapshot, Summary};
 

@@ -2,6 +2,7 @@
 //!
 //! It knows nothing of disks, peers or queries.
 
+mod balance;
 mod diagonal;
 mod directory;
 mod encode;
@@ -23,7 +24,7 @@ mod zoning;
 pub use code::{DATA, PARITY, Position, Slice, WIDTH};
 
 pub use diagonal::{Diagonal, MAX_FAMILIES};
-pub use directory::{Directory, HOUR, MAX_ZONE_LINES, MINUTE, Period, Zone};
+pub use directory::{Directory, HOUR, MAX_ZONE_LINES, MINUTE, Period, StoredDirectory, Zone};
 pub use encode::{Encoded, encode};
 pub use ids::{AppendId, ColumnId, Family, FamilySet, GroupId, Slot, SlotSet, Snapshot, StripeId, TableId};
 pub use labels::{Dictionary, LabelCounter, Labels, MAX_LABELS};

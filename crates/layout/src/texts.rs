@@ -96,8 +96,12 @@ fn ipv4(text: &str) -> Option<u32> {
     text.parse::<Ipv4Addr>().ok().map(u32::from)
 }
 
+pub(crate) fn may_be_ipv6(text: &str) -> bool {
+    text.len() <= 45 && text.bytes().take(5).any(|byte| byte == b':')
+}
+
 fn ipv6(text: &str) -> Option<[u8; 16]> {
-    if text.len() > 45 || !text.bytes().take(5).any(|byte| byte == b':') {
+    if !may_be_ipv6(text) {
         return None;
     }
     let address: Ipv6Addr = text.parse().ok()?;

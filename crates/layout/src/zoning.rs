@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use code::DATA;
 
+use crate::balance::Weights;
 use crate::{Directory, HOUR, MAX_ZONE_LINES, Values};
 
 /// An append may always spend this many lines on keeping its hours apart, or a quarter more if larger.
@@ -15,7 +16,7 @@ const SPARE_LINES: usize = 4;
 const WIDE_ZONE_ROWS: usize = 4 * DATA;
 
 pub(crate) struct Zoning {
-    /// The rows in sorted order.
+    /// The rows in sorted order, line by line.
     order: Vec<u32>,
     /// Each zone's part of `order`.
     zones: Vec<Range<usize>>,
@@ -23,7 +24,7 @@ pub(crate) struct Zoning {
 }
 
 impl Zoning {
-    pub fn new(rows: usize, time: Option<&Values>, index: &[Values]) -> Zoning {
+    pub fn new(rows: usize, time: Option<&Values>, index: &[Values], weights: &Weights) -> Zoning {
         let time_of = |row: u32| time.and_then(|time| time.word(row as usize));
         let hours: Vec<_> =
             (0..rows as u32).map(|row| time_of(row).map(|time| time.div_euclid(HOUR))).collect();
@@ -44,6 +45,7 @@ impl Zoning {
         }
         let mut directory = Directory::default();
         for zone in &zones {
+            weights.balance(&mut order[zone.clone()]);
             directory.push(zone.len(), bounds(order[zone.clone()].iter().filter_map(|&row| time_of(row))));
         }
         Zoning { order, zones, directory }

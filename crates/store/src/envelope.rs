@@ -7,7 +7,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
-const VERSION: u8 = 1;
+/// Version 2 brought tiers and dictionaries to lanes, and packed a sealed file's directory and thinned its checks.
+const VERSION: u8 = 2;
+pub const FIRST_VERSION: u8 = 1;
 const HEAD: usize = 12;
 /// More than any message that could have carried the content.
 const MAX_BODY: usize = 128 << 20;
@@ -53,8 +55,18 @@ pub fn read(file: &dyn File, offset: u64, len: usize) -> Result<Vec<u8>, Unreada
 }
 
 pub fn open<T: DeserializeOwned>(file: &dyn File, offset: u64, len: usize) -> Result<T, Unreadable> {
-    match &read(file, offset, len)?[HEAD..] {
-        [VERSION, content @ ..] => postcard::from_bytes(content).map_err(|_| Unreadable::Damaged),
+    open_with_version(file, offset, len).map(|(_, content)| content)
+}
+
+pub fn open_with_version<T: DeserializeOwned>(
+    file: &dyn File,
+    offset: u64,
+    len: usize,
+) -> Result<(u8, T), Unreadable> {
+    match read(file, offset, len)?[HEAD..] {
+        [version @ FIRST_VERSION..=VERSION, ref content @ ..] => {
+            postcard::from_bytes(content).map(|content| (version, content)).map_err(|_| Unreadable::Damaged)
+        }
         _ => Err(Unreadable::NewerFormat),
     }
 }

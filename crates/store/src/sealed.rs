@@ -12,14 +12,15 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use host::File;
-use layout::{Digest, Directory, Lane, Slot, StripeName, WIDTH};
+use layout::{Digest, Directory, Lane, Slot, StoredDirectory, StripeName, WIDTH};
 use pack::{Outline, Packed, Selection};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::envelope::{self, Unreadable};
+use crate::envelope::{self, FIRST_VERSION, Unreadable};
 use crate::index::Generation;
 use crate::open::Extent;
+use crate::whole::prefixes;
 use crate::{FragmentError, Whole};
 
 /// One more read costs about as much as copying and checking this many bytes.
@@ -58,13 +59,14 @@ pub fn encode(whole: &Whole) -> Vec<u8> {
         }
     };
     let lanes = whole.lanes.iter().filter(|(_, symbols)| !symbols.is_zero());
+    let directory = StoredDirectory::from(whole.directory.clone());
     let header = Header {
         name: whole.manifest.name,
         slot: whole.slot,
         lines: whole.directory.lines(),
         zones: whole.directory.len(),
         digests: whole.manifest.digests,
-        directory: section(&postcard::to_stdvec(&whole.directory).expect("writing to memory cannot fail")),
+        directory: section(&postcard::to_stdvec(&directory).expect("writing to memory cannot fail")),
         checks: section(
             &whole.manifest.checks.iter().flat_map(|check| check.to_le_bytes()).collect::<Vec<_>>(),
         ),
@@ -87,6 +89,7 @@ pub struct Sealed {
 /// An open descriptor, with its header.
 pub struct SealedFile {
     file: Arc<dyn File>,
+    version: u8,
     header: Header,
     body: u64,
     len: u64,
@@ -127,12 +130,14 @@ impl SealedFile {
     pub fn read(file: Arc<dyn File>) -> Result<SealedFile, Unreadable> {
         let len = file.len().map_err(|_| Unreadable::Damaged)?;
         let body = envelope::measure(&*file, 0, len).ok_or(Unreadable::Damaged)?;
-        let header: Header = envelope::open(&*file, 0, body)?;
+        let (version, header) = envelope::open_with_version::<Header>(&*file, 0, body)?;
         let guides = header.lanes.iter().map(|_| OnceLock::new()).collect();
-        let sealed = SealedFile { header, file, body: body as u64, len, guides };
+        let sealed = SealedFile { version, header, file, body: body as u64, len, guides };
         let within =
             |section: Section| section.offset.saturating_add(section.len.into()) <= len - sealed.body;
-        let sound = sealed.header.lines <= pack::MAX_LEN && sealed.sections().all(within);
+        let sound = sealed.header.lines <= pack::MAX_LEN
+            && sealed.header.zones <= sealed.header.lines
+            && sealed.sections().all(within);
         if sound { Ok(sealed) } else { Err(Unreadable::Damaged) }
     }
 
@@ -169,11 +174,26 @@ impl SealedFile {
     }
 
     pub fn directory(&self) -> Result<Directory, FragmentError> {
-        postcard::from_bytes(&self.section(self.header.directory)?).map_err(|_| FragmentError::Corrupt)
+        let bytes = self.section(self.header.directory)?;
+        let directory = match self.version {
+            FIRST_VERSION => postcard::from_bytes(&bytes).ok(),
+            _ => postcard::from_bytes::<StoredDirectory>(&bytes)
+                .ok()
+                .and_then(|stored| stored.unpack(self.header.zones).ok()),
+        };
+        directory.ok_or(FragmentError::Corrupt)
     }
 
     pub fn checks(&self) -> Result<Vec<u32>, FragmentError> {
-        Ok(self.section(self.header.checks)?.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect())
+        let bytes = self.section(self.header.checks)?;
+        let checks: Vec<u32> = bytes.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect();
+        if self.version > FIRST_VERSION {
+            return Ok(checks);
+        }
+        // It has one for every append.
+        let directory = self.directory()?;
+        let kept = prefixes(&directory).map(|prefix| checks.get(prefix.appends - 1).copied());
+        kept.collect::<Option<_>>().ok_or(FragmentError::Corrupt)
     }
 
     /// `None` for a lane of zeros. Given `lines`, it may be an excerpt that has only those.

@@ -8,18 +8,18 @@ use crate::schema::MAX_INDEX_COLUMNS;
 use crate::{ColumnId, Error};
 
 /// A range's start, less the start before it, and its width plus one: 0 for no range.
-type Step = (i64, u128);
+pub(super) type Step = (i64, u128);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Wire {
-    rows: Vec<u16>,
+    pub rows: Vec<u16>,
     /// The lowest bit starts an append, and the others say which index columns have NULLs.
-    flags: Vec<u8>,
+    pub flags: Vec<u8>,
     /// For each append, its snapshot less the one before.
-    snapshots: Vec<u64>,
-    minutes: Vec<Step>,
-    index: Vec<(ColumnId, Vec<Step>)>,
-    heap_words: Vec<(ColumnId, Vec<u32>)>,
+    pub snapshots: Vec<u64>,
+    pub minutes: Vec<Step>,
+    pub index: Vec<(ColumnId, Vec<Step>)>,
+    pub heap_words: Vec<(ColumnId, Vec<u32>)>,
 }
 
 /// From the start of one minute to the end of another, as far as 64 bits reach.
