@@ -3,6 +3,7 @@
 //! A stored value is `base + offset`; its vector knows what that stands for. Values outside the block's frame are *exceptions*: they have offset 0, and
 //! are marked after the block. Every scan does the frame in bulk, then corrects the exceptions. In a block of *runs*
 //! there are no offsets, and each mark's value lasts until the next.
+//! Offsets of very different widths are kept in [tiers](crate::tiers), which the scans see only unpacked.
 //! Arithmetic wraps, and places are bounded where they are used, so that forged bytes cannot cause a panic.
 
 use std::borrow::Cow;
@@ -98,8 +99,8 @@ impl<'a> Block<'a> {
         let value = move |offset: u64| meaning(base.wrapping_add_unsigned(offset));
         if self.body.frame().width == 0 {
             out.resize(start + range.len(), value(0));
-        } else if let Some(body) = self.body.for_few(range.len()) {
-            out.extend(range.clone().map(|index| value(body.offset(index))));
+        } else if self.body.are_few(range.len()) {
+            out.extend(range.clone().map(|index| value(self.body.offset(index))));
         } else {
             self.body.unpacked(range.clone(), scratch, |low, high| match high {
                 None => out.extend(low[range.clone()].iter().map(|&low| value(low.into()))),
@@ -123,8 +124,8 @@ impl<'a> Block<'a> {
         let value = move |offset: u64| meaning(base.wrapping_add_unsigned(offset));
         if self.body.frame().width == 0 {
             out.resize(start + count, value(0));
-        } else if let Some(body) = self.body.for_few(count) {
-            out.extend(ones(words).map(|index| value(body.offset(index))));
+        } else if self.body.are_few(count) {
+            out.extend(ones(words).map(|index| value(self.body.offset(index))));
         } else {
             self.body.unpacked(hull.clone(), scratch, |low, high| match high {
                 None => gather(words, out, [low], move |[low]| value(low.into())),
@@ -146,8 +147,8 @@ impl<'a> Block<'a> {
         };
         let offsets = if self.body.frame().width == 0 {
             0
-        } else if let Some(body) = self.body.for_few(range.len()) {
-            range.clone().map(|index| i128::from(body.offset(index))).sum()
+        } else if self.body.are_few(range.len()) {
+            range.clone().map(|index| i128::from(self.body.offset(index))).sum()
         } else {
             self.body.unpacked(range.clone(), scratch, |low, high| total(low) + (high.map_or(0, total) << 32))
         };
@@ -194,8 +195,8 @@ impl<'a> Block<'a> {
             return [u64::MAX; BLOCK_WORDS];
         }
         let inside = |offset: u64| offset.wrapping_sub(first) <= span;
-        if let Some(body) = self.body.for_few(count_ones(wanted)) {
-            ones(wanted).for_each(|at| keep[at / 64] |= u64::from(inside(body.offset(at))) << (at % 64));
+        if self.body.are_few(count_ones(wanted)) {
+            ones(wanted).for_each(|at| keep[at / 64] |= u64::from(inside(self.body.offset(at))) << (at % 64));
             return keep;
         }
         // A byte for each value, and only then bits: both loops vectorise.

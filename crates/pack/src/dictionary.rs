@@ -16,8 +16,6 @@ use crate::frame::Frame;
 const MOST_ENTRIES: usize = BLOCK - 1;
 /// A rarer value saves less than its entry takes.
 const LEAST_COUNT: u32 = 3;
-/// A shorter vector would take more memory for its dictionary than for itself.
-const LEAST_LEN: usize = 3 * BLOCK;
 /// Codes must fit 64 bits however many entries come first.
 const MOST_WIDTH: u8 = 62;
 
@@ -46,20 +44,26 @@ impl Dictionary {
     #[inline]
     pub fn meaning(&self) -> impl Meaning {
         let shifts = &self.shifts;
-        move |code: i64| code.wrapping_add(shifts[(code as u64).min(MOST_ENTRIES as u64) as usize])
+        move |code: i64| {
+            // All ones for a code past the table. `min` would become a branch, which cannot be predicted.
+            let beyond = (MOST_ENTRIES as i64).wrapping_sub(code) >> 63;
+            code.wrapping_add(shifts[(code | beyond) as usize % BLOCK])
+        }
     }
 
     /// The codes of the values in `lo..=hi`, if they are one range.
     pub fn codes_between(&self, lo: i64, hi: i64) -> Option<(i64, i64)> {
         let (common, shift) = (&self.shifts[..self.common], self.shifts[self.common]);
+        let least = shift.wrapping_add(self.common as i64);
+        let lo = lo.max(least);
         let within = |&(code, shift): &(i64, &i64)| (lo..=hi).contains(&code.wrapping_add(*shift));
         match (0..).zip(common).find(within) {
             // A common value has no other code.
             Some((code, _)) => (lo == hi).then_some((code, code)),
             None => {
                 let first = common.len() as i64;
-                let code = |value: i64| value.saturating_sub(shift.wrapping_add(first)).saturating_add(first);
-                Some((code(lo).max(first), code(hi)))
+                let code = |value: i64| value.saturating_sub(least).saturating_add(first);
+                Some((code(lo), code(hi)))
             }
         }
     }
@@ -76,7 +80,7 @@ impl Coder {
     /// `None` if the values plainly have no use for one.
     pub fn of(values: &[i64]) -> Option<Coder> {
         let frame = Frame::covering(values);
-        if values.len() < LEAST_LEN || frame.width > MOST_WIDTH || !has_repeats(values) {
+        if frame.width > MOST_WIDTH || !has_repeats(values) {
             return None;
         }
         let mut codes =

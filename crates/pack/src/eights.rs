@@ -65,10 +65,10 @@ mod avx2 {
     /// Each number lies in two neighbouring words of the first eight. One that ends in the first shifts the second away.
     #[inline(always)]
     pub fn unpacker(width: usize) -> impl Fn(&Stretch) -> [u32; 8] {
-        let each =
-            |of: fn(usize) -> usize| m256i::from([0, 1, 2, 3, 4, 5, 6, 7].map(|at| of(at * width) as u32));
-        let (first, second) = (each(|bit| bit / 32), each(|bit| bit / 32 + 1));
-        let (down, up) = (each(|bit| bit % 32), each(|bit| 32 - bit % 32));
+        let all = |number: usize| m256i::from([number as u32; 8]);
+        let bits = mul_i32_keep_low_m256i([0, 1, 2, 3, 4, 5, 6, 7].into(), all(width));
+        let (first, down) = (shr_imm_u32_m256i::<5>(bits), bits & all(31));
+        let (second, up) = (add_i32_m256i(first, all(1)), sub_i32_m256i(all(32), down));
         let mask = m256i::from([u32::MAX >> (32 - width); 8]);
         move |bytes| {
             let words = m256i::from(*bytes);

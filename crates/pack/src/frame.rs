@@ -6,6 +6,7 @@ use crate::varint::zigzag;
 
 /// The bits that a mark is charged beyond its own, for the time that it adds to every scan.
 const MARK_PENALTY: usize = 8;
+/// One value in so many.
 const FEW_OUTLIERS: usize = 32;
 
 #[derive(Clone, Copy)]
@@ -47,29 +48,25 @@ impl Shape {
             consider(width, outside_around, Shape::Framed(Frame { base: centred, width }));
         }
         consider(0, values.windows(2).filter(|pair| pair[0] != pair[1]).count(), Shape::Runs);
-
-        // Two halves are twice the work, so a few outliers are better marked.
-        let mut frame = (0, covering);
-        let centred = middle.saturating_sub(1 << 31).max(covering.base);
-        for (base, counts) in
-            [(centred, around), (covering.base, above)].into_iter().filter(|_| covering.width > 32)
-        {
-            let marks: usize = counts[33..].iter().sum();
-            if marks <= values.len() / FEW_OUTLIERS {
-                frame = (marks, Frame { base, width: 32 });
-            }
-        }
-        let (marks, frame) = frame;
         // A split takes a bit, and has to save more.
-        if best.0 > 3 * values.len() {
-            let mut plans = [Plan::default(); 2];
-            plans.iter_mut().zip(frame.halves(values)).for_each(|(plan, (_, half))| *plan = Plan::of(&half));
-            let cost = plans[0].cost + plans[1].cost + marks * mark_bits;
-            if cost < best.0 && plans.iter().any(|plan| !plan.frames().is_empty()) {
-                return Shape::Tiered(frame, plans);
-            }
+        if best.0 <= 3 * values.len() {
+            return best.1;
         }
-        best.1
+        // Two halves are twice the work, so a few outliers beyond one are better marked.
+        let centred = middle.saturating_sub(1 << 31).max(covering.base);
+        let halved = [(covering.base, above), (centred, around)]
+            .map(|(base, counts)| (Frame { base, width: 32 }, counts[33..].iter().sum()));
+        let fits = |&(_, marks): &(Frame, usize)| covering.width > 32 && marks <= values.len() / FEW_OUTLIERS;
+        let (frame, marks) = halved.into_iter().find(fits).unwrap_or((covering, 0));
+        Shape::tiered(values, frame).filter(|(cost, _)| cost + marks * mark_bits < best.0).unwrap_or(best).1
+    }
+
+    /// With its cost in bits, unless no split would pay.
+    fn tiered(values: &[i64], frame: Frame) -> Option<(usize, Shape)> {
+        let mut plans = [Plan::default(); 2];
+        plans.iter_mut().zip(frame.halves(values)).for_each(|(plan, (_, half))| *plan = Plan::of(&half));
+        let has_splits = plans.iter().any(|plan| !plan.frames().is_empty());
+        has_splits.then_some((plans[0].cost + plans[1].cost, Shape::Tiered(frame, plans)))
     }
 }
 
@@ -85,6 +82,17 @@ impl Frame {
     pub fn covering(values: &[i64]) -> Frame {
         let (min, max) = values.iter().fold((i64::MAX, i64::MIN), |(min, max), &v| (min.min(v), max.max(v)));
         Frame { base: min, width: bits(max.wrapping_sub(min) as u64) }
+    }
+
+    /// The width of each half of the offsets that has any, and its numbers.
+    pub fn halves(self, values: &[i64]) -> impl Iterator<Item = (u8, Vec<u32>)> {
+        let halves = [(0, self.width.min(32)), (32, self.width.saturating_sub(32))].into_iter();
+        halves.filter(|&(_, width)| width > 0).map(move |(shift, width)| {
+            (
+                width,
+                values.iter().map(|value| (value.wrapping_sub(self.base) as u64 >> shift) as u32).collect(),
+            )
+        })
     }
 
     pub fn max_offset(self) -> u64 {

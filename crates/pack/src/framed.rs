@@ -1,4 +1,4 @@
-//! The two parts of a block: numbers in a frame, and *marks*, which are a few values with their places.
+//! The two parts of a block: a *body* of numbers in a frame, and *marks*, which are a few values with their places.
 
 use std::ops::Range;
 
@@ -25,19 +25,6 @@ pub struct Framed<'a> {
     high: Plane<'a>,
 }
 
-impl Frame {
-    /// The width of each half of the offsets that has any, and its numbers.
-    pub fn halves(self, values: &[i64]) -> impl Iterator<Item = (u8, Vec<u32>)> {
-        let halves = [(0, self.width.min(32)), (32, self.width.saturating_sub(32))].into_iter();
-        halves.filter(|&(_, width)| width > 0).map(move |(shift, width)| {
-            (
-                width,
-                values.iter().map(|value| (value.wrapping_sub(self.base) as u64 >> shift) as u32).collect(),
-            )
-        })
-    }
-}
-
 impl<'a> Framed<'a> {
     pub fn write(values: &[i64], frame: Frame, out: &mut Vec<u8>) {
         varint::put(out, varint::zigzag(frame.base));
@@ -56,11 +43,6 @@ impl<'a> Framed<'a> {
         let low = Plane::read(cursor, len, frame.width.min(32))?;
         let high = Plane::read(cursor, len, frame.width.saturating_sub(32))?;
         Ok(Framed { frame, low, high })
-    }
-
-    #[inline]
-    pub fn offset(&self, index: usize) -> u64 {
-        join(self.low.get(index), self.high.get(index))
     }
 }
 
@@ -100,13 +82,17 @@ impl<'a> Body<'a> {
         *frame
     }
 
-    /// The offsets, if fetching `count` of them one by one is cheaper than unpacking them in bulk.
+    /// Whether fetching so many offsets one by one is cheaper than unpacking them in bulk.
     #[inline]
-    pub fn for_few(&self, count: usize) -> Option<&Framed<'a>> {
-        const FEW: usize = 24;
+    pub fn are_few(&self, count: usize) -> bool {
+        count <= if matches!(self, Body::Plain(_)) { 24 } else { 8 }
+    }
+
+    #[inline]
+    pub fn offset(&self, index: usize) -> u64 {
         match self {
-            Body::Plain(framed) if count <= FEW => Some(framed),
-            _ => None,
+            Body::Plain(Framed { low, high, .. }) => join(low.get(index), high.get(index)),
+            Body::Tiered(_, [low, high]) => join(low.get(index), high.get(index)),
         }
     }
 

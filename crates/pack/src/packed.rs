@@ -7,7 +7,7 @@
 //!   format 2, text:    LZ4 of seven bytes a value
 //!   format 3, codes:   varint(the dictionary's length), then offsets and blocks as in format 1, the dictionary last
 //! ```
-//! In formats 1 and 3 a first varint of 0 is kept for later versions, and refused. So is a block's width above 64.
+//! In formats 1 and 3 a first varint of 0 is kept for later versions, and refused. So is an unknown kind of block.
 
 use std::fmt;
 use std::ops::Range;
@@ -28,10 +28,14 @@ const BLOCKS: u64 = 1;
 const TEXT: u64 = 2;
 const CODES: u64 = 3;
 
+/// A shorter vector would take more memory for its dictionary than for itself.
+const FEWEST_CODED: usize = 3 * BLOCK;
 /// One block in so many is tried with a dictionary and without.
 const TRIAL_STRIDE: usize = 12;
-/// The bits that each value is charged for being looked up in a dictionary, in eighths.
-static LOOKUP_PENALTY: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| crate::plan::knob("LOOK", 8));
+/// The bits that each value is charged for the time of looking it up in a dictionary.
+const LOOKUP_PENALTY: usize = 2;
+/// Values that take fewer bits than this already have too little to gain.
+const NARROW_BITS: usize = 6;
 
 /// An immutable compressed vector of `i64`, cheap to clone. Two are equal if their values are.
 #[derive(Clone, Default)]
@@ -96,12 +100,15 @@ impl Packed {
 
     /// With a dictionary, if a trial on a few blocks says that it pays.
     fn coded(values: &[i64]) -> Option<Packed> {
+        if values.len() < FEWEST_CODED {
+            return None;
+        }
         let trial: Vec<i64> = values.chunks(BLOCK).step_by(TRIAL_STRIDE).flatten().copied().collect();
         let bits = |values: &[i64]| 8 * Packed::in_frames(values, Shape::cheapest).byte_len();
-        let plain = bits(&trial).checked_sub(trial.len() * *LOOKUP_PENALTY / 8)?;
-        // No codes of values that differ much are narrower.
-        let coder = (plain > trial.len() * 4).then(|| Coder::of(values))??;
-        if bits(&coder.codes(&trial)) + bits(&coder.entries) * trial.len() / values.len() >= plain {
+        let plain = bits(&trial);
+        let coder = (plain > trial.len() * NARROW_BITS).then(|| Coder::of(values))??;
+        let entries = bits(&coder.entries) * trial.len() / values.len();
+        if bits(&coder.codes(&trial)) + entries + trial.len() * LOOKUP_PENALTY >= plain {
             return None;
         }
         let style = Style { len: values.len(), step: 1, entries: coder.entries.len() as u16 };

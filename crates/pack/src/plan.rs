@@ -7,12 +7,10 @@ use crate::frame::{Frame, bits, rough_median};
 use crate::tiers::MOST_SPLITS;
 use crate::varint::zigzag;
 
-/// The bits that each number is charged for going through a split, with the one that it takes, in eighths.
-static SPLIT_PENALTY: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("SPLIT", 12));
-static TIER_BITS: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("TIER", 512));
-pub fn knob(name: &str, usual: usize) -> usize {
-    std::env::var(name).map_or(usual, |v| v.parse().unwrap())
-}
+/// The bits that a split is charged for every two numbers that go through it: two that it takes, and one for time.
+const SPLIT_BITS_FOR_TWO: usize = 3;
+/// And for the tier that it adds, whose header is read whatever its length.
+const TIER_BITS: usize = 512;
 /// One number in so many is sampled. Text and rows that come in a rhythm seldom have this period.
 const STRIDE: usize = 5;
 
@@ -26,7 +24,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// `numbers` are not negative, fit 32 bits, and are at least one.
+    /// There must be at least one number.
     pub fn of(numbers: &[u32]) -> Plan {
         let (least, most) = numbers.iter().fold((u32::MAX, 0), |(min, max), &n| (min.min(n), max.max(n)));
         // The extremes set the widths of their tiers, however rare they are.
@@ -52,7 +50,7 @@ impl Plan {
         let mut frames = self.frames;
         frames.rotate_right(1);
         frames[0] = first.frame();
-        let split = all * *SPLIT_PENALTY / 8 + *TIER_BITS / STRIDE;
+        let split = all * SPLIT_BITS_FOR_TWO / 2 + TIER_BITS / STRIDE;
         Plan { frames, splits: self.splits + 1, cost: split + first.cost() + self.cost }
     }
 }

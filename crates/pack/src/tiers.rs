@@ -76,6 +76,22 @@ impl<'a> Tiers<'a> {
         Ok(Tier { base, own, sieve, rest: Tiers { bytes: cursor.0, len: left } })
     }
 
+    /// One number, which for a few is cheaper than unpacking them all.
+    pub fn get(mut self, mut place: usize) -> u32 {
+        while self.len > 0 {
+            let Tier { base, own, sieve, rest } = self.first().expect("it was read");
+            let Some((before, &[bits, ..])) = sieve.split_at_checked(place / 8) else {
+                return base.wrapping_add(own.get(place));
+            };
+            let rank = count_ones(before) + (bits & ((1 << (place % 8)) - 1)).count_ones() as usize;
+            if bits >> (place % 8) & 1 == 1 {
+                return base.wrapping_add(own.get(rank));
+            }
+            (self, place) = (rest, place - rank);
+        }
+        0
+    }
+
     /// Puts at least the numbers of `range` at their own places in `out`.
     pub fn unpack(&self, range: Range<usize>, out: &mut Room, [own, rest]: &mut [Room; 2]) {
         let base = self.unpack_less_base(range.clone(), out, rest, own);
@@ -112,8 +128,8 @@ impl<'a> Tiers<'a> {
         let eight = |room: &Room, at: usize| *room[at % BLOCK..].first_chunk().expect("a room has slack");
         for (woven, &bits) in out.as_chunks_mut().0[steps.clone()].iter_mut().zip(&sieve[steps]) {
             *woven = weave((eight(mine, next_mine), base), (eight(others, next_other), other_base), bits);
-            next_mine += bits.count_ones() as usize;
-            next_other += bits.count_zeros() as usize;
+            let taken = bits.count_ones() as usize;
+            (next_mine, next_other) = (next_mine + taken, next_other + 8 - taken);
         }
         0
     }

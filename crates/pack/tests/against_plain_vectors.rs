@@ -2,7 +2,7 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use shardcount_pack::{Growing, Outline, Packed, Selection};
+use shardcount_pack::{Growing, Malformed, Outline, Packed, Selection};
 
 fn vectors() -> impl Strategy<Value = Vec<i64>> {
     let len = prop_oneof![0..20usize, 250..260usize, 1020..1030usize, 0..3500usize];
@@ -23,7 +23,30 @@ fn vectors() -> impl Strategy<Value = Vec<i64>> {
     let runs = (vec((any::<i64>(), 1..150usize), 1..60), 0..64u32).prop_map(|(runs, shift)| {
         runs.into_iter().flat_map(|(value, len)| vec![value >> shift; len]).take(3500).collect()
     });
-    prop_oneof![6 => framed, 2 => runs, 1 => text]
+    prop_oneof![6 => framed, 2 => runs, 1 => text, 3 => tailed(), 3 => skewed()]
+}
+
+/// Of every width up to some, on one side of a centre or on both: what tiers are for.
+fn tailed() -> impl Strategy<Value = Vec<i64>> {
+    (vec(any::<(i64, u8)>(), 1..3500), any::<i64>(), 0..64u32, 0..56u8, any::<bool>()).prop_map(
+        |(noise, centre, far, narrowest, signed)| {
+            let value = |(bits, dice): (i64, u8)| {
+                (if signed { bits } else { bits & i64::MAX }) >> (narrowest + dice % (64 - narrowest))
+            };
+            noise.into_iter().map(|draw| value(draw).wrapping_add(centre >> far)).collect()
+        },
+    )
+}
+
+/// Wide values of which a few are common: what a dictionary is for.
+fn skewed() -> impl Strategy<Value = Vec<i64>> {
+    (vec(any::<(u32, u8)>(), 3072..3500), any::<i64>(), 0..64u32, 1..48u32, 2..24u8).prop_map(
+        |(noise, centre, far, shift, widest)| {
+            let rank = |(bits, dice): (u32, u8)| i64::from(bits) % (1 << (dice % widest));
+            let value = |draw| rank(draw).wrapping_mul(0x2545_f491_4f6c_dd1d) >> shift;
+            noise.into_iter().map(|draw| value(draw).wrapping_add(centre >> far)).collect()
+        },
+    )
 }
 
 /// Runs of random lengths, from lone lines to whole blocks.
@@ -46,12 +69,16 @@ fn resent<T: serde::Serialize + serde::de::DeserializeOwned>(value: &T) -> T {
 }
 
 fn excerpt(packed: &Packed, lines: &Selection) -> Option<Packed> {
+    try_excerpt(packed, lines).map(Result::unwrap)
+}
+
+fn try_excerpt(packed: &Packed, lines: &Selection) -> Option<Result<Packed, Malformed>> {
     let (outline, bytes) = (Outline::of(packed)?, packed.to_bytes());
     let read = |run, room: &mut [u8]| {
         room.copy_from_slice(&bytes[outline.bytes(run)]);
         Ok(())
     };
-    Some(outline.excerpt(&outline.runs(lines), read).unwrap())
+    Some(outline.excerpt(&outline.runs(lines), read))
 }
 
 #[test]
@@ -147,10 +174,34 @@ proptest! {
             let len = packed.len().min(flags.len());
             packed.decode(len / 3..len, &mut Vec::new());
             packed.sum(len / 3..len);
+            packed.decode(len / 2..len.min(len / 2 + 5), &mut Vec::new());
             packed.select(&selection(&flags[..len]), &mut Vec::new());
+            let picked = try_excerpt(&packed, &selection(&flags[..len])).and_then(Result::ok);
+            picked.inspect(|picked| picked.select(&selection(&flags[..len]), &mut Vec::new()));
             packed.retain_between(-9, 1 << 20, &mut selection(&flags[..len]));
         }
         let _ = postcard::from_bytes::<Selection>(&forge(postcard::to_stdvec(&selection(&flags)).unwrap()));
+    }
+}
+
+/// Random damage seldom finds the few bytes that hold a count or a width.
+#[test]
+fn no_one_forged_byte_of_tiers_or_of_a_dictionary_causes_a_panic() {
+    let rank = |i: i64| i * i * 7919 % 10_007 % (1 << (i % 7 * 2));
+    let values: Vec<i64> = (0..3100).map(|i| rank(i) * 0x9e37_79b1 % (1 << 34)).collect();
+    let bytes = Packed::compress(&values).to_bytes();
+    assert_eq!(bytes[0] % 4, 3, "it has a dictionary");
+    let sparse = selection(&(0..3100).map(|line| line % 250 == 9).collect::<Vec<_>>());
+    for (at, flip) in (0..bytes.len()).flat_map(|at| [1, 0x10, 0x80, 0xff].map(|flip| (at, flip))) {
+        let mut forged = bytes.to_vec();
+        forged[at] ^= flip;
+        if let Ok(packed) = Packed::from_bytes(forged.into())
+            && packed.len() >= sparse.len()
+        {
+            packed.sum(700..2500);
+            packed.select(&sparse, &mut Vec::new());
+            packed.retain_between(5, 1 << 30, &mut Selection::all(sparse.len()));
+        }
     }
 }
 
@@ -160,6 +211,14 @@ fn sizes_follow_the_content() {
     assert!(Packed::encode(&milliseconds).byte_len() <= 18);
     let heavy_tail: Vec<i64> = (0..25_000).map(|i| if i % 100 == 0 { i << 20 } else { i % 256 }).collect();
     assert!(Packed::compress(&heavy_tail).byte_len() < 25_000 * 9 / 8);
+    let noise = |i: i64| {
+        (i.wrapping_mul(0x2545_f491_4f6c_dd1d) ^ i << 40).wrapping_mul(0x6659_fd93_d6e8_feb9) >> 32
+            & 0xffff_ffff
+    };
+    let two_widths: Vec<i64> = (0..25_000).map(|i| noise(i) >> (noise(-i) % 2 * 24)).collect();
+    assert!(Packed::compress(&two_widths).byte_len() < 25_000 * 22 / 8);
+    let few_wide: Vec<i64> = (0..25_000).map(|i| noise(noise(i) % 128)).collect();
+    assert!(Packed::compress(&few_wide).byte_len() < 25_000 * 8 / 8);
     let sorted: Vec<i64> = (0..25_000).map(|i| i / 100 * 977).collect();
     assert!(Packed::compress(&sorted).byte_len() < 1500);
     for plain in [Selection::none(25_000), Selection::all(25_000)] {

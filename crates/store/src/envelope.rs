@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Version 2 brought tiers and dictionaries to lanes, and packed a sealed file's directory and thinned its checks.
+/// Version 2 brought tiers and dictionaries to lanes, and packed a sealed file's directory.
 const VERSION: u8 = 2;
 pub const FIRST_VERSION: u8 = 1;
 const HEAD: usize = 12;

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use crate::index::{Generation, Held};
 use crate::open::{Extent, Joined, Open};
 use crate::sealed::{Sealed, SealedFile};
-use crate::whole::{Prefix, check_of, prefixes};
+use crate::whole::check_of;
 use crate::{FragmentError, Manifest, Shared, Store, Whole, publish};
 
 type Result<T> = std::result::Result<T, FragmentError>;
@@ -275,11 +275,12 @@ impl Shared {
         if !(1..sealed.name.appends).contains(&name.appends) {
             return Err(FragmentError::Stale);
         }
-        let (directory, checks) = (self.directory(sealed)?, self.read(sealed, SealedFile::checks)?);
-        let named = (name.appends as usize, check_of(name.digest));
-        let found =
-            prefixes(&directory).zip(checks).find(|(prefix, check)| (prefix.appends, *check) == named);
-        let (Prefix { zones, .. }, _) = found.ok_or(FragmentError::Stale)?;
+        let last = name.appends as usize - 1;
+        if self.read(sealed, SealedFile::checks)?.get(last) != Some(&check_of(name.digest)) {
+            return Err(FragmentError::Stale);
+        }
+        let directory = self.directory(sealed)?;
+        let zones = directory.appends().nth(last).ok_or(FragmentError::Stale)?.end;
         Ok(Extent { lines: directory.lines_before(zones), zones })
     }
 }

@@ -91,11 +91,10 @@ impl Open {
             digests.iter_mut().zip(piece).for_each(|(digest, piece)| *digest = digest.mix(piece.0));
         }
         let members = self.members.lock();
-        let commits = members[..appends].chunk_by(|member, next| member.snapshot == next.snapshot);
         Manifest {
             name,
             digests,
-            checks: commits.filter_map(<[_]>::last).map(|last| check_of(last.digest)).collect(),
+            checks: members[..appends].iter().map(|member| check_of(member.digest)).collect(),
         }
     }
 }

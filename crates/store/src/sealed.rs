@@ -20,7 +20,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::envelope::{self, FIRST_VERSION, Unreadable};
 use crate::index::Generation;
 use crate::open::Extent;
-use crate::whole::prefixes;
 use crate::{FragmentError, Whole};
 
 /// One more read costs about as much as copying and checking this many bytes.
@@ -185,15 +184,7 @@ impl SealedFile {
     }
 
     pub fn checks(&self) -> Result<Vec<u32>, FragmentError> {
-        let bytes = self.section(self.header.checks)?;
-        let checks: Vec<u32> = bytes.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect();
-        if self.version > FIRST_VERSION {
-            return Ok(checks);
-        }
-        // It has one for every append.
-        let directory = self.directory()?;
-        let kept = prefixes(&directory).map(|prefix| checks.get(prefix.appends - 1).copied());
-        kept.collect::<Option<_>>().ok_or(FragmentError::Corrupt)
+        Ok(self.section(self.header.checks)?.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect())
     }
 
     /// `None` for a lane of zeros. Given `lines`, it may be an excerpt that has only those.

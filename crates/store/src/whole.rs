@@ -10,27 +10,12 @@ pub struct Manifest {
     pub name: StripeName,
     /// Of each slot's symbols, folded from the digests that the encoder gave every piece.
     pub digests: [Digest; WIDTH],
-    /// Half of the digest in the name of each prefix of the stripe that some snapshot sees.
+    /// Half of the digest in the name of each prefix of the stripe.
     pub checks: Vec<u32>,
 }
 
 pub fn check_of(digest: Digest) -> u32 {
     digest.0 as u32
-}
-
-/// The appends that one snapshot sees of a stripe.
-pub struct Prefix {
-    pub appends: usize,
-    pub zones: usize,
-}
-
-/// Appends that were committed together are never named apart, and under load there are dozens of them.
-pub fn prefixes(directory: &Directory) -> impl Iterator<Item = Prefix> {
-    let snapshot = |zone| directory.zone(zone).snapshot;
-    let all = (1..).zip(directory.appends()).map(|(appends, zones)| Prefix { appends, zones: zones.end });
-    all.filter(move |&Prefix { zones, .. }| {
-        zones == directory.len() || snapshot(zones) != snapshot(zones - 1)
-    })
 }
 
 /// Everything that one slot holds of a stripe.
@@ -50,8 +35,7 @@ impl Whole {
         let lanes = self.lanes.iter().map(|(lane, symbols)| (*lane, symbols));
         self.lanes.is_sorted_by(|a, b| a.0 < b.0)
             && self.lanes.iter().all(|(lane, symbols)| symbols.len() == self.directory.lane_len(*lane))
-            && self.directory.appends().count() == name.appends as usize
-            && prefixes(&self.directory).count() == checks.len()
+            && [checks.len(), self.directory.appends().count()] == [name.appends as usize; 2]
             && checks.last() == Some(&check_of(name.digest))
             && digests.get(usize::from(self.slot.0)).is_some_and(|written| {
                 layout::content_digest(self.slot, &self.directory, lanes)
