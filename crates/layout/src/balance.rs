@@ -36,12 +36,12 @@ impl Weights {
         let mut loads = vec![[0u64; DATA]; self.0.len()];
         // A short last line has the fewest choices, so it has them first.
         for line in zone.chunks_mut(DATA).rev() {
-            let mut rows = [(Reverse(0), 0); DATA];
+            let mut rows = [(0, 0); DATA];
             let rows = &mut rows[..line.len()];
             for (entry, &row) in rows.iter_mut().zip(&*line) {
-                *entry = (Reverse(self.of_row(row).sum::<u64>()), row);
+                *entry = (self.of_row(row).sum::<u64>(), row);
             }
-            rows.sort_unstable();
+            rows.sort_by_key(|&(weight, _)| Reverse(weight));
             let mut is_taken = [false; DATA];
             for &(_, row) in &*rows {
                 // The heaviest row goes where its own heaps are shortest.

@@ -8,7 +8,7 @@ use std::ops::Range;
 use code::DATA;
 use pack::{Packed, Selection};
 
-use crate::texts::heap_len;
+use crate::texts::{IPV6, heap_len};
 use crate::zoning::Zoning;
 use crate::{Directory, Error, Lane, Symbols, Texts};
 
@@ -54,11 +54,20 @@ pub(crate) fn read(
     if directory.lines() < selection.len() {
         return Err(Error::Malformed);
     }
-    let (mut heap, mut tags, mut buffer, mut from) = (Vec::new(), Vec::new(), Vec::new(), 0);
+    let (mut stretches, mut with_bytes, mut from) = (Vec::new(), Selection::none(selection.len()), 0);
     while let Some(line) = selection.next_from(from) {
         let zones = directory.zone_at(line)..directory.zone_at(selection.last_before(line + STRETCH)) + 1;
         from = directory.lines_before(zones.end);
-        let lines = directory.lines_before(zones.start)..from.min(selection.len());
+        with_bytes.set_range(directory.lines_before(zones.start)..from.min(selection.len()));
+        stretches.push(zones);
+    }
+    let lengths = keep_with_bytes(&symbols.low, &mut with_bytes);
+    let strings: Vec<_> = with_bytes.ones().zip(lengths).collect();
+
+    let (mut heap, mut buffer, mut rest) = (Vec::new(), Vec::new(), &strings[..]);
+    for zones in stretches {
+        let end = directory.lines_before(zones.end);
+        let own = rest.split_off(..rest.partition_point(|&(line, _)| line < end)).expect("it is a part");
         let span = directory.span(lane, zones.clone());
         if span.is_empty() {
             continue;
@@ -66,32 +75,42 @@ pub(crate) fn read(
         if span.end > high.len() {
             return Err(Error::Malformed);
         }
-        tags.clear();
-        symbols.low.decode(lines.clone(), &mut tags);
         let zones = directory.line_ends(zones.clone()).into_iter().zip(ends.to_vec(zones));
         let zones = zones.map(|(lines, words)| (lines as usize, (words as usize - span.start) * WORD_BYTES));
-        let ranges = locate(&tags, lines.start, zones, selection)?;
+        let ranges = locate(own, zones, selection)?;
         gather(high.text(span, &mut buffer), &ranges, &mut heap);
     }
     Ok(heap)
 }
 
-/// Where the bytes of the selected lines are. `tags` begin at `first_line`, as do `zones`, each of which is the end of
-/// its lines and of its bytes. Whether a line has bytes, and whether it is selected, cannot be predicted, so neither is a branch.
+/// Deselects the lines that have no bytes, and says how many each of the others has. Addresses all have as many, so a
+/// column of them is only searched.
+fn keep_with_bytes(tags: &Packed, lines: &mut Selection) -> Vec<usize> {
+    tags.retain_between(i64::MIN, IPV6, lines);
+    let mut opaque = lines.clone();
+    tags.retain_between(i64::MIN, IPV6 - 1, &mut opaque);
+    if opaque.is_empty() {
+        return vec![ADDRESS_BYTES; lines.count()];
+    }
+    let mut negative = Vec::new();
+    tags.select(lines, &mut negative);
+    negative.into_iter().map(heap_len).collect()
+}
+
+/// Where the bytes of the selected lines are. `strings` are the lines of `zones` that have bytes, and how many. Each zone
+/// is the end of its lines and of its bytes. Whether a line is selected cannot be predicted, so that is no branch.
 fn locate(
-    tags: &[i64],
-    first_line: usize,
+    strings: &[(usize, usize)],
     zones: impl Iterator<Item = (usize, usize)>,
     selection: &Selection,
 ) -> Result<Vec<Range<usize>>, Error> {
-    let with_bytes = negative(tags);
-    let (mut ranges, mut found) = (vec![0..0; with_bytes.count() + 1], 0);
-    let (mut places, mut start) = (with_bytes.ones().peekable(), 0usize);
+    let (mut ranges, mut found) = (vec![0..0; strings.len() + 1], 0);
+    let (mut strings, mut start) = (strings.iter().peekable(), 0usize);
     for (line_end, zone_end) in zones {
-        while let Some(place) = places.next_if(|place| first_line + place < line_end) {
-            let end = start.saturating_add(heap_len(tags[place]));
+        while let Some(&(line, len)) = strings.next_if(|(line, _)| *line < line_end) {
+            let end = start.saturating_add(len);
             ranges[found] = std::mem::replace(&mut start, end)..end;
-            found += usize::from(selection.contains(first_line + place));
+            found += usize::from(selection.contains(line));
         }
         if start > zone_end {
             return Err(Error::Malformed);
@@ -111,12 +130,4 @@ fn gather(bytes: &[u8], ranges: &[Range<usize>], heap: &mut Vec<u8>) {
     for run in ranges.chunk_by(|range, next| range.end == next.start) {
         heap.extend_from_slice(&bytes[run[0].start..run[run.len() - 1].end]);
     }
-}
-
-/// The places of the negative tags.
-fn negative(tags: &[i64]) -> Selection {
-    let signs =
-        |tags: &[i64]| (0..).zip(tags).fold(0, |signs, (bit, &tag)| signs | (tag as u64 >> 63) << bit);
-    let (whole, rest) = tags.as_chunks::<64>();
-    Selection::from_words(whole.iter().map(|tags| signs(tags)).chain([signs(rest)]).collect(), tags.len())
 }

@@ -56,6 +56,10 @@ fn sent<T: Serialize + DeserializeOwned + PartialEq + std::fmt::Debug>(value: &T
     received
 }
 
+fn stored(directory: &Directory) -> Vec<u8> {
+    postcard::to_stdvec(&StoredDirectory::from(directory.clone())).unwrap()
+}
+
 fn is_as_written(Piece { slot, directory, lanes, digests }: &Piece) -> bool {
     let Ok(lanes) = lanes.unpack() else { return false };
     let found = content_digest(*slot, directory, lanes.iter().map(|(lane, symbols)| (*lane, symbols)));
@@ -159,6 +163,8 @@ fn check(appends: &[Vec<Row>]) {
     }
     let (table, directory) = (sent(&table), sent(&fragments[0].directory));
     assert_eq!(directory.summary(), summary);
+    let stored: StoredDirectory = postcard::from_bytes(&stored(&directory)).unwrap();
+    assert_eq!(stored.unpack(directory.len()).as_ref(), Ok(&directory));
 
     let mut expected = Vec::new();
     for (snapshot, rows) in appends.iter().enumerate() {
@@ -229,6 +235,20 @@ proptest! {
     }
 
     #[test]
+    fn a_forged_stored_directory_does_not_panic(
+        rows in prop::collection::vec(row(), 1..70),
+        damage in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 40),
+    ) {
+        let table = table(&TYPES);
+        let directory = encode(&table, batch(&table, &rows)).unwrap().pieces[0].directory.clone();
+        for (place, byte) in damage {
+            let mut bytes = stored(&directory);
+            *place.get_mut(&mut bytes) = byte;
+            _ = postcard::from_bytes::<StoredDirectory>(&bytes).map(|forged| forged.unpack(directory.len()));
+        }
+    }
+
+    #[test]
     fn a_damaged_piece_is_refused_or_unchanged(row in row(), place: prop::sample::Index, byte: u8) {
         let table = table(&TYPES);
         let piece = encode(&table, batch(&table, &[row])).unwrap().pieces[0].clone();
@@ -247,6 +267,21 @@ fn plain(rows: i64, gap: i64, text: impl Fn(i64) -> String) -> Vec<Row> {
 #[test]
 fn many_zones_and_long_strings_come_back() {
     check(&[plain(12_000, 400_000, |row| "long ".repeat(if row % 4001 == 0 { 20_000 } else { 0 }))]);
+}
+
+#[test]
+fn heaps_are_even_and_rows_keep_their_slices_when_a_string_becomes_a_label() {
+    let mut table = table(&TYPES);
+    let long = "x".repeat(49);
+    let rows = plain(100, 1, |row| if row % 10 == 3 { long.clone() } else { "".into() });
+    let before = encode(&table, batch(&table, &rows)).unwrap().pieces;
+    assert_eq!(before[0].directory.lane_len(Lane { column: TEXT, part: Part::High }), 7);
+
+    assert!(table.labels.admit(TEXT, &long));
+    let after = encode(&table, batch(&table, &rows)).unwrap().pieces;
+    let numbers =
+        |piece: &Piece| piece.lanes.unpack().unwrap().into_iter().find(|(lane, _)| lane.column == INDEX);
+    assert!(before.iter().map(numbers).eq(after.iter().map(numbers)));
 }
 
 #[test]

@@ -44,6 +44,28 @@ async fn every_prefix_reads_alike_open_sealed_and_after_a_restart() {
     }
 }
 
+/// The files are the sample's, as the first version of the store wrote them.
+#[tokio::test]
+async fn files_of_version_1_are_read_and_those_of_a_later_one_are_refused() {
+    let sample = Sample::new(1, 11, &[12, 30, 21]);
+    let files: [(&str, &[u8]); 2] = [
+        ("log/0000000000000000", include_bytes!("version-1/log")),
+        ("fragments/1", include_bytes!("version-1/sealed")),
+    ];
+    for (name, bytes) in files {
+        let host = MemoryDisk::new().host();
+        let file = host.disk().create(name).unwrap();
+        file.write_at(bytes, 0).unwrap();
+        let store = Store::open(host.clone()).await.unwrap();
+        (1..=3).for_each(|appends| sample.read(&store, appends).unwrap());
+
+        let mut body = bytes[12..][..u32::from_le_bytes(*bytes.first_chunk().unwrap()) as usize].to_vec();
+        body[0] = 3;
+        file.write_at(&[&xxhash_rust::xxh3::xxh3_64(&body).to_le_bytes(), &body[..]].concat(), 4).unwrap();
+        assert_eq!(Store::open(host).await.err(), Some(StoreError::NewerFormat(name.into())));
+    }
+}
+
 #[tokio::test]
 async fn power_loss_at_any_step_keeps_every_acknowledged_piece() {
     let (sealed, straggler) = (Sample::new(1, 3, &[20, 40_000, 5]), Sample::new(2, 3, &[7, 9]));
