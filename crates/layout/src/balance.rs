@@ -6,6 +6,7 @@
 //! put each row in the same slice, or a slot could be given another family of it (invariant 1).
 
 use std::cmp::Reverse;
+use std::net::Ipv6Addr;
 
 use arrow::array::{AsArray, RecordBatch, StringArray};
 use code::DATA;
@@ -66,7 +67,7 @@ impl Weights {
 
 fn weight(text: Option<&str>) -> u16 {
     match text.unwrap_or_default() {
-        text if may_be_ipv6(text) => ADDRESS_BYTES,
+        text if may_be_ipv6(text) && text.parse::<Ipv6Addr>().is_ok() => ADDRESS_BYTES,
         text if text.len() > SHORT_BYTES => text.len().try_into().unwrap_or(u16::MAX),
         _ => 0,
     }
