@@ -70,7 +70,7 @@ def reference(cluster):
 ], ids=["groups", "distinct", "sort", "answer"])
 def test_many_large_queries_at_once(reference, sql, one_root):
     cluster = reference.cluster
-    ask = lambda: cluster.rows(sql, peer=0 if one_root else None, timeout_ms=80_000)
+    ask = lambda: cluster.rows(sql, peer=0 if one_root else None, timeout_ms=600_000, patience=600)
     with within_the_limit(cluster):
         answers = at_once([ask] * 16)
         # Refusing everything would keep to the limit too.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use layout::{ColumnId, Directory, Family, Lane, Part, Slice, SlotSet, Symbols, Table, Type, Values};
@@ -22,6 +23,7 @@ const STRING_SYMBOLS: usize = 3;
 const MOST_BYTES: usize = 128 << 20;
 /// A call goes on only while there is room for about this much more.
 const BATCH_ROOM: usize = 8 << 20;
+const WAIT_FOR_ROOM: Duration = Duration::from_secs(1);
 /// A search is long if it looks at one line in so many.
 const LONG_SEARCH: usize = 16;
 
@@ -80,7 +82,11 @@ impl Reader {
             if bytes > MOST_BYTES {
                 return Err(ReadError::TooLarge);
             }
-            self.host.memory().try_room(bytes.min(BATCH_ROOM)).map_err(|_| ReadError::NoRoom)?;
+            self.host
+                .memory()
+                .room(bytes.min(BATCH_ROOM), WAIT_FOR_ROOM)
+                .await
+                .map_err(|_| ReadError::NoRoom)?;
         }
         drop(fetches);
         Ok(SliceData { fetched, rebuilt, ..data })

@@ -1,4 +1,5 @@
-//! The store's bounded caches. Everything in them can be read from the disk again.
+//! The store's bounded caches. Everything in them can be read from the disk again, and makes way for work that needs
+//! the memory. So the sizes here are only the most that each may have of an otherwise idle peer.
 
 use std::sync::Arc;
 
@@ -74,11 +75,13 @@ impl<T: Send + Sync> host::Cache for Bounded<T> {
     }
 }
 
+type Surveys = Vec<(Lane, Arc<Presence>)>;
+
 pub struct Caches {
     pub files: Bounded<SealedFile>,
     pub directories: Arc<Bounded<Directory>>,
     pub joined: Arc<Bounded<Mutex<Joined>>>,
-    pub presences: Arc<Bounded<Vec<(Lane, Arc<Presence>)>>>,
+    pub presences: Arc<Bounded<Surveys>>,
 }
 
 impl Caches {
