@@ -76,6 +76,38 @@ That is less than we hoped for, and the last row gains nothing for twice the mem
 replaced in one loop with no branch; it took about 10 ns a lookup in a profile, presumably because each row waited for
 the stores before it. Two passes, as elsewhere, were a little quicker.
 
+## A second look at the heavy queries, and at others
+
+On running peers about a fifth of `top_subscribers` and `top_networks` is numbering, and two thirds of that is one load: the array's cell
+is not in the cache. No other entry is over 8%. Finding a chunk's misses by a word of bits, a look-up with no bounds check, and
+packing a lone key in one pass (273eda6) took 6 or 7% off. Clusters of both versions were asked in turn on 100 million rows; CPU in ms,
+medians of three, or one query for the last four:
+
+| | before | after |
+| --- | ---: | ---: |
+| `top_subscribers` | 1,760 | 1,662 |
+| `top_networks` | 2,495 | 2,311 |
+| `top_destinations` | 3,104 | 2,924 |
+| count by a `CASE` of three strings | 9,273 | 1,198 |
+| a port `IN` seven numbers | 1,532 | 992 |
+| count by minute | 4,437 | 4,094 |
+| top `src_ip` | 7,750 | 7,713 |
+
+The last four are from 25 queries unlike the mix. The `CASE` was the one cliff: it built every row's string, and then parsed and hashed it.
+Now a row's code is the number of its arm. The minutes and the addresses were worked on too, for little and for nothing.
+Of the others, `approx_count_distinct` by 9,000 switches took 7.6 s, since every sketch is a small hash table, and an exact median by
+app 5.2 s. An `IN` of a few switches skips zones only by its least and greatest.
+
+What did not help:
+
+- **Longer time slices.** We guessed that a hundred tasks on a few cores push each other's tables out at every switch. With slices of
+  30 and 100 ms (`sched_setattr`) no heavy query changed by more than it does between runs.
+- **Hashing a batch before touching a HyperLogLog's registers**: `subscribers_by_app` took 1,783 ms against 1,678. By itself the hash
+  takes 2.1 ns a row and the register 1.3, and of five other orders of the loop none was steadily better.
+
+Not built: a top-k that takes its candidates from a sample, counts those exactly in a table that stays in the cache, and bounds
+all other keys in pools. It would avoid the numbering, which no tuning has, at the price of a round, and of a second scan where scores are flat.
+
 ## What is still slow
 
 Addresses as keys, even so: what remains is spread over copying, growing vectors and naming IPv6 addresses. Not tried:

@@ -47,7 +47,8 @@ readers visit only the zones that their selection touches.
 A two-phase query could often be answered with five members out, from the holders that happen to be alive. The brief
 says that it must fail. So every round asks all 14, with nothing to sum if need be, and that *roll call* also decides the
 error: it is the only place that counts, stripe by stripe, who has what. If members lack different stripes, the relay asks
-again for each set of stripes with the same holders.
+again for each set of stripes with the same holders. A short query now spares the call where its tasks have met ten such
+members: see [short-queries.md](short-queries.md).
 
 ## Where an expression over several families runs
 

@@ -132,4 +132,4 @@ in two alternating starts each, the median went from 61 and 60 ms to 39 and 44.
 
 A dashboard query still takes 100 to 300 ms of CPU. About 80 of that is paid by the smallest, for some 200 calls; the rest is
 spread thin over the slices of the stripes that have late rows at the window's edges. Only waking threads stands out.
-Fewer calls would help, and faster kernels would not.
+Fewer calls would help, and faster kernels would not: see [short-queries.md](short-queries.md).
