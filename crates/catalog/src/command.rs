@@ -115,6 +115,11 @@ pub enum Command {
         peer: PeerId,
         slow: bool,
     },
+    /// Gives one home the successor that [`View::relief`](crate::View::relief) names, if it names one.
+    Relieve {
+        cell: crate::CellId,
+        without: Vec<PeerId>,
+    },
 }
 
 /// An append whose 14 pieces are synced.

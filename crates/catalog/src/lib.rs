@@ -20,6 +20,7 @@ mod node;
 mod placement;
 mod propose;
 mod records;
+mod relief;
 mod rollups;
 mod roster;
 mod settings;

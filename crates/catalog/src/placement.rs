@@ -191,6 +191,15 @@ impl View {
         self.fill(kept, without, &held, lineage, group.id.0)
     }
 
+    /// How many homes each peer is in, if any.
+    pub(crate) fn loads(&self) -> BTreeMap<PeerId, u32> {
+        let mut loads = BTreeMap::new();
+        for &peer in self.groups().filter(|group| group.parent.is_none()).flat_map(|group| &group.members) {
+            *loads.entry(peer).or_default() += 1;
+        }
+        loads
+    }
+
     fn fill(
         &self,
         mut members: [Option<PeerId>; WIDTH],
@@ -199,10 +208,7 @@ impl View {
         lineage: &Lineage,
         salt: u64,
     ) -> Option<Members> {
-        let mut load = BTreeMap::<PeerId, u32>::new();
-        for &peer in self.groups().filter(|group| group.parent.is_none()).flat_map(|group| &group.members) {
-            *load.entry(peer).or_default() += 1;
-        }
+        let load = self.loads();
         let mut crowds = BTreeMap::<&str, u32>::new();
         for member in members.iter().flatten().filter_map(|&id| self.peer(id)) {
             *crowds.entry(&member.domain).or_default() += 1;

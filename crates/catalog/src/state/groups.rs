@@ -10,7 +10,7 @@ use net::PeerId;
 use super::{Decision, State};
 use crate::change::CellChange;
 use crate::placement::Target;
-use crate::{CellId, Group, Members, Outcome, Refusal, WIDTH};
+use crate::{CellId, Group, Members, Outcome, Refusal, View, WIDTH};
 
 /// Beyond this many open detours in a cell, a new one closes the oldest.
 const MOST_DETOURS: usize = 32;
@@ -88,6 +88,17 @@ impl State {
         let Some(members) = view.successor(&home, without) else {
             return home.fits(without, &[]).then_some(Outcome::Group(home.id)).ok_or(Refusal::TooFewPeers);
         };
+        self.replace_home(&view, &home, members)
+    }
+
+    pub(super) fn relieve(&mut self, cell: CellId, without: &[PeerId]) -> Decision {
+        self.holdings.get(&cell).ok_or(Refusal::Outdated)?;
+        let view = self.view(cell);
+        let (home, members) = view.relief(without).ok_or(Refusal::Outdated)?;
+        self.replace_home(&view, home, members)
+    }
+
+    fn replace_home(&mut self, view: &View, home: &Group, members: Members) -> Decision {
         let successor = self.create_group(view.cell, members, None, true);
         for group in view.groups().filter(|group| group.home() == home.id) {
             self.update_group(group.id, |group| group.parent = Some(successor))?;

@@ -129,6 +129,7 @@ impl State {
             Command::Holds { stripe, group, peer, moves } => self.holds(stripe, group, peer, moves),
             Command::Detour { group, without, held } => self.detour(group, &without, &held),
             Command::CloseGroup { group } => self.close_detour(group),
+            Command::Relieve { cell, without } => self.relieve(cell, &without),
             Command::Succeed { group, without } => self.succeed(group, &without),
             Command::Move { stripe, without } => self.start_move(stripe, &without),
         }

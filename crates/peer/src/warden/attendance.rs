@@ -62,6 +62,11 @@ impl Attendance {
         peers.filter(|peer| peer.draining || self.has_no_grace(peer.id)).map(|peer| peer.id).collect()
     }
 
+    /// The peers that have not yet been back for as long as they were away, or for a whole grace.
+    pub fn unsteady(&self) -> Vec<PeerId> {
+        self.records.iter().filter(|(_, record)| record.debt > 0).map(|(&peer, _)| peer).collect()
+    }
+
     fn has_no_grace(&self, peer: PeerId) -> bool {
         self.records.get(&peer).is_some_and(|record| record.debt >= self.grace_rounds)
     }

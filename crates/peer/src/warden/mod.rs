@@ -11,7 +11,7 @@ mod vitals;
 
 use std::time::Duration;
 
-use catalog::View;
+use catalog::{Command, View};
 use futures::future::join_all;
 use host::vital;
 use net::{PeerId, Request};
@@ -104,6 +104,10 @@ impl Peer {
                 let mut leaving = attendance.leaving(&view);
                 commands.extend(stragglers.judge(&view, &mut leaving));
                 commands.extend(planner.plan(&view, &leaving, Instant::now()));
+                let without = attendance.unsteady();
+                if view.relief(&without).is_some() {
+                    commands.push(Command::Relieve { cell: view.cell(), without });
+                }
                 let peer = self.clone();
                 proposing = Some(tokio::spawn(async move { peer.propose_all(commands).await }));
             }

@@ -62,6 +62,9 @@ impl Churn {
                 self.script.run(Command::Succeed { group, without: without.clone() });
             }
         }
+        if self.script.followed.relief(&without).is_some() {
+            self.script.run(Command::Relieve { cell: self.script.followed.cell(), without: without.clone() });
+        }
         let view = self.script.followed.clone();
         for detour in view.groups().filter(|group| group.open && group.parent.is_some()) {
             self.script.run(Command::CloseGroup { group: detour.id });
@@ -147,6 +150,19 @@ fn groups_stay_few_in_two_groups_worth_of_peers_that_all_return() {
 fn groups_stay_few_and_stripes_move_in_larger_cells_whose_peers_also_die() {
     assert_bounded(42, 1, 0);
     assert_bounded(140, 1, 0);
+}
+
+#[test]
+fn those_who_come_back_or_join_take_slots_until_the_load_is_even() {
+    // Among 28, a peer or two may have had other slots in both homes, and can then take none.
+    for (peers, fatal_in_ten, most_idle) in [(28, 0, 2), (42, 3, 0), (140, 3, 0)] {
+        let mut churn = Churn::new(peers, 1);
+        churn.live(20, fatal_in_ten);
+        (0..20).for_each(|_| churn.settle());
+        let (view, loads) = (&churn.script.followed, churn.script.followed.loads());
+        let idle = view.peers().filter(|peer| peer.up && !loads.contains_key(&peer.id)).count();
+        assert!(idle <= most_idle, "{idle} of {peers} peers are in no home");
+    }
 }
 
 #[test]
