@@ -14,6 +14,8 @@ const NOTICEABLE: Duration = Duration::from_millis(5);
 /// One read counts for no more, since the whole process may have been frozen meanwhile.
 const MOST_FOR_ONE: Duration = Duration::from_millis(50);
 const HALF_LIFE: Duration = Duration::from_secs(2);
+/// Below what other peers allow when they are all slow, so that a crowd of slow disks has no stragglers.
+const MOST_IN_ALL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Waits(Mutex<Record>);
@@ -25,11 +27,16 @@ struct Record {
     reading: usize,
     /// When a read last ended, or the first of those under way began.
     progress: Option<Instant>,
+    /// The last sync was slow. A peer that is passed over reads nothing, so only its syncs show when its disk is better.
+    is_still_slow: bool,
 }
 
 impl Record {
     fn faded(&self, now: Instant) -> Duration {
         let fade = |(total, then): (Duration, Instant)| {
+            if self.is_still_slow {
+                return total;
+            }
             total.mul_f64(0.5f64.powf((now - then).div_duration_f64(HALF_LIFE)))
         };
         self.total.map(fade).unwrap_or_default()
@@ -55,8 +62,16 @@ impl Waits {
         let (now, mut record) = (Instant::now(), self.0.lock());
         (record.reading, record.progress) = (record.reading - 1, Some(now));
         if now - began >= NOTICEABLE {
-            record.total = Some((record.faded(now) + (now - began).min(MOST_FOR_ONE), now));
+            record.total =
+                Some(((record.faded(now) + (now - began).min(MOST_FOR_ONE)).min(MOST_IN_ALL), now));
         }
+        outcome
+    }
+
+    fn time_sync<T>(&self, sync: impl FnOnce() -> T) -> T {
+        let (began, outcome) = (Instant::now(), sync());
+        let (now, mut record) = (Instant::now(), self.0.lock());
+        (record.total, record.is_still_slow) = (Some((record.faded(now), now)), now - began >= MOST_FOR_ONE);
         outcome
     }
 }
@@ -116,7 +131,7 @@ impl File for Watched<dyn File> {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync()
+        self.1.time_sync(|| self.0.sync())
     }
 }
 
@@ -136,6 +151,10 @@ mod tests {
         assert_eq!((hanging, waits.lately()), (millis(9000), MOST_FOR_ONE));
         (0..10).for_each(|_| _ = waits.time(|| pass(millis(20))));
         assert!(waits.lately() > millis(200));
+        waits.time_sync(|| pass(millis(200)));
+        pass(HALF_LIFE * 4);
+        assert!(waits.lately() > millis(200));
+        waits.time_sync(|| pass(millis(1)));
         pass(HALF_LIFE * 4);
         assert!(waits.lately() < millis(20));
     }

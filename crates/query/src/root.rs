@@ -1,12 +1,13 @@
 //! The peer that a client asked. It puts each round of a query to one relay in every cell.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use aggregate::{Ask, Job, Reply, Scatter};
 use catalog::{CellId, View};
 use futures::stream::FuturesUnordered;
 use layout::{Digest, Snapshot};
-use net::{Meter, PeerId};
+use net::{Health, Meter, PeerId};
 use parking_lot::Mutex;
 use sql::SqlError;
 
@@ -21,6 +22,8 @@ use crate::{Node, Options, QueryId, Report};
 const RELAYS: usize = 4;
 /// How many share the merging of a long answer's pages.
 const PAGE_RELAYS: usize = 8;
+/// A root whose own link is slow, or just was, finds everyone slow and would hedge nobody. So it has another peer relay.
+const MOST_PATIENCE: Duration = Duration::from_millis(400);
 
 pub(crate) struct Root {
     node: Arc<Node>,
@@ -70,13 +73,15 @@ impl Root {
     async fn ask_cell(&self, view: &Arc<View>, cell: CellId, round: &Round) -> Result<Gathered, Failure> {
         let node = &*self.node;
         let turn = round.ask.page() % PAGE_RELAYS;
-        if cell == view.cell() && turn == 0 {
+        let is_fit = node.net.patience() < MOST_PATIENCE && node.net.health(node.net.me()) == Health::Up;
+        if cell == view.cell() && turn == 0 && is_fit {
             return round.relay(node, view).await;
         }
         // Each root keeps to its own few relays, so that connections do not grow with the queries.
         let mut relays: Vec<PeerId> = peers_of(view, cell).collect();
         let first = (node.net.me().0 as usize + turn) % relays.len().max(1);
         relays.rotate_left(first);
+        relays.retain(|&relay| is_fit || relay != node.net.me());
         relays.truncate(RELAYS);
         relays.push(node.net.me());
 

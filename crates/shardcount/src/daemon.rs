@@ -37,6 +37,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     follow_parent()?;
     raise_file_limit()?;
+    widen_file_table();
     // A core dump would put the complete records of appends in flight on a disk.
     setrlimit(Resource::RLIMIT_CORE, 0, 0)?;
     let filter = EnvFilter::try_from_env("SHARDCOUNT_LOG").unwrap_or_else(|_| "info,openraft=off".into());
@@ -93,4 +94,11 @@ fn follow_parent() -> anyhow::Result<()> {
     nix::sys::prctl::set_pdeathsig(nix::sys::signal::Signal::SIGKILL)?;
     anyhow::ensure!(nix::unistd::getppid().to_string() == parent, "`dev` has ended already");
     Ok(())
+}
+
+/// Once a process has threads, Linux stops the caller for tens of milliseconds whenever its table of files doubles.
+/// That would be the I/O thread, just as clients flock to it, so the table is made large while that is free.
+fn widen_file_table() {
+    const FILES: i32 = 4095;
+    rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), FILES).ok();
 }
