@@ -40,6 +40,8 @@ pub struct Settings {
     /// How fast a peer takes in fragments, unless two or more of their members are down. Rebuilding one moves ten
     /// times its size.
     pub repair_mib_s: u32,
+    /// How much of its disk a peer may fill with columns that it was sent as a stand-in.
+    pub stash_mib: u32,
 }
 
 impl Default for Settings {
@@ -53,6 +55,7 @@ impl Default for Settings {
             scrub_ms: 24 * 60 * MINUTE,
             linger_ms: 5 * MINUTE,
             repair_mib_s: 8,
+            stash_mib: 1024,
         }
     }
 }

@@ -62,7 +62,8 @@ impl Peer {
         let writer = append::Writer::start(net.clone(), store.clone());
         let catalog = catalog::Config { domain, seeds, settings: settings.catalog };
         let catalog = Catalog::start(catalog, host.clone(), net.clone()).await?;
-        let reader = Reader::start(host.clone(), net.clone(), catalog.clone(), store.clone());
+        let stash_bytes = u64::from(settings.stash_mib) << 20;
+        let reader = Reader::start(host.clone(), net.clone(), catalog.clone(), store.clone(), stash_bytes);
         let engine = Engine::start(host.clone(), net.clone(), catalog.clone(), reader.clone());
         let peer = Self(Arc::new(Parts {
             config,

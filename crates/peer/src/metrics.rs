@@ -72,6 +72,7 @@ impl Peer {
             ("memory_budget_bytes", "What caches and work may use together", memory.budget as f64),
             ("memory_used_bytes", "What is in use", memory.in_use as f64),
             ("memory_cached_bytes", "The part of that which makes way for work", memory.cached as f64),
+            ("stash_bytes", "What is kept on disk for standing in", self.0.reader.stash_bytes() as f64),
             ("peer_connections", "Open connections to other peers", traffic.connections as f64),
             (
                 "peer_patience_seconds",

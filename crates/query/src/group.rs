@@ -9,7 +9,7 @@ use catalog::{Group, Stripe};
 use code::DATA;
 use futures::future::maybe_done;
 use futures::stream::FuturesUnordered;
-use layout::{Digest, PARITY, Slice, SlotSet, StripeName, Summary};
+use layout::{PARITY, Slice, SlotSet, StripeName, Summary};
 use net::Meter;
 use rebuild::Scan;
 use tokio::time::timeout;
@@ -234,7 +234,11 @@ impl<'a> Attempt<'a> {
             // find the same caches, and later rounds the same partial results.
             let is_long = stripes.iter().map(left).sum::<u64>() > TASK_LINES;
             let by_stand_in: [Vec<_>; PARITY] = std::array::from_fn(|stand_in| {
-                stripes.iter().filter(|(stripe, _)| stand_in_of(stripe) == stand_in).copied().collect()
+                stripes
+                    .iter()
+                    .filter(|(stripe, _)| rebuild::stand_in_of(stripe.name.id) == stand_in)
+                    .copied()
+                    .collect()
             });
             // Orphans take longest, so they go first.
             for slices in [&orphans[..], if is_long { &held } else { &[] }] {
@@ -249,10 +253,6 @@ impl<'a> Attempt<'a> {
         }
         Tasks { running: tasks, call_the_roll }
     }
-}
-
-fn stand_in_of(stripe: &Wanted) -> usize {
-    Digest::EMPTY.mix(stripe.name.id.0).0 as usize % PARITY
 }
 
 /// Runs of `items` whose weights are about equal, and as near to [`TASK_LINES`] as can be.

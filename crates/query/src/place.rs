@@ -15,7 +15,8 @@ use crate::{Node, Options};
 /// losses, so this many peers from outside the group may stand in.
 const OUTSIDERS: usize = 5;
 
-/// `spread` varies the choice among equals, so that rebuilding falls on all the survivors.
+/// `spread` varies the choice among equals, so that rebuilding falls on all the survivors. Of a family's parity slots
+/// it names the first to ask, whoever else is out: see [`rebuild::stand_in_of`].
 pub(crate) fn candidates(
     node: &Node,
     table: &Table,
@@ -31,14 +32,17 @@ pub(crate) fn candidates(
         () if diagonal.may_decode(slot, family) => 2,
         () => 3,
     };
-    let mut slots: Vec<((bool, u8), Slot)> = Slot::all()
+    let mut slots: Vec<(u8, Slot)> = Slot::all()
         .filter(|&slot| excepted || diagonal.sees(slot, slice).contains_all(families))
-        .map(|slot| ((avoid.contains(slot), families.iter().map(|family| cost(slot, family)).sum()), slot))
+        .map(|slot| (families.iter().map(|family| cost(slot, family)).sum(), slot))
         .collect();
-    slots.sort_unstable();
+    let first = families.iter().next();
+    slots.sort_by_key(|&(cost, slot)| (cost, first.map(|family| diagonal.position(family, slot))));
     for equals in slots.chunk_by_mut(|a, b| a.0 == b.0) {
-        equals.rotate_left((spread + usize::from(slice.0)) % equals.len());
+        let are_stand_ins = first.is_some_and(|family| diagonal.may_decode(equals[0].1, family));
+        equals.rotate_left((spread + if are_stand_ins { 0 } else { slice.0.into() }) % equals.len());
     }
+    slots.sort_by_key(|&(_, slot)| avoid.contains(slot));
     let mut peers: Vec<PeerId> = slots.iter().map(|(_, slot)| scan.members[usize::from(slot.0)]).collect();
 
     if families.len() > 1 && !excepted {

@@ -203,11 +203,11 @@ impl Portion {
         }
     }
 
-    /// What had to be rebuilt starts last, and its query waits for it, so it goes ahead of the other scans.
-    fn priority(&self, rows: usize, rebuilt: bool) -> Priority {
+    /// What has just been rebuilt starts last, and its query waits for it, so it goes ahead of the other scans.
+    fn priority(&self, rows: usize, is_behind: bool) -> Priority {
         match () {
             () if self.options.background => Priority::Background,
-            () if (rows < SMALL_STEP || rebuilt) && !self.costly => Priority::Urgent,
+            () if (rows < SMALL_STEP || is_behind) && !self.costly => Priority::Urgent,
             () => Priority::Normal,
         }
     }
@@ -262,7 +262,8 @@ impl Portion {
         let data = node.reader.slice(&self.share.scan, self.slice, &columns, &rows, avoid, &meter).await;
         let data = data.map_err(|error| self.failure(node, error))?;
         let effort = Effort { network_bytes: meter.total(), rebuilt: data.rebuilt(), ..Effort::default() };
-        let (priority, (pace, _waiting)) = (self.priority(count(&rows), data.rebuilt()), self.pace(node));
+        let is_behind = effort.rebuilt && effort.network_bytes > count(&rows) as u64;
+        let (priority, (pace, _waiting)) = (self.priority(count(&rows), is_behind), self.pace(node));
         let source = Source { table, columns, data, pace };
         let value = node.host.compute(priority, move || work(&source, rows)).await?;
         Ok(Done { value, effort })

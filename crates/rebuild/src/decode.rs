@@ -48,7 +48,7 @@ impl Reader {
     /// By stripe, then by column. Lines that were not wanted may be zero.
     pub(crate) async fn decode(&self, order: Order, errand: &Errand) -> Result<Vec<Vec<Symbols>>> {
         let slots = order.sources(order.context.scan.slot_of(self.net.me()));
-        let Order { context: Context { scan, table, .. }, family, target, shapes, wants } = order;
+        let Order { context: Context { scan, table, view }, family, target, shapes, wants } = order;
         let request = Lanes { scan, wants: Arc::new(wants), repair: errand.repair };
         let (scan, asked) = (&request.scan, digest_of(&request));
 
@@ -70,11 +70,29 @@ impl Reader {
             return Err(ReadError::TooFew { reachable: fewest(&inputs) as u8 });
         }
 
+        let wants = request.wants.clone();
         let decode = move || {
-            let stripes = inputs.into_iter().zip(&shapes).zip(request.wants.iter());
-            stripes.map(|((inputs, shape), want)| decode_stripe(&inputs, target, shape, want)).collect()
+            let stripes = inputs.iter().zip(&shapes).zip(wants.iter());
+            let rebuilt = stripes.map(|((inputs, shape), want)| decode_stripe(inputs, target, shape, want));
+            (rebuilt.collect::<Result<Vec<_>>>(), inputs)
         };
-        self.host.compute(errand.priority(), decode).await
+        let (rebuilt, inputs) = self.host.compute(errand.priority(), decode).await;
+        let rebuilt = rebuilt?;
+
+        let mut lasting = Vec::new();
+        for (stripe, (mut inputs, want)) in inputs.into_iter().zip(request.wants.iter()).enumerate() {
+            let name = scan.stripes[stripe];
+            let is_final = view.stripe(name.id).is_some_and(|stripe| stripe.closed && stripe.name() == name);
+            if is_final && want.rows.is_none() && !errand.repair {
+                inputs.retain(|(position, _)| position.slice().is_some() && *position != target);
+                inputs.push((target, rebuilt[stripe].clone()));
+                for (position, symbols) in inputs {
+                    lasting.extend(want.columns.iter().map(|&column| (name, position, column)).zip(symbols));
+                }
+            }
+        }
+        self.stash.offer(lasting);
+        Ok(rebuilt)
     }
 }
 

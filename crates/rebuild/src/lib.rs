@@ -21,6 +21,7 @@ mod show;
 mod sight;
 mod slice;
 mod stand_in;
+mod stash;
 
 use std::sync::Arc;
 
@@ -33,7 +34,7 @@ use store::{Fragment, FragmentError, Store};
 use tokio::sync::Semaphore;
 
 pub use scan::Scan;
-pub use show::is_kept;
+pub use show::{is_kept, stand_in_of};
 pub use sight::sees;
 pub use slice::{Opened, SliceData};
 
@@ -98,6 +99,7 @@ pub struct Reader {
     catalog: Catalog,
     store: Store,
     cache: Arc<cache::Cache>,
+    stash: Arc<stash::Stash>,
     masks: Arc<ring::Masks>,
     batches: Arc<Semaphore>,
 }
@@ -118,17 +120,23 @@ impl Context {
 }
 
 impl Reader {
-    /// Also serves other peers' readers.
-    pub fn start(host: Host, net: Net, catalog: Catalog, store: Store) -> Reader {
-        let batches = Arc::new(Semaphore::new(BATCHES_AT_ONCE));
+    /// Also serves other peers' readers. As a stand-in it keeps up to `stash_bytes` on its disk.
+    pub fn start(host: Host, net: Net, catalog: Catalog, store: Store, stash_bytes: u64) -> Reader {
+        let (batches, stash) =
+            (Arc::new(Semaphore::new(BATCHES_AT_ONCE)), stash::Stash::start(host.clone(), stash_bytes));
         let cache = host.memory().enrol(cache::Cache::default());
-        let reader = Reader { host, net, catalog, store, cache, masks: Arc::default(), batches };
+        let reader = Reader { host, net, catalog, store, cache, stash, masks: Arc::default(), batches };
         reader.serve(Reader::serve_describe);
         reader.serve(Reader::serve_lanes);
         reader.serve(Reader::serve_show);
         reader.serve(Reader::serve_hop);
         reader.serve(Reader::serve_mask);
         reader
+    }
+
+    /// What this peer keeps on its disk as a stand-in.
+    pub fn stash_bytes(&self) -> u64 {
+        self.stash.bytes()
     }
 
     fn serve<R: Request, F>(&self, handler: fn(Reader, PeerId, R) -> F)

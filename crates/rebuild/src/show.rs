@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use host::Priority;
-use layout::{ColumnId, Slice, Slot, Symbols, Values};
+use layout::{ColumnId, Digest, Slice, Slot, StripeId, Symbols, Values};
 use net::{PeerId, Request};
 use pack::Selection;
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,12 @@ const DENSE_STRINGS: usize = 16;
 /// Whether a stand-in keeps what it rebuilds for these rows, whatever the column.
 pub fn is_kept(rows: &Selection) -> bool {
     is_dense(rows, false)
+}
+
+/// Which of a family's parity slots stands in for a stripe, and if it is out, the next. It is the same for every
+/// query and every slice, so that what was kept from one rebuild is found by the next.
+pub fn stand_in_of(stripe: StripeId) -> usize {
+    Digest::EMPTY.mix(stripe.0).0 as usize % layout::PARITY
 }
 
 pub(crate) fn is_dense(rows: &Selection, has_strings: bool) -> bool {
@@ -75,9 +81,8 @@ impl Reader {
         let (scan, schema) = (&context.scan, &context.table.schema);
         let (diagonal, family) = (schema.diagonal(), schema.column(request.columns[0]).family);
         let holder = diagonal.holder(family, request.slice);
-        // Batches are spread over the stand-ins, and one that is asked again finds the same cache.
         let mut slots = diagonal.parity_slots(family).to_vec();
-        slots.rotate_left((scan.stripes[0].id.0 as usize + usize::from(request.slice.0)) % layout::PARITY);
+        slots.rotate_left(stand_in_of(scan.stripes[0].id));
         slots.retain(|&slot| diagonal.may_decode(slot, family));
         slots.sort_by_key(|&slot| scan.member(slot) != self.net.me());
         let by_ring = slots.is_empty();

@@ -18,7 +18,7 @@ use crate::{BATCHES_AT_ONCE, Context, Local, ReadError, Reader, Result, Scan, la
 pub(crate) const BATCH_STRIPES: usize = 64;
 const BATCH_SYMBOLS: usize = 1 << 17;
 /// A string's heap is not known before it is read. This is a guess at its symbols.
-const STRING_SYMBOLS: usize = 3;
+const STRING_SYMBOLS: usize = 6;
 /// The most that one call may bring here.
 const MOST_BYTES: usize = 128 << 20;
 /// A call goes on only while there is room for about this much more.

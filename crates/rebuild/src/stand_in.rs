@@ -1,10 +1,11 @@
-//! A stand-in's work: it answers for a holder that is out, from its cache or by rebuilding.
+//! A stand-in's work: it answers for a holder that is out, from what it has kept or by rebuilding.
 
 use std::collections::BTreeMap;
 
 use layout::{ColumnId, Symbols, Values};
 use pack::Selection;
 
+use crate::cache::Key;
 use crate::decode::Order;
 use crate::describe::Shape;
 use crate::gather::Errand;
@@ -54,7 +55,7 @@ impl Reader {
         self.host.compute(errand.priority(), cut).await
     }
 
-    /// By stripe, then by column: from the cache, from another query's rebuild, or rebuilt now.
+    /// By stripe, then by column: from the cache or the stash, from another query's rebuild, or rebuilt now.
     async fn rebuild_slice(
         &self,
         context: &Context,
@@ -65,10 +66,11 @@ impl Reader {
         let target = request.slice.position();
         let key = |stripe: usize, column: ColumnId| (context.scan.stripes[stripe], target, column);
         let keys_of = |stripe| request.columns.iter().map(move |&column| (key(stripe, column), stripe));
-        let (mut have, mut claims) = (BTreeMap::new(), BTreeMap::new());
+        let keys: BTreeMap<_, _> = (0..shapes.len()).flat_map(keys_of).collect();
+        let (mut have, mut claims) = (self.take_from_stash(keys.keys(), errand).await, BTreeMap::new());
         let mut lacking: BTreeMap<usize, Vec<ColumnId>> = BTreeMap::new();
-        for (key, stripe) in (0..shapes.len()).flat_map(keys_of).collect::<BTreeMap<_, _>>() {
-            let cached = match self.cache.get(&key) {
+        for (key, stripe) in keys {
+            let cached = match have.remove(&key).or_else(|| self.cache.get(&key)) {
                 None if request.rows[stripe].is_none() && !errand.repair => {
                     self.cache.get_or_claim(key).await.map_err(|claim| claims.insert(key, claim)).ok()
                 }
@@ -100,6 +102,21 @@ impl Reader {
         Ok((0..shapes.len())
             .map(|stripe| keys_of(stripe).map(|(key, _)| have[&key].clone()).collect())
             .collect())
+    }
+
+    async fn take_from_stash(
+        &self,
+        keys: impl Iterator<Item = &Key>,
+        errand: &Errand,
+    ) -> BTreeMap<Key, Symbols> {
+        let places: Vec<_> = keys.filter_map(|key| Some((*key, self.stash.find(key)?))).collect();
+        if places.is_empty() {
+            return BTreeMap::new();
+        }
+        let stash = self.stash.clone();
+        let read =
+            move || places.into_iter().filter_map(|(key, place)| Some((key, stash.read(place)?))).collect();
+        self.host.compute(errand.priority(), read).await
     }
 
     /// Rebuilds a position here, in the only way that the table's families allow.

@@ -3,6 +3,7 @@
 mod rig;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use catalog::{Command, Outcome};
 use layout::{Slice, Slot, SlotSet};
@@ -109,6 +110,30 @@ async fn few_rows_cost_few_bytes_and_a_rebuild_is_shared_and_kept() {
     let (_, again) = dense.check(node).await.unwrap();
     assert!(few * 5 < first.max(second), "{few} bytes for a hundredth of {first} or {second}");
     assert!(first.min(second).max(again) * 20 < first.max(second), "{first}, {second}, then {again}");
+}
+
+#[tokio::test]
+async fn one_rebuild_serves_for_every_holder_of_the_column() {
+    let rig = loaded(FOUR).await;
+    for column in ["wide", "note"] {
+        let mut questions = Vec::new();
+        for (slice, every) in [(5, 1), (2, 1), (9, 37)] {
+            questions.push(rig.question(column, Slice(slice), every).await);
+        }
+        let (node, mut costs) = (rig.member(questions[0].parity[0]), Vec::new());
+        let before = node.reader.stash_bytes();
+        for question in &questions {
+            let (_frozen, (rebuilt, bytes)) =
+                (rig.freeze(question.holder).await, question.check(node).await.unwrap());
+            assert!(rebuilt);
+            costs.push(bytes);
+            while node.reader.stash_bytes() == before {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        }
+        // What is left is the open stripe.
+        assert!(costs[1].max(costs[2]) * 8 < costs[0], "{column}: {costs:?}");
+    }
 }
 
 #[tokio::test]

@@ -126,6 +126,9 @@ pub struct Tuning {
     /// How often every fragment is read and checked [default: 86400; 600 under dev]
     #[arg(long, value_name = "SECONDS")]
     scrub_seconds: Option<NonZero<u32>>,
+    /// Disk for the columns that a peer is sent when it stands in for a straggler [default: 1024]
+    #[arg(long, value_name = "MIB")]
+    stash_mib: Option<u32>,
     /// Threads that each peer computes on [default: one a core, up to 4; fewer if dev's peers share the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
@@ -146,7 +149,7 @@ impl Tuning {
     }
 
     fn apply(&self, file: &mut PeerFile) {
-        let peer::Settings { catalog, grace_ms, slow_ms, stripe_age_ms, scrub_ms, .. } =
+        let peer::Settings { catalog, grace_ms, slow_ms, stripe_age_ms, scrub_ms, stash_mib, .. } =
             &mut file.peer.settings;
         catalog.cell_size = self.cell_size.unwrap_or(catalog.cell_size);
         catalog.groups_per_peer = self.groups_per_peer.map_or(catalog.groups_per_peer, NonZero::get);
@@ -159,6 +162,7 @@ impl Tuning {
         ] {
             *millis = seconds.map_or(*millis, |seconds| u64::from(seconds) * 1000);
         }
+        *stash_mib = self.stash_mib.unwrap_or(*stash_mib);
         file.threads = self.threads.or(file.threads);
         file.memory_mib = self.memory_mib.or(file.memory_mib);
         file.plaintext = self.plaintext.unwrap_or(file.plaintext);

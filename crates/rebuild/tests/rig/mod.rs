@@ -60,7 +60,7 @@ impl Rig {
             let catalog =
                 runtime.spawn(Catalog::start(config, host.clone(), net.clone())).await.unwrap().unwrap();
             let store = runtime.spawn(Store::open(host.clone())).await.unwrap().unwrap();
-            let reader = Reader::start(host, net.clone(), catalog.clone(), store.clone());
+            let reader = Reader::start(host, net.clone(), catalog.clone(), store.clone(), 64 << 20);
             nodes.push(Node { net, store, reader, catalog, runtime, _alive });
         }
         let catalog = &nodes[0].catalog;
