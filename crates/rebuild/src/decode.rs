@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use code::{DATA, Decoder, Recipe};
-use layout::{Family, Part, Position, Slot, Symbols};
+use layout::{ColumnId, Family, Part, Position, Slot, Symbols, Type};
 use pack::Packed;
 
 use crate::describe::Shape;
@@ -32,6 +32,17 @@ pub(crate) struct Order {
 }
 
 impl Order {
+    /// A guess at the memory that the ten replies take. A string's length is not known before it has come.
+    pub fn bytes_in_flight(&self) -> usize {
+        let width =
+            |&id: &ColumnId| if self.context.table.schema.column(id).ty == Type::Varchar { 64 } else { 4 };
+        let of_stripe = |(want, shape): (&Want, &Shape)| {
+            let lines = want.rows.as_ref().map_or(shape.lines(), |rows| rows.count());
+            lines * want.columns.iter().map(width).sum::<usize>()
+        };
+        DATA * self.wants.iter().zip(&self.shapes).map(of_stripe).sum::<usize>()
+    }
+
     /// Data first, as it is narrower than parity, and last the target, whose holder is out.
     pub fn sources(&self, me: Option<Slot>) -> Vec<Slot> {
         let diagonal = self.context.table.schema.diagonal();

@@ -24,6 +24,7 @@ mod stand_in;
 mod stash;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use catalog::{Catalog, CatalogError, View};
 use host::Host;
@@ -40,6 +41,7 @@ pub use slice::{Opened, SliceData};
 
 /// How many batches a peer rebuilds at once. With the size of a batch, it bounds their memory.
 const BATCHES_AT_ONCE: usize = 6;
+const WAIT_FOR_ROOM: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum ReadError {
@@ -68,6 +70,12 @@ pub enum ReadError {
 impl From<CatalogError> for ReadError {
     fn from(_: CatalogError) -> Self {
         ReadError::Behind
+    }
+}
+
+impl From<host::NoRoom> for ReadError {
+    fn from(_: host::NoRoom) -> Self {
+        ReadError::NoRoom
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use layout::{ColumnId, Directory, Family, Lane, Part, Slice, SlotSet, Symbols, Table, Type, Values};
@@ -12,7 +11,7 @@ use pack::Selection;
 use crate::describe::Shape;
 use crate::gather::Errand;
 use crate::show::{Show, Shown, is_dense};
-use crate::{BATCHES_AT_ONCE, Context, Local, ReadError, Reader, Result, Scan, lacking};
+use crate::{BATCHES_AT_ONCE, Context, Local, ReadError, Reader, Result, Scan, WAIT_FOR_ROOM, lacking};
 
 /// A batch ends at this many stripes, or once it has this many symbols. A stand-in receives ten times those.
 pub(crate) const BATCH_STRIPES: usize = 64;
@@ -23,7 +22,6 @@ const STRING_SYMBOLS: usize = 6;
 const MOST_BYTES: usize = 128 << 20;
 /// A call goes on only while there is room for about this much more.
 const BATCH_ROOM: usize = 8 << 20;
-const WAIT_FOR_ROOM: Duration = Duration::from_secs(1);
 /// A search is long if it looks at one line in so many.
 const LONG_SEARCH: usize = 16;
 
@@ -82,11 +80,7 @@ impl Reader {
             if bytes > MOST_BYTES {
                 return Err(ReadError::TooLarge);
             }
-            self.host
-                .memory()
-                .room(bytes.min(BATCH_ROOM), WAIT_FOR_ROOM)
-                .await
-                .map_err(|_| ReadError::NoRoom)?;
+            self.host.memory().room(bytes.min(BATCH_ROOM), WAIT_FOR_ROOM).await?;
         }
         drop(fetches);
         Ok(SliceData { fetched, rebuilt, ..data })

@@ -11,7 +11,7 @@ use crate::describe::Shape;
 use crate::gather::Errand;
 use crate::lanes::Want;
 use crate::show::{Show, Shown};
-use crate::{Context, ReadError, Reader, Result};
+use crate::{Context, ReadError, Reader, Result, WAIT_FOR_ROOM};
 
 impl Reader {
     /// Rebuilds the slice here. For another peer, it is then cut down to the rows that were asked for.
@@ -128,6 +128,11 @@ impl Reader {
     ) -> Result<Vec<Vec<Symbols>>> {
         // Repair is throttled by its caller, and must not hold a turn while it waits behind queries.
         let _turn = if errand.repair { None } else { self.batches.acquire().await.ok() };
+        let room = self.host.memory().reserve(order.bytes_in_flight(), WAIT_FOR_ROOM).await;
+        // No load of queries may stop repair.
+        if room.is_err() && !errand.repair {
+            return Err(ReadError::NoRoom);
+        }
         match order.context.table.schema.diagonal().families() {
             2 => self.ring(order, errand, excepted).await,
             _ => self.decode(order, errand).await,
