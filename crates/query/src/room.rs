@@ -12,7 +12,7 @@ use host::{Memory, Reservation};
 use crate::Node;
 use crate::error::Failure;
 
-/// The most that one step's keys or states may take, however idle the peer.
+/// The most that one step's keys or states may take, however idle the peer. Legs can be no shorter than a stripe.
 const STEP_BYTES: usize = 96 << 20;
 /// A large task begins only with this much to spare, so that few have to be given up halfway.
 const TASK_BYTES: usize = 24 << 20;
@@ -46,8 +46,9 @@ pub(crate) fn to_receive(
 
 /// For a step whose tables take `bytes` after so many `stripes`. They grow by doubling, though seldom all at once.
 pub(crate) fn to_grow(memory: &Memory, bytes: usize, stripes: usize) -> Result<(), Failure> {
-    if bytes > STEP_BYTES {
-        return Err(aggregate::Error::TooLarge.into());
+    match bytes > STEP_BYTES {
+        true if stripes <= 1 => Err(aggregate::Error::TooLarge.into()),
+        false if memory.try_room(bytes / 2).is_ok() => Ok(()),
+        _ => Err(Failure::Lengthy { stripes }),
     }
-    memory.try_room(bytes / 2).map_err(|_| Failure::Lengthy { stripes })
 }
