@@ -1,4 +1,8 @@
-# A peer's memory after a burst
+# A peer's memory
+
+The targets are 20 MiB when idle, and 256 MiB at most, whatever is asked.
+
+## After a burst
 
 **The problem.** An idle peer may have 20 MiB. A fresh one had 5 MiB, which looked like the end of the matter. But after 1.5
 million rows and 28 queries, the median of 14 peers stayed at 75 MiB for as long as it was watched. The caches were the first
@@ -16,7 +20,7 @@ One run each, on a busy machine; the last row is from a slightly later build. We
 scan fault its buffers in again; that cost was not measured, as the machine was too busy for timings. Transparent huge pages
 are off in all four.
 
-## Under the limit
+## A first watch, and the allocator
 
 The caches' budgets add up to over 200 MiB, and an append of 63 MiB needs over 100 more. So a peer watched its own total (d0e5dce):
 near the limit the allocator purged at once, and beyond it the caches were emptied. That took the peak under four bodies of 63 MiB
@@ -32,10 +36,70 @@ allocator's: mimalloc keeps a heap for each thread, and compute threads come and
 | jemalloc, two arenas, pages kept for 3 s | 161 | 208 |
 
 The 19 queries took the same CPU under both, within the noise. jemalloc also gives pages back from a thread of its own, so
-nothing has to call it. It stays, with pages kept for 5 s. **Nothing enforces the 256 MiB now.** Short calm runs peak at about 160, short rough
-ones near 300, and full rough ones at 382 to 513: see [the results](../docs/results.md).
+nothing has to call it. It stays, with pages kept for 5 s. Nothing enforced the limit then (68faec8), and full rough runs
+peaked at 382 to 513 MiB.
 
-Four bodies of 58 MiB at once take their peer to 294.
+## Where it was
 
-Caches of a peer's own disk are emptied after 20 to 40 s without a query or a commit. Fresh peers have 5 MiB. A minute after a run with
-5 million rows the median had 16, and the largest 28. The median then took 0.14% of a core, and the busiest 1%.
+jemalloc's sampled profiles of all 28 peers, each at its highest, in 200 s of the rough main job on a machine short of CPU:
+
+| MiB alive | mean | the four largest peers |
+| --- | --- | --- |
+| all | 216 | 315 to 339 |
+| partial results, mostly kept between rounds | about 80 | 47 to 84, or less |
+| rebuilding: members' replies, inflated strings, and the cache | about 60 | 134 to 164 |
+| directories | about 20 | |
+| HTTP connections and waiting bodies | 18 | |
+
+Freed pages came on top: one peer had 361 MiB with 181 alive. Directories, which had been the suspect, were a tenth. Kept results
+were weighed by their length while their vectors had room for up to twice that.
+
+## Needing less
+
+- **Directories** are columns of offsets, each in 0, 1, 2, 4 or 8 bytes (36353ff), where a zone had a record of 48 bytes or more. Reading
+  them in place from the page cache was not built: every byte read is checksummed, and a mapping would escape that. The first version made
+  `top_destinations` 12 to 19% dearer, by fetching five fields for each zone of three lines; decoding a stretch at once (29bdae6) mended it.
+- **Encoding** frees each form of a column as it makes the next, and deals strings straight into words.
+- **An answer's JSON** is made in chunks, as its batches are freed. Kept results are shrunk to their length.
+
+## One budget
+
+| | |
+| --- | --- |
+| fixed shares that add up to the limit | a step may need 96 MiB, a body 64 and its rows more, a sort 128. Each would get a fraction of that |
+| every user declares its bytes to a pool | most of the peaks above were in buffers that nobody had counted, inside libraries and decoders |
+| the allocator's count is the truth, and work asks for room before it grows | chosen. jemalloc has the count at hand |
+
+Only the last was built. Of the 256 MiB, 192 may be in use. The largest cache makes way first, and none if that would not be enough.
+Freed pages are given back early only above 240 MiB, and then not again until the process has grown by 16, which is what the first watch
+lacked. What failed on the way:
+
+- **Refusing a step that found no room.** The tasks of one large query starved each other, and it was `overloaded` for ever on an idle
+  cluster. Such a step now drops its tables, and its task is asked again in legs, as one that proves slow is.
+- **Looking at the process only for allocations of 256 KiB.** Messages are made of smaller chunks, and a body took its peer to 281.
+- **Measuring alone.** Replies arrive without asking. Folds' states took a lead to 296, and in a rough run a peer reached 313. Room
+  is now reserved for a fold's states and a rebuild's ten replies, and a peer relays two pages at a time.
+
+`tests/test_memory.py` sends 14 peers 16 queries or 6 bodies of 63 MiB at once. The largest peer, in MiB:
+
+| | 68faec8 | now | answered at the first try |
+| --- | --- | --- | --- |
+| 8 million groups of three keys | `too_large` | 239 | 16 |
+| distinct values | 252 | 229 | 16 |
+| a sort of 900,000 groups, all at one root | 627 | 236 to 244 | 3 |
+| answers of 40 MiB, all at one root | 930 | 227 to 238 | 4 or 5 |
+| bodies of strings | 627 to 751 | 239 | 6 |
+| bodies of numbers | 239 to 290 | 202 to 212 | 6 |
+
+@@
+
+**Not enforced.** An append that has been let in is finished, since the interface promises that a body of 64 MiB is taken. The parity of
+one 64 MiB string is itself over 256 MiB. What is not work or cache, such as a voter's state and clients' connections, is counted, and leaves
+less for work, but nothing shrinks it.
+
+## Idle
+
+Caches of a peer's own disk are emptied after 20 to 40 s without a query or a commit. Fresh peers have 5 MiB. 75 s after a run with 5 million rows
+and appends (68faec8, under the profiler), 19 peers had 11 to 14 MiB and **the nine voters 26 to 28, which misses the target.** A voter had 12 MiB alive: 3.5 of
+recent changes for followers, 3.5 of Raft's log, and about 3 of state. Another 9 were the rest of the pages that these small,
+long-lived objects pin. This was not attacked. Dropping the changes and the log when idle would be the next step.
