@@ -92,12 +92,10 @@ impl Memory {
 
     /// Like [`Memory::try_room`], and keeps the room from others. Drop the result once the memory has been taken.
     pub fn try_reserve(&self, bytes: usize) -> Result<Reservation, NoRoom> {
-        self.try_room(bytes).map(|()| self.set_aside(bytes))
-    }
-
-    /// Like [`Memory::try_reserve`], waiting as [`Memory::room`] does.
-    pub async fn reserve(&self, bytes: usize, patience: Duration) -> Result<Reservation, NoRoom> {
-        self.room(bytes, patience).await.map(|()| self.set_aside(bytes))
+        self.try_room(bytes)?;
+        let bytes = self.at_most(bytes);
+        self.0.reserved.fetch_add(bytes, Relaxed);
+        Ok(Reservation(self.clone(), bytes))
     }
 
     /// Waits for other work to end, if need be. Whoever holds much meanwhile should have little `patience`.
@@ -117,12 +115,6 @@ impl Memory {
         let cached = caches.lock().iter().filter_map(Weak::upgrade).map(|cache| cache.bytes()).sum();
         let (shed, refusals) = (shed.load(Relaxed), refusals.load(Relaxed));
         MemoryUsage { budget: *budget, in_use: in_use(), cached, shed, refusals }
-    }
-
-    fn set_aside(&self, bytes: usize) -> Reservation {
-        let bytes = self.at_most(bytes);
-        self.0.reserved.fetch_add(bytes, Relaxed);
-        Reservation(self.clone(), bytes)
     }
 
     fn refuse(&self) -> NoRoom {

@@ -11,7 +11,10 @@ use crate::describe::Shape;
 use crate::gather::Errand;
 use crate::lanes::Want;
 use crate::show::{Show, Shown};
-use crate::{Context, ReadError, Reader, Result, WAIT_FOR_ROOM};
+use crate::{BATCHES_AT_ONCE, Context, ReadError, Reader, Result, WAIT_FOR_ROOM};
+
+/// A batch whose replies may take more than this counts as several.
+const TURN_BYTES: usize = 16 << 20;
 
 impl Reader {
     /// Rebuilds the slice here. For another peer, it is then cut down to the rows that were asked for.
@@ -127,8 +130,10 @@ impl Reader {
         excepted: bool,
     ) -> Result<Vec<Vec<Symbols>>> {
         // Repair is throttled by its caller, and must not hold a turn while it waits behind queries.
-        let _turn = if errand.repair { None } else { self.batches.acquire().await.ok() };
-        let room = self.host.memory().reserve(order.bytes_in_flight(), WAIT_FOR_ROOM).await;
+        let bytes = order.bytes_in_flight();
+        let turns = bytes.div_ceil(TURN_BYTES).clamp(1, BATCHES_AT_ONCE) as u32;
+        let _turns = if errand.repair { None } else { self.batches.acquire_many(turns).await.ok() };
+        let room = self.host.memory().room(bytes.min(TURN_BYTES), WAIT_FOR_ROOM).await;
         // No load of queries may stop repair.
         if room.is_err() && !errand.repair {
             return Err(ReadError::NoRoom);
