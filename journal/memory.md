@@ -78,22 +78,39 @@ lacked. What failed on the way:
   cluster. Such a step now drops its tables, and its task is asked again in legs, as one that proves slow is.
 - **Looking at the process only for allocations of 256 KiB.** Messages are made of smaller chunks, and a body took its peer to 281.
 - **Measuring alone.** Replies arrive without asking. Folds' states took a lead to 296, and in a rough run a peer reached 313. Room
-  is now reserved for a fold's states and a rebuild's ten replies, and a peer relays two pages at a time.
+  is now reserved for a fold's states, and a peer relays two pages at a time.
+- **Reserving for a rebuild's ten replies** (475369b). Two minutes of a rough run stayed under 218 MiB in samples 5 s apart, but caches gave up 18 GB
+  in all, the rebuilt columns among them. A batch of strings now counts as several of the six that may run at once.
 
 `tests/test_memory.py` sends 14 peers 16 queries or 6 bodies of 63 MiB at once. The largest peer, in MiB:
 
 | | 68faec8 | now | answered at the first try |
 | --- | --- | --- | --- |
-| 8 million groups of three keys | `too_large` | 239 | 16 |
+| 8 million groups of three keys | `too_large` | 239 to 240 | 16 |
 | distinct values | 252 | 229 | 16 |
 | a sort of 900,000 groups, all at one root | 627 | 236 to 244 | 3 |
 | answers of 40 MiB, all at one root | 930 | 227 to 238 | 4 or 5 |
 | bodies of strings | 627 to 751 | 239 | 6 |
 | bodies of numbers | 239 to 290 | 202 to 212 | 6 |
 
-@@
+**Speed.** Two clusters of 28 peers on the same seven cores had the same 30 million rows, 20 million of them from small appends, and were asked each
+query in turn, 16 times. New over old, by geometric mean, before 29bdae6:
 
-**Not enforced.** An append that has been let in is finished, since the interface promises that a body of 64 MiB is taken. The parity of
+| | dashboard | adhoc | heavy |
+| --- | --- | --- | --- |
+| CPU | 0.95 | 0.97 | 1.05 |
+| wait | 0.94 | 0.98 | 1.03 |
+
+After it `top_destinations` went from 1.12 to 0.92. `one_subscriber` was 1.2 to 1.55 in three runs, and 0.98 in one without hedges, so the
+difference is probably chance rebuilds on a crowded machine. The median peer had 56 MiB for 80. None of this came near the budget.
+
+**The rough main job still misses.** No run of full size and length was finished: the machine had 4 to 12 cores to give. One of 50 million rows, half the
+appends and 555 queries, with 40% of its CPU stolen, had no wrong or failed answer and a p99 of 23 s. The median peer stayed under 165 MiB, and in all
+samples but one the largest under 220. But **one peer reached 308 MiB** for a moment, and nothing had been refused room. It was not profiled. The
+likeliest cause is what a member reads and queues for others' rebuilds, which asks for no room, after a freeze or on a slow link. The old code was not
+run beside it, so what the budget costs the slowest 1% is not known.
+
+**Also not enforced.** An append that has been let in is finished, since the interface promises that a body of 64 MiB is taken. The parity of
 one 64 MiB string is itself over 256 MiB. What is not work or cache, such as a voter's state and clients' connections, is counted, and leaves
 less for work, but nothing shrinks it.
 
