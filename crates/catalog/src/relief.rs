@@ -6,6 +6,7 @@
 
 use std::cmp::Reverse;
 
+use layout::{PARITY, Slot};
 use net::PeerId;
 
 use crate::lineage::{Fit, Lineage};
@@ -30,6 +31,9 @@ impl View {
         let mut offers = Vec::new();
         for home in homes.filter(|home| home.members.iter().any(|&member| load(member) > least + 1)) {
             let lineage = Lineage::of(self, home);
+            // A fresh peer can repair any slot, and no other can. Repair comes first.
+            let is_fresh = |peer: &&&PeerInfo| lineage.fit(peer.id, Slot(0)) == Fit::Fresh;
+            let worst = if takers.iter().filter(is_fresh).count() > PARITY { Fit::Fresh } else { Fit::Own };
             for (giver, slot) in seats(&home.members) {
                 let others =
                     home.members.iter().filter(|&&member| member != giver).filter_map(|&id| self.peer(id));
@@ -37,8 +41,7 @@ impl View {
                     |of: &PeerInfo| others.clone().filter(|member| member.domain == of.domain).count();
                 for taker in takers.iter().filter(|taker| load(giver) > load(taker.id) + 1) {
                     let fit = lineage.fit(taker.id, slot);
-                    if fit <= Fit::Fresh && self.peer(giver).is_some_and(|giver| crowd(taker) <= crowd(giver))
-                    {
+                    if fit <= worst && self.peer(giver).is_some_and(|giver| crowd(taker) <= crowd(giver)) {
                         offers.push(((fit, Reverse(load(giver) - load(taker.id))), home, slot, taker.id));
                     }
                 }

@@ -14,6 +14,8 @@ const NOTICEABLE: Duration = Duration::from_millis(5);
 /// One read counts for no more, since the whole process may have been frozen meanwhile.
 const MOST_FOR_ONE: Duration = Duration::from_millis(50);
 const HALF_LIFE: Duration = Duration::from_secs(2);
+/// While syncs are slow. Trying the disk again costs a query, so it is seldom done.
+const SLOW_HALF_LIFE: Duration = Duration::from_secs(20);
 /// Below what other peers allow when they are all slow, so that a crowd of slow disks has no stragglers.
 const MOST_IN_ALL: Duration = Duration::from_secs(1);
 
@@ -34,10 +36,8 @@ struct Record {
 impl Record {
     fn faded(&self, now: Instant) -> Duration {
         let fade = |(total, then): (Duration, Instant)| {
-            if self.is_still_slow {
-                return total;
-            }
-            total.mul_f64(0.5f64.powf((now - then).div_duration_f64(HALF_LIFE)))
+            let half_life = if self.is_still_slow { SLOW_HALF_LIFE } else { HALF_LIFE };
+            total.mul_f64(0.5f64.powf((now - then).div_duration_f64(half_life)))
         };
         self.total.map(fade).unwrap_or_default()
     }
@@ -153,7 +153,7 @@ mod tests {
         assert!(waits.lately() > millis(200));
         waits.time_sync(|| pass(millis(200)));
         pass(HALF_LIFE * 4);
-        assert!(waits.lately() > millis(200));
+        assert!(waits.lately() > millis(150));
         waits.time_sync(|| pass(millis(1)));
         pass(HALF_LIFE * 4);
         assert!(waits.lately() < millis(20));

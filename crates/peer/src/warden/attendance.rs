@@ -16,6 +16,8 @@ struct Record {
     /// Up one for each round in which the peer is of no use, and down one otherwise. So a peer that keeps crashing or
     /// freezing uses up its grace too, though it is never away for long.
     debt: u32,
+    /// Its disk has room again only because its fragments were moved away.
+    was_full: bool,
 }
 
 pub(super) struct Attendance {
@@ -40,7 +42,7 @@ impl Attendance {
         }
         let (earlier, mut commands) = (std::mem::take(&mut self.records), Vec::new());
         for (peer, here) in roll {
-            let Record { missed, debt } = earlier.get(&peer.id).copied().unwrap_or_default();
+            let Record { missed, debt, was_full } = earlier.get(&peer.id).copied().unwrap_or_default();
             let missed = if here { 0 } else { missed.saturating_add(1) };
             let debt = if here && !peer.is_full() {
                 debt.saturating_sub(1)
@@ -51,7 +53,7 @@ impl Attendance {
                 tracing::info!(peer = %peer.id, up = here, "a peer of the cell has come or gone");
                 commands.push(Command::SetUp { peer: peer.id, up: here });
             }
-            self.records.insert(peer.id, Record { missed, debt });
+            self.records.insert(peer.id, Record { missed, debt, was_full: was_full || peer.is_full() });
         }
         Some(commands)
     }
@@ -62,9 +64,14 @@ impl Attendance {
         peers.filter(|peer| peer.draining || self.has_no_grace(peer.id)).map(|peer| peer.id).collect()
     }
 
-    /// The peers that have not yet been back for as long as they were away, or for a whole grace.
+    /// The peers that have not yet been back for as long as they were away, or for a whole grace, and those that
+    /// would only fill up again.
     pub fn unsteady(&self) -> Vec<PeerId> {
-        self.records.iter().filter(|(_, record)| record.debt > 0).map(|(&peer, _)| peer).collect()
+        self.records
+            .iter()
+            .filter(|(_, record)| record.debt > 0 || record.was_full)
+            .map(|(&peer, _)| peer)
+            .collect()
     }
 
     fn has_no_grace(&self, peer: PeerId) -> bool {

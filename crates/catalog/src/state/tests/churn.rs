@@ -166,6 +166,15 @@ fn those_who_come_back_or_join_take_slots_until_the_load_is_even() {
 }
 
 #[test]
+fn relief_does_not_spend_the_last_spares() {
+    let mut churn = Churn::new(15, 1);
+    churn.live(1, 10);
+    churn.script.join(2000..2001, |peer| peer);
+    (0..5).for_each(|_| churn.settle());
+    assert!(!churn.script.followed.loads().contains_key(&PeerId(2000)));
+}
+
+#[test]
 fn a_cell_that_runs_out_of_spares_strands_stripes_and_gives_no_second_slot() {
     let (_, stranded) = Churn::new(20, 1).live(50, 1);
     assert!(stranded > 0, "the spares never ran out");
