@@ -80,7 +80,7 @@ the stores before it. Two passes, as elsewhere, were a little quicker.
 
 On running peers about a fifth of `top_subscribers` and `top_networks` is numbering, and two thirds of that is one load: the array's cell
 is not in the cache. No other entry is over 8%. Finding a chunk's misses by a word of bits, a look-up with no bounds check, and
-packing a lone key in one pass (273eda6) took 6 or 7% off. Clusters of both versions were asked in turn on 100 million rows; CPU in ms,
+packing a lone key in one pass (273eda6, measured with 82f8094) took 6 or 7% off. Clusters of both versions were asked in turn on 100 million rows; CPU in ms,
 medians of three, or one query for the last four:
 
 | | before | after |

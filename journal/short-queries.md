@@ -35,7 +35,8 @@ that all met the same disturbances, of which there were many. Medians of 24, in 
 | `worst_ports` | 124 | 112 | 110 | 10.1 | 8.0 | 8.9 |
 | geometric mean | 129 | 114 | 107 | 9.6 | 8.6 | 7.8 |
 
-The geometric mean of the waits went from 63 to 55 ms, on cores that were shared with much else.
+The geometric mean of the waits went from 63 to 55 ms, on cores that were shared with much else. If waits follow CPU, 4.0 times
+would now be about 4.8. The repeat of the side-by-side could not show it: see [results.md](../docs/results.md).
 
 ## Wrong guesses
 
