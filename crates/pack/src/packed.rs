@@ -33,9 +33,9 @@ const FEWEST_CODED: usize = 3 * BLOCK;
 /// One block in so many is tried with a dictionary and without.
 const TRIAL_STRIDE: usize = 12;
 /// The bits that each value is charged for the time of looking it up in a dictionary.
-const LOOKUP_PENALTY: usize = 2;
+const LOOKUP_PENALTY: usize = 5;
 /// Values that take fewer bits than this already have too little to gain.
-const NARROW_BITS: usize = 6;
+const NARROW_BITS: usize = 8;
 
 /// An immutable compressed vector of `i64`, cheap to clone. Two are equal if their values are.
 #[derive(Clone, Default)]

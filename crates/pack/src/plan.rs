@@ -7,10 +7,10 @@ use crate::frame::{Frame, bits, rough_median};
 use crate::tiers::MOST_SPLITS;
 use crate::varint::zigzag;
 
-/// The bits that a split is charged for every two numbers that go through it: two that it takes, and one for time.
-const SPLIT_BITS_FOR_TWO: usize = 3;
+/// The bits that a split is charged for every two numbers that go through it: two that it takes, and three for time.
+const SPLIT_BITS_FOR_TWO: usize = 5;
 /// And for the tier that it adds, whose header is read whatever its length.
-const TIER_BITS: usize = 512;
+const TIER_BITS: usize = 1024;
 /// One number in so many is sampled. Text and rows that come in a rhythm seldom have this period.
 const STRIDE: usize = 5;
 

@@ -96,9 +96,7 @@ fn compare_formats(table: &Table, fragments: &[Whole], csv: f64, rows: f64) -> R
     let zstds: Vec<_> =
         plain.iter().map(|lane| zstd::encode_all(&bytes_of(lane)[..], 3)).collect::<std::io::Result<_>>()?;
 
-    for (format, pack) in
-        [("frames", Packed::encode as fn(&[i64]) -> Packed), ("exceptions", Packed::compress)]
-    {
+    for (format, pack) in [("frames", Packed::encode as fn(&[i64]) -> Packed), ("kept", Packed::compress)] {
         let mut packed = Vec::new();
         let packing = median(|| packed = plain.iter().map(|lane| pack(lane).to_bytes()).collect()) / values;
         let size = packed.iter().map(|bytes| bytes.len()).sum::<usize>() as f64 / csv;
