@@ -18,6 +18,8 @@ the empty string is 0 like NULL and padding, so padding widens nothing in a colu
 became a label stays on the heap for ever, so grouping asks for a canonical key. Putting strings of up to six bytes in
 the tag was considered and not built: one such value would widen a whole block of labels.
 
+**Rows change places within their line** to even out the slices' heaps: see [column-format.md](column-format.md).
+
 **The digest of a piece is of its logical symbols**, lane by lane, and every piece carries all 14. So it survives
 sealing, and any member can vouch for another's repair. That costs about 130 bytes a piece until the stripe is sealed.
 
