@@ -10,6 +10,8 @@ use tokio::sync::Semaphore;
 
 /// For each port. Further clients wait in the kernel's backlog.
 const MAX_CONNECTIONS: usize = 2048;
+#[cfg(target_os = "linux")]
+const UNREAD: Duration = Duration::from_secs(60);
 const BACKLOG: u32 = 1024;
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(50);
 
@@ -20,6 +22,9 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     // Inherited by each connection: a client that vanishes must not keep its place for ever.
     socket.set_keepalive(true)?;
     socket.set_nodelay(true)?;
+    // Nor may one that has stopped reading keep its answer's memory.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(UNREAD))?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }

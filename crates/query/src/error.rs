@@ -64,8 +64,10 @@ pub(crate) enum Failure {
     Dropped,
     /// Give up: see [`QueryError::NoMeetingPlace`].
     NoMeetingPlace,
-    /// Give up: a peer has too many queries in line or no memory to spare, and a stand-in would cost more.
+    /// Give up: a peer has too many queries in line, or two have no memory to spare, and a stand-in would cost more.
     Busy,
+    /// Ask one other peer, and then give up: this one has no memory to spare.
+    Cramped,
     /// Ask for less at a time: the step would take long anywhere, or has outgrown its room. It got through
     /// this many stripes.
     Lengthy { stripes: usize },
@@ -84,6 +86,7 @@ impl Failure {
             Self::Data(_)
                 | Self::Dropped
                 | Self::Busy
+                | Self::Cramped
                 | Self::Lengthy { .. }
                 | Self::Moved
                 | Self::NoMeetingPlace
@@ -103,7 +106,7 @@ impl From<ReadError> for Failure {
             ReadError::Missing(stripes) => Self::Missing(stripes),
             ReadError::UnknownTable => Self::Dropped,
             ReadError::TooLarge => Self::Data(aggregate::Error::TooLarge),
-            ReadError::NoRoom => Self::Busy,
+            ReadError::NoRoom => Self::Cramped,
             other => unable(other),
         }
     }
@@ -111,7 +114,7 @@ impl From<ReadError> for Failure {
 
 impl From<NoRoom> for Failure {
     fn from(_: NoRoom) -> Self {
-        Self::Busy
+        Self::Cramped
     }
 }
 

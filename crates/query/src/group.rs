@@ -111,7 +111,9 @@ impl<'a> Attempt<'a> {
         let tasks = async {
             (&mut tasks).await;
             match tasks.take_output().expect("they have ended") {
-                Err(failure @ (Failure::Data(_) | Failure::Dropped | Failure::Busy)) => Err(failure.into()),
+                Err(failure @ (Failure::Data(_) | Failure::Dropped | Failure::Busy | Failure::Cramped)) => {
+                    Err(failure.into())
+                }
                 outcome => Ok(outcome),
             }
         };

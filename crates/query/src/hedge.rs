@@ -83,7 +83,13 @@ where
     F: Future<Output = Result<T, Failure>>,
 {
     candidates.sort_by_key(|&peer| hedge != Hedge::Never && node.net.health(peer) != Health::Up);
-    let mut running = FuturesUnordered::new();
+    let (mut running, mut one_was_cramped) = (FuturesUnordered::new(), false);
+    // One peer without memory is a straggler. Two are an overload, which asking more would feed.
+    let mut verdict = |reply| match reply {
+        Err(Failure::Cramped) => std::mem::replace(&mut one_was_cramped, true).then_some(Err(Failure::Busy)),
+        Err(failure) if !failure.is_final() => None,
+        decided => Some(decided),
+    };
     for (turn, &peer) in candidates.iter().enumerate() {
         let reply = ask(peer, &candidates[..turn]);
         running.push(async move {
@@ -98,9 +104,9 @@ where
         loop {
             tokio::select! {
                 biased;
-                Some((from, reply)) = running.next() => match reply {
-                    Err(failure) if !failure.is_final() => if from == peer { break },
-                    decided => return decided,
+                Some((from, reply)) = running.next() => match verdict(reply) {
+                    Some(decided) => return decided,
+                    None => if from == peer { break },
                 },
                 () = &mut stalled, if hedge != Hedge::Never => break,
                 () = &mut dawdled, if hedge == Hedge::IfStalledOrSlow => break,
@@ -108,9 +114,8 @@ where
         }
     }
     while let Some((_, reply)) = running.next().await {
-        match reply {
-            Err(failure) if !failure.is_final() => {}
-            decided => return decided,
+        if let Some(decided) = verdict(reply) {
+            return decided;
         }
     }
     Err(Failure::Unable)

@@ -46,7 +46,9 @@ impl Relay<'_> {
                 Err(Failure::Lengthy { stripes }) if covered > 1 => {
                     longest = (stripes / LEGS).clamp(1, covered - 1)
                 }
-                Err(failure @ (Failure::Data(_) | Failure::Dropped | Failure::Busy)) => return Err(failure),
+                Err(failure @ (Failure::Data(_) | Failure::Dropped | Failure::Busy | Failure::Cramped)) => {
+                    return Err(failure);
+                }
                 Err(Failure::Moved) if setbacks == SETBACKS => return Err(Failure::Unable),
                 Err(failure) if setbacks == SETBACKS => return Err(failure),
                 Err(_) => {

@@ -1,8 +1,8 @@
 //! When a query asks its peer's [`Memory`] for room, and what it does without.
 //!
 //! Work that has not begun waits. A step that is growing lets go of its tables, and its task is asked again in short
-//! legs, so the tasks of one query cannot starve each other. A wait that runs out is [`Failure::Busy`], and the client
-//! is told `overloaded`.
+//! legs, so the tasks of one query cannot starve each other. A wait that runs out is [`Failure::Cramped`]: a stand-in
+//! is asked, and if it has no room either the client is told `overloaded`.
 
 use std::time::Duration;
 

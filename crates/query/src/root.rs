@@ -114,6 +114,7 @@ impl Scatter for Root {
                 Failure::Dropped => self.abort(SqlError::UnknownTable(self.table_name(job)).into()),
                 Failure::NoMeetingPlace => self.abort(QueryError::NoMeetingPlace),
                 Failure::Busy
+                | Failure::Cramped
                 | Failure::Lengthy { .. }
                 | Failure::Moved
                 | Failure::Missing(_)
