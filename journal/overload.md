@@ -90,6 +90,22 @@ peers have more work in hand, and so more memory, so the watch never let go. It 
 [memory.md](memory.md) has what replaced it. **A guard that costs CPU when it trips must be tried where it trips.** This
 one had been measured only on short runs, which never reached it.
 
+## Why I/O threads fall silent in a burst
+
+In a burst of heavy queries healthy peers are suspected, which hedges more work onto a full machine. We suspected priority inversion: an I/O thread waiting
+for an allocator's lock that a niced scan holds. So a sampler watched all 28 for a minute (8 cores, 25 million rows, 40,000 queries an hour, freezes). In 287 absences
+of over 50 ms they spent 75% of the time runnable, 16% running and 9% blocked. So it is a plain lack of CPU. Of the blocked part over a third was the allocator, and nearly a
+third `accept`, which sleeps when the table of files doubles. Peers now widen that table at their start.
+
+Nicer scans did not help. The p99 in ms of 80 s, on two machines whose speed drifted by more than most of these differences:
+
+| niceness of urgent work, and of scans | |
+| --- | --- |
+| **3 and 10** | 305, 456 |
+| 8 and 19 | 355, 412 |
+| 8 and 19, and slices of 0.3 ms for the I/O thread | 678, 1,246 |
+| 3 and `SCHED_IDLE`, with those slices | 418, 386 |
+
 ## The benchmark's own queue
 
 On a machine short of CPU, queries that their root answered in 300 ms were reported at over 4 s, with one attempt. `curl` got an

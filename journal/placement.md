@@ -117,6 +117,33 @@ On running clusters (fdb8608), two peers at a time were killed for 7 s with a gr
 disk, while appends went on. After each of 44 rounds an answer was checked, and the groups were counted. 28 peers had 3 to 8 and
 ended with their 2 homes; 42 peers had 3 to 8 and ended with their 3. No stripe was left stranded. One run each, and every peer returned.
 
+## Giving slots back
+
+A substitute kept its slot, and the peer that came back had none. We had thought that the next repair would use that idle peer, so that
+one at most carried a double load. The sizes of the peers' directories after a rough run said otherwise, and in a trace of the slowest
+queries the same few peers, with twice the tasks, finished last. A repair prefers the peer that a detour has already put in that slot,
+and a returned peer may have no other slot of its old home.
+
+| | |
+| --- | --- |
+| prefer idle peers in repair | not built. With two homes, half of all deaths are in the home where the idle peer may take only its old slot |
+| deal a lost slot's stripes over many substitutes | not built. It multiplies groups, which lost above |
+| **relief: a successor in which a peer with two homes fewer takes the slot** | chosen (`relief.rs`). It is a copy, where repair moves ten times as much |
+
+The churn model, three seeds. Peers that are in more than one home, at rest:
+
+| peers | outages | without relief | with | stranded without | with |
+| --- | --- | --- | --- | --- | --- |
+| 28, all return | 6 | 4, 6, 4 | 1, 0, 0 | 0 | 0 |
+| | 20 | 9, 8, 8 | 2, 1, 2 | 0 | 0 |
+| | 200 | 6, 6, 7 | 3, 2, 4 | 5 to 9% | 6 to 8% |
+| 140, 3 in 10 replaced by a newcomer | 200 | 30, 32, 28 | 14 | 0 | 0 |
+
+The 14 are there because a newcomer joins before the dead peer is removed, and that forms an eleventh home. Among 28, a few peers end
+up torn in both homes. The first version, which these figures are of, had two faults that a reader found. It would spend a home's last
+fresh spare, so that the next death stranded every stripe. And a peer whose disk had filled was refilled as soon as it had been emptied,
+for ever. A new warden forgets who was full or unsteady, which can cost one needless copy.
+
 ## Newcomers wait
 
 The first idea was to put each joining peer into the newest cell. Machines start their 36 peers together, so a cell of 140
@@ -145,8 +172,7 @@ the number of peers that share a repair.
 
 ## Left out
 
-- Nothing rebalances. A peer that was replaced and comes back, or one of a few that join late, gets slots only from later
-  repairs and new homes.
+- Relief evens out slots, not bytes. A new home starts empty, and takes only its share of new appends.
 - Peers that join one at a time make the cells grow, since no new cell can be formed from them.
 - If no other failure domain has a peer to give, a group takes two from one domain, and is not put right when the domain returns.
   Status counts its stripes as `crowded`.

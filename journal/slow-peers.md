@@ -58,6 +58,10 @@ What went wrong on the way:
   and tightening it did not help. Then a root that had just been slow itself was seen with a patience of 1 s: it still took everyone
   for slow, and hedged nobody. A prompt call now ends that (b15ddf4). **It was not the whole cause.** In three full runs of
   that commit, the four slowest queries of each took 1.3 to 3.9 s, and all twelve began within about 3 s of a change of the slow peer.
+- **The rest of it.** We logged every call of over 150 ms, and changed the slow peer every 8 s (8 cores, 25 million rows). A peer whose slow link has just
+  been mended still has a second's backlog of other peers' messages, but answers a new client at once. As a root it then has the greatest patience, and waits for the
+  next slow peer. Such a root now has another peer relay its rounds. The same log showed a slow disk being trusted again every few seconds, since a peer that
+  is passed over reads nothing, at 300 ms a time. Its waits now fade ten times more slowly while its syncs are slow.
 - **Late is not absent.** Three places gave up on a peer that was not healthy, and had to learn the difference. A fourth was missed:
   with 4 of 18 peers dead and one slow, appends were refused, since no group could do without all five. A check of the promises found it
   (fdb8608).
@@ -86,6 +90,5 @@ its few stripes had moved within 4 s. What that gains was not measured: waits wi
 ## Limits
 
 - The probes see latency. A narrow link shows only while it is full, and slow reads only if syncs are slow too. A slow CPU does not show.
-- Fragments do not move back, and at one group a peer the substitute carries twice its share.
 - A new warden keeps the marks, but starts the other debts again.
 - The simulation runs the probes, but no run of it is long enough for a mark.
