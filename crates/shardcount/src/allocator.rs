@@ -25,7 +25,7 @@ static ALLOCATOR: Watchful = Watchful;
 
 /// With few arenas, what one thread has freed serves the next.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static SETTINGS: &[u8; 55] = b"narenas:2,dirty_decay_ms:5000,max_background_threads:1\0";
+static SETTINGS: &[u8; 56] = b"narenas:2,dirty_decay_ms:20000,max_background_threads:1\0";
 
 /// In sixteenths of the limit. What is between the budget and the ceiling is for stacks, the allocator's own tables,
 /// freed pages, and work that grows between two requests for room.
@@ -41,7 +41,7 @@ static WATCH: OnceLock<Watch> = OnceLock::new();
 
 /// Keeps this process's private memory to `bytes`, provided that work asks the result for room.
 pub fn limit_to(bytes: usize) -> Memory {
-    // Only Linux has it. Elsewhere freed pages stay for their few seconds.
+    // Only Linux has it. Elsewhere freed pages stay for their 20 seconds.
     if let Ok(statm) = File::open("/proc/self/statm") {
         // SAFETY: it takes an integer and touches no memory.
         let page = unsafe { sysconf(_SC_PAGESIZE) } as usize;

@@ -48,6 +48,8 @@ pub(crate) struct Feed {
     confirmed: Mutex<Option<Instant>>,
     /// Somebody found the view behind, so the upstream may be frozen.
     doubted: Notify,
+    /// Held by the one who pulls for all who are waiting.
+    pulling: tokio::sync::Mutex<()>,
 }
 
 /// The peers that feed a cell and batch its proposals. There are none in a small cluster.

@@ -14,6 +14,8 @@ use crate::{CellId, View};
 
 /// How long a query waits for one peer's changes before it asks another too.
 const HEDGE: Duration = Duration::from_millis(10);
+/// The same for a whole view.
+const WHOLE_HEDGE: Duration = Duration::from_millis(200);
 /// A voter hears of a commit well within this, unless the leader has stalled.
 const NOTICE_OVERDUE: Duration = Duration::from_millis(5);
 
@@ -40,6 +42,8 @@ impl Node {
         let pull = async {
             let cell = self.feed.cell().await;
             loop {
+                // Every request that reaches a peer which has just started or thawed comes here, and each reply is large.
+                let _turn = self.feed.pulling.lock().await;
                 let view = self.feed.view();
                 let hint =
                     hint.filter(|&id| id != self.me() && view.peer(id).is_some_and(|it| it.cell == cell));
@@ -48,7 +52,8 @@ impl Node {
                     own.into_iter().chain(hint).chain(self.voters_by_health()).collect()
                 };
                 let pull = Pull { cell, since: view.snapshot, until, urgent: true };
-                self.feed.absorb(self.hedged(sources, HEDGE, pull).await, &self.net);
+                let hedge = if view.snapshot.0 == 0 { WHOLE_HEDGE } else { HEDGE };
+                self.feed.absorb(self.hedged(sources, hedge, pull).await, &self.net);
                 tokio::task::yield_now().await;
             }
         };
@@ -61,7 +66,7 @@ impl Node {
 
     pub async fn fetch_view(&self, cell: CellId, until: Snapshot) -> Option<Arc<View>> {
         let pull = Pull { cell, since: Snapshot(0), until, urgent: true };
-        match self.hedged(|| self.voters_by_health(), 20 * HEDGE, pull).await {
+        match self.hedged(|| self.voters_by_health(), WHOLE_HEDGE, pull).await {
             Update::Whole(view) => Some(view),
             Update::Changes { .. } => None,
         }
