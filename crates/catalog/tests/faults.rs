@@ -69,6 +69,29 @@ async fn every_peer_of_every_cell_reads_what_any_was_told() {
 }
 
 #[tokio::test]
+async fn a_restarted_peer_pulls_once_for_all_who_wait() {
+    let mut cluster = cluster().await;
+    let (acknowledged, voters) = (append(&cluster).await, cluster.voters().await);
+    let restarted = (0..PEERS).rfind(|id| !voters.contains(id)).unwrap();
+    let pulls = Arc::new(AtomicU64::new(0));
+    cluster.kill([restarted]);
+    for &voter in &voters {
+        let pulls = pulls.clone();
+        cluster.peer(voter).net.on_frame(move |frame| {
+            pulls.fetch_add((frame.from.0 == restarted && frame.name == "catalog.pull").into(), Relaxed);
+        });
+    }
+    cluster.launch([restarted]);
+    let wait = |catalog: shardcount_catalog::Catalog| async move {
+        join_all((0..500).map(|_| catalog.view_at(acknowledged, None))).await;
+        catalog.placed().await;
+        Ok(())
+    };
+    cluster.peer(restarted).run(wait).await.unwrap();
+    assert!(pulls.load(Relaxed) < 50, "{pulls:?} pulls");
+}
+
+#[tokio::test]
 async fn reads_need_no_leader_and_appends_outlive_it() {
     let mut cluster = cluster().await;
     let voters = cluster.voters().await;

@@ -20,6 +20,7 @@ pub const SEEDS: u32 = 14;
 #[derive(Clone)]
 pub struct Peer {
     pub catalog: Catalog,
+    pub net: Net,
     runtime: Handle,
 }
 
@@ -139,8 +140,8 @@ impl Cluster {
             let thread = std::thread::Builder::new().name(format!("p{id}")).spawn(move || {
                 Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
                     let net = Net::start(listen, host.clone()).await.unwrap();
-                    let catalog = Catalog::start(config, host, net).await.unwrap();
-                    started.send(Peer { catalog, runtime: Handle::current() }).unwrap();
+                    let catalog = Catalog::start(config, host, net.clone()).await.unwrap();
+                    started.send(Peer { catalog, net, runtime: Handle::current() }).unwrap();
                     let _ = stopped.await;
                 });
             });
