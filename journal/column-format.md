@@ -92,11 +92,10 @@ Sealed files for each byte of CSV, parity included, one stripe of each (`--examp
 
 | all included, 28 peers | before | at the tight setting (1cfd59a) | at the setting kept |
 | --- | --- | --- | --- |
-| 100 million rows | 0.464 | 0.393 | about 0.41 |
+| 100 million rows | 0.464 | 0.393 | 0.419 |
 | 10 million, all in small appends | 0.850 | 0.676 | not run |
 
-The 0.41 is the tight setting's figure plus the difference in fragments above: its own load was starved of CPU, and did not
-finish. So the target is missed by about a sixth, and by a third for a sealed stripe of small appends.
+So the target is missed by a fifth, and by a third for a sealed stripe of small appends.
 
 **Better packing would not meet it.** Taking for every lane the smaller of ours and pco, which is an entropy coder and takes
 five times as long to decode, gives 43.5 bytes a row of traffic in large appends and 50.8 in small ones: 0.33 and 0.39. Errors

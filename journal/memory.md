@@ -104,11 +104,22 @@ query in turn, 16 times. New over old, by geometric mean, before 29bdae6:
 After it `top_destinations` went from 1.12 to 0.92. `one_subscriber` was 1.2 to 1.55 in three runs, and 0.98 in one without hedges, so the
 difference is probably chance rebuilds on a crowded machine. The median peer had 56 MiB for 80. None of this came near the budget.
 
-**The rough main job still misses.** No run of full size and length was finished: the machine had 4 to 12 cores to give. One of 50 million rows, half the
+**In the rough main job,** at full size and length on a quiet machine, the largest peer had 237 MiB. No work was refused room, and the peer whose caches
+gave up most gave 579 MB in all. **Short of CPU it still misses.** A run of 50 million rows, half the
 appends and 555 queries, with 40% of its CPU stolen, had no wrong or failed answer and a p99 of 23 s. The median peer stayed under 165 MiB, and in all
 samples but one the largest under 220. But **one peer reached 308 MiB** for a moment, and nothing had been refused room. It was not profiled. The
 likeliest cause is what a member reads and queues for others' rebuilds, which asks for no room, after a freeze or on a slow link. The old code was not
-run beside it, so what the budget costs the slowest 1% is not known.
+run beside it. A later starved run took one peer to 732 MiB. Voters were then found to send a whole view for every request that waited at a restarted peer
+([faults.md](faults.md)), which may have been both; that is mended, and the starved runs were not repeated.
+
+With a ceiling, freed pages can stay longer. 20 heavy queries, 1.3 s apart on average, on 60 million rows and a noisy machine, one run each:
+
+| pages kept for | page faults a query | CPU a query | median peer |
+| --- | --- | --- | --- |
+| 5 s | 40,000 | 2.5 s | 31 MiB |
+| 30 s | 11,000 | 2.1 s | 49 MiB |
+
+They are kept for 20 s now.
 
 **Also not enforced.** An append that has been let in is finished, since the interface promises that a body of 64 MiB is taken. The parity of
 one 64 MiB string is itself over 256 MiB. What is not work or cache, such as a voter's state and clients' connections, is counted, and leaves
