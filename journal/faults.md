@@ -4,7 +4,7 @@
 Shardcount and is not in this repository. It records all that its 6 producers and 5 analysts send and get back, and
 then checks the record against each promise, and every answer against its own oracle.
 
-**No run gave a wrong answer or lost an acknowledged row.** Four runs missed a limit on availability or repair, one
+**No run gave a wrong answer or lost an acknowledged row.** Five runs missed a limit on availability or repair, one
 client hung, and one simulated run timed out. Two more passed the audit's limits, but showed a slow peer costing
 availability. They are all below.
 
@@ -33,7 +33,32 @@ Half a minute fills no stripe, so the plain audit says little about sealing, mov
 dropped under the queries. Two of those on 582bb55 had three cells. The runs with slow peers last 45 s, on 14, 18 and
 28 peers. Three that count as healthy, in every other round the leader among them, have a slow link, disk or both, and four others are killed or frozen.
 
-## The last check
+## 4 January 2027: the stash, relief, the memory budget and a new format
+
+Checked on 237c23a, whose peer is that of 5e41171, by someone who wrote none of it. An earlier pass, on 7440a72, found (8).
+
+| | passed | answers judged | appends | faults |
+| --- | --- | --- | --- | --- |
+| the ten scenarios, seeds 403 to 406 | **40 of 40** | 30,998 | 16,914 | 413 |
+| harder, and aimed at the changes, seeds 402 and 403 | **13 of 13** | 13,060 | 7,884 | 111 |
+| simulation, seeds 401,000 to 401,799 and 402,000 to 403,199 | **2,000 of 2,000** | 222,679 | 111,244 | |
+| 20 machines, two runs | **2 of 2** | 8,904 | 4,225 | |
+
+- **Relief.** Six times the giver, the taker or both were killed and wiped as a copy began, with up to three others. Every sealed file's
+  header was read as it appeared, and no peer ever had two slots of a stripe.
+- **The stash.** Its files were flipped, cut, zeroed, swapped, put back or deleted 4,783 times under running peers, and no answer changed.
+- **The format.** Clusters written by 68faec8 were stopped, started on the new code, and wiped four peers at a time.
+- **Memory.** With 64 MiB a peer, 2.5M rows, and four peers out at a time, 111 large queries agreed with DuckDB, 20 got `overloaded` and 5 timed out.
+- **On 7440a72 only,** with 2.6M rows: five to seven were lost with 196 MiB stashed, and all 28 queries named their range. Four clients
+  that stopped reading held 168 MiB of one peer for 60 s, while other queries went on. One peer with no room at all failed no query at another root,
+  but half of them waited 5 s for it.
+- **The machines** had 10M rows loaded by 68faec8, and 700 appends a second. The first run had power lost on two for longer than the grace, frozen peers, the leader
+  killed, spoiled stashes, four cut off, a link of 450 ms, and power lost on four. Its longest gaps were 0.36 s for answers and 0.54 s for
+  acknowledgements. The second had a blackout, seven cut off, and four wiped. Its long gaps were the two outages. `bench`'s 310 answers were right.
+
+`tests/plant.py` caught all seven bugs. No existing test was weakened since 68faec8. The SQL fuzzer and the three-minute query were no part of this check.
+
+## The check of fdb8608
 
 fdb8608 has late peers, chunked messages, partial repair and slow marks. Someone who wrote none of it read the changes, and made
 the runs of its rows above, [10,000 simulated runs](simulation.md), and those below. On b15ddf4, the commit before, the ten
@@ -154,6 +179,11 @@ had 14 fragments on 14 of the other machines, and the one lost voter had been re
    10.8 s: they timed out, or named their range with nine fragments in reach. The audit passed only because it allows 12 s. With the
    delay alone, 168 of 200 queries were answered, as expected with a fifth of the peers cut off. With 50 Mbit/s it was 147, and the link
    filled again. What a needed slow peer receives grows to 33 to 50 Mbit/s, and we did not find out of what. Not fixed.
+8. **Four returning peers stopped the cluster for 20 s** (7440a72, 20 machines; the audit allows 12). All 3,939 answers judged were right.
+   A peer that has just started has no view of the catalog. Each request that reached it pulled a whole one, and asked another voter every 10 ms.
+   All nine voters rose to 580 to 830 MiB and missed their roll calls. On one machine, 100 requests waiting at each of four peers did the same to
+   their memory, on 68faec8 too. Since 5e41171 one pull serves all who wait, and the voters there stay under 170 MiB. The same faults and seed then
+   passed on 20 machines, though those were others, and seemed faster.
 
 ## Tests that had been changed after failing
 
