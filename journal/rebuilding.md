@@ -93,4 +93,5 @@ They were measured only together, with freezes, on the same three seeds of 700 q
 **The worst queries gained, and the p99 hardly did.** We had expected a cold rebuild to cost 50 ms more than calm, and it still costs
 about 300. Only a family's four parity slots may decode it, so each takes in 75 MB or more through one thread, and then scans it on one.
 [A coded second phase](second-phase.md) does not serve keys and filters. What is left to try: partial sums at members that may see
-both slices, which would spread the traffic over all 13; and scanning batches as they arrive.
+both slices, which would spread the traffic over all 13; and scanning batches as they arrive. What was done instead is to make cold rebuilds
+rare: see [stash.md](stash.md).
