@@ -20,6 +20,7 @@ pub const SEEDS: u32 = 14;
 #[derive(Clone)]
 pub struct Peer {
     pub catalog: Catalog,
+    #[allow(dead_code, reason = "the benchmark shares this module, and watches no frames")]
     pub net: Net,
     runtime: Handle,
 }
