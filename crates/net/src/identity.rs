@@ -63,11 +63,22 @@ impl fmt::Debug for Credentials {
 
 impl Authority {
     pub fn generate() -> Result<Self, IdentityError> {
+        Self::with_key(KeyPair::generate_for(KEYS)?)
+    }
+
+    /// All who know `secret` derive authorities that accept each other's certificates.
+    pub fn from_secret(secret: [u8; 32]) -> Result<Self, IdentityError> {
+        /// Any 32 bytes after this are an Ed25519 key in PKCS #8 (RFC 8410).
+        const HEADER: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
+        let key = [&HEADER[..], &secret].concat();
+        Self::with_key(KeyPair::from_pkcs8_der_and_sign_algo(&key.into(), &rcgen::PKCS_ED25519)?)
+    }
+
+    fn with_key(key: KeyPair) -> Result<Self, IdentityError> {
         let mut params = CertificateParams::default();
         params.distinguished_name.push(DnType::CommonName, "Shardcount cluster");
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let key = KeyPair::generate_for(KEYS)?;
         Ok(Self { certificate: params.self_signed(&key)?.pem(), key: key.serialize_pem() })
     }
 

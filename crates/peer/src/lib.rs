@@ -89,6 +89,11 @@ impl Peer {
         &self.0.net
     }
 
+    /// Whether it has reached the cluster since it started, and knows its cell.
+    pub fn is_placed(&self) -> bool {
+        self.0.catalog.view().peer(self.0.config.id).is_some()
+    }
+
     /// The table as this peer last heard of it, without waiting if it has. It may since have been dropped and
     /// made anew: [`Peer::table_now`] tells.
     pub async fn table(&self, name: &str) -> Result<Arc<Table>, Error> {

@@ -8,6 +8,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::num::NonZero;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use host::Machine;
@@ -25,6 +26,8 @@ const AUTHORITY: &str = "authority.json";
 const ROOT_TOKEN: &str = "root-token.json";
 /// How many ids have been given out, to founders and in invitations.
 const ISSUED: &str = "issued.json";
+/// When each join token of `host` ends, by its fingerprint.
+const JOIN_TOKENS: &str = "join-tokens.json";
 const VERSION: u32 = 1;
 /// While one seed keeps its disk, no second cluster can be founded.
 const SEEDS: usize = 28;
@@ -44,6 +47,9 @@ pub struct PeerFile {
     tls: Option<TlsFiles>,
     #[serde(default)]
     plaintext: front::Plaintext,
+    /// Whether it may be given `--drag` though it is not on loopback.
+    #[serde(default)]
+    pub may_drag: bool,
     pub peer: peer::Config,
 }
 
@@ -89,21 +95,63 @@ impl PeerFile {
         front::Door::new(&certificate, &key, self.plaintext).context("cannot use the certificate for clients")
     }
 
+    /// Where other machines find one of its ports.
+    pub fn reached_at(&self, port: SocketAddr) -> SocketAddr {
+        let advertised = self.peer.advertise.as_ref().and_then(|address| address.parse().ok());
+        advertised.map_or(port, |advertised: SocketAddr| SocketAddr::new(advertised.ip(), port.port()))
+    }
+
+    /// In PEM.
+    pub fn authority(&self) -> anyhow::Result<&str> {
+        Ok(&self.peer.credentials.as_ref().context("the peer's file has no credentials")?.authority)
+    }
+
+    /// Its entry in `cluster.json`. A peer that is not started here has the pid 0.
+    pub fn describe(&self, argv: &[PathBuf], pid: Option<u32>) -> Value {
+        json!({
+            "id": self.name(),
+            "pid": pid.unwrap_or(0),
+            "http": self.reached_at(self.http),
+            "postgres": self.reached_at(self.postgres),
+            "dir": self.dir,
+            "argv": argv,
+        })
+    }
+
+    /// Writes `cluster.json` for peers of this one's cluster.
+    pub fn publish(
+        &self,
+        home: &Path,
+        token: &str,
+        peers: impl Iterator<Item = Value>,
+    ) -> anyhow::Result<()> {
+        let peers: Value = peers.collect();
+        let description = json!({"token": token, "authority": self.authority()?, "peers": peers});
+        write_secret(&home.join(DESCRIPTION), &description)
+    }
+
     /// The file of another peer of the same cluster.
     fn sibling(&self, id: PeerId, site: &Site, authority: &Authority) -> anyhow::Result<Self> {
         let peer = peer::Config {
             id,
-            listen: site.address(2).to_string(),
-            advertise: None,
+            listen: site.bound(2).to_string(),
+            advertise: site.listen.map(|_| site.address(2).to_string()),
             domain: site.domain.clone(),
             credentials: Some(authority.issue_at(id, Some(site.first.ip()))?),
             ..self.peer.clone()
         };
-        Ok(Self { http: site.address(0), postgres: site.address(1), tls: None, peer, ..self.clone() })
+        Ok(Self {
+            http: site.bound(0),
+            postgres: site.bound(1),
+            tls: None,
+            may_drag: false,
+            peer,
+            ..self.clone()
+        })
     }
 }
 
-#[derive(Default, clap::Args)]
+#[derive(Clone, Copy, Default, clap::Args)]
 pub struct Tuning {
     /// Peers in a cell, which shares groups and a relay; fixed at founding [default: 140]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(layout::WIDTH as i64..))]
@@ -129,7 +177,7 @@ pub struct Tuning {
     /// Disk for the columns that a peer is sent when it stands in for a straggler [default: 1024]
     #[arg(long, value_name = "MIB")]
     stash_mib: Option<u32>,
-    /// Threads that each peer computes on [default: one a core, up to 4; fewer if dev's peers share the cores]
+    /// Threads that each peer computes on [default: one a core, up to 4; fewer if many peers share the cores]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
     /// The most private memory that each peer should take [default: 256]
@@ -170,9 +218,12 @@ impl Tuning {
 }
 
 /// Where a peer is to run.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Site {
     /// The first of its ports.
     pub first: SocketAddr,
+    /// Where it listens, if not where it is reached.
+    pub listen: Option<IpAddr>,
     pub domain: String,
 }
 
@@ -188,6 +239,7 @@ impl Site {
         ensure!(u32::from(first_port) + ports <= 1 << 16, "the ports run out; lower --first-port");
         let site = |nth| Self {
             first: SocketAddr::new(machine, first_port + nth * PORTS_A_PEER),
+            listen: None,
             domain: domain.into(),
         };
         Ok((0..peers.get()).map(site).collect())
@@ -196,28 +248,35 @@ impl Site {
     fn address(&self, nth: u16) -> SocketAddr {
         SocketAddr::new(self.first.ip(), self.first.port() + nth)
     }
+
+    fn bound(&self, nth: u16) -> SocketAddr {
+        SocketAddr::new(self.listen.unwrap_or(self.first.ip()), self.first.port() + nth)
+    }
 }
 
-/// Holds `pN.json` for each peer, and, where the cluster was founded, its authority and root token.
-pub struct ConfigDir(pub PathBuf);
+/// A new cluster's secrets, and the files of its first peers.
+pub struct Charter {
+    authority: Authority,
+    token: String,
+    pub files: Vec<PeerFile>,
+}
 
-impl ConfigDir {
-    /// Writes a new cluster's files. Its peers will keep their directories under `data`.
-    pub fn found(
-        &self,
-        sites: Vec<Site>,
-        data: &Path,
+impl Charter {
+    /// The first `sites` are the seeds. Cells are formed once `expected` peers have joined.
+    pub fn new(
+        sites: &[Site],
+        expected: usize,
         mut settings: peer::Settings,
         tuning: &Tuning,
-    ) -> anyhow::Result<Vec<PeerFile>> {
+        token: Option<String>,
+    ) -> anyhow::Result<Self> {
         ensure!(sites.len() >= layout::WIDTH, "a stripe needs {} peers", layout::WIDTH);
         let authority = Authority::generate()?;
-        let token = format!("{:032x}", rand::random::<u128>());
-        let peers = || (0..).map(PeerId).zip(&sites);
+        let token = token.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
+        let peers = || (0..).map(PeerId).zip(sites);
         let seeds: Vec<_> = peers().take(SEEDS).map(|(id, site)| (id, site.address(2).to_string())).collect();
-        settings.catalog.expected_peers = sites.len().try_into()?;
+        settings.catalog.expected_peers = expected.try_into()?;
 
-        let first = &sites[0];
         let peer = peer::Config {
             id: PeerId(0),
             listen: String::new(),
@@ -228,25 +287,42 @@ impl ConfigDir {
             root_token: peer::fingerprint(&token),
             settings,
         };
-        let (dir, http, postgres) = (PathBuf::new(), first.address(0), first.address(1));
-        let pattern = PeerFile {
+        let mut pattern = PeerFile {
             version: VERSION,
-            dir,
-            http,
-            postgres,
+            dir: PathBuf::new(),
+            http: sites[0].first,
+            postgres: sites[0].first,
             threads: None,
             memory_mib: None,
             tls: None,
             plaintext: front::Plaintext::default(),
+            may_drag: false,
             peer,
         };
+        tuning.apply(&mut pattern);
         let files = peers().map(|(id, site)| pattern.sibling(id, site, &authority)).try_collect()?;
+        Ok(Self { authority, token, files })
+    }
+}
+
+/// Holds `pN.json` for each peer, and, where the cluster was founded, its authority and root token.
+pub struct ConfigDir(pub PathBuf);
+
+impl ConfigDir {
+    /// Writes a new cluster's secrets, and the files to be `kept` here. Their peers will store under `data`.
+    pub fn found(
+        &self,
+        charter: &Charter,
+        kept: impl Fn(&PeerFile) -> bool,
+        data: &Path,
+    ) -> anyhow::Result<Vec<PeerFile>> {
         self.create(|draft| {
-            write_secret(&draft.0.join(AUTHORITY), &authority)?;
-            write_secret(&draft.0.join(ROOT_TOKEN), &token)?;
-            write_secret(&draft.0.join(ISSUED), &sites.len())?;
-            fs::write(draft.0.join("authority.pem"), &authority.certificate)?;
-            draft.tune(files, data, tuning)
+            write_secret(&draft.0.join(AUTHORITY), &charter.authority)?;
+            write_secret(&draft.0.join(ROOT_TOKEN), &charter.token)?;
+            write_secret(&draft.0.join(ISSUED), &charter.files.len())?;
+            fs::write(draft.0.join("authority.pem"), &charter.authority.certificate)?;
+            let files = charter.files.iter().filter(|file| kept(file));
+            draft.tune(files.cloned().collect(), data, &Tuning::default())
         })
     }
 
@@ -262,8 +338,13 @@ impl ConfigDir {
     }
 
     /// Writes the files that a machine was sent. Its peers will keep their directories under `data`.
-    pub fn install(&self, files: Vec<PeerFile>, data: &Path) -> anyhow::Result<()> {
-        self.create(|draft| draft.tune(files, data, &Tuning::default())).map(drop)
+    pub fn install(
+        &self,
+        files: Vec<PeerFile>,
+        data: &Path,
+        tuning: &Tuning,
+    ) -> anyhow::Result<Vec<PeerFile>> {
+        self.create(|draft| draft.tune(files, data, tuning))
     }
 
     fn create<T>(&self, fill: impl FnOnce(&Self) -> anyhow::Result<T>) -> anyhow::Result<T> {
@@ -284,6 +365,24 @@ impl ConfigDir {
 
     pub fn root_token(&self) -> anyhow::Result<String> {
         self.secret(ROOT_TOKEN)
+    }
+
+    pub fn has_authority(&self) -> bool {
+        self.0.join(AUTHORITY).exists()
+    }
+
+    /// When a join token ends: `lifetime` after this directory was first asked about it.
+    pub fn expiry_of(&self, token: &str, lifetime: Duration) -> anyhow::Result<SystemTime> {
+        let (path, print) = (self.0.join(JOIN_TOKENS), peer::fingerprint(token));
+        let mut known: Vec<(peer::Fingerprint, SystemTime)> =
+            if path.exists() { self.secret(JOIN_TOKENS)? } else { Vec::new() };
+        if let Some(&(_, expires)) = known.iter().find(|(known, _)| *known == print) {
+            return Ok(expires);
+        }
+        let expires =
+            SystemTime::now().checked_add(lifetime).context("the join token would live too long")?;
+        known.push((print, expires));
+        write_secret(&path, &known).map(|()| expires)
     }
 
     /// Writes the files with these settings.
@@ -316,33 +415,6 @@ impl ConfigDir {
 
     pub fn argv(&self, file: &PeerFile, program: &Path) -> Vec<PathBuf> {
         vec![program.into(), "peer".into(), "--config".into(), self.path(file.peer.id)]
-    }
-
-    /// The peer's entry in `cluster.json`. A peer that is not started here has the pid 0.
-    pub fn describe(&self, file: &PeerFile, argv: &[PathBuf], pid: Option<u32>) -> Value {
-        json!({
-            "id": file.name(),
-            "pid": pid.unwrap_or(0),
-            "http": file.http,
-            "postgres": file.postgres,
-            "dir": file.dir,
-            "argv": argv,
-        })
-    }
-
-    /// In PEM.
-    pub fn authority(&self) -> anyhow::Result<String> {
-        Ok(self.secret::<Authority>(AUTHORITY)?.certificate)
-    }
-
-    /// Writes `cluster.json`.
-    pub fn publish(&self, home: &Path, peers: impl Iterator<Item = Value>) -> anyhow::Result<()> {
-        let (token, authority) = (self.root_token()?, self.authority()?);
-        let peers: Value = peers.collect();
-        write_secret(
-            &home.join(DESCRIPTION),
-            &json!({"token": token, "authority": authority, "peers": peers}),
-        )
     }
 }
 

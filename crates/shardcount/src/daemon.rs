@@ -17,7 +17,7 @@ use crate::allocator;
 use crate::config::PeerFile;
 use crate::drag::{Drag, SlowDisk, SlowNetwork, slow_stream};
 
-/// Set by `dev` to its own pid, for a peer that must not outlive it.
+/// Set by a supervisor to its own pid, for a peer that must not outlive it.
 pub const PARENT: &str = "SHARDCOUNT_PARENT";
 const DISK_THREADS: usize = 8;
 const MAX_OPEN_FILES: u64 = 1 << 16;
@@ -46,8 +46,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     let file = PeerFile::read(&args.config)?;
     ensure!(
-        args.drag.is_none() || file.is_on_loopback(),
-        "--drag is only for a cluster on loopback addresses"
+        args.drag.is_none() || file.is_on_loopback() || file.may_drag,
+        "--drag is only for a cluster on loopback addresses, or for the peers of `host --drag`"
     );
     let drag = args.drag.map(Drag::following);
     let io_thread = std::thread::Builder::new().name("io".into()).stack_size(STACK_BYTES).spawn(|| {
@@ -87,12 +87,12 @@ pub fn raise_file_limit() -> nix::Result<()> {
     setrlimit(Resource::RLIMIT_NOFILE, soft.max(hard.min(MAX_OPEN_FILES)), hard)
 }
 
-/// Covers the case in which `dev` is killed, and so cannot stop its peers.
+/// Covers the case in which the supervisor is killed, and so cannot stop its peers.
 fn follow_parent() -> anyhow::Result<()> {
     let Ok(parent) = std::env::var(PARENT) else { return Ok(()) };
     #[cfg(target_os = "linux")]
     nix::sys::prctl::set_pdeathsig(nix::sys::signal::Signal::SIGKILL)?;
-    anyhow::ensure!(nix::unistd::getppid().to_string() == parent, "`dev` has ended already");
+    anyhow::ensure!(nix::unistd::getppid().to_string() == parent, "its supervisor has ended already");
     Ok(())
 }
 

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use itertools::Itertools;
 
-use crate::config::{ConfigDir, Site, Tuning};
+use crate::config::{Charter, ConfigDir, Site, Tuning};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,9 +42,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let several = |&ip: &IpAddr| Site::several(ip, args.first_port, args.peers_per_machine, &ip.to_string());
     let machines: Vec<_> = args.machines.iter().map(several).try_collect()?;
     let sites = machines.into_iter().flatten().sorted_by_key(|site| site.first.port());
-    let files = dir.found(sites.collect(), &args.data, peer::Settings::default(), &args.tuning)?;
-    let peers = files.iter().map(|file| dir.describe(file, &dir.argv(file, "shardcount".as_ref()), None));
-    dir.publish(&args.out, peers)?;
+    let sites: Vec<_> = sites.collect();
+    let charter = Charter::new(&sites, sites.len(), peer::Settings::default(), &args.tuning, None)?;
+    let files = dir.found(&charter, |_| true, &args.data)?;
+    let peers = files.iter().map(|file| file.describe(&dir.argv(file, "shardcount".as_ref()), None));
+    files[0].publish(&args.out, &dir.root_token()?, peers)?;
     println!(
         "Wrote {} peers' files. Copy each {}/pN.json to its machine, and run `shardcount peer --config` on it.",
         files.len(),

@@ -5,7 +5,6 @@
 //! *ticket*, which the newcomer shows to get the sealed files, and the key that opens them, which never travels.
 //! So the cluster cannot read what it keeps, and an impostor cannot hand out files of its own.
 
-use std::fs;
 use std::net::IpAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
@@ -18,8 +17,9 @@ use rand::seq::IndexedRandom;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use serde_json::json;
 
-use crate::config::{ConfigDir, DESCRIPTION, PeerFile, Site};
+use crate::config::{ConfigDir, DESCRIPTION, PeerFile, Site, Tuning};
 use crate::connect::block_on;
+use crate::supervisor::{Supervisor, placed};
 
 const PREFIX: &str = "join1";
 /// How many peers' addresses a token carries, in case some are down.
@@ -60,7 +60,7 @@ impl Secret {
 
 #[derive(clap::Args)]
 pub struct InviteArgs {
-    /// What `init` or `dev` wrote, which holds the certificate authority
+    /// What `init`, `dev` or the founding `host` wrote, which holds the certificate authority
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
     /// The new machine's address
@@ -118,18 +118,15 @@ pub struct JoinArgs {
 }
 
 pub fn join(args: JoinArgs) -> anyhow::Result<()> {
-    fs::create_dir_all(args.dir.join("logs"))
-        .with_context(|| format!("cannot make {}", args.dir.display()))?;
-    let home = args.dir.canonicalize()?;
-    let dir = ConfigDir(home.join("config"));
-    block_on(async {
-        if !dir.0.exists() {
-            dir.install(
-                redeem(&args.token.context("give the token that `shardcount invite` printed")?).await?,
-                &home,
-            )?;
-        }
-        crate::dev::keep_running(&dir, &home).await
+    Supervisor::run(&args.dir, async |supervisor| {
+        let files = if supervisor.fresh {
+            let files =
+                redeem(&args.token.context("give the token that `shardcount invite` printed")?).await?;
+            supervisor.dir.install(files, &supervisor.home, &Tuning::default())?
+        } else {
+            supervisor.dir.read()?
+        };
+        supervisor.keep(&files, ("", false), placed).await
     })
 }
 

@@ -18,9 +18,11 @@ mod drain;
 mod init;
 mod invitation;
 mod load;
+mod machine;
 mod recover;
 mod shell;
 mod status;
+mod supervisor;
 
 use clap::{Parser, Subcommand};
 
@@ -36,6 +38,8 @@ struct Cli {
 enum Command {
     /// Run a cluster on this machine, a process for each peer
     Dev(dev::Args),
+    /// Run this machine's share of a cluster that spans many, founding or joining it
+    Host(machine::Args),
     /// Write the files of a new cluster that spans several machines
     Init(init::Args),
     /// Run one peer
@@ -71,6 +75,7 @@ enum Command {
 fn main() -> anyhow::Result<()> {
     match Cli::parse().command {
         Command::Dev(args) => dev::run(args),
+        Command::Host(args) => machine::run(args),
         Command::Init(args) => init::run(args),
         Command::Peer(args) => daemon::run(args),
         Command::Status(args) => status::run(args),

@@ -48,6 +48,7 @@ pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
     let front = Arc::new(Front { peer, intake: Intake::new(host.memory().clone()), host });
     let tokenless = Router::new()
         .route("/v1/ping", get(async || Json(serde_json::json!({}))))
+        .route("/v1/ready", get(ready))
         .route("/v1/join", post(access::join));
     let public = tokenless.clone().fallback(async || Refusal::bad_request(USE_TLS)).with_state(front.clone());
     let private = tokenless
@@ -100,6 +101,11 @@ impl FromRequestParts<Arc<Front>> for Bearer {
             .and_then(|(scheme, token)| scheme.eq_ignore_ascii_case("Bearer").then_some(token.trim()));
         Ok(Self(front.peer.authorize(token.ok_or(Error::Unauthorized)?).await?))
     }
+}
+
+async fn ready(State(front): State<Arc<Front>>) -> Result<Response, Refusal> {
+    let ready = front.peer.is_placed().then(|| Json(serde_json::json!({})).into_response());
+    Ok(ready.ok_or(Error::NoQuorum)?)
 }
 
 async fn status(State(front): State<Arc<Front>>, _: Bearer) -> Result<Response, Refusal> {

@@ -1,0 +1,152 @@
+//! Running the peers of one directory as child processes, for `dev`, `host` and `join`.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use bench::client::{Client, Patience};
+use serde_json::Value;
+use tokio::process::{Child, Command};
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use crate::config::{ConfigDir, DESCRIPTION, PeerFile};
+use crate::daemon;
+
+const START_LIMIT: Duration = Duration::from_secs(300);
+const RESTART_LIMIT: Duration = Duration::from_secs(30);
+pub const POLL: Duration = Duration::from_millis(100);
+pub const ONCE: Patience = Patience { retry_for: Duration::ZERO, ..Patience::RELAXED };
+
+pub struct Supervisor {
+    pub home: PathBuf,
+    pub dir: ConfigDir,
+    /// Whether the directory had no peers when this process began.
+    pub fresh: bool,
+    /// The peers that still run. Each ends with its index, and with how it died unless we stopped it.
+    running: JoinSet<(usize, Option<ExitStatus>)>,
+    stop: CancellationToken,
+}
+
+impl Supervisor {
+    /// Does `work` until it fails or is interrupted, and then stops the peers that it started.
+    pub fn run(home: &Path, work: impl AsyncFnOnce(&mut Self) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        daemon::raise_file_limit()?;
+        fs::create_dir_all(home.join("logs")).with_context(|| format!("cannot make {}", home.display()))?;
+        let home = home.canonicalize()?;
+        // One thread: the kernel ends a peer when the thread that started it ends.
+        crate::connect::block_on(async {
+            let (dir, stop) = (ConfigDir(home.join("config")), bench::cluster::interruption());
+            let mut this =
+                Self { home, fresh: !dir.0.exists(), dir, running: JoinSet::new(), stop: stop.clone() };
+            let outcome = stop.run_until_cancelled(work(&mut this)).await;
+            stop.cancel();
+            this.running.join_all().await;
+            outcome.unwrap_or(Ok(()))
+        })
+    }
+
+    /// Starts the peers, and writes `cluster.json` with this token once those that live are `ready`. Returns only
+    /// if that fails.
+    pub async fn keep(
+        &mut self,
+        files: &[PeerFile],
+        (token, drag): (&str, bool),
+        ready: impl AsyncFn(Vec<&PeerFile>),
+    ) -> anyhow::Result<()> {
+        let (home, fresh) = (self.home.clone(), self.fresh);
+        _ = fs::remove_file(home.join(DESCRIPTION));
+        let mut entries = Vec::new();
+        for (index, file) in files.iter().enumerate() {
+            entries.push(self.start(index, file, drag)?);
+        }
+
+        let mut alive: Vec<&PeerFile> = files.iter().collect();
+        let (mut waiting, limit) = (true, if fresh { START_LIMIT } else { RESTART_LIMIT });
+        loop {
+            tokio::select! {
+                ready = tokio::time::timeout(limit, ready(alive.clone())), if waiting => {
+                    if ready.is_err() {
+                        ensure!(!fresh, "the peers formed no cluster; see {}/logs", home.display());
+                        // Whoever is to mend it needs the addresses and the token.
+                        eprintln!("The cluster is not whole; see `shardcount status` and {}/logs.", home.display());
+                    }
+                    files[0].publish(&home, token, entries.drain(..))?;
+                    eprintln!("{} peers are up; see {}. Ctrl-C stops them.", alive.len(), home.join(DESCRIPTION).display());
+                    waiting = false;
+                }
+                Some(Ok((index, Some(status)))) = self.running.join_next() => {
+                    let (name, log) = (files[index].name(), log_path(&home, &files[index]));
+                    alive.retain(|other| other.name() != name);
+                    // An old cluster is meant to outlast the loss of a peer. A new one that loses any is misconfigured.
+                    if waiting && (fresh || alive.is_empty()) {
+                        bail!("{name} did not start ({status}):\n{}", fs::read_to_string(log)?);
+                    }
+                    eprintln!("{name} ended ({status}); its log is {}", log.display());
+                }
+                // Peers may have been started again by hand, so their ports stay claimed.
+                else => std::future::pending().await,
+            }
+        }
+    }
+
+    /// Returns the peer's entry in `cluster.json`.
+    fn start(&mut self, index: usize, file: &PeerFile, drag: bool) -> anyhow::Result<Value> {
+        let mut argv = self.dir.argv(file, &std::env::current_exe()?);
+        let drag = drag.then(|| self.home.join(format!("{}.drag", file.name())));
+        if let Some(drag) = &drag {
+            _ = fs::remove_file(drag);
+            argv.extend(["--drag".into(), drag.clone()]);
+        }
+        let child = spawn(&argv, file, &self.home)?;
+        let mut entry = file.describe(&argv, child.id());
+        if let Some(drag) = drag {
+            entry["drag"] = serde_json::to_value(drag)?;
+        }
+        let ending = watch(child, self.stop.clone());
+        self.running.spawn(async move { (index, ending.await) });
+        Ok(entry)
+    }
+}
+
+/// Waits until each of these peers is in a cell. That needs no token, and troubles no other machine.
+pub async fn placed(files: Vec<&PeerFile>) {
+    for file in files {
+        let client = Client::new(vec![file.reached_at(file.http).to_string()], "").with(ONCE);
+        while client.get("/v1/ready").await.is_err() {
+            tokio::time::sleep(POLL).await;
+        }
+    }
+}
+
+fn log_path(home: &Path, file: &PeerFile) -> PathBuf {
+    home.join(format!("logs/{}.log", file.name()))
+}
+
+fn spawn(argv: &[PathBuf], file: &PeerFile, home: &Path) -> anyhow::Result<Child> {
+    fs::create_dir_all(&file.dir)?;
+    let log = File::options().create(true).append(true).open(log_path(home, file))?;
+    Command::new(&argv[0])
+        .args(&argv[1..])
+        .env(daemon::PARENT, std::process::id().to_string())
+        .env_remove("SHARDCOUNT_TOKEN")
+        .env_remove("SHARDCOUNT_JOIN_TOKEN")
+        .stdin(Stdio::null())
+        .stdout(Stdio::null())
+        .stderr(log)
+        .spawn()
+        .with_context(|| format!("cannot start {}", file.name()))
+}
+
+/// SIGKILL is how a peer is meant to stop, and it also works on one that is frozen.
+async fn watch(mut child: Child, stop: CancellationToken) -> Option<ExitStatus> {
+    match stop.run_until_cancelled(child.wait()).await {
+        Some(status) => status.ok(),
+        None => {
+            _ = child.kill().await;
+            None
+        }
+    }
+}
