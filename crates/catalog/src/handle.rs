@@ -9,6 +9,7 @@ use layout::Snapshot;
 use net::{Net, PeerId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::command::Proposal;
 use crate::node::{Node, within};
@@ -54,6 +55,7 @@ impl Catalog {
             feed: Default::default(),
             outbox,
             seat,
+            started: Instant::now(),
             stop: Default::default(),
         });
         roster.into_iter().for_each(|roster| node.hear(Arc::new(roster)));
@@ -64,6 +66,7 @@ impl Catalog {
         node.start_outbox(proposals);
         node.start_joining();
         node.serve(Node::exchange);
+        node.serve(Node::read_for);
         node.spawn(node.clone().keep_roster());
         Ok(Catalog(node))
     }
@@ -78,7 +81,7 @@ impl Catalog {
     pub async fn latest(&self) -> Result<Snapshot, CatalogError> {
         within(READ_LIMIT, async {
             self.0.caught_up().await;
-            Snapshot(self.0.read_mark().await.index)
+            Snapshot(self.0.latest().await.index)
         })
         .await
     }

@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use layout::Snapshot;
-use net::{PeerId, Request};
+use net::{Health, PeerId, Request};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::command::Proposal;
-use crate::feed::feeders_of;
 use crate::node::{Backoff, Node, RETRY};
 use crate::view::Common;
 use crate::{CellId, Command};
@@ -19,6 +18,10 @@ use crate::{CellId, Command};
 /// How long one peer is waited for before another is asked. A newcomer may have to wait long for its cell.
 const FIRST_PATIENCE: Duration = Duration::from_millis(200);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
+/// The peers that start together may have about so many connections to the seeds and voters in all, or one each.
+const CROWD: u32 = 2048;
+/// A peer that waits in vain asks one more each time that this has passed.
+const WIDEN: Duration = Duration::from_secs(20);
 
 /// Asks for the caller's cell, and waits until it has one.
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,7 +41,7 @@ impl Request for Locate {
 
 fn place_in(common: &Common, peer: PeerId) -> Option<Place> {
     let cell = common.peers.get(&peer)?.cell;
-    let feeders = feeders_of(common, cell).map(|feeder| (feeder.id, feeder.address.clone())).collect();
+    let feeders = common.feeders(cell).iter().map(|feeder| (feeder.id, feeder.address.clone())).collect();
     Some(Place { cell, feeders })
 }
 
@@ -83,7 +86,7 @@ impl Node {
                 // Everyone else is waiting for the founder, so it alone does not slow down.
                 pause = Backoff::up_to(RETRY);
             } else {
-                self.look_for_voters().await;
+                self.survey(self.by_health(self.own_seeds()).into_iter().take(2)).await;
             }
             let _ = timeout(pause.next(), self.known_roster()).await;
         }
@@ -104,11 +107,11 @@ impl Node {
         let (mut patience, mut pause) = (FIRST_PATIENCE, Backoff::up_to(20 * RETRY));
         loop {
             // Only the seeds trouble the voters, as long as any seed is alive.
-            let mut informed = [self.by_health(self.seeds()), self.voters_by_health()];
-            if self.seeds().any(|seed| seed == self.me()) {
+            let mut informed = [self.own_first(self.seeds()), self.own_voters()];
+            if self.is_seed() {
                 informed.reverse();
             }
-            for peer in informed.concat() {
+            for peer in self.few_of(informed.concat()) {
                 match timeout(patience, self.call(peer, Locate)).await {
                     Ok(Some(place)) => {
                         place.feeders.iter().for_each(|(feeder, address)| self.net.learn(*feeder, address));
@@ -121,6 +124,23 @@ impl Node {
             }
             sleep(pause.next()).await;
         }
+    }
+
+    /// The first of `peers` that are not gone: all in a small cluster, and at first only one in a large one.
+    fn few_of(&self, mut peers: Vec<PeerId>) -> Vec<PeerId> {
+        let share = (CROWD / self.config.settings.expected_peers.max(1)).max(1) as usize;
+        peers.sort_by_cached_key(|&peer| self.net.health(peer) == Health::Down);
+        peers.truncate(share + self.started.elapsed().div_duration_f32(WIDEN) as usize);
+        peers
+    }
+
+    /// The seeds that this peer turns to until it has a cell.
+    pub fn own_seeds(&self) -> Vec<PeerId> {
+        self.few_of(self.own_first(self.seeds().filter(|&seed| seed != self.me())))
+    }
+
+    pub fn is_seed(&self) -> bool {
+        self.seeds().any(|seed| seed == self.me())
     }
 
     /// For a peer that knows no voter that answers: a few seeds and peers may know better.

@@ -3,6 +3,7 @@
 //! - `state` decides commands, purely, and says what changed. `placement` chooses who gets which slot.
 //! - `voter` runs that state machine under Raft on 9 of the peers, and brings back those who restart.
 //! - `feed` carries the changes to every peer, which keeps a [`View`] of its own cell.
+//! - `feeders` stand between a cell and the voters in a large cluster.
 //! - `propose` carries commands to the leader in batches, and `latest` reads the snapshot without it.
 //!
 //! No row passes through here, and nothing here knows what a fragment holds.
@@ -11,6 +12,7 @@ mod access;
 mod change;
 mod command;
 mod feed;
+mod feeders;
 mod files;
 mod handle;
 mod join;
@@ -30,6 +32,7 @@ mod voter;
 
 pub use access::{Access, AccessChange, Fingerprint, Invitation, ROOT_TOKEN, Role};
 pub use command::{Command, Commit, Outcome, Refusal};
+pub use feeders::seniority;
 pub use handle::{Catalog, CatalogError};
 pub use records::{CellId, Condition, Group, Members, PeerInfo, Stripe, seats};
 pub use rollups::{Build, BuildId, Rechain, Rollup, RollupId, SheetSize};

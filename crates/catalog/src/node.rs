@@ -9,7 +9,7 @@ use host::Host;
 use net::{Health, Net, PeerId, Request};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::feed::Feed;
@@ -28,6 +28,7 @@ pub(crate) struct Node {
     pub feed: Feed,
     pub outbox: Outbox,
     pub seat: Seat,
+    pub started: Instant,
     pub stop: CancellationToken,
 }
 

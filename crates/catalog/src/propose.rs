@@ -1,5 +1,5 @@
-//! The way of a proposal to the leader: batched on its own peer, then by one of its cell's feeders, then by
-//! the leader. So the leader hears from a few peers of each cell, however many there are.
+//! The way of a proposal to the leader: batched on its own peer, then by its cell's first feeder, then by
+//! the leader. So the leader hears from one peer of each cell, however many there are.
 //!
 //! A batch is sent again whenever its fate is unknown, for as long as anyone waits for it. That is safe
 //! because the state machine knows a second delivery.
@@ -7,14 +7,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::try_join_all;
 use layout::Snapshot;
 use net::{PeerId, Request};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::CatalogError;
 use crate::command::{Proposal, Verdict};
@@ -129,41 +128,73 @@ impl Node {
                 node.deliver(batch, may_relay).await;
                 drop(turn);
             });
+            // The leader's work then follows the number of cells, and not the number of commits.
+            if !may_relay && !self.slack().is_zero() {
+                sleep(self.slack()).await;
+            }
         }
     }
 
     async fn deliver(&self, mut batch: Vec<Pending>, may_relay: bool) {
-        let mut relay = may_relay.then(|| self.relay()).flatten();
+        let (began, mut failed) = (Instant::now(), Vec::new());
         loop {
             batch.retain(|pending| !pending.reply.is_closed());
             if batch.is_empty() {
                 return;
             }
+            let relays = if may_relay { self.go_betweens(began) } else { Vec::new() };
             let proposals = batch.iter().map(|pending| pending.proposal.clone()).collect();
-            let receipts = match relay {
-                Some(relay) => self.submit_through(relay, proposals).await,
-                None => self.submit_to_leader(proposals).await,
+            let receipts = match relays.iter().find(|relay| !failed.contains(*relay)) {
+                Some(&relay) => {
+                    failed.push(relay);
+                    self.submit_through(relay, proposals, began).await
+                }
+                None if relays.is_empty() => self.submit_to_leader(proposals).await,
+                None => {
+                    failed.clear();
+                    sleep(self.hedge_after(RETRY)).await;
+                    continue;
+                }
             };
             let in_doubt = receipts.is_none();
             if let Some(receipts) = receipts.filter(|receipts| receipts.len() == batch.len()) {
                 return batch.into_iter().zip(receipts).for_each(|(it, receipt)| _ = it.reply.send(receipt));
             }
             batch.iter_mut().for_each(|pending| pending.proposal.again |= in_doubt);
-            let failed = relay;
-            relay = failed.and_then(|_| self.relay()).filter(|&next| Some(next) != failed);
         }
     }
 
-    /// A healthy peer to batch for this one, unless this one should go to the leader itself.
-    fn relay(&self) -> Option<PeerId> {
-        self.feeders().into_iter().find(|&feeder| self.is_healthy(feeder))
+    /// How much longer than in a small cluster the leader leaves between entries.
+    fn slack(&self) -> Duration {
+        let cells = self.feed.view().cells().len().isqrt().saturating_sub(1);
+        Duration::from_millis(self.config.settings.pace_ms * cells as u64)
     }
 
-    async fn submit_through(&self, relay: PeerId, proposals: Vec<Proposal>) -> Option<Vec<Receipt>> {
+    fn unwatched(&self) -> Duration {
+        UNWATCHED + 2 * self.slack()
+    }
+
+    async fn submit_through(
+        &self,
+        relay: PeerId,
+        proposals: Vec<Proposal>,
+        began: Instant,
+    ) -> Option<Vec<Receipt>> {
+        // When all look stalled, the one that has the batch is as good as any.
+        let outdone = async {
+            loop {
+                sleep(self.unwatched()).await;
+                self.net.stalled(relay).await;
+                let best = self.go_betweens(began).first().map(|&best| self.net.health(best));
+                if best.is_none_or(|best| best < self.net.health(relay)) {
+                    return;
+                }
+            }
+        };
         let (receipts, leader) = tokio::select! {
             biased;
             reply = self.call(relay, Submit { proposals, relay: true }) => reply?,
-            () = sleep(UNWATCHED).then(|()| self.net.stalled(relay)) => return None,
+            () = outdone => return None,
         };
         *self.outbox.leader.lock() = leader;
         Some(receipts)
@@ -193,16 +224,16 @@ impl Node {
     }
 
     async fn who_leads(&self) -> PeerId {
-        self.hedged(|| self.voters_by_health(), RETRY, WhoLeads).await
+        self.hedged(|| self.voters_by_health(), self.hedge_after(RETRY), WhoLeads).await
     }
 
     /// Resolves if `leader` stalls and a voter names another.
     async fn successor_of(&self, leader: PeerId) -> PeerId {
-        sleep(UNWATCHED).await;
+        sleep(self.unwatched()).await;
         loop {
             self.net.stalled(leader).await;
             match self.who_leads().await {
-                named if named == leader => sleep(RETRY).await,
+                named if named == leader => sleep(self.hedge_after(RETRY)).await,
                 successor => return successor,
             }
         }

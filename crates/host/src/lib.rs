@@ -19,11 +19,14 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 pub use disk::{Disk, File, LocalDisk};
 pub use machine::{Job, LocalMachine, Machine, Priority};
 pub use memory::{Cache, Memory, MemoryUsage, NoRoom, Reservation};
 pub use network::{Listener, Network, Stream, Tcp};
+
+pub const TICK: Duration = Duration::from_secs(1);
 
 /// One peer's surroundings.
 #[derive(Clone)]
@@ -33,13 +36,14 @@ pub struct Host {
     machine: Arc<dyn Machine>,
     memory: Memory,
     read_waits: Arc<watched::Waits>,
+    first_tick: Instant,
 }
 
 impl Host {
     pub fn new(disk: Arc<dyn Disk>, network: Arc<dyn Network>, machine: Arc<dyn Machine>) -> Self {
         let read_waits = Arc::<watched::Waits>::default();
         let disk = Arc::new(watched::Watched(disk, read_waits.clone()));
-        Self { disk, network, machine, memory: Memory::unlimited(), read_waits }
+        Self { disk, network, machine, memory: Memory::unlimited(), read_waits, first_tick: Instant::now() }
     }
 
     pub fn with_memory(self, memory: Memory) -> Self {
@@ -76,6 +80,12 @@ impl Host {
     /// For showing to people and for expiry. No promise about data may depend on it.
     pub fn wall_clock(&self) -> SystemTime {
         self.machine.wall_clock()
+    }
+
+    /// When to do next what is done once a [`TICK`]: at least half of one from now. All such work then falls together,
+    /// and waking up is most of what an idle peer costs.
+    pub fn next_tick(&self) -> Instant {
+        self.first_tick + TICK * ((self.first_tick.elapsed() + TICK / 2).as_secs() as u32 + 1)
     }
 
     /// How many pieces of work [`Host::compute`] runs side by side.

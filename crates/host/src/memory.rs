@@ -43,6 +43,7 @@ struct Shared {
     /// Held while they shrink, so that two threads do not both make the same room.
     caches: Mutex<Vec<Weak<dyn Cache>>>,
     reserved: AtomicUsize,
+    exempt: AtomicUsize,
     shed: AtomicU64,
     refusals: AtomicU64,
 }
@@ -69,13 +70,26 @@ pub struct MemoryUsage {
 
 impl Memory {
     pub fn new(budget: usize, in_use: impl Fn() -> usize + Send + Sync + 'static) -> Memory {
-        let (caches, reserved, shed, refusals) = Default::default();
-        Memory(Arc::new(Shared { budget, in_use: Box::new(in_use), caches, reserved, shed, refusals }))
+        let (caches, reserved, exempt, shed, refusals) = Default::default();
+        Memory(Arc::new(Shared {
+            budget,
+            in_use: Box::new(in_use),
+            caches,
+            reserved,
+            exempt,
+            shed,
+            refusals,
+        }))
     }
 
     /// For peers that share a process, and so an allocator.
     pub fn unlimited() -> Memory {
         Memory::new(usize::MAX, || 0)
+    }
+
+    /// From now on so much of what is in use is on top of the budget.
+    pub fn exempt(&self, bytes: usize) {
+        self.0.exempt.store(bytes, Relaxed);
     }
 
     /// From now on, and for as long as it lives, the cache makes way for work.
@@ -129,8 +143,9 @@ impl Memory {
 
     /// The largest cache gives first, so that a small one, which saves the most for each byte, is the last to suffer.
     fn make_room(&self, bytes: usize) -> bool {
-        let Shared { budget, in_use, reserved, .. } = &*self.0;
-        let lacking = || (in_use() + reserved.load(Relaxed) + self.at_most(bytes)).saturating_sub(*budget);
+        let Shared { budget, in_use, reserved, exempt, .. } = &*self.0;
+        let budget = budget.saturating_add(exempt.load(Relaxed));
+        let lacking = || (in_use() + reserved.load(Relaxed) + self.at_most(bytes)).saturating_sub(budget);
         if bytes < TRIFLE || lacking() == 0 {
             return true;
         }

@@ -13,15 +13,14 @@ use std::time::Duration;
 
 use host::Stream;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use crate::Net;
 use crate::connection::Connection;
 use crate::frame::{Kind, Parser};
 use crate::link::Link;
 
-/// Silence is counted in ticks and not by the clock, so that a pause of this process counts as one.
-const TICK: Duration = Duration::from_secs(1);
+/// Silence is counted in the host's ticks and not by the clock, so that a pause of this process counts as one.
 const SUSPECT_TICKS: u32 = 2;
 const DEAD_TICKS: u32 = 6;
 const IDLE: Duration = Duration::from_secs(120);
@@ -69,15 +68,15 @@ impl<'a> Driver<'a> {
     }
 
     pub(crate) async fn run(mut self) -> io::Result<()> {
-        let mut timer = pin!(sleep(TICK));
+        let mut timer = pin!(sleep_until(self.net.0.host.next_tick()));
         std::future::poll_fn(|context| {
             self.read(context)?;
             if self.dozing && self.connection.take_used() {
                 self.dozing = false;
-                timer.as_mut().reset(Instant::now() + TICK);
+                timer.as_mut().reset(self.net.0.host.next_tick());
             }
             while timer.as_mut().poll(context).is_ready() {
-                timer.as_mut().reset(Instant::now() + self.tick()?);
+                timer.as_mut().reset(self.tick()?);
             }
             if self.connection.is_closed() { Poll::Ready(Ok(())) } else { self.write(context) }
         })
@@ -139,8 +138,8 @@ impl<'a> Driver<'a> {
         Poll::Pending
     }
 
-    /// Returns the time until the next tick.
-    fn tick(&mut self) -> io::Result<Duration> {
+    /// Returns when to tick next.
+    fn tick(&mut self) -> io::Result<Instant> {
         let retired = !self.link.uses(self.connection);
         // A stall's ping must be followed up even if the caller has gone elsewhere meanwhile.
         if retired || self.connection.is_busy() || self.link.awaits_answer() {
@@ -154,11 +153,11 @@ impl<'a> Driver<'a> {
         } else if !self.connection.take_used() {
             if !self.dozing {
                 self.dozing = true;
-                return Ok(IDLE);
+                return Ok(self.net.0.host.next_tick() + IDLE);
             }
             self.link.retire(self.connection);
         }
         self.dozing = false;
-        Ok(TICK)
+        Ok(self.net.0.host.next_tick())
     }
 }

@@ -71,6 +71,8 @@ struct Shared {
     hello: handshake::Hello,
     tls: Option<identity::Tls>,
     links: RwLock<BTreeMap<PeerId, Arc<link::Link>>>,
+    /// The addresses of those that have no link yet, which in a large cluster is nearly all.
+    strangers: Mutex<BTreeMap<PeerId, Box<str>>>,
     handlers: RwLock<BTreeMap<frame::Method, Arc<dyn call::Handler>>>,
     observer: RwLock<Option<call::Observer>>,
     patience: Mutex<health::Patience>,
@@ -98,6 +100,7 @@ impl Net {
             host,
             tls,
             links: RwLock::default(),
+            strangers: Mutex::default(),
             handlers: RwLock::default(),
             observer: RwLock::default(),
             patience: Mutex::default(),

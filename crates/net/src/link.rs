@@ -78,8 +78,12 @@ impl State {
 impl Net {
     /// A peer that connects to this one brings its own address.
     pub fn learn(&self, peer: PeerId, address: impl Display) {
-        let (link, address) = (self.link(peer), Some(address.to_string()));
-        let mut state = link.state.lock();
+        let (links, address) = (self.0.links.read(), address.to_string());
+        let Some(link) = links.get(&peer).cloned() else {
+            return drop(self.0.strangers.lock().insert(peer, address.into()));
+        };
+        drop(links);
+        let (mut state, address) = (link.state.lock(), Some(address));
         if state.address != address {
             (state.address, state.dialled) = (address, None);
         }
@@ -97,12 +101,13 @@ impl Net {
 
     pub(crate) fn link(&self, peer: PeerId) -> Arc<Link> {
         let known = self.0.links.read().get(&peer).cloned();
-        known.unwrap_or_else(|| self.0.links.write().entry(peer).or_insert_with(|| Link::new(peer)).clone())
+        let new = || Link::new(peer, self.0.strangers.lock().remove(&peer).map(String::from));
+        known.unwrap_or_else(|| self.0.links.write().entry(peer).or_insert_with(new).clone())
     }
 }
 
 impl Link {
-    fn new(peer: PeerId) -> Arc<Self> {
+    fn new(peer: PeerId, address: Option<String>) -> Arc<Self> {
         let state = State {
             health: Health::Up,
             heard: Instant::now(),
@@ -114,7 +119,7 @@ impl Link {
             watched: false,
             current: None,
             open: Vec::new(),
-            address: None,
+            address,
             incarnation: None,
             dialled: None,
             wanted: Instant::now(),

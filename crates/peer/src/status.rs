@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use catalog::{CellId, Condition, View};
+use catalog::{CellId, Condition, View, seniority};
 use futures::future::join_all;
 use layout::{PARITY, Snapshot, StripeId};
 use net::{PeerId, Request};
@@ -162,9 +162,9 @@ impl Peer {
         if cell == view.cell() {
             return Ok(self.survey(view).await);
         }
-        // Those that are connected already, or at least thought to be up, come first.
+        // The warden comes first, since it is connected to all the others.
         let mut relays: Vec<_> = view.peers_of(cell).collect();
-        relays.sort_by_cached_key(|peer| (!peer.up, self.0.net.health(peer.id)));
+        relays.sort_by_cached_key(|peer| (!peer.up, self.0.net.health(peer.id), seniority(peer.id)));
         for relay in relays.iter().take(RELAYS_TRIED) {
             let call = self.0.net.call(relay.id, SurveyCell(view.snapshot()));
             if let Ok(Ok(Some(survey))) = timeout(RELAY_PATIENCE, call).await {

@@ -9,6 +9,11 @@ use serde::{Deserialize, Serialize};
 use crate::change::Change;
 use crate::{CellId, View};
 
+/// Under a flood of commits the history grows to keep some seconds' entries, or followers would need whole views just
+/// when there is no time to send them.
+const LEAST_ENTRIES: u64 = 64;
+const MOST_STRETCH: usize = 4;
+
 /// What brings a view up to date.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Update {
@@ -34,12 +39,20 @@ impl History {
     }
 
     pub fn push(&mut self, snapshot: Snapshot, change: Change, capacity: usize) {
-        if self.changes.len() >= capacity
-            && let Some((forgotten, _)) = self.changes.pop_front()
+        let is_spare = |len: usize, oldest: Snapshot| {
+            len >= capacity && oldest.0 + LEAST_ENTRIES < snapshot.0 || len >= capacity * MOST_STRETCH
+        };
+        while let Some(&(forgotten, _)) = self.changes.front()
+            && is_spare(self.changes.len(), forgotten)
         {
+            self.changes.pop_front();
             self.base = forgotten;
         }
         self.changes.push_back((snapshot, change));
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.changes.capacity() * size_of::<(Snapshot, Change)>()
     }
 
     /// `None` if the asker has no view yet, or one so old that it needs a whole one.

@@ -12,27 +12,26 @@ mod history;
 mod pull;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use layout::Snapshot;
 use net::{Net, PeerId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 pub(crate) use self::history::{History, Update};
 use self::pull::Pull;
 use crate::change::{Change, CommonChange};
 use crate::join::Place;
-use crate::node::{Backoff, Node, within};
-use crate::view::Common;
-use crate::{CellId, PeerInfo, View};
+use crate::node::{Backoff, Node};
+use crate::{CellId, View};
 
 /// How long an upstream holds a call when nothing happens.
 const LONG_POLL: Duration = Duration::from_secs(3);
-/// Up to this many peers all follow the voters, which saves a hop.
-const SMALL_CLUSTER: usize = 64;
-const FEEDERS: usize = 3;
+/// How long a peer goes without news before it asks the voters whether its feeders are cut off from them.
+const FEEDERS_TRUSTED: Duration = Duration::from_secs(30);
 /// How long a peer that follows a feeder rests after each change.
 const REST: Duration = Duration::from_millis(250);
 /// Some 30 s of a cell's commits at Larchmont's rate.
@@ -46,18 +45,12 @@ pub(crate) struct Feed {
     history: Mutex<History>,
     /// When the upstream last vouched that the view is current.
     confirmed: Mutex<Option<Instant>>,
+    /// Whether that was a voter, because every feeder had failed.
+    pub bypassed: AtomicBool,
     /// Somebody found the view behind, so the upstream may be frozen.
     doubted: Notify,
     /// Held by the one who pulls for all who are waiting.
     pulling: tokio::sync::Mutex<()>,
-}
-
-/// The peers that feed a cell and batch its proposals. There are none in a small cluster.
-pub(crate) fn feeders_of(common: &Common, cell: CellId) -> impl Iterator<Item = &PeerInfo> {
-    let members = common.cells.get(&cell).filter(|_| common.peers.len() > SMALL_CLUSTER);
-    // From the top, because the first voters are the first peers.
-    let members = members.into_iter().flat_map(|members| members.iter().rev());
-    members.map(|id| &*common.peers[id]).filter(|peer| peer.up).take(FEEDERS)
 }
 
 impl Feed {
@@ -115,49 +108,39 @@ impl Node {
         self.spawn(self.clone().follow());
     }
 
-    /// The feeders between this peer and the voters, its own first. None if it deals with the voters itself.
-    pub fn feeders(&self) -> Vec<PeerId> {
-        let view = self.feed.view();
-        let mut feeders: Vec<PeerId> = match &*self.feed.place.borrow() {
-            _ if view.snapshot.0 > 0 => feeders_of(&view.common, view.cell).map(|peer| peer.id).collect(),
-            Some(place) => place.feeders.iter().map(|&(feeder, _)| feeder).collect(),
-            None => self.seeds().collect(),
-        };
-        if feeders.is_empty() || feeders.contains(&self.me()) || self.voter().is_some() {
-            return Vec::new();
-        }
-        let own = self.me().0 as usize % feeders.len();
-        feeders.rotate_left(own);
-        feeders
-    }
-
     /// Whom to follow, the best first. The order holds still, so that an idle peer keeps one connection.
-    fn upstreams(&self) -> Vec<PeerId> {
-        let mut voters = self.roster().map(|roster| roster.voters.clone()).unwrap_or_default();
-        let own = self.me().0 as usize % voters.len().max(1);
-        voters.rotate_left(own);
-        self.voter().map(|_| self.me()).into_iter().chain(self.feeders()).chain(voters).collect()
+    fn upstreams(&self, confirmed: Instant) -> Vec<PeerId> {
+        let feeders = self.own_first(self.feeders());
+        // Feeders that answer and know nothing new most likely wait for the voters, who are better left alone then.
+        let waits = confirmed.elapsed() < FEEDERS_TRUSTED && !self.go_betweens(confirmed).is_empty();
+        let voters = if waits { Vec::new() } else { self.own_voters() };
+        self.voter().map(|_| self.me()).into_iter().chain(feeders).chain(voters).collect()
     }
 
     async fn follow(self: Arc<Self>) {
         let cell = self.feed.cell().await;
-        let mut pause = Backoff::up_to(LONG_POLL);
+        let (mut pause, mut confirmed) = (Backoff::up_to(LONG_POLL), Instant::now());
         let mut failed: Vec<(PeerId, Instant)> = Vec::new();
         loop {
-            failed.retain(|(_, when)| when.elapsed() < 3 * LONG_POLL);
+            failed.retain(|(_, when)| when.elapsed() < 4 * LONG_POLL);
             let untried = |peer: &PeerId| failed.iter().all(|(other, _)| other != peer);
-            let Some(upstream) = self.upstreams().into_iter().find(untried) else {
-                self.look_for_voters().await;
+            let Some(upstream) = self.upstreams(confirmed).into_iter().find(untried) else {
+                if self.go_betweens(confirmed).is_empty() {
+                    self.look_for_voters().await;
+                }
                 sleep(pause.next()).await;
                 failed.clear();
                 continue;
             };
             match self.poll(upstream, cell).await {
                 Some(update) => {
-                    pause = Backoff::up_to(LONG_POLL);
-                    *self.feed.confirmed.lock() = Some(Instant::now());
+                    (pause, confirmed) = (Backoff::up_to(LONG_POLL), Instant::now());
+                    *self.feed.confirmed.lock() = Some(confirmed);
+                    let feeders = self.feeders();
+                    self.feed.bypassed.store(!feeders.is_empty() && !feeders.contains(&upstream), Relaxed);
+                    let is_news = !matches!(update, Update::Changes { since, to, .. } if since == to);
                     self.feed.absorb(update, &self.net);
-                    if self.feeders().contains(&upstream) {
+                    if is_news && !feeders.is_empty() {
                         sleep(REST).await;
                     }
                 }
@@ -176,9 +159,16 @@ impl Node {
             }
             self.net.stalled(upstream).await;
         };
+        // Counted in ticks, so that a peer that was frozen has not yet been patient.
+        let overdue = async {
+            for _ in 0..LONG_POLL.as_secs() + 2 {
+                sleep_until(self.host.next_tick()).await;
+            }
+        };
         tokio::select! {
             biased;
-            update = within(LONG_POLL + Duration::from_secs(1), self.call(upstream, pull)) => update.ok()?,
+            update = self.call(upstream, pull) => update,
+            () = overdue => None,
             () = stalled => None,
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use layout::Snapshot;
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{LONG_POLL, Update};
 use crate::node::Node;
@@ -47,12 +47,17 @@ impl Node {
                 let view = self.feed.view();
                 let hint =
                     hint.filter(|&id| id != self.me() && view.peer(id).is_some_and(|it| it.cell == cell));
+                let began = Instant::now();
                 let sources = || {
-                    let own = self.voter().map(|_| self.me());
-                    own.into_iter().chain(hint).chain(self.voters_by_health()).collect()
+                    let (own, mut upstreams) = (self.voter().map(|_| self.me()), self.go_betweens(began));
+                    if upstreams.is_empty() {
+                        upstreams = self.own_voters();
+                        upstreams.sort_by_cached_key(|&voter| self.net.health(voter));
+                    }
+                    own.into_iter().chain(hint).chain(upstreams).collect()
                 };
                 let pull = Pull { cell, since: view.snapshot, until, urgent: true };
-                let hedge = if view.snapshot.0 == 0 { WHOLE_HEDGE } else { HEDGE };
+                let hedge = self.hedge_after(if view.snapshot.0 == 0 { WHOLE_HEDGE } else { HEDGE });
                 self.feed.absorb(self.hedged(sources, hedge, pull).await, &self.net);
                 tokio::task::yield_now().await;
             }
@@ -82,13 +87,17 @@ impl Node {
             }
         };
         let hurry = async {
-            if let Some(voter) = voter.as_ref().filter(|_| urgent) {
+            if urgent {
                 sleep(NOTICE_OVERDUE).await;
-                voter.learn_of_commit(self.read_mark().await).await;
+                match &voter {
+                    Some(voter) => voter.learn_of_commit(self.read_mark().await).await,
+                    None if self.feeders().is_empty() => drop(self.catch_up(until, None).await),
+                    None => {}
+                }
             }
             std::future::pending().await
         };
-        let waited = timeout(LONG_POLL, async {
+        let waited = timeout_at(self.host.next_tick() + LONG_POLL - host::TICK, async {
             tokio::select! {
                 biased;
                 update = update => update,

@@ -19,7 +19,7 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::VOTERS;
 use crate::node::{Node, RETRY};
@@ -37,6 +37,18 @@ impl Request for Exchange {
     type Reply = LogId;
     const NAME: &'static str = "catalog.exchange";
 }
+
+/// Asks a feeder to read the latest snapshot. Its read begins after the caller's and ends before it, so it will do.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ReadFor;
+
+impl Request for ReadFor {
+    type Reply = LogId;
+    const NAME: &'static str = "catalog.read_for";
+}
+
+/// How long a read waits for one feeder before it asks another too.
+const HEDGE: Duration = Duration::from_millis(15);
 
 /// The replies to one read.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -80,6 +92,26 @@ impl<M: Copy + Ord> Tally<M> {
 impl Node {
     pub async fn exchange(self: Arc<Self>, _: PeerId, request: Exchange) -> Option<LogId> {
         self.voter()?.raise_mark(request.roster, request.at_least)
+    }
+
+    pub async fn read_for(self: Arc<Self>, _: PeerId, _: ReadFor) -> Option<LogId> {
+        Some(self.read_mark().await)
+    }
+
+    /// Like [`Node::read_mark`], but through a feeder if there is one: it is connected to the voters already.
+    pub async fn latest(&self) -> LogId {
+        let began = Instant::now();
+        let itself = async {
+            while !self.go_betweens(began).is_empty() {
+                sleep(RETRY).await;
+            }
+            self.read_mark().await
+        };
+        tokio::select! {
+            biased;
+            mark = itself => mark,
+            mark = self.hedged(|| self.go_betweens(began), self.hedge_after(HEDGE), ReadFor) => mark,
+        }
     }
 
     /// Takes for ever without a majority.

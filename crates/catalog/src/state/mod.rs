@@ -66,6 +66,18 @@ impl State {
         View { snapshot: self.snapshot, cell, common: self.common.clone(), holdings }
     }
 
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        const STRIPE: usize = 256;
+        const ENTRY: usize = 32;
+        const RECORD: usize = 128;
+        let stripes: usize = self.holdings.values().map(|holdings| holdings.stripes.len()).sum();
+        let open = self.filling.values().filter_map(|&stripe| self.stripe(stripe).ok());
+        let entries: usize = open.map(|stripe| stripe.appends as usize).sum();
+        let records = self.common.peers.len() + self.producers.len() + self.recent.len();
+        stripes * STRIPE + entries * ENTRY + records * RECORD
+    }
+
     /// Applies the proposals of one log entry, which all take effect at `snapshot`.
     pub fn apply(&mut self, snapshot: Snapshot, proposals: Vec<Proposal>) -> Vec<Verdict> {
         assert!(snapshot >= self.snapshot, "snapshots never go backward");

@@ -39,6 +39,10 @@ impl Recent {
         }
     }
 
+    pub fn len(&self) -> usize {
+        self.order.len()
+    }
+
     pub fn forget_up_to(&mut self, snapshot: Snapshot) {
         self.horizon = self.horizon.max(snapshot);
     }

@@ -55,6 +55,16 @@ impl Replica {
             .unwrap_or_else(|| Update::Whole(Arc::new(state.view(cell))))
     }
 
+    /// What a vote in a cluster of many cells costs in memory: the state, its history, and a checkpoint on its way.
+    /// It cannot make way, and must not take the room of the peer's other work.
+    pub(super) fn bytes(&self) -> usize {
+        let (Checkpoint { state, .. }, history) = &*self.applied.lock();
+        match state.common.cells.len() {
+            0 | 1 => 0,
+            _ => state.bytes() + history.bytes() + 2 * self.saved_bytes.load(Relaxed) as usize,
+        }
+    }
+
     pub(super) fn read<T>(&self, read: impl FnOnce(&State) -> T) -> T {
         read(&self.applied.lock().0.state)
     }

@@ -134,6 +134,7 @@ impl Node {
             voter.end().await;
             *self.seat.stored.lock() = Some(voter.image().ledger());
             self.seat.ready.send_replace(false);
+            self.host.memory().exempt(0);
             self.seat.voter.send_replace(None);
         }
     }

@@ -43,6 +43,7 @@ impl Voter {
         loop {
             let tick = Instant::now();
             sleep(TICK).await;
+            node.host.memory().exempt(self.replica.bytes());
             let written = self.log.bytes_written();
             if written - checkpointed > LEAST_LOG_BYTES.max(self.replica.saved_bytes.load(Relaxed) / 4) {
                 checkpointed = written;

@@ -21,7 +21,6 @@ use crate::Peer;
 
 /// Views change with every commit, and are looked at no more often than this.
 const PACE: Duration = Duration::from_millis(30);
-const TICK: Duration = Duration::from_secs(1);
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LAST_RETRY: Duration = Duration::from_secs(4);
 
@@ -69,7 +68,7 @@ impl Member {
             tokio::select! {
                 biased;
                 () = sleep_until(tick) => {
-                    tick = Instant::now() + TICK;
+                    tick = self.peer.0.host.next_tick();
                     self.follow();
                     let commands = abandoned.sweep(&store, &self.view, Instant::now());
                     if tidying.is_empty() {

@@ -9,6 +9,9 @@ use net::PeerId;
 
 /// Rounds missed in a row.
 const DOWN_AFTER: u32 = 3;
+/// The same while more than a few, and more than a fifth of the cell, are silent. The likely cause is then load, and
+/// the detours that follow a mark would add to it.
+const DOWN_IN_A_CROWD_AFTER: u32 = 10;
 
 #[derive(Clone, Copy, Default)]
 struct Record {
@@ -37,9 +40,12 @@ impl Attendance {
         roll: impl Iterator<Item = (&'a PeerInfo, bool)> + Clone,
     ) -> Option<Vec<Command>> {
         let answered = roll.clone().filter(|(_, here)| *here).count();
-        if answered * 2 < roll.clone().filter(|(peer, _)| peer.up).count() {
+        let up = roll.clone().filter(|(peer, _)| peer.up).count();
+        if answered * 2 < up {
             return None;
         }
+        let crowd = up.saturating_sub(answered) > (2 * layout::PARITY).max(up / 5);
+        let down_after = if crowd { DOWN_IN_A_CROWD_AFTER } else { DOWN_AFTER };
         let (earlier, mut commands) = (std::mem::take(&mut self.records), Vec::new());
         for (peer, here) in roll {
             let Record { missed, debt, was_full } = earlier.get(&peer.id).copied().unwrap_or_default();
@@ -49,7 +55,7 @@ impl Attendance {
             } else {
                 self.grace_rounds.min(debt + 1)
             };
-            if here != peer.up && (here || missed >= DOWN_AFTER) {
+            if here != peer.up && (here || missed >= down_after) {
                 tracing::info!(peer = %peer.id, up = here, "a peer of the cell has come or gone");
                 commands.push(Command::SetUp { peer: peer.id, up: here });
             }

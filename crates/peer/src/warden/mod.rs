@@ -1,28 +1,28 @@
 //! A cell's warden calls the roll of its peers, records who is up and who stays slow, and decides where stripes should be.
 //!
 //! There is no election. Every command that a warden proposes is safe coming from anyone, so two wardens cost a few
-//! messages, and none costs time. A peer that nobody has called for a while starts calling; it stops when a peer
-//! with a lower id calls it, or when it cannot reach the catalog or most of its cell.
+//! messages, and none costs time. A peer that nobody has called for a while starts calling; it stops when a more
+//! senior peer calls it, or when it cannot reach the catalog or most of its cell.
 
 mod attendance;
 mod plan;
+mod roll;
 mod stragglers;
 mod vitals;
 
 use std::time::Duration;
 
-use catalog::{Command, View};
-use futures::future::join_all;
+use catalog::{Command, seniority};
 use host::vital;
-use net::{PeerId, Request};
-use serde::{Deserialize, Serialize};
+use net::PeerId;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
 use self::attendance::Attendance;
 use self::plan::Planner;
+use self::roll::{Roll, RollCall};
 use self::stragglers::Stragglers;
-use self::vitals::{Readings, Vitals};
+use self::vitals::Readings;
 use crate::Peer;
 
 const ROUND: Duration = Duration::from_secs(1);
@@ -30,32 +30,29 @@ const ROUND: Duration = Duration::from_secs(1);
 /// start at once, and yet someone soon does, however many of the first are dead.
 const VACANCY: Duration = Duration::from_millis(2500);
 const STAGGER: Duration = Duration::from_millis(400);
+/// A new warden must first connect to each peer. In a large cell the stagger allows for that, or many would do so at once.
+const FIRST_CALL: Duration = Duration::from_millis(10);
+/// A warden gives up after so many rounds in a row in which most were silent.
+const UNHEARD_ROUNDS: u32 = 5;
 
-#[derive(Serialize, Deserialize)]
-struct RollCall;
-
-impl Request for RollCall {
-    type Reply = Vitals;
-    const NAME: &'static str = "roll call";
-}
-
-/// When this peer was last called by anyone, and by a peer with a lower id.
+/// When this peer was last called by anyone, and by a more senior peer.
 #[derive(Clone, Copy)]
 struct Called {
     by_any: Instant,
-    by_lower: Instant,
+    by_senior: Instant,
 }
 
 impl Peer {
     pub(crate) fn start_warden(&self) {
         let (me, now) = (self.0.config.id, Instant::now());
-        let (sender, called) = watch::channel(Called { by_any: now, by_lower: now });
+        let (sender, called) = watch::channel(Called { by_any: now, by_senior: now });
         let readings = self.start_probing();
         let told = readings.clone();
         self.0.net.serve(move |warden: PeerId, RollCall| {
             sender.send_modify(|called| {
                 called.by_any = Instant::now();
-                called.by_lower = if warden < me { called.by_any } else { called.by_lower };
+                called.by_senior =
+                    if seniority(warden) < seniority(me) { called.by_any } else { called.by_senior };
             });
             std::future::ready(told.borrow().vitals())
         });
@@ -63,13 +60,18 @@ impl Peer {
     }
 
     async fn stand_by(self, called: watch::Receiver<Called>, readings: watch::Receiver<Readings>) {
-        let mut since = Instant::now();
+        self.0.catalog.placed().await;
+        let (mut since, me) = (Instant::now(), seniority(self.0.config.id));
         loop {
-            let (view, me) = (self.0.catalog.view(), self.0.config.id);
-            let rank = view.peers_of(view.cell()).take_while(|peer| peer.id < me).count();
-            let vacant = since.max(called.borrow().by_any) + VACANCY + STAGGER * (rank + 1).ilog2();
-            if Instant::now() < vacant {
-                sleep_until(vacant).await;
+            let view = self.0.catalog.view();
+            let cell: Vec<_> = view.peers_of(view.cell()).map(|peer| seniority(peer.id)).collect();
+            drop(view);
+            let rank = cell.iter().filter(|&&other| other < me).count();
+            let stagger = STAGGER.max(FIRST_CALL * cell.len() as u32).max(self.0.net.patience() * 2);
+            let wait = VACANCY + stagger * (rank + 1).ilog2();
+            let vacant = || since.max(called.borrow().by_any) + wait;
+            if Instant::now() < vacant() {
+                sleep_until(vacant()).await;
             } else {
                 self.watch_over_cell(&called, &readings).await;
                 since = Instant::now();
@@ -85,15 +87,26 @@ impl Peer {
         let mut stragglers =
             Stragglers::new(rounds(settings.slow_ms), stragglers::marked(&self.0.catalog.view()));
         let mut planner = Planner::new(Duration::from_millis(settings.stripe_age_ms));
+        let (mut roll, mut unheard, me) = (Roll::default(), 0, self.0.config.id);
         let mut proposing: Option<tokio::task::JoinHandle<bool>> = None;
-        while called.borrow().by_lower <= began && self.0.catalog.view().peer(self.0.config.id).is_some() {
+        while called.borrow().by_senior <= began && self.0.catalog.view().peer(self.0.config.id).is_some() {
             let next = Instant::now() + ROUND;
-            let own = readings.borrow().vitals();
-            let roll = self.call_roll(&self.0.catalog.view(), own).await;
             let view = self.0.catalog.view();
-            let present = roll.iter().filter_map(|&(id, vitals)| Some((view.peer(id)?, vitals.is_some())));
-            let Some(mut commands) = attendance.record(present) else { return };
-            stragglers.record(&Vec::from_iter(roll.iter().filter_map(|&(id, vitals)| Some((id, vitals?)))));
+            let cell: Vec<_> = view.peers_of(view.cell()).map(|peer| peer.id).collect();
+            let mut answers = roll.call(&self.0.net, cell.iter().copied().filter(|&id| id != me), next).await;
+            answers.insert(me, readings.borrow().vitals());
+            let view = self.0.catalog.view();
+            let present = cell.iter().filter_map(|id| Some((view.peer(*id)?, answers.contains_key(id))));
+            let Some(mut commands) = attendance.record(present) else {
+                unheard += 1;
+                if unheard == UNHEARD_ROUNDS {
+                    return;
+                }
+                sleep_until(next).await;
+                continue;
+            };
+            unheard = 0;
+            stragglers.record(&Vec::from_iter(answers));
             // The roll goes on while the catalog is slow, or others would take over and be no quicker.
             if let Some(decided) = proposing.take_if(|proposals| proposals.is_finished())
                 && !decided.await.unwrap_or(false)
@@ -113,13 +126,5 @@ impl Peer {
             }
             sleep_until(next).await;
         }
-    }
-
-    async fn call_roll(&self, view: &View, own: Vitals) -> Vec<(PeerId, Option<Vitals>)> {
-        let call = async |id| match id == self.0.config.id {
-            true => (id, Some(own)),
-            false => (id, timeout(ROUND, self.0.net.call(id, RollCall)).await.ok().and_then(Result::ok)),
-        };
-        join_all(view.peers_of(view.cell()).map(|peer| call(peer.id))).await
     }
 }

@@ -1,0 +1,100 @@
+//! The few peers of each cell that deal with the voters for all the others.
+//!
+//! Nine voters cannot serve thousands of peers, or even shake hands with them all. So changes, proposals and reads go
+//! through a cell's *feeders*. The hard part is to keep it so under load, when everyone looks stalled now and then:
+//! peers that then went round their feeders would bring the voters down, and keep them down.
+
+use std::collections::BinaryHeap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use net::{Health, PeerId};
+use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::node::Node;
+use crate::view::Common;
+use crate::{CellId, PeerInfo, View};
+
+/// Up to this many peers all deal with the voters, which saves a hop.
+const SMALL_CLUSTER: usize = 64;
+const FEEDERS: usize = 3;
+/// How long a request stays with feeders that are all silent, but not known to be gone.
+const LOYALTY: Duration = Duration::from_secs(1);
+
+/// The order in which a cell's peers take on its duties: wardens from the lowest, and feeders from the highest. Ids
+/// would not do, since a machine's peers have neighbouring ones, and a few machines would get every cell's duties.
+pub fn seniority(peer: PeerId) -> (u64, PeerId) {
+    (xxh3_64(&peer.0.to_le_bytes()), peer)
+}
+
+impl Common {
+    pub fn feeders(&self, cell: CellId) -> Vec<&PeerInfo> {
+        let members = self.cells.get(&cell).filter(|_| self.peers.len() > SMALL_CLUSTER);
+        let mut members: BinaryHeap<_> = members.into_iter().flatten().map(|&id| seniority(id)).collect();
+        let mut feeders: Vec<&PeerInfo> = Vec::new();
+        while let Some((_, id)) = members.pop().filter(|_| feeders.len() < FEEDERS) {
+            let peer = &*self.peers[&id];
+            if peer.up && feeders.iter().all(|other| other.domain != peer.domain) {
+                feeders.push(peer);
+            }
+        }
+        feeders
+    }
+}
+
+impl View {
+    /// The peers whose views of `cell` are the freshest, each in another failure domain. A small cluster has none.
+    pub fn feeders(&self, cell: CellId) -> Vec<PeerId> {
+        self.common.feeders(cell).iter().map(|peer| peer.id).collect()
+    }
+}
+
+impl Node {
+    /// The feeders between this peer and the voters. None if it deals with the voters itself.
+    pub fn feeders(&self) -> Vec<PeerId> {
+        let view = self.feed.view();
+        let feeders: Vec<PeerId> = match &*self.feed.place.borrow() {
+            _ if view.snapshot.0 > 0 => view.feeders(view.cell),
+            Some(place) => place.feeders.iter().map(|&(feeder, _)| feeder).collect(),
+            None if self.is_seed() => Vec::new(),
+            None => self.own_seeds(),
+        };
+        if feeders.contains(&self.me()) || self.voter().is_some() { Vec::new() } else { feeders }
+    }
+
+    /// The feeders for a request that was made at `began`, the healthy first. None if it must go to the voters.
+    pub fn go_betweens(&self, began: Instant) -> Vec<PeerId> {
+        let mut feeders = self.feeders();
+        feeders.sort_by_cached_key(|&feeder| self.net.health(feeder));
+        let is_useless = |&best: &PeerId| match self.net.health(best) {
+            Health::Down => true,
+            health => health.is_silent() && began.elapsed() > LOYALTY,
+        };
+        if self.feed.bypassed.load(Relaxed) || feeders.first().is_some_and(is_useless) {
+            feeders.clear();
+        }
+        feeders
+    }
+
+    /// `peers` from this peer's own on, so that load spreads and yet each keeps to one connection.
+    pub fn own_first(&self, peers: impl IntoIterator<Item = PeerId>) -> Vec<PeerId> {
+        let mut peers = Vec::from_iter(peers);
+        let own = seniority(self.me()).0 as usize % peers.len().max(1);
+        peers.rotate_left(own);
+        peers
+    }
+
+    /// The voters, with the leader last: it has the most to do.
+    pub fn own_voters(&self) -> Vec<PeerId> {
+        let (voters, leader) = (self.roster().map(|roster| roster.voters.clone()), self.leader());
+        let (leader, others): (Vec<_>, Vec<_>) =
+            voters.into_iter().flatten().partition(|&voter| Some(voter) == leader);
+        [self.own_first(others), leader].concat()
+    }
+
+    /// How long to wait for one peer before asking another too. When all are slow, asking more only makes it worse.
+    pub fn hedge_after(&self, least: Duration) -> Duration {
+        least.max(self.net.patience() / 2)
+    }
+}
