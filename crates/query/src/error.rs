@@ -80,17 +80,14 @@ pub(crate) enum Failure {
 }
 
 impl Failure {
+    /// Whether neither waiting nor asking in another way can help.
+    pub(crate) fn ends_the_query(&self) -> bool {
+        matches!(self, Self::Data(_) | Self::Dropped | Self::Busy | Self::Cramped)
+    }
+
+    /// Whether putting the same request to another peer is in vain.
     pub(crate) fn is_final(&self) -> bool {
-        matches!(
-            self,
-            Self::Data(_)
-                | Self::Dropped
-                | Self::Busy
-                | Self::Cramped
-                | Self::Lengthy { .. }
-                | Self::Moved
-                | Self::NoMeetingPlace
-        )
+        self.ends_the_query() || matches!(self, Self::Lengthy { .. } | Self::Moved | Self::NoMeetingPlace)
     }
 }
 

@@ -111,9 +111,7 @@ impl<'a> Attempt<'a> {
         let tasks = async {
             (&mut tasks).await;
             match tasks.take_output().expect("they have ended") {
-                Err(failure @ (Failure::Data(_) | Failure::Dropped | Failure::Busy | Failure::Cramped)) => {
-                    Err(failure.into())
-                }
+                Err(failure) if failure.ends_the_query() => Err(failure.into()),
                 outcome => Ok(outcome),
             }
         };

@@ -46,7 +46,7 @@ impl Relay<'_> {
                 Err(Failure::Lengthy { stripes }) if covered > 1 => {
                     longest = (stripes / LEGS).clamp(1, covered - 1)
                 }
-                Err(failure @ (Failure::Data(_) | Failure::Dropped | Failure::Busy | Failure::Cramped)) => {
+                Err(failure) if failure.ends_the_query() => {
                     return Err(failure);
                 }
                 Err(Failure::Moved) if setbacks == SETBACKS => return Err(Failure::Unable),

@@ -6,12 +6,12 @@
 use std::sync::Arc;
 
 use code::{DATA, Decoder, Recipe};
-use layout::{ColumnId, Family, Part, Position, Slot, Symbols, Type};
+use layout::{Family, Part, Position, Slice, Slot, Symbols};
 use pack::Packed;
 
 use crate::describe::Shape;
 use crate::gather::Errand;
-use crate::lanes::{Lanes, Pick, Want};
+use crate::lanes::{Lanes, Pick, Want, Width};
 use crate::scan::{ByStripe, Stamp, digest_of};
 use crate::{Context, ReadError, Reader, Result};
 
@@ -32,13 +32,11 @@ pub(crate) struct Order {
 }
 
 impl Order {
-    /// A guess at the memory that the ten replies take. A string's length is not known before it has come.
+    /// A guess at the memory that the ten replies take.
     pub fn bytes_in_flight(&self) -> usize {
-        let width =
-            |&id: &ColumnId| if self.context.table.schema.column(id).ty == Type::Varchar { 64 } else { 4 };
         let of_stripe = |(want, shape): (&Want, &Shape)| {
             let lines = want.rows.as_ref().map_or(shape.lines(), |rows| rows.count());
-            lines * want.columns.iter().map(width).sum::<usize>()
+            lines * Width::guess(&self.context.table.schema, &want.columns).bytes
         };
         DATA * self.wants.iter().zip(&self.shapes).map(of_stripe).sum::<usize>()
     }
@@ -81,27 +79,30 @@ impl Reader {
             return Err(ReadError::TooFew { reachable: fewest(&inputs) as u8 });
         }
 
-        let wants = request.wants.clone();
+        let (wants, names, may_stash) =
+            (request.wants.clone(), scan.stripes.clone(), !errand.repair && self.stash.is_on());
         let decode = move || {
-            let stripes = inputs.iter().zip(&shapes).zip(wants.iter());
-            let rebuilt = stripes.map(|((inputs, shape), want)| decode_stripe(inputs, target, shape, want));
-            (rebuilt.collect::<Result<Vec<_>>>(), inputs)
-        };
-        let (rebuilt, inputs) = self.host.compute(errand.priority(), decode).await;
-        let rebuilt = rebuilt?;
-
-        let mut lasting = Vec::new();
-        for (stripe, (mut inputs, want)) in inputs.into_iter().zip(request.wants.iter()).enumerate() {
-            let name = scan.stripes[stripe];
-            let is_final = view.stripe(name.id).is_some_and(|stripe| stripe.closed && stripe.name() == name);
-            if is_final && want.rows.is_none() && !errand.repair {
-                inputs.retain(|(position, _)| position.slice().is_some() && *position != target);
-                inputs.push((target, rebuilt[stripe].clone()));
-                for (position, symbols) in inputs {
-                    lasting.extend(want.columns.iter().map(|&column| (name, position, column)).zip(symbols));
+            let (mut rebuilt, mut lasting) = (Vec::new(), Vec::new());
+            for (stripe, inputs) in inputs.iter().enumerate() {
+                let (name, shape, want) = (names[stripe], &shapes[stripe], &wants[stripe]);
+                let decoded = decode_stripe(inputs, target, shape, want)?;
+                let is_final = view.stripe(name.id).is_some_and(|it| it.closed && it.name() == name);
+                if may_stash && is_final && want.rows.is_none() {
+                    for position in Slice::all().map(Slice::position) {
+                        let symbols = match inputs.iter().find(|input| input.0 == position) {
+                            _ if position == target => decoded.clone(),
+                            Some((_, symbols)) => symbols.clone(),
+                            // Parity came in its place. Its holder is late, and so the likeliest to be out next.
+                            None => decode_stripe(&inputs[..DATA], position, shape, want)?,
+                        };
+                        lasting.extend(want.columns.iter().map(|&id| (name, position, id)).zip(symbols));
+                    }
                 }
+                rebuilt.push(decoded);
             }
-        }
+            Ok::<_, ReadError>((rebuilt, lasting))
+        };
+        let (rebuilt, lasting) = self.host.compute(errand.priority(), decode).await?;
         self.stash.offer(lasting);
         Ok(rebuilt)
     }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use host::Priority;
-use layout::{ColumnId, Directory, Lane, Part, Symbols};
+use layout::{ColumnId, Directory, Lane, Part, Schema, Symbols, Type};
 use net::{PeerId, Request};
 use pack::{Packed, Selection};
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,23 @@ pub(crate) struct Want {
     pub columns: Vec<ColumnId>,
     /// `None` for every line.
     pub rows: Option<Selection>,
+}
+
+/// What one line of some columns takes at one member.
+#[derive(Default)]
+pub(crate) struct Width {
+    pub symbols: usize,
+    pub bytes: usize,
+}
+
+impl Width {
+    /// A string's length is not known before it is read, and its symbols hardly compress.
+    pub fn guess(schema: &Schema, columns: &[ColumnId]) -> Width {
+        columns.iter().fold(Width::default(), |sum, &id| {
+            let (symbols, bytes) = if schema.column(id).ty == Type::Varchar { (6, 64) } else { (1, 4) };
+            Width { symbols: sum.symbols + symbols, bytes: sum.bytes + bytes }
+        })
+    }
 }
 
 /// Which of a lane's symbols travel.

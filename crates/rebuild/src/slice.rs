@@ -4,20 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use futures::{StreamExt, stream};
-use layout::{ColumnId, Directory, Family, Lane, Part, Slice, SlotSet, Symbols, Table, Type, Values};
+use layout::{ColumnId, Directory, Family, Lane, Part, Slice, SlotSet, Symbols, Table, Values};
 use net::Meter;
 use pack::Selection;
 
 use crate::describe::Shape;
 use crate::gather::Errand;
+use crate::lanes::Width;
 use crate::show::{Show, Shown, is_dense};
 use crate::{BATCHES_AT_ONCE, Context, Local, ReadError, Reader, Result, Scan, WAIT_FOR_ROOM, lacking};
 
 /// A batch ends at this many stripes, or once it has this many symbols. A stand-in receives ten times those.
 pub(crate) const BATCH_STRIPES: usize = 64;
 const BATCH_SYMBOLS: usize = 1 << 17;
-/// A string's heap is not known before it is read. This is a guess at its symbols.
-const STRING_SYMBOLS: usize = 6;
 /// The most that one call may bring here.
 const MOST_BYTES: usize = 128 << 20;
 /// A call goes on only while there is room for about this much more.
@@ -128,8 +127,7 @@ impl SliceData {
         let schema = &self.table.schema;
         let columns: Vec<_> =
             columns.iter().copied().filter(|&id| schema.column(id).family == family).collect();
-        let width = |&id: &ColumnId| if schema.column(id).ty == Type::Varchar { STRING_SYMBOLS } else { 1 };
-        let width: usize = columns.iter().map(width).sum();
+        let width = Width::guess(schema, &columns).symbols;
         let (mut batches, mut symbols): (Vec<Batch>, _) = (Vec::new(), 0);
         for (stripe, rows) in rows.iter().enumerate() {
             let Some(shape) = &self.shapes[stripe] else { continue };

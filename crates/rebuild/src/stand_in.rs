@@ -112,7 +112,10 @@ impl Reader {
         keys: impl Iterator<Item = &Key>,
         errand: &Errand,
     ) -> BTreeMap<Key, Symbols> {
-        let places: Vec<_> = keys.filter_map(|key| Some((*key, self.stash.find(key)?))).collect();
+        let places: Vec<_> = keys
+            .filter_map(|key| Some((*key, self.stash.find(key)?)))
+            .filter(|(key, _)| self.cache.get(key).is_none())
+            .collect();
         if places.is_empty() {
             return BTreeMap::new();
         }

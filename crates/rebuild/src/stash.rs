@@ -94,6 +94,10 @@ impl Stash {
         Arc::new(Stash { host, budget, cipher, index: Mutex::default(), queue, writer })
     }
 
+    pub fn is_on(&self) -> bool {
+        self.budget > 0
+    }
+
     pub fn bytes(&self) -> u64 {
         self.index.lock().files.values().map(|file| file.bytes).sum()
     }
@@ -125,7 +129,7 @@ impl Stash {
 
     /// Keeps these soon, if there is room.
     pub fn offer(self: &Arc<Self>, items: Vec<(Key, Symbols)>) {
-        let new = items.into_iter().filter(|(key, _)| self.budget > 0 && self.find(key).is_none());
+        let new = items.into_iter().filter(|(key, _)| self.find(key).is_none());
         let items: Vec<_> =
             new.map(|(key, symbols)| (key, Part::ALL.map(|part| symbols.part(part).to_bytes()))).collect();
         let bytes: usize = items.iter().flat_map(|(_, lanes)| lanes).map(Bytes::len).sum();
