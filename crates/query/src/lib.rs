@@ -12,7 +12,6 @@
 
 mod ballot;
 mod coded;
-mod door;
 mod error;
 mod gathered;
 mod group;
@@ -32,6 +31,7 @@ mod step;
 mod steps;
 mod task;
 mod turns;
+mod usher;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -72,7 +72,7 @@ impl Options {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct QueryId(u64);
 
 struct Node {
@@ -84,7 +84,7 @@ struct Node {
     keepers: kept::Keepers,
     shelf: rollups::Shelf,
     impatience: hedge::Impatience,
-    door: door::Door,
+    usher: Arc<usher::Usher>,
     turns: turns::Turns,
     pages: Semaphore,
     rows_scanned: Arc<AtomicU64>,
@@ -109,7 +109,7 @@ impl Engine {
         let node = Arc::new(Node {
             shelf,
             kept: host.memory().enrol(kept::Kept::default()),
-            door: door::Door::default(),
+            usher: Arc::default(),
             // One more than its cores, as a task also waits for other peers.
             turns: turns::Turns::new(host.cores() + 1),
             pages: Semaphore::new(room::PAGES_AT_ONCE),
@@ -131,6 +131,7 @@ impl Engine {
             )*};
         }
         serve!(relay::Round, coded::Sum, task::Task, step::Trim, step::Filter, step::Prepare, step::Fold);
+        serve!(usher::Enter, usher::Leave);
         serve!(rollups::Read, rollups::Put, rollups::Merge);
         tokio::spawn(host::vital(rollups::tend(node.clone())));
         Engine(node)
@@ -153,7 +154,6 @@ impl Engine {
         snapshot: Snapshot,
         options: Options,
     ) -> Result<(Output, Report), QueryError> {
-        let _entered = self.0.door.enter(self.0.net.patience()).await?;
         let root = Arc::new(Root::new(self.0.clone(), snapshot, options));
         match query.run(root.clone()).await {
             Ok(output) => Ok((output, std::mem::take(&mut root.report.lock()))),

@@ -10,12 +10,15 @@ use layout::{Digest, Snapshot};
 use net::{Health, Meter, PeerId};
 use parking_lot::Mutex;
 use sql::SqlError;
+use tokio::sync::OnceCell;
 
 use crate::ballot::digest_of;
 use crate::error::{Failure, LostRange, QueryError};
 use crate::gathered::Gathered;
 use crate::hedge::{Hedge, first_of};
 use crate::relay::{Round, peers_of};
+use crate::rollups::Candidate;
+use crate::usher::{Lane, Ticket};
 use crate::{Node, Options, QueryId, Report};
 
 /// How many of a cell's peers are tried as its relay, before the root does that job itself.
@@ -32,6 +35,7 @@ pub(crate) struct Root {
     options: Options,
     /// The catalog when the query began, which still has a table that is dropped meanwhile.
     tables: Arc<View>,
+    ticket: OnceCell<Ticket>,
     /// The jobs of which a round has been answered.
     answered: Mutex<Vec<Digest>>,
     pub report: Mutex<Report>,
@@ -48,6 +52,7 @@ impl Root {
             query,
             snapshot,
             options,
+            ticket: OnceCell::new(),
             answered: Mutex::default(),
             report: Mutex::default(),
             aborted: Mutex::default(),
@@ -60,6 +65,7 @@ impl Root {
         let round =
             Round { query: self.query, snapshot: self.snapshot, options: self.options, job, ask, is_repeat };
         let view = self.node.catalog.view_at(self.snapshot, None).await?;
+        self.ticket.get_or_try_init(|| self.enter(&view, &round)).await?;
         let cells: FuturesUnordered<_> =
             view.cells().map(|cell| self.ask_cell(&view, cell, &round)).collect();
         let mut gathered = Gathered::all(cells, &self.node).await?;
@@ -68,6 +74,13 @@ impl Root {
             self.answered.lock().push(name);
         }
         Ok(gathered)
+    }
+
+    /// The first job stands for the whole query.
+    async fn enter(&self, view: &View, round: &Round) -> Result<Ticket, Failure> {
+        let table = view.table_by_id(round.job.table).ok_or(Failure::Dropped)?;
+        let lane = if Candidate::all(view, table, round).is_empty() { Lane::Scans } else { Lane::Rollups };
+        Ticket::get(&self.node, self.query, lane).await
     }
 
     async fn ask_cell(&self, view: &Arc<View>, cell: CellId, round: &Round) -> Result<Gathered, Failure> {
