@@ -58,11 +58,11 @@ impl Description {
     }
 
     pub fn client(&self) -> Client {
-        Client::trusting(
-            self.authority.clone(),
-            self.peers.iter().map(|peer| peer.http.clone()).collect(),
-            &self.token,
-        )
+        self.client_of(self.peers.iter().map(|peer| peer.http.clone()).collect())
+    }
+
+    fn client_of(&self, addresses: Vec<String>) -> Client {
+        Client::trusting(self.authority.clone(), addresses, &self.token)
     }
 }
 
@@ -72,7 +72,7 @@ pub struct Cluster {
     description: Description,
     /// These change when a peer is restarted.
     pids: Mutex<Vec<Pid>>,
-    dev: Option<Dev>,
+    dev: Mutex<Option<Dev>>,
     restarted: Mutex<Vec<Child>>,
 }
 
@@ -80,7 +80,13 @@ impl Cluster {
     pub fn attach(file: &Path) -> Result<Cluster, Error> {
         let description = Description::read(file)?;
         let pids = Mutex::new(description.peers.iter().map(|peer| Pid::from_raw(peer.pid)).collect());
-        Ok(Cluster { file: file.into(), description, pids, dev: None, restarted: Mutex::default() })
+        Ok(Cluster {
+            file: file.into(),
+            description,
+            pids,
+            dev: Mutex::default(),
+            restarted: Mutex::default(),
+        })
     }
 
     /// Runs `binary dev` on `dir`, and waits until the cluster takes requests.
@@ -106,8 +112,8 @@ impl Cluster {
             }
             tokio::time::sleep(POLL).await;
         }
-        let mut cluster = Cluster::attach(&file)?;
-        cluster.dev = Some(dev);
+        let cluster = Cluster::attach(&file)?;
+        *cluster.dev.lock() = Some(dev);
         Ok(cluster)
     }
 
@@ -128,6 +134,11 @@ impl Cluster {
         self.description.client()
     }
 
+    /// With connections of its own to these peers, which may be other machines'.
+    pub fn client_of(&self, addresses: Vec<String>) -> Client {
+        self.description.client_of(addresses)
+    }
+
     /// Freezes a peer until the guard is dropped.
     pub fn freeze(&self, peer: usize) -> Frozen {
         let pid = self.pids.lock()[peer];
@@ -144,13 +155,21 @@ impl Cluster {
         Ok(Dragged(file))
     }
 
-    pub fn kill(&self, peer: usize) {
-        let _ = kill(self.pids.lock()[peer], Signal::SIGKILL);
+    /// Returns once the process has let go of its ports and files.
+    pub async fn kill(&self, peer: usize) {
+        let (pid, deadline) = (self.pids.lock()[peer], Instant::now() + STOP_LIMIT);
+        let _ = kill(pid, Signal::SIGKILL);
+        // One that its parent has not waited for keeps a single thread, with no files.
+        let count = |what| fs::read_dir(format!("/proc/{pid}/{what}")).map_or(0, Iterator::count);
+        while (count("task") > 1 || count("fd") > 0) && Instant::now() < deadline {
+            tokio::time::sleep(POLL).await;
+        }
     }
 
-    pub fn empty_disk(&self, peer: usize) -> Result<(), Error> {
-        let dir = &self.peers()[peer].dir;
-        fs::remove_dir_all(dir).and_then(|()| fs::create_dir(dir)).at(dir)
+    pub async fn empty_disk(&self, peer: usize) -> Result<(), Error> {
+        let dir = self.peers()[peer].dir.clone();
+        let emptying = move || fs::remove_dir_all(&dir).and_then(|()| fs::create_dir(&dir)).at(&dir);
+        tokio::task::spawn_blocking(emptying).await.expect("removing files does not panic")
     }
 
     /// Starts a dead peer, and puts its new pid into `cluster.json` for whoever attaches next.
@@ -174,16 +193,21 @@ impl Cluster {
     pub fn disk_bytes(&self) -> u64 {
         self.peers().iter().map(|peer| disk_bytes(&peer.dir)).sum()
     }
+
+    /// Stops the cluster if it was started here, and says whether it was.
+    pub fn stop(&self) -> bool {
+        let Some(_dev) = self.dev.lock().take() else { return false };
+        for child in self.restarted.lock().iter_mut() {
+            let _ = child.kill();
+            let _ = child.wait();
+        }
+        true
+    }
 }
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        if self.dev.is_some() {
-            for child in self.restarted.get_mut() {
-                let _ = child.kill();
-                let _ = child.wait();
-            }
-        }
+        self.stop();
     }
 }
 

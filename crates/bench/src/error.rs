@@ -13,12 +13,16 @@ pub enum Error {
     NoCluster(String),
     #[error("{0} is from another version of the generator; load a new cluster")]
     ForeignLedger(PathBuf),
-    #[error("cannot create the tables (a cluster can be used again only after a run that ended): {0}")]
+    #[error("cannot create the tables (a loaded cluster can be used again only with its bench.ledger): {0}")]
     Schema(Failure),
-    #[error("an append was never acknowledged, so answers cannot be checked: {0}")]
-    Append(Failure),
-    #[error("an append of {sent} rows was acknowledged with {acknowledged}")]
-    Miscounted { sent: u32, acknowledged: u64 },
+    #[error("no more rows can be loaded while earlier appends are unacknowledged")]
+    InDoubt,
+    #[error("cannot meet the other machines at {place}: {cause}")]
+    NoMeeting { place: String, cause: io::Error },
+    #[error("machine 0 is gone, or has turned this one away; see what it printed")]
+    LeaderGone,
+    #[error("--machine and --bystanders must be below --machines")]
+    NoSuchMachine,
     #[error("the mix has no query or class named {0}")]
     UnknownQuery(String),
     #[error("slow disks and links need a cluster from `dev --drag`; with any other, use `--slow frozen`")]

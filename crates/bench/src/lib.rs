@@ -7,6 +7,7 @@
 
 pub mod client;
 pub mod cluster;
+mod crew;
 mod error;
 pub mod ledger;
 pub mod load;
@@ -20,3 +21,8 @@ mod run;
 pub use error::Error;
 pub use report::Report;
 pub use run::{Settings, run};
+
+/// Those that this process may use.
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}

@@ -1,23 +1,25 @@
-//! Puts the week of history into a cluster.
+//! Puts rows into a cluster.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
 
-use futures::future::try_join_all;
-use indicatif::ProgressBar;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
 
 use crate::client::{Attempts, Batch, Client, Script};
 use crate::error::Error;
-use crate::ledger::Entry;
+use crate::ledger::{Doubt, Entry, Receipts};
 use crate::logs::{Append, World};
-use crate::progress;
+use crate::progress::Progress;
 
-/// A small append spends its time waiting for syncs, so it takes many at once to keep a cluster busy.
-const SMALL_APPENDS_AT_ONCE: usize = 512;
 /// Making more rows than this would hold up a runtime thread for over a millisecond.
 const ROWS_MADE_IN_PLACE: u32 = 2_000;
+const DOUBTS_AT_ONCE: usize = 64;
 
 pub async fn create_tables(client: &Client, schema: &str) -> Result<(), Error> {
     for statement in Script::statements(schema) {
@@ -26,72 +28,129 @@ pub async fn create_tables(client: &Client, schema: &str) -> Result<(), Error> {
     Ok(())
 }
 
-/// Sends each peer its appends in order, with one in flight for each core of this machine.
-pub async fn bulk(world: &Arc<World>, client: &Client, appends: &[Append]) -> Result<Vec<Entry>, Error> {
-    let bar = bar("Loading", appends);
-    let in_flight = Semaphore::new(std::thread::available_parallelism().map_or(2, usize::from));
-    let loader = async |peer: usize| {
-        let (producer, mut entries) = (format!("bulk-{peer}"), Vec::new());
-        let own = appends.iter().filter(|append| usize::from(append.switches.first) == peer);
-        for (sequence, append) in (1..).zip(own) {
-            let _turn = in_flight.acquire().await;
-            entries.push(send(world, client, append.clone(), &producer, sequence).await?.0);
-            bar.inc(append.rows.into());
-        }
-        Ok::<_, Error>(entries)
-    };
-    Ok(try_join_all((0..client.peers()).map(loader)).await?.concat())
+/// Sends appends to their switches' peers. A producer whose append is left in doubt sends no more.
+#[derive(Clone)]
+pub struct Loader {
+    pub world: Arc<World>,
+    pub client: Client,
+    pub progress: Arc<Progress>,
+    /// No more appends are begun.
+    pub stop: CancellationToken,
+    /// Nor are those under way waited for.
+    pub abandon: CancellationToken,
 }
 
-/// Sends the appends nearly in order, each to its switch's peer.
-pub async fn small(world: &Arc<World>, client: &Client, appends: Vec<Append>) -> Result<Vec<Entry>, Error> {
-    let bar = bar("Loading small appends", &appends);
-    let queue = Arc::new((appends, AtomicUsize::new(0)));
-    let mut loaders = JoinSet::new();
-    for loader in 0..SMALL_APPENDS_AT_ONCE {
-        let (world, client, queue, bar) = (world.clone(), client.clone(), queue.clone(), bar.clone());
-        loaders.spawn(async move {
-            let (producer, mut entries) = (format!("small-{loader}"), Vec::new());
-            while let Some(append) = queue.0.get(queue.1.fetch_add(1, Ordering::Relaxed)) {
-                let sequence = entries.len() as u64 + 1;
-                entries.push(send(&world, &client, append.clone(), &producer, sequence).await?.0);
-                bar.inc(append.rows.into());
+impl Loader {
+    pub fn new(world: Arc<World>, client: Client) -> Loader {
+        let (progress, stop, abandon) = Default::default();
+        Loader { world, client, progress, stop, abandon }
+    }
+
+    /// Sends each peer its appends in order, with at most `window` rows in flight to all of them. Sequences start at
+    /// `first`.
+    pub async fn bulk(&self, appends: Vec<Append>, window: u32, first: u64) -> Receipts {
+        let mut by_peer: BTreeMap<u16, Vec<Append>> = BTreeMap::new();
+        appends.into_iter().for_each(|append| by_peer.entry(append.switches.first).or_default().push(append));
+        let in_flight = Semaphore::new(window as usize);
+        let load = async |(peer, appends): (u16, Vec<Append>)| {
+            let (producer, mut receipts) = (format!("bulk-{peer}"), Receipts::default());
+            for (sequence, append) in (first..).zip(appends) {
+                let _turn = in_flight.acquire_many(append.rows.min(window)).await;
+                if self.stop.is_cancelled()
+                    || self.send(append, &producer, sequence, &mut receipts).await.is_none()
+                {
+                    break;
+                }
             }
-            Ok::<_, Error>(entries)
+            receipts
+        };
+        join_all(by_peer.into_iter().map(load)).await.into_iter().collect()
+    }
+
+    /// Sends the appends nearly in order, with one in flight for each of the `producers`.
+    pub async fn small(
+        &self,
+        appends: Vec<Append>,
+        producers: std::ops::Range<usize>,
+        first: u64,
+    ) -> Receipts {
+        let queue = Arc::new((appends, AtomicUsize::new(0)));
+        let mut loaders = JoinSet::new();
+        for producer in producers {
+            let (loader, queue) = (self.clone(), queue.clone());
+            loaders.spawn(async move {
+                let (producer, mut receipts) = (format!("small-{producer}"), Receipts::default());
+                while !loader.stop.is_cancelled()
+                    && receipts.doubts.is_empty()
+                    && let Some(append) = queue.0.get(queue.1.fetch_add(1, Ordering::Relaxed))
+                {
+                    let sequence = first + receipts.entries.len() as u64;
+                    loader.send(append.clone(), &producer, sequence, &mut receipts).await;
+                }
+                receipts
+            });
+        }
+        loaders.join_all().await.into_iter().collect()
+    }
+
+    /// Sends them again, as they were.
+    pub async fn resolve(&self, doubts: Vec<Doubt>) -> Receipts {
+        let resolve = async |doubt: Doubt| {
+            let mut receipts = Receipts::default();
+            self.send(doubt.append, &doubt.producer, doubt.sequence, &mut receipts).await;
+            receipts.doubts.iter_mut().for_each(|still| still.not_in = doubt.not_in);
+            receipts
+        };
+        let resolving = stream::iter(doubts).map(resolve).buffer_unordered(DOUBTS_AT_ONCE);
+        resolving.collect::<Vec<_>>().await.into_iter().collect()
+    }
+
+    /// Makes the append's rows and sends them. It returns what that took, if they were acknowledged.
+    pub(crate) async fn send(
+        &self,
+        append: Append,
+        producer: &str,
+        sequence: u64,
+        receipts: &mut Receipts,
+    ) -> Option<Attempts> {
+        let (began, not_in) = (Instant::now(), self.progress.newest_snapshot());
+        self.progress.note(|activity| activity.appends.begun += 1);
+        let sending = self.abandon.run_until_cancelled(async {
+            let csv = self.csv(&append).await;
+            let csv_bytes = (csv.len() - append.table.header().len()) as u64;
+            let (table, body) = (append.table.name(), csv.into());
+            let batch = Batch { table, content_type: "text/csv", body, producer, sequence };
+            (self.client.at(append.switches.first.into()).append(batch).await, csv_bytes)
         });
+        let why = match sending.await {
+            Some(((Ok(ack), attempts), csv_bytes)) if ack.rows == u64::from(append.rows) => {
+                self.progress.saw(ack.snapshot);
+                self.progress.note(|activity| {
+                    activity.rows += ack.rows;
+                    activity.appends.end(began.elapsed(), true);
+                });
+                receipts.entries.push(Entry { append, snapshot: ack.snapshot, csv_bytes });
+                return Some(attempts);
+            }
+            Some(((Ok(ack), _), _)) => format!("{} rows were acknowledged as {}", append.rows, ack.rows),
+            Some(((Err(failure), _), _)) => failure.to_string(),
+            None => "it had no acknowledgement when time ran out".into(),
+        };
+        self.progress.note(|activity| activity.appends.end(began.elapsed(), false));
+        receipts.doubts.push(Doubt { append, producer: producer.into(), sequence, not_in, why });
+        None
     }
-    let mut entries = Vec::new();
-    while let Some(loaded) = loaders.join_next().await {
-        entries.extend(loaded.expect("a loader does not panic")?);
-    }
-    Ok(entries)
-}
 
-/// Makes the append's rows, and sends them to their switches' peer until they are acknowledged.
-pub(crate) async fn send(
-    world: &Arc<World>,
-    client: &Client,
-    append: Append,
-    producer: &str,
-    sequence: u64,
-) -> Result<(Entry, Attempts), Error> {
-    let csv = if append.rows <= ROWS_MADE_IN_PLACE {
-        world.csv(&append)
-    } else {
-        let (world, append) = (world.clone(), append.clone());
+    async fn csv(&self, append: &Append) -> Vec<u8> {
+        if append.rows <= ROWS_MADE_IN_PLACE {
+            return self.world.csv(append);
+        }
+        let (world, append) = (self.world.clone(), append.clone());
         tokio::task::spawn_blocking(move || world.csv(&append)).await.expect("the generator does not panic")
-    };
-    let csv_bytes = (csv.len() - append.table.header().len()) as u64;
-    let batch =
-        Batch { table: append.table.name(), content_type: "text/csv", body: csv.into(), producer, sequence };
-    let (ack, attempts) = client.at(append.switches.first.into()).append(batch).await;
-    let ack = ack.map_err(Error::Append)?;
-    if ack.rows != u64::from(append.rows) {
-        return Err(Error::Miscounted { sent: append.rows, acknowledged: ack.rows });
     }
-    Ok((Entry { append, snapshot: ack.snapshot, csv_bytes }, attempts))
 }
 
-fn bar(task: &'static str, appends: &[Append]) -> ProgressBar {
-    progress::bar(task, appends.iter().map(|append| u64::from(append.rows)).sum(), "rows")
+/// Rows in flight that keep this machine's cores busy: a whole bulk append for each, and one being made.
+pub fn usual_window() -> u32 {
+    100_000 * (crate::cores() as u32 + 1)
 }

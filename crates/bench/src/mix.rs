@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
-use serde::Serialize;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::logs::{APPS, CODES, DAY, Flow, HOUR, Millis, REGIONS, Random, WEEK, World, timestamp};
 
@@ -24,6 +24,20 @@ pub struct Query {
     text: &'static str,
 }
 
+/// A query travels as its name.
+impl Serialize for Query {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        out.serialize_str(self.name)
+    }
+}
+
+impl<'de> Deserialize<'de> for &'static Query {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let name = String::deserialize(from)?;
+        QUERIES.iter().find(|query| query.name == name).ok_or_else(|| serde::de::Error::custom(name))
+    }
+}
+
 /// Each query follows a comment of the form `-- name weight class`.
 fn parse(file: &'static str) -> Vec<Query> {
     let query = |block: &'static str| {
@@ -34,7 +48,7 @@ fn parse(file: &'static str) -> Vec<Query> {
     file.split("\n\n").filter_map(query).collect()
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Span {
     Hour,
@@ -57,7 +71,7 @@ impl Span {
 }
 
 /// A query with its parameters.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Question {
     pub query: &'static Query,
     pub span: Span,
@@ -67,7 +81,7 @@ pub struct Question {
     pub rtt_us: u32,
     pub code: u8,
     /// What `message` must contain.
-    pub word: &'static str,
+    pub word: String,
 }
 
 impl Question {
@@ -96,7 +110,7 @@ impl Question {
             like: world.sample_flow(random),
             rtt_us: random.random_range(20_000..150_000),
             code,
-            word: words.choose(random).unwrap_or(&text),
+            word: words.choose(random).unwrap_or(&text).to_string(),
         }
     }
 

@@ -15,7 +15,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
     let threads = std::thread::available_parallelism()?.get().min(MOST_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-    let report = runtime.block_on(bench::run(&args))?;
+    let Some(report) = runtime.block_on(bench::run(&args))? else { return Ok(()) };
     println!("{report}");
     if let Some(path) = &args.json {
         let json = serde_json::to_vec_pretty(&report)?;

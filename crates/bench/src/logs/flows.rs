@@ -1,12 +1,13 @@
 //! Rows of `traffic`.
 
 use rand::RngExt;
+use serde::{Deserialize, Serialize};
 
 use super::network::Picker;
 use super::{Millis, Random, Switches, World, row_time, spread};
 use Protocol::{Esp, Gre, Icmp, Tcp, Udp};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Protocol {
     Tcp,
     Udp,
@@ -63,7 +64,7 @@ const SMALLEST_FLOW: f64 = 40.0;
 const LARGEST_FLOW: f64 = 50e9;
 
 /// A row of `traffic`. Labels are indexes into this module's lists.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Flow {
     pub ts: Millis,
     pub switch: u16,

@@ -19,13 +19,21 @@ pub struct History {
 impl World {
     /// Plans `rows` rows, give or take rounding, of which the last `small_rows` come in small appends.
     pub fn history(&self, rows: u64, small_rows: u64, peers: usize) -> History {
+        self.layer(0, rows, small_rows, peers)
+    }
+
+    /// Plans more rows for the same week. Each layer's bulk appends are cut a millisecond later than the last one's,
+    /// which gives them other rows.
+    pub fn layer(&self, layer: u32, rows: u64, small_rows: u64, peers: usize) -> History {
         let step = peers.clamp(1, SWITCHES.into()) as u16;
         let bulk_volume = 1.0 - small_rows.min(rows) as f64 / rows.max(1) as f64;
         let mut history = History { bulk: Vec::new(), small: Vec::new() };
         for table in Table::ALL {
             let rows = rows as f64 * table.share();
+            let bulk_time =
+                self.week.start + Millis::from(layer)..self.rhythms[table as usize].time(bulk_volume);
             for first in 0..step {
-                self.plan_bulk(table, Switches { first, step }, rows, bulk_volume, &mut history.bulk);
+                self.plan_bulk(table, Switches { first, step }, rows, bulk_time.clone(), &mut history.bulk);
             }
             self.plan_small(table, rows, bulk_volume..1.0, &mut history.small);
         }
@@ -34,11 +42,18 @@ impl World {
         history
     }
 
-    fn plan_bulk(&self, table: Table, switches: Switches, rows: f64, last: f64, plan: &mut Vec<Append>) {
+    fn plan_bulk(
+        &self,
+        table: Table,
+        switches: Switches,
+        rows: f64,
+        time: Range<Millis>,
+        plan: &mut Vec<Append>,
+    ) {
         let rhythm = &self.rhythms[table as usize];
         let rows = rows * self.share(switches);
         let rows_by = |at: Millis| (rhythm.volume(at) * rows).round();
-        let (mut start, last) = (self.week.start, rhythm.time(last));
+        let (mut start, last) = (time.start, time.end);
         while start < last {
             let full = rhythm.time((rows_by(start) + BULK_ROWS) / rows);
             let end = full.min(start + BULK_SPAN).min(last).max(start + 1);

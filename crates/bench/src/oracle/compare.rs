@@ -1,7 +1,7 @@
 //! Holds an answer against the right one, allowing what the interface allows and no more.
 
 use chrono::DateTime;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::client::{Answer, Bound};
@@ -12,7 +12,7 @@ const DOUBLE_ERROR: f64 = 1e-9;
 /// miss it. It will hardly ever miss by half as much again, which is 5.
 const UNLUCKY: f64 = 1.5;
 
-#[derive(Clone, Debug, PartialEq, PartialOrd)]
+#[derive(Clone, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
 pub enum Cell {
     Null,
     Int(i64),
@@ -74,7 +74,7 @@ enum Fit {
     Wrong,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Shape {
     /// Exactly these rows.
     Ordered(Vec<Vec<Cell>>),
@@ -83,7 +83,7 @@ pub enum Shape {
     Top { candidates: Vec<Vec<Cell>>, limit: usize },
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Expected {
     pub(super) shape: Shape,
     /// The table's rows within the question's time range, before any other filter.
@@ -99,6 +99,8 @@ pub enum Verdict {
     Wrong(String),
     /// There was no answer.
     Failed(String),
+    /// There was an answer, and nothing to hold it against.
+    Unchecked,
 }
 
 impl Expected {

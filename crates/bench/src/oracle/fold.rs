@@ -1,15 +1,24 @@
 //! `WHERE` and `GROUP BY` as a loop, and the states that are more than a sum.
 
-use std::iter::repeat_n;
 use std::marker::PhantomData;
 use std::ops::Range;
 
+use bytes::Bytes;
+use foldhash::HashMap;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
 use super::compare::{Expected, Shape};
+use crate::crew::{pack, unpack};
 use crate::logs::{Fault, Flow, Millis, Rows, World};
 
 /// One question's answer in the making.
 pub trait Fold: Send {
     fn add(&mut self, rows: &Rows);
+    /// Its groups, for another machine's fold of the same question to absorb.
+    fn pack(self: Box<Self>) -> Bytes;
+    /// False if they are not what `pack` made.
+    fn absorb(&mut self, packed: &[u8]) -> bool;
     fn finish(self: Box<Self>, world: &World) -> Expected;
 }
 
@@ -39,13 +48,46 @@ impl Row for Fault {
     }
 }
 
-/// The state of each key, which is a small number. `None` for a key that no row has.
-pub type Groups<S> = Vec<Option<S>>;
+/// What a group keeps of its rows.
+pub trait State: Default + Send + Serialize + DeserializeOwned + 'static {
+    /// Takes in the state of other rows.
+    fn absorb(&mut self, other: Self);
+}
+
+/// The state of each key that some row has, in no order.
+pub type Groups<S> = Vec<(usize, S)>;
+
+/// Keys below this index a list, and the rest are hashed.
+const SMALL_KEYS: usize = 1 << 14;
+
+#[derive(Default)]
+struct States<S> {
+    small: Vec<Option<S>>,
+    large: HashMap<usize, S>,
+}
+
+impl<S: State> States<S> {
+    #[inline]
+    fn of(&mut self, key: usize) -> &mut S {
+        if key >= self.small.len() {
+            if key >= SMALL_KEYS {
+                return self.large.entry(key).or_default();
+            }
+            self.small.resize_with(key + 1, || None);
+        }
+        self.small[key].get_or_insert_default()
+    }
+
+    fn into_groups(self) -> Groups<S> {
+        let small = self.small.into_iter().enumerate().filter_map(|(key, state)| Some((key, state?)));
+        small.chain(self.large).collect()
+    }
+}
 
 struct Grouping<R, S, Key, Update, Finish> {
     time: Range<Millis>,
     rows_in_range: u64,
-    groups: Groups<S>,
+    states: States<S>,
     key: Key,
     update: Update,
     finish: Finish,
@@ -53,19 +95,27 @@ struct Grouping<R, S, Key, Update, Finish> {
 }
 
 /// Folds the rows within `time` for which `key` gives a group.
-pub fn grouping<R: Row, S: Default + Send + 'static>(
+pub fn grouping<R: Row, S: State>(
     time: Range<Millis>,
     key: impl Fn(&R) -> Option<usize> + Send + 'static,
     update: impl Fn(&mut S, &R) + Send + 'static,
     finish: impl FnOnce(Groups<S>, &World) -> Shape + Send + 'static,
 ) -> Box<dyn Fold> {
-    Box::new(Grouping { time, rows_in_range: 0, groups: Vec::new(), key, update, finish, row: PhantomData })
+    Box::new(Grouping {
+        time,
+        rows_in_range: 0,
+        states: States::default(),
+        key,
+        update,
+        finish,
+        row: PhantomData,
+    })
 }
 
 impl<R, S, Key, Update, Finish> Fold for Grouping<R, S, Key, Update, Finish>
 where
     R: Row,
-    S: Default + Send,
+    S: State,
     Key: Fn(&R) -> Option<usize> + Send,
     Update: Fn(&mut S, &R) + Send,
     Finish: FnOnce(Groups<S>, &World) -> Shape + Send,
@@ -75,21 +125,55 @@ where
         for row in R::of(rows).iter().filter(|row| time.contains(&row.time())) {
             in_range += 1;
             let Some(key) = (self.key)(row) else { continue };
-            if key >= self.groups.len() {
-                self.groups.resize_with(key + 1, || None);
-            }
-            (self.update)(self.groups[key].get_or_insert_default(), row);
+            (self.update)(self.states.of(key), row);
         }
         self.rows_in_range += in_range;
     }
 
+    fn pack(self: Box<Self>) -> Bytes {
+        pack(&(self.rows_in_range, self.states.into_groups()))
+    }
+
+    fn absorb(&mut self, packed: &[u8]) -> bool {
+        let Some((rows_in_range, groups)) = unpack::<(u64, Groups<S>)>(packed) else { return false };
+        self.rows_in_range += rows_in_range;
+        groups.into_iter().for_each(|(key, state)| self.states.of(key).absorb(state));
+        true
+    }
+
     fn finish(self: Box<Self>, world: &World) -> Expected {
-        Expected { shape: (self.finish)(self.groups, world), rows_in_range: self.rows_in_range }
+        Expected { shape: (self.finish)(self.states.into_groups(), world), rows_in_range: self.rows_in_range }
+    }
+}
+
+/// Sums.
+impl<const N: usize> State for [i64; N]
+where
+    [i64; N]: Default + Serialize + DeserializeOwned,
+{
+    fn absorb(&mut self, other: Self) {
+        self.iter_mut().zip(other).for_each(|(sum, value)| *sum += value);
+    }
+}
+
+impl<A: State, B: State> State for (A, B) {
+    fn absorb(&mut self, other: Self) {
+        self.0.absorb(other.0);
+        self.1.absorb(other.1);
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Least(pub Option<i16>);
+
+impl State for Least {
+    fn absorb(&mut self, other: Least) {
+        self.0 = self.0.into_iter().chain(other.0).min();
     }
 }
 
 /// A bag of values: a count for each of the small ones, and a list of the few that are large.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Tally {
     counts: Vec<u32>,
     large: Vec<u32>,
@@ -109,17 +193,31 @@ impl Tally {
 
     /// The value at rank `max(1, ceil(percent / 100 * n))`.
     pub fn quantile(&self, percent: usize) -> Option<i64> {
-        let mut large = self.large.clone();
-        large.sort_unstable();
-        let small = (0..).zip(&self.counts).flat_map(|(value, &count)| repeat_n(value, count as usize));
-        let mut sorted = small.chain(large);
-        let count = self.counts.iter().map(|&count| count as usize).sum::<usize>() + self.large.len();
-        sorted.nth((count * percent).div_ceil(100).max(1) - 1).map(i64::from)
+        let small: usize = self.counts.iter().map(|&count| count as usize).sum();
+        let rank = ((small + self.large.len()) * percent).div_ceil(100).max(1);
+        let mut passed = 0;
+        let reaches = |&count: &u32| {
+            passed += count as usize;
+            passed >= rank
+        };
+        self.counts.iter().position(reaches).map(|value| value as i64).or_else(|| {
+            let mut large = self.large.clone();
+            large.sort_unstable();
+            large.get(rank - small - 1).map(|&value| value.into())
+        })
+    }
+}
+
+impl State for Tally {
+    fn absorb(&mut self, other: Tally) {
+        self.counts.resize(self.counts.len().max(other.counts.len()), 0);
+        self.counts.iter_mut().zip(other.counts).for_each(|(count, more)| *count += more);
+        self.large.extend(other.large);
     }
 }
 
 /// Which values occurred, a bit for each.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Seen(Vec<u64>);
 
 impl Seen {
@@ -133,5 +231,12 @@ impl Seen {
 
     pub fn count(&self) -> i64 {
         self.0.iter().map(|word| i64::from(word.count_ones())).sum()
+    }
+}
+
+impl State for Seen {
+    fn absorb(&mut self, other: Seen) {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        self.0.iter_mut().zip(other.0).for_each(|(word, more)| *word |= more);
     }
 }

@@ -1,7 +1,7 @@
 //! The right answers, by plain loops over rows that are made again from the ledger.
 //!
 //! It parses no SQL and knows nothing of fragments: each query of the mix is written out by hand in
-//! [`queries`]. Rows are made a few million at a time and shown to every question, so memory goes to the
+//! [`queries`]. Rows are made a few appends at a time and shown to every question, so memory goes to the
 //! questions' groups and not to the rows.
 
 mod compare;
@@ -11,25 +11,33 @@ mod queries;
 use rayon::prelude::*;
 
 pub use compare::{Expected, Verdict};
+pub use fold::Fold;
 
 use crate::ledger::Entry;
 use crate::logs::{Rows, World};
 use crate::mix::Question;
 
 /// Enough appends for every core to make one at a time.
-const ROWS_MADE_AT_ONCE: u32 = 4_000_000;
+const ROWS_MADE_BY_A_CORE: u32 = 125_000;
 /// Few enough rows to stay in the processors' caches while thousands of questions read them.
 const ROWS_READ_AT_ONCE: u32 = 50_000;
 
-/// What each question must answer at its snapshot. `progress` hears of the rows as they are done.
-pub fn expect(
+/// What each question must answer at its snapshot.
+pub fn expect(world: &World, entries: &[Entry], questions: &[(&Question, u64)]) -> Vec<Expected> {
+    let folds = fold(world, entries, questions, |_| true).expect("nothing stops it");
+    folds.into_par_iter().map(|fold| fold.finish(world)).collect()
+}
+
+/// What these entries add to each question at its snapshot. `go_on` hears of the rows as they are done, and may end
+/// the work.
+pub fn fold(
     world: &World,
     entries: &[Entry],
     questions: &[(&Question, u64)],
-    progress: impl Fn(u64),
-) -> Vec<Expected> {
+    go_on: impl Fn(u64) -> bool,
+) -> Option<Vec<Box<dyn Fold>>> {
     let mut folds: Vec<_> = questions.iter().map(|(question, _)| queries::fold(question)).collect();
-    for entries in runs(entries, ROWS_MADE_AT_ONCE, |entry| entry.append.rows) {
+    for entries in runs(entries, ROWS_MADE_BY_A_CORE * crate::cores() as u32, |entry| entry.append.rows) {
         let made: Vec<(&Entry, Rows)> =
             entries.par_iter().map(|entry| (entry, world.rows(&entry.append))).collect();
         for made in runs(&made, ROWS_READ_AT_ONCE, |(entry, _)| entry.append.rows) {
@@ -43,9 +51,11 @@ pub fn expect(
                 }
             });
         }
-        progress(entries.iter().map(|entry| u64::from(entry.append.rows)).sum());
+        if !go_on(entries.iter().map(|entry| u64::from(entry.append.rows)).sum()) {
+            return None;
+        }
     }
-    folds.into_par_iter().map(|fold| fold.finish(world)).collect()
+    Some(folds)
 }
 
 /// Cuts `items` into runs that each just reach `rows`.

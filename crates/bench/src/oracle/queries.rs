@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use super::compare::Cell::{self, Int, Time};
 use super::compare::Shape;
-use super::fold::{Fold, Groups, Row, Seen, Tally, grouping};
+use super::fold::{Fold, Groups, Least, Row, Seen, State, Tally, grouping};
 use crate::logs::{APPS, DAY, FIRMWARES, Fault, Flow, HOUR, Protocol, REGIONS, SEVERITIES, World};
 use crate::mix::Question;
 
@@ -13,7 +13,8 @@ const QUANTILE_ERROR: f64 = 0.01;
 const DISTINCT_ERROR: f64 = 0.03;
 
 pub fn fold(question: &Question) -> Box<dyn Fold> {
-    let Question { like, rtt_us, code, word, .. } = *question;
+    let Question { like, rtt_us, code, .. } = *question;
+    let word = question.word.clone();
     let (first_hour, first_day) = (question.time.start / HOUR, question.time.start / DAY);
     let hour_of = move |flow: &Flow| (flow.ts / HOUR - first_hour) as usize;
     let hour = move |key: usize| Time((first_hour + key as i64) * HOUR);
@@ -26,10 +27,10 @@ pub fn fold(question: &Question) -> Box<dyn Fold> {
         "totals" => grouping(
             time,
             |_: &Flow| Some(0),
-            |sums, f| add(sums, [1, f.bytes, f.packets.into(), f.duration_ms.into()]),
+            |sums: &mut [i64; 4], f| sums.absorb([1, f.bytes, f.packets.into(), f.duration_ms.into()]),
             |groups: Groups<[i64; 4]>, _| {
                 Shape::Ordered(vec![match groups.first() {
-                    Some(&Some([n, bytes, packets, ms])) => {
+                    Some(&(_, [n, bytes, packets, ms])) => {
                         vec![Int(n), Int(bytes), Int(packets), Cell::ratio(ms, n)]
                     }
                     _ => vec![Int(0), Cell::Null, Cell::Null, Cell::Null],
@@ -92,20 +93,20 @@ pub fn fold(question: &Question) -> Box<dyn Fold> {
         "weak_optics" => grouping(
             time,
             |e: &Fault| Some(e.firmware.into()),
-            |(sums, least): &mut ([i64; 3], Option<i16>), e| {
+            |(sums, least): &mut ([i64; 3], Least), e| {
                 let Some(power) = e.rx_power else { return };
-                add(sums, [1, power.into(), (power < -2_700).into()]);
-                *least = Some(least.map_or(power, |least| least.min(power)));
+                sums.absorb([1, power.into(), (power < -2_700).into()]);
+                least.absorb(Least(Some(power)));
             },
-            by_key(|key, ([n, total, weak], least): ([i64; 3], Option<i16>)| {
-                let least = least.map(|least| Cell::Text(format!("{:.2}", f64::from(least) / 100.0)));
+            by_key(|key, ([n, total, weak], least): ([i64; 3], Least)| {
+                let least = least.0.map(|least| Cell::Text(format!("{:.2}", f64::from(least) / 100.0)));
                 let mean = Cell::ratio(total, n * 100);
                 vec![Cell::text(FIRMWARES[key]), mean, least.unwrap_or(Cell::Null), Int(weak)]
             }),
         ),
         "message_search" => sums(
             question,
-            move |e: &Fault| e.message.contains(word).then_some(e.region.into()),
+            move |e: &Fault| e.message.contains(&word).then_some(e.region.into()),
             |_| [1],
             move |key, [n]| vec![region(key), Int(n)],
         ),
@@ -162,7 +163,7 @@ pub fn fold(question: &Question) -> Box<dyn Fold> {
             move |f: &Flow| (f.app == like.app).then_some(0),
             |tally: &mut Tally, f| tally.add(f.rtt_us),
             |groups: Groups<Tally>, _| {
-                let p95 = groups.iter().flatten().find_map(|tally| tally.quantile(95));
+                let p95 = groups.first().and_then(|(_, tally)| tally.quantile(95));
                 Shape::Ordered(vec![vec![p95.map_or(Cell::Null, Int)]])
             },
         ),
@@ -170,15 +171,10 @@ pub fn fold(question: &Question) -> Box<dyn Fold> {
     }
 }
 
-fn add<const N: usize>(sums: &mut [i64; N], values: [i64; N]) {
-    sums.iter_mut().zip(values).for_each(|(sum, value)| *sum += value);
-}
-
 /// A row for each group, ordered by its keys.
 fn by_key<S>(row: impl Fn(usize, S) -> Vec<Cell>) -> impl FnOnce(Groups<S>, &World) -> Shape {
     move |groups, _| {
-        let groups = groups.into_iter().enumerate().filter_map(|(key, state)| Some((key, state?)));
-        let mut rows: Vec<Vec<Cell>> = groups.map(|(key, state)| row(key, state)).collect();
+        let mut rows: Vec<Vec<Cell>> = groups.into_iter().map(|(key, state)| row(key, state)).collect();
         rows.sort_by(|a, b| a.partial_cmp(b).expect("keys differ, and come first"));
         Shape::Ordered(rows)
     }
@@ -192,9 +188,14 @@ fn sums<R: Row, const N: usize>(
     row: impl Fn(usize, [i64; N]) -> Vec<Cell> + Send + 'static,
 ) -> Box<dyn Fold>
 where
-    [i64; N]: Default,
+    [i64; N]: State,
 {
-    grouping(question.time.clone(), key, move |sums, row| add(sums, values(row)), by_key(row))
+    grouping(
+        question.time.clone(),
+        key,
+        move |sums: &mut [i64; N], row| sums.absorb(values(row)),
+        by_key(row),
+    )
 }
 
 /// The keys with the `limit` largest sums of `value`.
@@ -205,14 +206,13 @@ fn top<R: Row>(
     value: impl Fn(&R) -> i64 + Send + 'static,
     key_cells: impl Fn(usize, &World) -> Vec<Cell> + Send + 'static,
 ) -> Box<dyn Fold> {
-    let finish = move |groups: Groups<i64>, world: &World| {
-        let totals = groups.into_iter().enumerate().filter_map(|(key, total)| Some((key, total?)));
-        let mut totals: Vec<(usize, i64)> = totals.collect();
+    let finish = move |groups: Groups<[i64; 1]>, world: &World| {
+        let mut totals: Vec<(usize, i64)> = groups.into_iter().map(|(key, [total])| (key, total)).collect();
         totals.sort_unstable_by_key(|&(_, total)| Reverse(total));
         let least = totals.get(limit - 1).map_or(i64::MIN, |&(_, total)| total);
         let candidates = totals.into_iter().take_while(|&(_, total)| total >= least);
         let row = |(key, total)| [key_cells(key, world), vec![Int(total)]].concat();
         Shape::Top { candidates: candidates.map(row).collect(), limit }
     };
-    grouping(question.time.clone(), key, move |total: &mut i64, row| *total += value(row), finish)
+    grouping(question.time.clone(), key, move |[total]: &mut [i64; 1], row| *total += value(row), finish)
 }

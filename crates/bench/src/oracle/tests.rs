@@ -19,7 +19,7 @@ fn judge(shape: &Shape, rows: Value, bound: Value) -> &'static str {
     match (Expected { shape: shape.clone(), rows_in_range: 0 }).judge(&answer(rows, bound)) {
         Verdict::Right => "right",
         Verdict::Unlucky => "unlucky",
-        Verdict::Wrong(_) | Verdict::Failed(_) => "wrong",
+        Verdict::Wrong(_) | Verdict::Failed(_) | Verdict::Unchecked => "wrong",
     }
 }
 
@@ -63,7 +63,7 @@ fn a_lost_early_or_doubled_append_is_caught() {
     };
     let entries: Vec<Entry> = (1..=3).flat_map(|at| Table::ALL.map(|table| entry(table, at))).collect();
     let at = |snapshot, entries: &[Entry]| {
-        expect(&world, entries, &questions.iter().map(|q| (q, snapshot)).collect::<Vec<_>>(), |_| {})
+        expect(&world, entries, &questions.iter().map(|q| (q, snapshot)).collect::<Vec<_>>())
     };
     let (right, lost, early) = (at(2, &entries), at(2, &entries[..2]), at(3, &entries));
     let (same, doubled) = (at(9, &entries[..4]), at(2, &[&entries[..], &entries[..2]].concat()));

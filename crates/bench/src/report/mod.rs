@@ -1,10 +1,15 @@
 //! What a run found. It prints as tables and serialises as JSON, where a wait forever is `null`.
 
+mod health;
 mod print;
+mod usage;
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+
+pub use health::{Health, Spell, degraded_spells};
+pub use usage::{Most, Usage};
 
 use crate::client::Stats;
 use crate::mix::Span;
@@ -20,6 +25,8 @@ pub struct Report {
     by_query: BTreeMap<String, Summary>,
     /// By the set of routes that a query took.
     by_routes: BTreeMap<String, Summary>,
+    /// When stripes were degraded during the timed part.
+    degraded: Vec<Spell>,
     queries: Vec<Outcome>,
     /// The untimed counts of both whole tables, after the last append.
     closing_counts: Vec<Outcome>,
@@ -33,6 +40,7 @@ impl Report {
             groups.into_iter().map(|(name, outcomes)| (name, Summary::of(&outcomes))).collect()
         };
         Report {
+            degraded: degraded_spells(&facts.health),
             facts,
             all: Summary::of(&queries.iter().collect::<Vec<_>>()),
             by_class: by(|outcome| outcome.class.into()),
@@ -46,9 +54,14 @@ impl Report {
         }
     }
 
-    /// Whether every query was answered, and rightly.
+    /// Whether all went as it was asked for, and every query was answered, and rightly.
     pub fn is_clean(&self) -> bool {
-        self.outcomes().all(|outcome| matches!(outcome.verdict, Verdict::Right | Verdict::Unlucky))
+        let fine = |outcome: &Outcome| match outcome.verdict {
+            Verdict::Right | Verdict::Unlucky => true,
+            Verdict::Unchecked => self.facts.settings.no_check,
+            Verdict::Wrong(_) | Verdict::Failed(_) => false,
+        };
+        self.facts.mishaps.is_empty() && self.outcomes().all(fine)
     }
 
     fn outcomes(&self) -> impl Iterator<Item = &Outcome> {
@@ -62,16 +75,26 @@ pub struct Facts {
     pub settings: Settings,
     /// Differs from the settings' seed if an earlier run loaded the cluster.
     pub data_seed: u64,
+    /// Those that came.
+    pub machines: usize,
     pub peers: usize,
     /// Before the timed part.
     pub loaded_rows: u64,
     pub loading: Vec<Loading>,
+    pub idle: Option<Usage>,
     pub appends: Option<Appends>,
     pub faults: Vec<Fault>,
     /// During the timed part.
     pub usage: Usage,
     /// At its end, with open stripes and all.
     pub storage: Storage,
+    /// About once a second during the timed part.
+    pub health: Vec<Health>,
+    /// The cluster's own, at the end.
+    pub status: serde_json::Value,
+    pub check_seconds: f64,
+    /// What went otherwise than it was asked for.
+    pub mishaps: Vec<String>,
 }
 
 #[derive(Debug, Serialize)]
@@ -109,7 +132,7 @@ pub struct Appends {
     pub waits: Waits,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Fault {
     pub at_seconds: f64,
     pub peer: String,
@@ -118,7 +141,7 @@ pub struct Fault {
     pub was_leader: Option<bool>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FaultKind {
     Frozen,
@@ -126,16 +149,8 @@ pub enum FaultKind {
     SlowLink,
     Killed,
     KilledAndWiped,
-}
-
-#[derive(Debug, Default, Serialize)]
-pub struct Usage {
-    pub seconds: f64,
-    pub peers_cpu_seconds: f64,
-    /// The load generator's.
-    pub own_cpu_seconds: f64,
-    /// Of any one peer, sampled four times a second.
-    pub peak_private_bytes: u64,
+    /// By `--lose`.
+    Lost,
 }
 
 #[derive(Debug, Serialize)]
@@ -148,9 +163,9 @@ pub struct Storage {
 #[derive(Debug, Serialize)]
 pub struct Waits {
     count: usize,
-    p50: f64,
+    pub p50: f64,
     p90: f64,
-    p99: f64,
+    pub p99: f64,
     max: f64,
     geometric_mean: f64,
 }
@@ -182,7 +197,8 @@ impl Summary {
     fn of(outcomes: &[&Outcome]) -> Summary {
         let (mut bytes, mut rows, mut route_shares) = (0, 0, BTreeMap::new());
         for outcome in outcomes.iter().filter(|outcome| outcome.span == Span::Week) {
-            bytes += outcome.stats.network_bytes;
+            // Only the check counts the rows in range.
+            bytes += if outcome.verdict == Verdict::Unchecked { 0 } else { outcome.stats.network_bytes };
             rows += outcome.rows_in_range;
             for (route, &rows) in outcome.stats.rows_by_route.iter().filter(|(_, rows)| **rows > 0) {
                 *route_shares.entry(route.clone()).or_default() += rows as f64;

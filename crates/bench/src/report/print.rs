@@ -5,7 +5,7 @@ use std::fmt::{Display, Formatter, Result};
 
 use indicatif::HumanCount;
 
-use super::{Appends, FaultKind, Loading, Report, Storage, Summary, Usage, Waits};
+use super::{Appends, FaultKind, Loading, Report, Spell, Storage, Summary, Waits};
 use crate::oracle::Verdict;
 
 const PROBLEMS_SHOWN: usize = 10;
@@ -21,19 +21,29 @@ impl Display for Report {
         }
         writeln!(out)?;
         facts.loading.iter().try_for_each(|loading| writeln!(out, "{loading}"))?;
+        facts.idle.iter().try_for_each(|idle| writeln!(out, "idle: {idle}"))?;
         facts.appends.iter().try_for_each(|appends| writeln!(out, "{appends}"))?;
-        writeln!(out, "timed part: {}; at its end {}", facts.usage, facts.storage)?;
+        writeln!(out, "timed part: {}\n  at its end {}", facts.usage, facts.storage)?;
         self.faults(out)?;
+        self.repairs(out)?;
         self.problems(out)?;
+        facts.mishaps.iter().take(PROBLEMS_SHOWN).try_for_each(|mishap| writeln!(out, "MISHAP: {mishap}"))?;
 
         let count = |of: fn(&Verdict) -> bool| self.outcomes().filter(|outcome| of(&outcome.verdict)).count();
         let unlucky = count(|verdict| *verdict == Verdict::Unlucky);
         if unlucky > 0 {
             writeln!(out, "{unlucky} answers had a value just outside a bound that is only probable")?;
         }
+        let unchecked = match count(|verdict| *verdict == Verdict::Unchecked) {
+            0 => String::new(),
+            unchecked => format!(", {unchecked} UNCHECKED"),
+        };
+        let machines =
+            if facts.machines > 1 { format!(" on {} machines", facts.machines) } else { String::new() };
+        writeln!(out, "the check took {:.0} s", facts.check_seconds)?;
         write!(
             out,
-            "p99 {:.1} ms (p50 {:.1} ms) of {} queries, {} wrong, {} failed; {}, {} peers, {} rows, seed {}",
+            "p99 {:.1} ms (p50 {:.1} ms) of {} queries, {} wrong, {} failed{unchecked}; {}, {} peers{machines}, {} rows, seed {}",
             self.all.waits.p99,
             self.all.waits.p50,
             self.queries.len(),
@@ -65,6 +75,9 @@ impl Report {
         let (disks, links) = (count(FaultKind::SlowDisk), count(FaultKind::SlowLink));
         write!(out, "faults: {frozen} freezes, {disks} slow disks, {links} slow links, ")?;
         write!(out, "{deaths} deaths ({wiped} with the disk emptied); ")?;
+        if let Some(first) = faults.iter().find(|fault| fault.kind == FaultKind::Lost) {
+            write!(out, "{} lost with their disks at {:.0} s; ", count(FaultKind::Lost), first.at_seconds)?;
+        }
         match faults.iter().filter(|fault| fault.was_leader == Some(true)).count() {
             0 if faults.iter().all(|fault| fault.was_leader.is_none()) => {
                 writeln!(out, "the leader is unknown")
@@ -72,6 +85,21 @@ impl Report {
             0 => writeln!(out, "none hit the catalog's leader"),
             hits => writeln!(out, "{hits} hit the catalog's leader"),
         }
+    }
+
+    fn repairs(&self, out: &mut Formatter) -> Result {
+        let longest = self.degraded.iter().max_by(|a, b| a.seconds().total_cmp(&b.seconds()));
+        let Some(Spell { from_seconds, to_seconds, repaired, most_degraded, most_unreadable }) = longest
+        else {
+            return Ok(());
+        };
+        let end = if *repaired { "repaired" } else { "not yet repaired" };
+        write!(
+            out,
+            "spells with degraded stripes: {}; the longest from {from_seconds:.0} s, ",
+            self.degraded.len()
+        )?;
+        writeln!(out, "{end} at {to_seconds:.0} s; at worst {most_degraded}, {most_unreadable} unreadable")
     }
 
     fn problems(&self, out: &mut Formatter) -> Result {
@@ -116,14 +144,14 @@ impl Display for Loading {
     fn fmt(&self, out: &mut Formatter) -> Result {
         let Loading { phase, rows, usage, settled_after_seconds, storage } = self;
         let rate = *rows as f64 / usage.seconds;
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let cores = usage.cores.max(1);
         let (rows, each, rate) =
             (HumanCount(*rows), HumanCount(rate as u64 / cores as u64), HumanCount(rate as u64));
         writeln!(
             out,
             "{phase}: {rows} rows, {rate} a second, {each} for each of {cores} cores; so far {storage}"
         )?;
-        write!(out, "  {usage}; at rest {settled_after_seconds:.0} s later")
+        write!(out, "  {usage}\n  at rest {settled_after_seconds:.0} s later")
     }
 }
 
@@ -141,14 +169,6 @@ impl Display for Appends {
             out,
             "  acknowledged in {p50:.1} ms at the median, {p99:.1} at the 99th percentile, {max:.1} at worst"
         )
-    }
-}
-
-impl Display for Usage {
-    fn fmt(&self, out: &mut Formatter) -> Result {
-        let (peers, own) = (self.peers_cpu_seconds / self.seconds, self.own_cpu_seconds / self.seconds);
-        write!(out, "{:.1} s, peers on {peers:.1} cores and the load on {own:.1}, ", self.seconds)?;
-        write!(out, "a peer's private memory at most {} MiB", self.peak_private_bytes >> 20)
     }
 }
 

@@ -1,19 +1,21 @@
-//! Those who ask.
+//! Those who ask. They all sit at the leader's machine, and each has a peer of its own anywhere in the cluster.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rand::RngExt;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
-use super::Stage;
-use crate::client::{Answer, Attempts, Failure};
-use crate::logs::{DAY, Millis, Random};
+use super::Settings;
+use super::timed::Stage;
+use crate::client::{Answer, Attempts, Client, Failure};
+use crate::logs::{DAY, HOUR, Millis, Random, World};
 use crate::mix::{Query, Question, Span, deal};
-use crate::progress;
+use crate::progress::Progress;
+use crate::report::Waits;
 
 const CLIENTS: usize = 60;
 
@@ -45,79 +47,133 @@ pub struct Asked {
     pub due: Duration,
     /// From when it was due, so a client that falls behind hides nothing.
     pub wait: Duration,
-    /// The highest snapshot that anyone had been given before it was sent.
+    /// The highest snapshot that anyone was known to have been given before it was sent.
     pub newest_before: u64,
     pub answer: Result<Answer, Failure>,
     pub attempts: Attempts,
 }
 
-/// Asks at random moments, `rate` times an hour on average, whether or not earlier answers have come.
-pub async fn open_loop(
-    stage: &Arc<Stage>,
-    start: Instant,
-    queries: &[&'static Query],
-    count: usize,
-    rate: u32,
-    random: &mut Random,
-) -> Vec<Asked> {
-    let peers = stage.client.peers();
-    let homes: Vec<usize> = (0..CLIENTS).map(|_| random.random_range(0..peers)).collect();
-    let bar = progress::bar("Asking", count as u64, "queries");
-    let (mut due, mut asking) = (start, JoinSet::new());
-    for query in deal(queries, count, random) {
-        due += Duration::from_secs_f64(random.sample::<f64, _>(rand_distr::Exp1) * 3_600.0 / f64::from(rate));
-        let question = stage.draw(query, Span::draw(random), due, random);
-        if !stage.wait_until(due).await {
-            break;
+impl Asked {
+    /// A failed query waits forever.
+    pub fn wait_ms(&self) -> f64 {
+        if self.answer.is_ok() { self.wait.as_secs_f64() * 1e3 } else { f64::INFINITY }
+    }
+}
+
+/// The main figures, for whoever cannot wait for the check.
+pub fn first_look(asked: &[Asked]) -> String {
+    let of = |class| {
+        let Waits { p50, p99, .. } =
+            Waits::of(asked.iter().filter(|asked| asked.question.query.class == class).map(Asked::wait_ms));
+        format!("{class} {p50:.0} and {p99:.0}")
+    };
+    format!(
+        "Asked {}; p50 and p99 in ms: {}",
+        asked.len(),
+        ["dashboard", "adhoc", "heavy"].map(of).join(", ")
+    )
+}
+
+pub struct Analysts {
+    pub settings: Settings,
+    pub stage: Arc<Stage>,
+    pub world: Arc<World>,
+    pub client: Client,
+    pub progress: Arc<Progress>,
+    /// They cancel it once they will send no more queries.
+    pub all_asked: CancellationToken,
+    /// Queries that are still open then have failed.
+    pub abandon: CancellationToken,
+}
+
+impl Analysts {
+    pub async fn ask_all(self: Arc<Self>, mut random: Random) -> Vec<Asked> {
+        let queries = self.settings.chosen_queries();
+        match self.settings.one_at_a_time {
+            Some(times) => self.one_at_a_time(&queries, times, &mut random).await,
+            None => self.open_loop(&queries, &mut random).await,
         }
-        let (stage, home) = (stage.clone(), homes[random.random_range(0..CLIENTS)]);
-        asking.spawn(async move { ask(&stage, home, question, due).await });
-        bar.inc(1);
     }
-    let mut asked = asking.join_all().await;
-    asked.sort_by_key(|asked| asked.due);
-    asked
-}
 
-/// Goes through the queries `times` times, each over a week, and asks the next when the last is answered.
-pub async fn one_at_a_time(
-    stage: &Stage,
-    start: Instant,
-    queries: &[&'static Query],
-    times: usize,
-    random: &mut Random,
-) -> Vec<Asked> {
-    let bar = progress::bar("Asking", (times * queries.len()) as u64, "queries");
-    let mut asked = Vec::new();
-    for &query in queries.iter().cycle().take(times * queries.len()) {
-        if !stage.wait_until(start).await {
-            break;
+    /// Asks at random moments, whether or not earlier answers have come.
+    async fn open_loop(self: &Arc<Self>, queries: &[&'static Query], random: &mut Random) -> Vec<Asked> {
+        let homes: Vec<usize> = (0..CLIENTS).map(|_| random.random_range(0..self.client.peers())).collect();
+        let mean_gap = 3_600.0 / f64::from(self.settings.rate);
+        let (mut due, mut asking, mut asked) = (self.stage.start, JoinSet::new(), Vec::new());
+        let mut failed = 0;
+        for query in deal(queries, self.settings.query_count(), random) {
+            due += Duration::from_secs_f64(random.sample::<f64, _>(rand_distr::Exp1) * mean_gap);
+            let question = self.draw(query, Span::draw(random), due, random);
+            if !self.stage.wait_until(due).await {
+                break;
+            }
+            while let Some(done) = asking.try_join_next() {
+                let done: Asked = done.expect("an analyst does not panic");
+                failed += usize::from(done.answer.is_err());
+                asked.push(done);
+            }
+            if self.settings.give_up.is_some_and(|most| asking.len() + failed >= most) {
+                break;
+            }
+            let (analysts, home) = (self.clone(), homes[random.random_range(0..CLIENTS)]);
+            asking.spawn(async move { analysts.ask(home, question, due).await });
         }
-        let question = stage.draw(query, Span::Week, Instant::now(), random);
-        asked.push(ask(stage, random.random_range(0..stage.client.peers()), question, Instant::now()).await);
-        bar.inc(1);
+        self.all_asked.cancel();
+        asked.extend(asking.join_all().await);
+        asked.sort_by_key(|asked| asked.due);
+        asked
     }
-    asked
-}
 
-/// Counts both tables whole, so that an append lost after the last timed query is found too.
-pub async fn count_everything(stage: Arc<Stage>, now: Millis) -> Vec<Asked> {
-    let mut asked = Vec::new();
-    for name in ["totals", "errors_by_day"] {
-        let question = Question::whole(name, stage.world.week().start - DAY..now + 1, &stage.world);
-        asked.push(ask(&stage, 0, question, Instant::now()).await);
+    /// Goes through the queries `times` times, each over a week, and asks the next when the last is answered.
+    async fn one_at_a_time(
+        &self,
+        queries: &[&'static Query],
+        times: usize,
+        random: &mut Random,
+    ) -> Vec<Asked> {
+        let mut asked: Vec<Asked> = Vec::new();
+        for &query in queries.iter().cycle().take(times * queries.len()) {
+            let failed = asked.iter().filter(|asked| asked.answer.is_err()).count();
+            if !self.stage.wait_until(self.stage.start).await || self.settings.give_up == Some(failed) {
+                break;
+            }
+            let question = self.draw(query, Span::Week, Instant::now(), random);
+            asked.push(self.ask(random.random_range(0..self.client.peers()), question, Instant::now()).await);
+        }
+        asked
     }
-    asked
-}
 
-async fn ask(stage: &Stage, peer: usize, question: Question, due: Instant) -> Asked {
-    let mut request = stage.query_options.clone();
-    request["sql"] = question.sql().into();
-    let newest_before = stage.newest_snapshot.load(Ordering::SeqCst);
-    let (answer, attempts) = stage.analyst.at(peer).ask::<Answer>(&request).await;
-    let wait = due.elapsed();
-    if let Ok(answer) = &answer {
-        stage.saw(answer.snapshot);
+    /// Counts both tables whole, so that an append lost after the last timed query is found too.
+    pub async fn count_everything(self: Arc<Self>, now: Millis) -> [Asked; 2] {
+        self.all_asked.cancel();
+        let count = |name| {
+            let question = Question::whole(name, self.world.week().start - DAY..now + 1, &self.world);
+            self.ask(0, question, Instant::now())
+        };
+        tokio::join!(count("totals"), count("errors_by_day")).into()
     }
-    Asked { question, due: due - stage.began, wait, newest_before, answer, attempts }
+
+    fn draw(&self, query: &'static Query, span: Span, due: Instant, random: &mut Random) -> Question {
+        let mut question = Question::draw(query, span, self.stage.logs_time(due), &self.world, random);
+        if self.settings.whole_hours {
+            let floor = |time: Millis| time - time.rem_euclid(HOUR);
+            question.time = floor(question.time.start)..floor(question.time.end) + HOUR;
+        }
+        question
+    }
+
+    async fn ask(&self, peer: usize, question: Question, due: Instant) -> Asked {
+        let mut request = self.settings.query_options();
+        request["sql"] = question.sql().into();
+        let (newest_before, client) = (self.progress.newest_snapshot(), self.client.at(peer));
+        self.progress.note(|activity| activity.queries.begun += 1);
+        let reply = self.abandon.run_until_cancelled(client.ask::<Answer>(&request)).await;
+        let wait = due.elapsed();
+        let (answer, attempts) = reply.unwrap_or((Err(Failure::TimedOut(wait)), Attempts::default()));
+        self.progress.note(|activity| activity.queries.end(wait, answer.is_ok()));
+        if let Ok(answer) = &answer {
+            self.progress.saw(answer.snapshot);
+        }
+        Asked { question, due: due - self.stage.began, wait, newest_before, answer, attempts }
+    }
 }

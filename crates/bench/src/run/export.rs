@@ -11,18 +11,17 @@ use parquet::file::properties::WriterProperties;
 use rayon::prelude::*;
 
 use crate::error::{At, Error};
-use crate::ledger::Ledger;
+use crate::ledger::Entry;
 use crate::logs::{Append, Table, World};
 use crate::oracle::runs;
 
 const ROWS_IN_A_FILE: u32 = 500_000;
 
 /// Writes the rows of `snapshot` to `dir/TABLE-N.parquet`, in order of arrival.
-pub fn export(world: &World, ledger: &Ledger, snapshot: u64, dir: &Path) -> Result<(), Error> {
+pub fn export(world: &World, entries: &[Entry], snapshot: u64, dir: &Path) -> Result<(), Error> {
     fs::create_dir_all(dir).at(dir)?;
     for table in Table::ALL {
-        let seen =
-            ledger.entries.iter().filter(|entry| entry.snapshot <= snapshot && entry.append.table == table);
+        let seen = entries.iter().filter(|entry| entry.snapshot <= snapshot && entry.append.table == table);
         let mut appends: Vec<&Append> = seen.map(|entry| &entry.append).collect();
         appends.sort_by_key(|append| append.arrival.end);
         let files: Vec<&[&Append]> = runs(&appends, ROWS_IN_A_FILE, |append| append.rows).collect();

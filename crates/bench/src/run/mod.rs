@@ -1,7 +1,13 @@
 //! One run: load, then the timed part, then the check of every answer.
 //!
+//! Every machine goes through the same steps, in step with its [`crew`](crate::crew). Each sends the rows of its own
+//! peers' switches, hits its own peers, and checks a share of all rows. The leader also keeps the ledger, seats the
+//! analysts and writes the report. A run on one machine is that with a crew of one.
+//!
 //! Nothing is checked while the clock runs, because the checker would take the cluster's cores. By the time
-//! it starts every append has been acknowledged, so the ledger says exactly what each snapshot held.
+//! it starts the appends have been acknowledged, so the ledger says exactly what each snapshot held.
+//!
+//! Every step has a time limit, and a cluster that fails in any way still gets its report.
 
 mod analysts;
 mod check;
@@ -10,172 +16,262 @@ mod faults;
 mod monitor;
 mod prepare;
 mod producers;
+mod roster;
+mod schedule;
 mod settings;
+mod timed;
+mod watch;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use rand::SeedableRng;
-use tokio::time::Instant;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 pub use settings::{Settings, Slow};
 
-use crate::client::{Client, Patience};
+use crate::client::Client;
 use crate::cluster::{Cluster, interruption};
+use crate::crew::{Crew, Machine, Meeting};
 use crate::error::{At, Error};
-use crate::ledger::Ledger;
-use crate::logs::{HOUR, Millis, Random, World};
-use crate::mix::{Query, Question, Span};
-use crate::report::{Appends, Report, Storage};
+use crate::ledger::{Ledger, Page, Receipts};
+use crate::load::Loader;
+use crate::logs::World;
+use crate::progress::Progress;
+use crate::report::{Facts, Report, Storage, Usage};
 use monitor::Monitor;
+use roster::{Card, Roster};
+use watch::Watch;
 
-/// What the analysts, the producers and the faults of a timed part share.
-struct Stage {
-    world: Arc<World>,
-    /// The producers'.
+/// How long requests under way are waited for after Ctrl-C.
+const LAST_MOMENT: Duration = Duration::from_secs(5);
+
+struct Run {
+    /// With the leader's seed.
+    settings: Settings,
+    crew: Crew,
+    roster: Roster,
+    /// This machine's part of it.
+    cluster: Arc<Cluster>,
+    /// Of all peers.
     client: Client,
-    /// With connections of its own, as analysts do not wait for a switch's.
-    analyst: Client,
-    query_options: serde_json::Value,
-    whole_hours: bool,
-    began: Instant,
-    /// The logs' time at `began`.
-    logs_began: Millis,
-    /// The highest snapshot that any client has been given.
-    newest_snapshot: AtomicU64,
-    stop: CancellationToken,
+    world: Arc<World>,
+    ledger: Ledger,
+    monitor: Monitor,
+    progress: Arc<Progress>,
+    watch: Arc<Watch>,
+    interrupted: CancellationToken,
+    /// What went otherwise than it was asked for.
+    mishaps: Vec<String>,
+    /// They end with the run.
+    chores: JoinSet<()>,
 }
 
-impl Stage {
-    fn logs_time(&self, at: Instant) -> Millis {
-        self.logs_began + (at - self.began).as_millis() as Millis
-    }
-
-    fn draw(&self, query: &'static Query, span: Span, due: Instant, random: &mut Random) -> Question {
-        let question = Question::draw(query, span, self.logs_time(due), &self.world, random);
-        let floor = |time: Millis| time - time.rem_euclid(HOUR);
-        match self.whole_hours {
-            true => {
-                Question { time: floor(question.time.start)..floor(question.time.end) + HOUR, ..question }
-            }
-            false => question,
-        }
-    }
-
-    fn saw(&self, snapshot: u64) {
-        self.newest_snapshot.fetch_max(snapshot, Ordering::SeqCst);
-    }
-
-    /// False if the timed part ends first.
-    async fn wait_until(&self, at: Instant) -> bool {
-        self.stop.run_until_cancelled(tokio::time::sleep_until(at)).await.is_some()
-            && !self.stop.is_cancelled()
-    }
-
-    async fn wait(&self, duration: Duration) -> bool {
-        self.wait_until(Instant::now() + duration).await
-    }
-}
-
-/// Ctrl-C during the timed part ends it early, with a report of what was asked until then.
-pub async fn run(settings: &Settings) -> Result<Report, Error> {
-    let queries = settings.chosen_queries()?;
+/// The leader's report. Ctrl-C ends the timed part early, with a report of what was asked until then, unchecked.
+pub async fn run(settings: &Settings) -> Result<Option<Report>, Error> {
+    settings.validate()?;
     let interrupted = interruption();
     let scratch = tempfile::Builder::new().prefix("shardcount-bench-").tempdir().at(&std::env::temp_dir())?;
-    let ready = interrupted.run_until_cancelled(async {
-        let cluster = Arc::new(prepare::cluster(settings, scratch.path()).await?);
-        let slow = settings.slow_kinds(cluster.peers().iter().all(|peer| peer.drag.is_some()))?;
-        let monitor = Monitor::start(&cluster);
-        let (ledger, loading) = prepare::ledger(settings, &cluster, &monitor).await?;
-        Ok::<_, Error>((cluster, slow, monitor, ledger, loading))
-    });
-    let (cluster, slow, monitor, mut ledger, loading) = ready.await.ok_or(Error::Interrupted)??;
-    let settings = &Settings { slow, ..settings.clone() };
-    let loaded_rows = ledger.rows();
+    let assembling = Run::assemble(settings, scratch.path(), interrupted.clone());
+    let mut run = interrupted.run_until_cancelled(assembling).await.ok_or(Error::Interrupted)??;
 
-    let stage = Arc::new(Stage {
-        world: Arc::new(World::new(ledger.seed)),
-        client: cluster.client().with(Patience::EAGER),
-        analyst: cluster.client().with(Patience::EAGER),
-        query_options: settings.query_options(),
-        whole_hours: settings.whole_hours,
-        began: Instant::now(),
-        logs_began: ledger.now,
-        newest_snapshot: ledger.entries.iter().map(|entry| entry.snapshot).max().unwrap_or(0).into(),
-        stop: interrupted.child_token(),
-    });
-    monitor.lap();
-    let desk = analysts::Desk::open().at(scratch.path())?;
-    let (mut asked, appends, faults) =
-        timed_part(settings, queries, &stage, &desk, &cluster, &mut ledger).await?;
-    let usage = monitor.lap();
-    let first_snapshot = asked.iter().find_map(|asked| Some(asked.answer.as_ref().ok()?.snapshot));
-
-    let timed = asked.len();
-    asked.extend(desk.run(analysts::count_everything(stage.clone(), ledger.now)).await);
-    let storage = Storage { disk_bytes: cluster.disk_bytes(), csv_bytes: ledger.csv_bytes() };
-    let peers = cluster.peers().len();
-    drop((monitor, cluster));
-
-    let mut outcomes = tokio::task::block_in_place(|| check::check(&stage.world, &ledger, asked));
-    if let Some(dir) = &settings.export {
-        let snapshot = first_snapshot.unwrap_or(u64::MAX);
-        tokio::task::block_in_place(|| export::export(&stage.world, &ledger, snapshot, dir))?;
+    let loading = run.load().await?;
+    let (loaded_rows, idle) = (run.ledger.rows(), run.idle().await?);
+    let timed = run.timed_part().await?;
+    let storage = run.storage().await;
+    let status = run.watch.status();
+    // The check can have the cores and the memory of a cluster that is the run's own.
+    if run.cluster.stop() {
+        run.chores.abort_all();
     }
-    let closing_counts = outcomes.split_off(timed);
-    let (settings, data_seed) = (settings.clone(), ledger.seed);
-    let facts = crate::report::Facts {
+    let began = Instant::now();
+    let mut outcomes = run.check(timed.asked).await?;
+    let Run { settings, crew, roster, world, ledger, mut mishaps, chores, .. } = run;
+    let leads = crew.leads();
+    drop(chores);
+    crew.part().await;
+    if !leads {
+        return Ok(None);
+    }
+    let check_seconds = began.elapsed().as_secs_f64();
+    if let Some(dir) = &settings.export {
+        let snapshot = outcomes.iter().find_map(|outcome| outcome.snapshot).unwrap_or(u64::MAX);
+        export::export(&world, &Page::entries(&ledger.pages), snapshot, dir)?;
+    }
+    if let Some(doubt) = ledger.doubts.first() {
+        let (count, why) = (ledger.doubts.len(), &doubt.why);
+        mishaps
+            .push(format!("{count} appends are unacknowledged, for the next run to send again; one: {why}"));
+    }
+    let closing_counts = outcomes.split_off(timed.queries);
+    let facts = Facts {
         settings,
-        data_seed,
-        peers,
+        data_seed: ledger.seed,
+        machines: roster.machines(),
+        peers: roster.peers(),
         loaded_rows,
         loading,
-        appends,
-        faults,
-        usage,
+        idle,
+        appends: timed.appends,
+        faults: timed.faults,
+        usage: timed.usage,
         storage,
+        health: timed.health,
+        status,
+        check_seconds,
+        mishaps,
     };
-    Ok(Report::new(facts, outcomes, closing_counts))
+    Ok(Some(Report::new(facts, outcomes, closing_counts)))
 }
 
-async fn timed_part(
-    settings: &Settings,
-    queries: Vec<&'static Query>,
-    stage: &Arc<Stage>,
-    desk: &analysts::Desk,
-    cluster: &Cluster,
-    ledger: &mut Ledger,
-) -> Result<(Vec<analysts::Asked>, Option<Appends>, Vec<crate::report::Fault>), Error> {
-    let count = settings.query_count();
-    let append_rate = if count == 0 { 0 } else { settings.append_rate };
-    let ledger_path = prepare::ledger_path(cluster);
-    if append_rate > 0 {
-        std::fs::remove_file(&ledger_path).at(&ledger_path)?;
-    }
-    // Queries start once every producer has sent for the first time.
-    let start = stage.began + if append_rate > 0 { producers::PERIOD } else { Duration::ZERO };
-    let mut random = Random::seed_from_u64(settings.seed ^ ledger.now as u64);
-    let fault_random = Random::from_rng(&mut random);
-
-    let asking = desk.run({
-        let (stage, times, rate) = (stage.clone(), settings.one_at_a_time, settings.rate);
-        async move {
-            let asked = match times {
-                Some(times) => analysts::one_at_a_time(&stage, start, &queries, times, &mut random).await,
-                None => analysts::open_loop(&stage, start, &queries, count, rate, &mut random).await,
-            };
-            stage.stop.cancel();
-            asked
+impl Run {
+    async fn assemble(
+        settings: &Settings,
+        scratch: &std::path::Path,
+        interrupted: CancellationToken,
+    ) -> Result<Run, Error> {
+        let progress = Arc::new(Progress::default());
+        let cluster = Arc::new(prepare::cluster(settings, scratch, &progress).await?);
+        let meeting = Meeting {
+            me: settings.machine,
+            machines: settings.machines,
+            place: settings.meet.as_deref(),
+            terms: settings.terms(),
+            limit: Duration::from_secs(settings.meet_limit),
+            progress: &progress,
+            interrupted: &interrupted,
+        };
+        let mut crew = meeting.hold().await?;
+        let ledger = match crew.leads() {
+            true => Ledger::open(&cluster.file().with_file_name("bench.ledger"), settings.seed)?,
+            false => Ledger::default(),
+        };
+        let card = Card::new(&cluster, crew.door());
+        let (cards, seed, data_seed, newest_snapshot) =
+            crew.agree(card, |cards| (cards, settings.seed, ledger.seed, ledger.newest_snapshot())).await?;
+        progress.saw(newest_snapshot);
+        let roster = Roster::new(cards, settings.machines - settings.bystanders);
+        let settings = Settings { seed, slow: settings.slow_kinds(roster.can_drag())?, ..settings.clone() };
+        let client = cluster.client_of(roster.addresses());
+        let (watch, mut chores) = (Arc::new(Watch::default()), JoinSet::new());
+        if crew.leads() {
+            let absent: Vec<_> =
+                (0..settings.machines).filter(|&at| roster.peers_of(at).is_empty()).collect();
+            if !absent.is_empty() {
+                progress.say(format_args!("Going on without the machines {absent:?}, which did not come"));
+            }
+            chores.spawn(watch.clone().keep(cluster.client_of(roster.addresses())));
+            let watch = watch.clone();
+            chores.spawn(progress.clone().narrate(move || watch.describe()));
         }
-    });
-    let appending = producers::produce(stage, append_rate);
-    let troubling = faults::trouble(stage, start, cluster, settings, fault_random);
-    let (asked, produced, faults) = tokio::join!(asking, appending, troubling);
+        let (world, monitor) = (Arc::new(World::new(data_seed)), Monitor::start(&cluster, &progress));
+        let mishaps = Vec::new();
+        Ok(Run {
+            settings,
+            crew,
+            roster,
+            cluster,
+            client,
+            world,
+            ledger,
+            monitor,
+            progress,
+            watch,
+            interrupted,
+            mishaps,
+            chores,
+        })
+    }
 
-    let (entries, appends) = produced?;
-    ledger.record(entries);
-    ledger.write(&ledger_path)?;
-    Ok((asked, appends, faults?))
+    fn say(&self, line: impl std::fmt::Display) {
+        if self.crew.leads() {
+            self.progress.say(line);
+        }
+    }
+
+    fn mishap(&mut self, what: String) {
+        self.say(&what);
+        self.mishaps.push(what);
+    }
+
+    /// Cancelled after `limit`, or by an interruption.
+    fn stop_after(&mut self, limit: Duration) -> CancellationToken {
+        let stop = self.interrupted.child_token();
+        let timer = stop.clone();
+        self.chores.spawn(async move {
+            sleep(limit).await;
+            timer.cancel();
+        });
+        stop
+    }
+
+    /// Cancelled once requests that were under way at `stop` have had their time.
+    fn abandon_after(&mut self, stop: &CancellationToken) -> CancellationToken {
+        let abandon = CancellationToken::new();
+        let after = |token: CancellationToken, time| async move {
+            token.cancelled().await;
+            sleep(time).await;
+        };
+        let grace = after(stop.clone(), Duration::from_secs(self.settings.grace));
+        let (last_moment, timer) = (after(self.interrupted.clone(), LAST_MOMENT), abandon.clone());
+        self.chores.spawn(async move {
+            tokio::select! { () = grace => {}, () = last_moment => {} }
+            timer.cancel();
+        });
+        abandon
+    }
+
+    fn loader(&mut self, stop: CancellationToken) -> Loader {
+        let (world, client, progress) = (self.world.clone(), self.client.clone(), self.progress.clone());
+        Loader { world, client, progress, abandon: self.abandon_after(&stop), stop }
+    }
+
+    /// Waits for all machines, and names those that may append from now on. [`Run::book`] must follow.
+    async fn open_ledger(&mut self) -> Result<Vec<Machine>, Error> {
+        self.ledger.expect_appends()?;
+        self.workers().await
+    }
+
+    /// Puts what became of all machines' appends into the ledger.
+    async fn book(&mut self, senders: &[Machine], receipts: Receipts) -> Result<(), Error> {
+        let all = self.crew.gather((Page::fill(self.crew.me(), &receipts.entries), receipts.doubts)).await;
+        let lost: Vec<_> = senders.iter().filter(|machine| !all.contains_key(machine)).collect();
+        if self.crew.leads() && !lost.is_empty() {
+            self.ledger.lose_track();
+            self.mishap(format!("the machines {lost:?} were lost with their receipts"));
+        }
+        for (pages, doubts) in all.into_values() {
+            self.ledger.pages.extend(pages);
+            self.ledger.doubts.extend(doubts);
+        }
+        self.ledger.save()
+    }
+
+    /// Waits for all machines, and names the workers that are still there.
+    async fn workers(&mut self) -> Result<Vec<Machine>, Error> {
+        let present = self.crew.roll_call().await?;
+        Ok(present.into_iter().filter(|machine| self.roster.workers.contains(machine)).collect())
+    }
+
+    /// Adds up all machines' usage, for the leader.
+    async fn usage(&mut self, own: Usage) -> Usage {
+        self.crew.gather(own).await.into_values().reduce(Usage::beside).unwrap_or_default()
+    }
+
+    async fn storage(&mut self) -> Storage {
+        let disk_bytes = self.crew.gather(self.cluster.disk_bytes()).await.into_values().sum();
+        Storage { disk_bytes, csv_bytes: self.ledger.csv_bytes() }
+    }
+
+    async fn idle(&mut self) -> Result<Option<Usage>, Error> {
+        let Some(seconds) = self.settings.idle else { return Ok(None) };
+        self.progress.begin("idle", 0);
+        self.crew.roll_call().await?;
+        self.monitor.lap();
+        self.stop_after(Duration::from_secs(seconds)).cancelled().await;
+        let usage = self.usage(self.monitor.lap()).await;
+        self.say(format_args!("Idle: {usage}"));
+        Ok(Some(usage))
+    }
 }

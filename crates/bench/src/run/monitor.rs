@@ -9,7 +9,8 @@ use nix::unistd::Pid;
 use parking_lot::Mutex;
 
 use crate::cluster::Cluster;
-use crate::report::Usage;
+use crate::progress::Progress;
+use crate::report::{Most, Usage};
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// Linux reports processor time in these to programs, whatever its own tick.
@@ -19,21 +20,29 @@ pub struct Monitor(Arc<Mutex<Lap>>);
 
 struct Lap {
     cluster: Weak<Cluster>,
+    progress: Arc<Progress>,
     began: Instant,
     usage: Usage,
     /// Each process's processor seconds at the last sample.
     seen: HashMap<Pid, f64>,
+    /// Each peer's processor seconds in this lap.
+    peers_cpu: Vec<f64>,
+    /// The machine's idle ticks and all its ticks, as the lap began.
+    ticks: (f64, f64),
 }
 
 impl Monitor {
     /// Samples until it is dropped.
-    pub fn start(cluster: &Arc<Cluster>) -> Monitor {
-        let cluster = Arc::downgrade(cluster);
+    pub fn start(cluster: &Arc<Cluster>, progress: &Arc<Progress>) -> Monitor {
+        let seen = cluster.pids().into_iter().filter_map(|pid| Some((pid, cpu_seconds(pid)?))).collect();
         let lap = Arc::new(Mutex::new(Lap {
-            cluster,
+            cluster: Arc::downgrade(cluster),
+            progress: progress.clone(),
             began: Instant::now(),
             usage: Usage::default(),
-            seen: HashMap::new(),
+            seen,
+            peers_cpu: vec![0.0; cluster.peers().len()],
+            ticks: machine_ticks(),
         }));
         let sampled = Arc::downgrade(&lap);
         std::thread::spawn(move || {
@@ -48,8 +57,25 @@ impl Monitor {
     pub fn lap(&self) -> Usage {
         let mut lap = self.0.lock();
         lap.sample();
-        let seconds = std::mem::replace(&mut lap.began, Instant::now()).elapsed().as_secs_f64();
-        Usage { seconds, ..std::mem::take(&mut lap.usage) }
+        let mut usage = std::mem::take(&mut lap.usage);
+        usage.seconds = std::mem::replace(&mut lap.began, Instant::now()).elapsed().as_secs_f64();
+        let (before, now) = (lap.ticks, machine_ticks());
+        lap.ticks = now;
+        let busy = 1.0 - (now.0 - before.0 + 1e-9) / (now.1 - before.1 + 1e-9);
+        (usage.cores, usage.busy_cores) = (crate::cores(), busy * crate::cores() as f64);
+        let Some(cluster) = lap.cluster.upgrade() else { return usage };
+        usage.busiest_machine = Most { value: busy, peer: cluster.peers()[0].id.clone() };
+        for ((peer, pid), cpu) in cluster.peers().iter().zip(cluster.pids()).zip(&mut lap.peers_cpu) {
+            usage.peers_cpu_seconds += *cpu;
+            usage.most_cpu_seconds.see(std::mem::take(cpu), &peer.id);
+            let Some(private_bytes) = private_bytes(pid) else { continue };
+            let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).map_or(0, Iterator::count);
+            usage.live_peers += 1;
+            usage.private_bytes += private_bytes;
+            usage.descriptors += descriptors;
+            usage.most_descriptors.see(descriptors as f64, &peer.id);
+        }
+        usage
     }
 }
 
@@ -62,11 +88,16 @@ impl Drop for Monitor {
 
 impl Lap {
     fn sample(&mut self) {
-        for pid in self.cluster.upgrade().map(|cluster| cluster.pids()).unwrap_or_default() {
-            self.usage.peers_cpu_seconds += self.cpu_since_last(pid);
-            self.usage.peak_private_bytes =
-                self.usage.peak_private_bytes.max(private_bytes(pid).unwrap_or(0));
+        let Some(cluster) = self.cluster.upgrade() else { return };
+        for (number, (peer, pid)) in cluster.peers().iter().zip(cluster.pids()).enumerate() {
+            let cpu = self.cpu_since_last(pid);
+            self.peers_cpu[number] += cpu;
+            self.progress.note(|activity| activity.peers_cpu_seconds += cpu);
+            self.usage.most_private_bytes.see(private_bytes(pid).unwrap_or(0) as f64, &peer.id);
         }
+        let memory = |field| bytes_in("/proc/meminfo", field).unwrap_or(0) as f64;
+        let full = 1.0 - (memory("MemAvailable:") + 1.0) / (memory("MemTotal:") + 1.0);
+        self.usage.fullest_machine.see(full, &cluster.peers()[0].id);
         self.usage.own_cpu_seconds += self.cpu_since_last(Pid::this());
     }
 
@@ -76,9 +107,21 @@ impl Lap {
 }
 
 fn private_bytes(pid: Pid) -> Option<u64> {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    let kib = status.split_once("RssAnon:")?.1.split_whitespace().next()?;
+    bytes_in(&format!("/proc/{pid}/status"), "RssAnon:")
+}
+
+fn bytes_in(file: &str, field: &str) -> Option<u64> {
+    let text = fs::read_to_string(file).ok()?;
+    let kib = text.split_once(field)?.1.split_whitespace().next()?;
     Some(kib.parse::<u64>().ok()? * 1024)
+}
+
+/// The idle ones, and all. The kernel's work for the network is in no process's time, but it is in these.
+fn machine_ticks() -> (f64, f64) {
+    let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
+    let ticks: Vec<f64> =
+        stat.split_whitespace().skip(1).take(8).filter_map(|ticks| ticks.parse().ok()).collect();
+    (ticks.iter().skip(3).take(2).sum(), ticks.iter().sum())
 }
 
 fn cpu_seconds(pid: Pid) -> Option<f64> {

@@ -1,24 +1,26 @@
 //! Gets a loaded cluster, doing only what an earlier run has not.
 
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::Path;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::monitor::Monitor;
-use super::{Settings, Slow};
+use super::{Run, Settings, Slow};
 use crate::cluster::{Cluster, Description, can_drag};
 use crate::error::{At, Error};
-use crate::ledger::{Entry, Ledger};
-use crate::logs::World;
-use crate::report::{Loading, Storage};
-use crate::{load, mix};
+use crate::ledger::Receipts;
+use crate::load::{self, Loader};
+use crate::logs::History;
+use crate::mix;
+use crate::progress::Progress;
+use crate::report::Loading;
 
 const MOST_SMALL_ROWS: u64 = 10_000_000;
-const SETTLE_LIMIT: Duration = Duration::from_secs(300);
+/// A small append spends its time waiting for syncs, so it takes many at once to keep a cluster busy.
+const SMALL_APPENDS_AT_ONCE: usize = 512;
+const SMALL_APPENDS_OF_A_MACHINE: usize = 8;
 
-pub async fn cluster(settings: &Settings, scratch: &Path) -> Result<Cluster, Error> {
+pub async fn cluster(settings: &Settings, scratch: &Path, progress: &Progress) -> Result<Cluster, Error> {
     if let Some(path) = &settings.cluster {
         return Cluster::attach(&Description::file(path));
     }
@@ -28,77 +30,130 @@ pub async fn cluster(settings: &Settings, scratch: &Path) -> Result<Cluster, Err
     flags.extend(settings.cell_size.map(|size| format!("--cell-size={size}")));
     let kinds = settings.slow_kinds(settings.rough && can_drag(&binary)?)?;
     flags.extend(kinds.iter().any(|&kind| kind != Slow::Frozen).then(|| "--drag".into()));
-    eprintln!("Starting {} peers", settings.peers);
+    progress.say(format_args!("Starting {} peers", settings.peers));
     Cluster::start(&binary, settings.dir.as_deref().unwrap_or(scratch), settings.peers, &flags).await
 }
 
-pub fn ledger_path(cluster: &Cluster) -> PathBuf {
-    cluster.file().with_file_name("bench.ledger")
-}
-
-/// The cluster's ledger, and how loading went if it was needed.
-pub async fn ledger(
-    settings: &Settings,
-    cluster: &Cluster,
-    monitor: &Monitor,
-) -> Result<(Ledger, Vec<Loading>), Error> {
-    if let Some(ledger) = Ledger::read(&ledger_path(cluster))? {
-        eprintln!("Using the {} rows that are loaded already", ledger.rows());
-        settle(cluster).await;
-        return Ok((ledger, Vec::new()));
-    }
-    let client = cluster.client();
-    match &settings.schema {
-        Some(path) => load::create_tables(&client, &std::fs::read_to_string(path).at(path)?).await?,
-        None => load::create_tables(&client, mix::SCHEMA).await?,
-    }
-    let world = Arc::new(World::new(settings.seed));
-    let small_rows = settings.small_rows.unwrap_or(MOST_SMALL_ROWS.min(settings.rows / 10));
-    let history = world.history(settings.rows, small_rows, client.peers());
-    let mut ledger = Ledger { seed: settings.seed, now: world.week().end, entries: Vec::new() };
-
-    eprintln!("Loading {} rows with seed {}", settings.rows, settings.seed);
-    let bulk = load::bulk(&world, &client, &history.bulk);
-    let bulk = measure("bulk load", bulk, cluster, monitor, &mut ledger).await?;
-    let small = load::small(&world, &client, history.small);
-    let small = measure("small appends", small, cluster, monitor, &mut ledger).await?;
-    ledger.write(&ledger_path(cluster))?;
-    Ok((ledger, [bulk, small].into_iter().filter(|phase| phase.rows > 0).collect()))
-}
-
-async fn measure(
-    phase: &'static str,
-    load: impl Future<Output = Result<Vec<Entry>, Error>>,
-    cluster: &Cluster,
-    monitor: &Monitor,
-    ledger: &mut Ledger,
-) -> Result<Loading, Error> {
-    let rows = ledger.rows();
-    monitor.lap();
-    ledger.record(load.await?);
-    let (usage, loaded) = (monitor.lap(), Instant::now());
-    settle(cluster).await;
-    let storage = Storage { disk_bytes: cluster.disk_bytes(), csv_bytes: ledger.csv_bytes() };
-    let settled_after_seconds = loaded.elapsed().as_secs_f64();
-    let loading = Loading { phase, rows: ledger.rows() - rows, usage, settled_after_seconds, storage };
-    eprintln!("The {phase} took {:.1} s", loading.usage.seconds);
-    Ok(loading)
-}
-
-/// Waits for the work that follows a load: until no rollup is pending, and the disks have kept their size
-/// for a second.
-async fn settle(cluster: &Cluster) {
-    let (client, deadline) = (cluster.client(), Instant::now() + SETTLE_LIMIT);
-    let mut before = cluster.disk_bytes();
-    while Instant::now() < deadline {
-        sleep(Duration::from_secs(1)).await;
-        let pending =
-            client.status().await.is_ok_and(|status| status["rollups"]["pending"].as_u64() > Some(0));
-        let now = cluster.disk_bytes();
-        if !pending && now.abs_diff(before) <= before / 500 {
-            return;
+impl Run {
+    /// How loading went, if any was needed.
+    pub(super) async fn load(&mut self) -> Result<Vec<Loading>, Error> {
+        let in_doubt = self.resolve_doubts().await?;
+        let layer = self.crew.announce(|| self.ledger.layers).await?;
+        let Settings { rows, small_rows, more_rows, .. } = self.settings;
+        let (rows, small_rows) = match (layer, more_rows) {
+            (0, _) => (rows, small_rows.unwrap_or(MOST_SMALL_ROWS.min(rows / 10)).min(rows)),
+            (_, Some(_)) if in_doubt => return Err(Error::InDoubt),
+            (_, Some(rows)) => (rows, 0),
+            (_, None) => {
+                self.say(format_args!("Using the {} rows that are loaded already", self.ledger.rows()));
+                self.settle().await?;
+                return Ok(Vec::new());
+            }
+        };
+        if layer == 0 && self.crew.leads() {
+            self.create_tables().await?;
         }
-        before = now;
+        self.ledger.layers += 1;
+        let (peers, machines, seed) = (self.roster.peers(), self.roster.machines(), self.ledger.seed);
+        self.say(format_args!(
+            "Loading {rows} rows with seed {seed} into {peers} peers on {machines} machines"
+        ));
+        let History { mut bulk, mut small } = self.world.layer(layer, rows, small_rows, peers);
+        for appends in [&mut bulk, &mut small] {
+            appends.retain(|append| self.roster.sender_of(append.switches) == self.crew.me());
+            appends.shrink_to_fit();
+        }
+        let first = (u64::from(layer) << 32) + 1;
+        let window = self.settings.load_window.map_or_else(load::usual_window, |rows| rows.max(1) as u32);
+        let each = (SMALL_APPENDS_AT_ONCE / machines).max(SMALL_APPENDS_OF_A_MACHINE);
+        let producers = self.crew.me() * each..(self.crew.me() + 1) * each;
+
+        let bulk = async |loader: Loader| loader.bulk(bulk, window, first).await;
+        let bulk = self.measure("bulk load", rows - small_rows, bulk).await?;
+        let small = async |loader: Loader| loader.small(small, producers, first).await;
+        let small = self.measure("small appends", small_rows, small).await?;
+        self.resolve_doubts().await?;
+        Ok(bulk.into_iter().chain(small).collect())
     }
-    eprintln!("The cluster has not come to rest in {SETTLE_LIMIT:?}; going on");
+
+    async fn create_tables(&self) -> Result<(), Error> {
+        self.progress.begin("creating tables", 0);
+        let schema = match &self.settings.schema {
+            Some(path) => std::fs::read_to_string(path).at(path)?,
+            None => mix::SCHEMA.into(),
+        };
+        let limit = Duration::from_secs(self.settings.load_limit);
+        let creating = timeout(limit, load::create_tables(&self.client, &schema));
+        let created = self.interrupted.run_until_cancelled(creating).await.ok_or(Error::Interrupted)?;
+        created.unwrap_or(Err(Error::Schema(crate::client::Failure::TimedOut(limit))))
+    }
+
+    /// Sends the appends again that were never acknowledged, and says whether any still are not.
+    async fn resolve_doubts(&mut self) -> Result<bool, Error> {
+        let mut doubts = self.crew.announce(|| self.ledger.doubts.clone()).await?;
+        if doubts.is_empty() {
+            return Ok(false);
+        }
+        self.say(format_args!("Sending {} appends again; one: {}", doubts.len(), doubts[0].why));
+        self.progress.begin("appends in doubt", 0);
+        let senders = self.open_ledger().await?;
+        self.ledger.doubts.clear();
+        doubts.retain(|doubt| {
+            let usual = self.roster.sender_of(doubt.append.switches);
+            self.crew.me() == if senders.contains(&usual) { usual } else { senders[0] }
+        });
+        let stop = self.stop_after(Duration::ZERO);
+        let receipts = self.loader(stop).resolve(doubts).await;
+        self.book(&senders, receipts).await?;
+        self.crew.announce(|| !self.ledger.doubts.is_empty()).await
+    }
+
+    async fn measure(
+        &mut self,
+        phase: &'static str,
+        planned: u64,
+        load: impl AsyncFnOnce(Loader) -> Receipts,
+    ) -> Result<Option<Loading>, Error> {
+        if planned == 0 {
+            return Ok(None);
+        }
+        let (senders, before) = (self.open_ledger().await?, self.ledger.rows());
+        let stop = self.stop_after(Duration::from_secs(self.settings.load_limit));
+        self.progress.begin(phase, planned);
+        self.monitor.lap();
+        let receipts = load(self.loader(stop.clone())).await;
+        let cut_short = stop.is_cancelled() || !receipts.doubts.is_empty();
+        self.book(&senders, receipts).await?;
+        // Peers work for other machines' appends too, so their time counts until the last is done.
+        let cut_short = self.crew.agree(cut_short, |all| all.values().any(|&cut| cut)).await?;
+        let (usage, loaded) = (self.usage(self.monitor.lap()).await, Instant::now());
+        let rows = self.ledger.rows() - before;
+        if cut_short {
+            self.mishap(format!("the {phase} ended after {rows} of {planned} rows"));
+        }
+        self.settle().await?;
+        let (settled_after_seconds, storage) = (loaded.elapsed().as_secs_f64(), self.storage().await);
+        let loading = Loading { phase, rows, usage, settled_after_seconds, storage };
+        self.say(&loading);
+        Ok(Some(loading))
+    }
+
+    /// Waits for the work that follows a load: until no rollup is pending, and the disks have kept their size
+    /// for a second.
+    async fn settle(&mut self) -> Result<(), Error> {
+        self.progress.begin("settling", 0);
+        let (began, limit) = (Instant::now(), Duration::from_secs(self.settings.settle_limit));
+        let mut before = 0;
+        while self.crew.announce(|| began.elapsed() < limit && !self.interrupted.is_cancelled()).await? {
+            let now = self.storage().await.disk_bytes;
+            let pending = self.watch.since(began).last().is_none_or(|health| health.rollups_pending > 0);
+            if self.crew.announce(|| !pending && now.abs_diff(before) <= before / 500).await? {
+                return Ok(());
+            }
+            before = now;
+            sleep(Duration::from_secs(1)).await;
+        }
+        self.say(format_args!("The cluster has not come to rest in {:.0?}; going on", began.elapsed()));
+        Ok(())
+    }
 }

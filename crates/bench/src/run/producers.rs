@@ -3,86 +3,115 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::Stage;
-use crate::client::Attempts;
-use crate::error::Error;
-use crate::ledger::Entry;
-use crate::load;
+use super::timed::Stage;
+use crate::ledger::Receipts;
+use crate::load::Loader;
 use crate::logs::{Append, SWITCHES, Switches, Table};
 use crate::report::{Appends, Waits};
 
-pub const PERIOD: Duration = Duration::from_secs(5);
 /// A switch that was held up catches up in appends of at most this size.
 const MOST_ROWS: f64 = 100_000.0;
 /// Keeps connections within a process's limit on files while a cluster stalls. Waiting for a turn counts as
 /// waiting for the acknowledgement.
 const MOST_IN_FLIGHT: usize = 4_096;
 
-struct Sent {
-    entry: Entry,
-    attempts: Attempts,
-    wait: Duration,
+/// How some switches fared.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Sent {
+    rows: u64,
+    attempts: u64,
+    refused: u64,
+    /// Without end for an append that was never acknowledged.
+    waits_ms: Vec<f32>,
 }
 
-/// Appends `rate` rows a second until the stage stops, and returns once the last has been acknowledged.
-pub async fn produce(stage: &Arc<Stage>, rate: u64) -> Result<(Vec<Entry>, Option<Appends>), Error> {
-    if rate == 0 {
-        return Ok((Vec::new(), None));
+impl FromIterator<Sent> for Sent {
+    fn from_iter<I: IntoIterator<Item = Sent>>(parts: I) -> Sent {
+        parts.into_iter().fold(Sent::default(), |mut all, part| {
+            all.rows += part.rows;
+            all.attempts += part.attempts;
+            all.refused += part.refused;
+            all.waits_ms.extend(part.waits_ms);
+            all
+        })
     }
-    let turns = Arc::new(Semaphore::new(MOST_IN_FLIGHT));
-    let mut switches: JoinSet<_> =
-        (0..SWITCHES).map(|id| switch(stage.clone(), turns.clone(), id, rate as f64)).collect();
-    let mut sent = Vec::new();
-    while let Some(finished) = switches.join_next().await {
-        sent.extend(finished.expect("a producer does not panic").inspect_err(|_| stage.stop.cancel())?);
-    }
-    let appends = Appends {
-        rows: sent.iter().map(|sent| u64::from(sent.entry.append.rows)).sum(),
-        // The first round sends only what came since the start, which is half a period's rows on average.
-        seconds: (stage.began.elapsed().saturating_sub(PERIOD / 2)).as_secs_f64(),
-        attempts: sent.iter().map(|sent| u64::from(sent.attempts.made)).sum(),
-        refused: sent.iter().map(|sent| u64::from(sent.attempts.refused)).sum(),
-        waits: Waits::of(sent.iter().map(|sent| sent.wait.as_secs_f64() * 1e3)),
-    };
-    Ok((sent.into_iter().map(|sent| sent.entry).collect(), Some(appends)))
 }
 
-async fn switch(stage: Arc<Stage>, turns: Arc<Semaphore>, id: u16, rate: f64) -> Result<Vec<Sent>, Error> {
-    let (producer, switches) = (format!("switch-{id}"), Switches::only(id));
-    let rows_a_milli = rate / 1e3 * stage.world.share(switches);
-    let phase = f64::from(id + 1) / f64::from(SWITCHES);
-    let mut due = stage.began + PERIOD.mul_f64(phase);
-    // Fractions of a row carry over. They start out spread, so that they do not all ripen together.
-    let mut unsent = [(f64::from(id) * std::f64::consts::SQRT_2).fract(); 2];
-    let (mut since, mut sent) = (stage.logs_began, Vec::new());
-    while stage.wait_until(due).await {
-        let now = stage.logs_time(Instant::now()).max(since + 1);
-        for (table, unsent) in Table::ALL.into_iter().zip(&mut unsent) {
-            *unsent += rows_a_milli * table.share() * (now - since) as f64;
-            let rows = unsent.floor().min(MOST_ROWS);
-            *unsent -= rows;
-            if rows == 0.0 {
-                continue;
+pub fn sum_up(Sent { rows, attempts, refused, waits_ms }: Sent, seconds: f64, period: Duration) -> Appends {
+    // What came after a switch's last turn is not sent, which is half a period's rows on average.
+    let seconds = (seconds - period.as_secs_f64() / 2.0).max(0.0);
+    Appends { rows, seconds, attempts, refused, waits: Waits::of(waits_ms.into_iter().map(f64::from)) }
+}
+
+struct Producers {
+    stage: Arc<Stage>,
+    loader: Loader,
+    turns: Semaphore,
+    /// Rows a second, of all switches on all machines.
+    rate: f64,
+    period: Duration,
+}
+
+/// Has these switches append until the stage stops, and returns once the last is acknowledged or abandoned.
+pub async fn produce(
+    stage: &Arc<Stage>,
+    loader: Loader,
+    switches: impl Iterator<Item = u16>,
+    rate: u64,
+    period: Duration,
+) -> (Receipts, Sent) {
+    let (stage, turns) = (stage.clone(), Semaphore::new(MOST_IN_FLIGHT));
+    let producers = Arc::new(Producers { stage, loader, turns, rate: rate as f64, period });
+    let switches: JoinSet<_> = switches.filter(|_| rate > 0).map(|id| producers.clone().switch(id)).collect();
+    let (receipts, sent): (Vec<_>, Vec<_>) = switches.join_all().await.into_iter().unzip();
+    (receipts.into_iter().collect(), sent.into_iter().collect())
+}
+
+impl Producers {
+    async fn switch(self: Arc<Self>, id: u16) -> (Receipts, Sent) {
+        let Producers { stage, loader, turns, rate, period } = &*self;
+        let (producer, switches) = (format!("switch-{id}"), Switches::only(id));
+        let rows_a_milli = rate / 1e3 * loader.world.share(switches);
+        // A machine's switches have neighbouring ids, and must not all send at the same moment.
+        let phase = (f64::from(id) * std::f64::consts::GOLDEN_RATIO).fract().max(1.0 / f64::from(SWITCHES));
+        let mut due = stage.began + period.mul_f64(phase);
+        // Fractions of a row carry over. They start out spread, so that they do not all ripen together.
+        let mut unsent = [(f64::from(id) * std::f64::consts::SQRT_2).fract(); 2];
+        let (mut since, mut receipts, mut sent) = (stage.logs_began, Receipts::default(), Sent::default());
+        while stage.wait_until(due).await {
+            let now = stage.logs_time(Instant::now()).max(since + 1);
+            for (table, unsent) in Table::ALL.into_iter().zip(&mut unsent) {
+                *unsent += rows_a_milli * table.share() * (now - since) as f64;
+                let rows = unsent.floor().min(MOST_ROWS);
+                *unsent -= rows;
+                if rows == 0.0 {
+                    continue;
+                }
+                let append = Append { table, switches, arrival: since..now, rows: rows as u32 };
+                // Made from the logs' time, so that it keeps rising in later runs on the same cluster.
+                let sequence = now as u64 * 2 + table as u64;
+                let began = Instant::now();
+                let _turn = turns.acquire().await;
+                let Some(attempts) = loader.send(append, &producer, sequence, &mut receipts).await else {
+                    sent.waits_ms.push(f32::INFINITY);
+                    return (receipts, sent);
+                };
+                sent.rows += rows as u64;
+                sent.attempts += u64::from(attempts.made);
+                sent.refused += u64::from(attempts.refused);
+                sent.waits_ms.push(began.elapsed().as_secs_f32() * 1e3);
             }
-            let append = Append { table, switches, arrival: since..now, rows: rows as u32 };
-            // Made from the logs' time, so that it keeps rising in later runs on the same cluster.
-            let sequence = now as u64 * 2 + table as u64;
-            let began = Instant::now();
-            let _turn = turns.acquire().await;
-            let (entry, attempts) =
-                load::send(&stage.world, &stage.client, append, &producer, sequence).await?;
-            stage.saw(entry.snapshot);
-            sent.push(Sent { entry, attempts, wait: began.elapsed() });
+            since = now;
+            due += *period;
+            while due < Instant::now() {
+                due += *period;
+            }
         }
-        since = now;
-        due += PERIOD;
-        while due < Instant::now() {
-            due += PERIOD;
-        }
+        (receipts, sent)
     }
-    Ok(sent)
 }

@@ -30,12 +30,37 @@ pub struct Settings {
     #[arg(last = true)]
     pub dev_flags: Vec<String>,
 
+    /// How many machines run this command, each with the --cluster that lists its own peers
+    #[arg(long, default_value_t = 1, requires_all = ["machine", "meet"], help_heading = "Several machines")]
+    pub machines: usize,
+    /// Which of them this is. Machine 0 asks the queries, keeps the ledger and writes the report
+    #[arg(
+        long,
+        value_name = "INDEX",
+        default_value_t = 0,
+        requires = "machines",
+        help_heading = "Several machines"
+    )]
+    pub machine: usize,
+    /// Where machine 0 waits for the others. Each also listens on the first free port above this one
+    #[arg(long, value_name = "HOST:PORT", requires_all = ["machines", "cluster"], help_heading = "Several machines")]
+    pub meet: Option<String>,
+    /// So many of the last machines hold peers but carry none of the load, and may be destroyed at any time
+    #[arg(long, value_name = "MACHINES", default_value_t = 0, help_heading = "Several machines")]
+    pub bystanders: usize,
+
     /// Rows in the week of history, as in 500k or 100M
     #[arg(long, default_value = "100M", value_parser = count, help_heading = "Data")]
     pub rows: u64,
     /// How many of them come in appends of about 65 [default: a tenth, at most 10M]
     #[arg(long, value_name = "ROWS", value_parser = count, help_heading = "Data")]
     pub small_rows: Option<u64>,
+    /// Load so many more into the same week of a cluster that is loaded already
+    #[arg(long, value_name = "ROWS", value_parser = count, help_heading = "Data")]
+    pub more_rows: Option<u64>,
+    /// Rows that a machine has in flight during the bulk load [default: 100k for each core, and 100k more]
+    #[arg(long, value_name = "ROWS", value_parser = count, help_heading = "Data")]
+    pub load_window: Option<u64>,
     /// The statements that create the tables [default: examples/larchmont/schema.sql, built in]
     #[arg(long, value_name = "FILE", help_heading = "Data")]
     pub schema: Option<PathBuf>,
@@ -73,6 +98,12 @@ pub struct Settings {
     /// Rows a second that are appended meanwhile
     #[arg(long, value_name = "ROWS", default_value = "120k", value_parser = count, help_heading = "Load")]
     pub append_rate: u64,
+    /// How often each producer sends
+    #[arg(long, value_name = "MS", default_value_t = 5_000, value_parser = clap::value_parser!(u64).range(10..), help_heading = "Load")]
+    pub period_ms: u64,
+    /// First measure what the peers take while nothing is asked of them, for this long
+    #[arg(long, value_name = "SECONDS", help_heading = "Load")]
+    pub idle: Option<u64>,
 
     /// Slow and kill peers while queries run
     #[arg(long, help_heading = "Faults")]
@@ -86,6 +117,40 @@ pub struct Settings {
     /// How long a killed peer stays away, and the longest time between deaths. With 0 none dies
     #[arg(long, value_name = "SECONDS", default_value_t = 60, requires = "rough", help_heading = "Faults")]
     pub outage: u32,
+    /// Kill the last peer, or all peers of the last machine, and empty their disks
+    #[arg(long, value_name = "WHAT", help_heading = "Faults")]
+    pub lose: Option<Loss>,
+    /// How long after the first query
+    #[arg(long, value_name = "SECONDS", default_value_t = 10, requires = "lose", help_heading = "Faults")]
+    pub lose_at: u64,
+    /// How long they stay away [default: until the timed part ends]
+    #[arg(long, value_name = "SECONDS", requires = "lose", help_heading = "Faults")]
+    pub lose_for: Option<u64>,
+    /// After the last query, keep appending until what was degraded has been repaired, for at most this long
+    #[arg(long, value_name = "SECONDS", default_value_t = 0, help_heading = "Faults")]
+    pub await_repair: u64,
+
+    /// Go on without the machines that have not come by then
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, help_heading = "Limits")]
+    pub meet_limit: u64,
+    /// End the bulk load, or the small appends, after this long, and go on with the rows that are in
+    #[arg(long, value_name = "SECONDS", default_value_t = 3_600, help_heading = "Limits")]
+    pub load_limit: u64,
+    /// How long to wait for seals and rollups after loading
+    #[arg(long, value_name = "SECONDS", default_value_t = 300, help_heading = "Limits")]
+    pub settle_limit: u64,
+    /// Ask no more once this many queries are open or have failed
+    #[arg(long, value_name = "QUERIES", help_heading = "Limits")]
+    pub give_up: Option<usize>,
+    /// How long the queries and appends that are open at the end of a step are waited for
+    #[arg(long, value_name = "SECONDS", default_value_t = 300, help_heading = "Limits")]
+    pub grace: u64,
+    /// Report the answers as unchecked if checking takes longer
+    #[arg(long, value_name = "SECONDS", default_value_t = 3_600, help_heading = "Limits")]
+    pub check_limit: u64,
+    /// Do not check the answers
+    #[arg(long, help_heading = "Limits")]
+    pub no_check: bool,
 
     /// Also write the report, with every query's wait, to this file
     #[arg(long, value_name = "FILE", help_heading = "Output")]
@@ -103,7 +168,28 @@ pub enum Slow {
     Link,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Loss {
+    Peer,
+    Machine,
+}
+
 impl Settings {
+    pub(super) fn validate(&self) -> Result<(), Error> {
+        if self.machine.max(self.bystanders) >= self.machines {
+            return Err(Error::NoSuchMachine);
+        }
+        let unknown = self.only.iter().find(|name| !QUERIES.iter().any(|query| is_named(query, name)));
+        unknown.map_or(Ok(()), |name| Err(Error::UnknownQuery(name.clone())))
+    }
+
+    /// What all machines of a run must have been told alike.
+    pub(super) fn terms(&self) -> String {
+        let (cluster, meet, json, export, schema) = Default::default();
+        format!("{:?}", Settings { machine: 0, seed: 0, cluster, meet, json, export, schema, ..self.clone() })
+    }
+
     /// The kinds of slowness to impose on a cluster whose disks and links can be slowed, or cannot.
     pub(super) fn slow_kinds(&self, can_drag: bool) -> Result<Vec<Slow>, Error> {
         match (&self.slow[..], can_drag) {
@@ -115,15 +201,10 @@ impl Settings {
         }
     }
 
-    pub(super) fn chosen_queries(&self) -> Result<Vec<&'static Query>, Error> {
-        let matches = |query: &Query, name: &String| query.name == name || query.class == name;
-        if let Some(unknown) = self.only.iter().find(|name| !QUERIES.iter().any(|query| matches(query, name)))
-        {
-            return Err(Error::UnknownQuery(unknown.clone()));
-        }
+    pub(super) fn chosen_queries(&self) -> Vec<&'static Query> {
         let chosen =
-            |query: &&Query| self.only.is_empty() || self.only.iter().any(|name| matches(query, name));
-        Ok(QUERIES.iter().filter(chosen).collect())
+            |query: &&Query| self.only.is_empty() || self.only.iter().any(|name| is_named(query, name));
+        QUERIES.iter().filter(chosen).collect()
     }
 
     /// What goes with every query. Nothing unless asked for, as older versions refuse keys that they lack.
@@ -137,6 +218,10 @@ impl Settings {
     pub(super) fn query_count(&self) -> usize {
         self.duration.map_or(self.queries, |seconds| seconds as usize * self.rate as usize / 3_600)
     }
+}
+
+fn is_named(query: &Query, name: &str) -> bool {
+    query.name == name || query.class == name
 }
 
 fn count(text: &str) -> Result<u64, String> {

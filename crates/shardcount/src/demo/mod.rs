@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use bench::client::{Answer, Client};
 use bench::cluster::{Cluster, interruption};
-use bench::ledger::Entry;
+use bench::ledger::{Entry, Receipts};
+use bench::load::{Loader, usual_window};
 use bench::logs::{DAY, World};
 use bench::mix::{Question, SCHEMA};
 use bench::oracle::{self, Verdict};
@@ -92,7 +93,12 @@ async fn show(dir: &Path, rows: u64) -> anyhow::Result<()> {
 
     heading(2, "Load a week of logs from Larchmont Fiber's 9,000 switches").await;
     let (world, began) = (Arc::new(World::new(rand::random())), Instant::now());
-    let entries = bench::load::bulk(&world, &cluster.client(), &world.history(rows, 0, WIDTH).bulk).await?;
+    let loader = Loader::new(world.clone(), cluster.client());
+    let Receipts { entries, doubts } =
+        loader.bulk(world.history(rows, 0, WIDTH).bulk, usual_window(), 1).await;
+    if let Some(doubt) = doubts.first() {
+        bail!("an append was never acknowledged: {}", doubt.why);
+    }
     let rows = HumanCount(entries.iter().map(|entry| u64::from(entry.append.rows)).sum());
     let csv = HumanBytes(entries.iter().map(|entry| entry.csv_bytes).sum());
     println!("  {rows} rows ({csv} of CSV) in {:.1?}.", began.elapsed());
@@ -145,7 +151,7 @@ impl Interview<'_> {
     async fn ask(&self, client: &Client) -> anyhow::Result<Exact> {
         let reply: Box<RawValue> = client.ask(&json!({ "sql": self.sql })).await.0?;
         let answer: Answer = serde_json::from_str(reply.get())?;
-        let expected = oracle::expect(self.world, self.entries, &[(&self.question, u64::MAX)], |_| {});
+        let expected = oracle::expect(self.world, self.entries, &[(&self.question, u64::MAX)]);
         if let Verdict::Wrong(why) = expected[0].judge(&answer) {
             bail!("the answer to \"{}\" is wrong: {why}", self.title);
         }

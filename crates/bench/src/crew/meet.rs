@@ -1,0 +1,105 @@
+//! How processes that were started at about the same time find each other.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{SinkExt, StreamExt};
+use tokio::net::{TcpListener, TcpStream, lookup_host};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::link::{Link, Wire, wire};
+use super::{Crew, LEADER, Machine, pack, unpack};
+use crate::error::Error;
+use crate::progress::Progress;
+
+const KNOCK_EVERY: Duration = Duration::from_millis(200);
+
+pub struct Meeting<'a> {
+    pub me: Machine,
+    pub machines: usize,
+    /// The leader's `HOST:PORT`. A crew of one needs none.
+    pub place: Option<&'a str>,
+    /// What the command line asks for. A machine with other terms would fall out of step, and is turned away.
+    pub terms: String,
+    /// After this long the leader goes on with those who have come.
+    pub limit: Duration,
+    pub progress: &'a Arc<Progress>,
+    pub interrupted: &'a CancellationToken,
+}
+
+impl Meeting<'_> {
+    pub async fn hold(self) -> Result<Crew, Error> {
+        let Some(place) = self.place else {
+            return Ok(Crew { me: self.me, links: BTreeMap::new(), door: None });
+        };
+        self.hold_at(place).await.map_err(|cause| Error::NoMeeting { place: place.into(), cause })
+    }
+
+    async fn hold_at(&self, place: &str) -> io::Result<Crew> {
+        let place = lookup_host(place).await?.find(SocketAddr::is_ipv4).ok_or(io::ErrorKind::NotFound)?;
+        // Only this address itself: a machine's own name often stands for another loopback address.
+        let local = if place.ip() == Ipv4Addr::LOCALHOST { place.ip() } else { Ipv4Addr::UNSPECIFIED.into() };
+        let links = match self.me {
+            LEADER => self.welcome(TcpListener::bind((local, place.port())).await?).await,
+            _ => {
+                BTreeMap::from([(LEADER, self.link(timeout(self.limit, self.knock(place)).await??, LEADER))])
+            }
+        };
+        Ok(Crew { me: self.me, links, door: Some(first_free_port(local, place.port()).await?) })
+    }
+
+    async fn welcome(&self, listener: TcpListener) -> BTreeMap<Machine, Link> {
+        let (mut links, mut greetings) = (BTreeMap::new(), FuturesUnordered::new());
+        let greeting = async |mut wire: Wire| {
+            let (machine, terms): (Machine, String) = unpack(&wire.next().await?.ok()?)?;
+            Some((machine, terms, wire))
+        };
+        let mut limit = std::pin::pin!(sleep(self.limit));
+        while links.len() + 1 < self.machines {
+            tokio::select! {
+                Ok((stream, _)) = listener.accept() => greetings.push(greeting(wire(stream))),
+                Some(greeted) = greetings.next() => match greeted {
+                    Some((machine, terms, wire)) if terms == self.terms && !links.contains_key(&machine) => {
+                        links.insert(machine, self.link(wire, machine));
+                    }
+                    Some((machine, ..)) => {
+                        self.progress.say(format_args!("Machine {machine} came twice, or with other flags"));
+                    }
+                    None => {}
+                },
+                () = &mut limit => break,
+            }
+        }
+        links
+    }
+
+    async fn knock(&self, place: SocketAddr) -> io::Result<Wire> {
+        loop {
+            if let Ok(stream) = TcpStream::connect(place).await {
+                let mut wire = wire(stream);
+                wire.send(pack(&(self.me, &self.terms))).await?;
+                return Ok(wire);
+            }
+            sleep(KNOCK_EVERY).await;
+        }
+    }
+
+    fn link(&self, wire: Wire, to: Machine) -> Link {
+        Link::open(wire, to, self.progress.clone(), self.interrupted.clone())
+    }
+}
+
+/// Near the meeting's port and not any that is free, as a firewall may let only a range through.
+async fn first_free_port(address: IpAddr, above: u16) -> io::Result<TcpListener> {
+    for port in (above..=u16::MAX).skip(1) {
+        if let Ok(listener) = TcpListener::bind((address, port)).await {
+            return Ok(listener);
+        }
+    }
+    Err(io::ErrorKind::AddrInUse.into())
+}
