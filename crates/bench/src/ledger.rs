@@ -14,13 +14,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::crew::{Machine, pack, unpack};
 use crate::error::{At, Error};
-use crate::logs::{Append, Millis};
+use crate::logs::{Append, HOUR, Millis};
 use crate::oracle::runs;
 
 /// Raise it when this file's format or the generator's rows change.
 const VERSION: u8 = 2;
 /// Small enough that pages can be dealt out evenly.
 const ROWS_ON_A_PAGE: u32 = 50_000;
+const LONGEST_RUN: Millis = 2 * HOUR;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
@@ -100,6 +101,8 @@ pub struct Ledger {
     pub doubts: Vec<Doubt>,
     /// Later snapshots may hold appends of which nothing is known.
     blind_after: Option<u64>,
+    /// Nor did those arrive later than this.
+    blind_until: Millis,
 }
 
 impl Ledger {
@@ -116,17 +119,19 @@ impl Ledger {
     }
 
     /// Call it before anything is appended, so that a run that dies leaves a ledger that knows it is blind.
-    pub fn expect_appends(&mut self) -> Result<(), Error> {
-        let before = self.blind_after;
-        self.lose_track();
+    pub fn expect_appends(&mut self, now: Millis) -> Result<(), Error> {
+        let before = (self.blind_after, self.blind_until);
+        self.lose_track(now);
         let saved = self.save();
-        self.blind_after = before;
+        (self.blind_after, self.blind_until) = before;
         saved
     }
 
-    /// For when some of the appends that were expected will never be recorded.
-    pub fn lose_track(&mut self) {
+    /// For when some of the appends that were expected will never be recorded. `now` is the logs' time.
+    pub fn lose_track(&mut self, now: Millis) {
         self.blind_after = self.blind_after.or(Some(self.newest_snapshot()));
+        // Producers' sequences follow the logs' time, and must go on above those that they may have used.
+        self.blind_until = now + LONGEST_RUN;
     }
 
     pub fn save(&self) -> Result<(), Error> {
@@ -159,7 +164,7 @@ impl Ledger {
     /// When the last append arrived, in the logs' time.
     pub fn last_arrival(&self) -> Millis {
         let doubted = self.doubts.iter().map(|doubt| doubt.append.arrival.end);
-        self.pages.iter().map(|page| page.last_arrival).chain(doubted).max().unwrap_or(0)
+        self.pages.iter().map(|page| page.last_arrival).chain(doubted).fold(self.blind_until, Millis::max)
     }
 
     pub fn newest_snapshot(&self) -> u64 {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ use super::{Crew, LEADER, Machine, pack, unpack};
 use crate::error::Error;
 use crate::progress::Progress;
 
+/// Not the meeting's own address: on machine 0 its name often stands for a loopback address.
+const ANY: Ipv4Addr = Ipv4Addr::UNSPECIFIED;
 const KNOCK_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Meeting<'a> {
@@ -42,15 +44,13 @@ impl Meeting<'_> {
 
     async fn hold_at(&self, place: &str) -> io::Result<Crew> {
         let place = lookup_host(place).await?.find(SocketAddr::is_ipv4).ok_or(io::ErrorKind::NotFound)?;
-        // Only this address itself: a machine's own name often stands for another loopback address.
-        let local = if place.ip() == Ipv4Addr::LOCALHOST { place.ip() } else { Ipv4Addr::UNSPECIFIED.into() };
         let links = match self.me {
-            LEADER => self.welcome(TcpListener::bind((local, place.port())).await?).await,
+            LEADER => self.welcome(TcpListener::bind((ANY, place.port())).await?).await,
             _ => {
                 BTreeMap::from([(LEADER, self.link(timeout(self.limit, self.knock(place)).await??, LEADER))])
             }
         };
-        Ok(Crew { me: self.me, links, door: Some(first_free_port(local, place.port()).await?) })
+        Ok(Crew { me: self.me, links, door: Some(first_free_port(place.port()).await?) })
     }
 
     async fn welcome(&self, listener: TcpListener) -> BTreeMap<Machine, Link> {
@@ -95,9 +95,9 @@ impl Meeting<'_> {
 }
 
 /// Near the meeting's port and not any that is free, as a firewall may let only a range through.
-async fn first_free_port(address: IpAddr, above: u16) -> io::Result<TcpListener> {
+async fn first_free_port(above: u16) -> io::Result<TcpListener> {
     for port in (above..=u16::MAX).skip(1) {
-        if let Ok(listener) = TcpListener::bind((address, port)).await {
+        if let Ok(listener) = TcpListener::bind((ANY, port)).await {
             return Ok(listener);
         }
     }

@@ -148,7 +148,7 @@ impl Analysts {
         self.all_asked.cancel();
         let count = |name| {
             let question = Question::whole(name, self.world.week().start - DAY..now + 1, &self.world);
-            self.ask(0, question, Instant::now())
+            self.ask(self.client.peers() / 2, question, Instant::now())
         };
         tokio::join!(count("totals"), count("errors_by_day")).into()
     }

@@ -42,7 +42,7 @@ use crate::progress::Progress;
 use crate::report::{Facts, Report, Storage, Usage};
 use monitor::Monitor;
 use roster::{Card, Roster};
-use watch::Watch;
+use watch::{Pace, Watch};
 
 /// How long requests under way are waited for after Ctrl-C.
 const LAST_MOMENT: Duration = Duration::from_secs(5);
@@ -229,7 +229,7 @@ impl Run {
 
     /// Waits for all machines, and names those that may append from now on. [`Run::book`] must follow.
     async fn open_ledger(&mut self) -> Result<Vec<Machine>, Error> {
-        self.ledger.expect_appends()?;
+        self.ledger.expect_appends(self.logs_now())?;
         self.workers().await
     }
 
@@ -238,7 +238,7 @@ impl Run {
         let all = self.crew.gather((Page::fill(self.crew.me(), &receipts.entries), receipts.doubts)).await;
         let lost: Vec<_> = senders.iter().filter(|machine| !all.contains_key(machine)).collect();
         if self.crew.leads() && !lost.is_empty() {
-            self.ledger.lose_track();
+            self.ledger.lose_track(self.logs_now());
             self.mishap(format!("the machines {lost:?} were lost with their receipts"));
         }
         for (pages, doubts) in all.into_values() {
@@ -267,6 +267,7 @@ impl Run {
     async fn idle(&mut self) -> Result<Option<Usage>, Error> {
         let Some(seconds) = self.settings.idle else { return Ok(None) };
         self.progress.begin("idle", 0);
+        self.watch.set(Pace::Never);
         self.crew.roll_call().await?;
         self.monitor.lap();
         self.stop_after(Duration::from_secs(seconds)).cancelled().await;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 
+use super::watch::Pace;
 use super::{Run, Settings, Slow};
 use crate::cluster::{Cluster, Description, can_drag};
 use crate::error::{At, Error};
@@ -120,6 +121,7 @@ impl Run {
         let (senders, before) = (self.open_ledger().await?, self.ledger.rows());
         let stop = self.stop_after(Duration::from_secs(self.settings.load_limit));
         self.progress.begin(phase, planned);
+        self.watch.set(Pace::Usual);
         self.monitor.lap();
         let receipts = load(self.loader(stop.clone())).await;
         let cut_short = stop.is_cancelled() || !receipts.doubts.is_empty();
@@ -143,6 +145,7 @@ impl Run {
     async fn settle(&mut self) -> Result<(), Error> {
         self.progress.begin("settling", 0);
         let (began, limit) = (Instant::now(), Duration::from_secs(self.settings.settle_limit));
+        self.watch.set(Pace::Keen);
         let mut before = 0;
         while self.crew.announce(|| began.elapsed() < limit && !self.interrupted.is_cancelled()).await? {
             let now = self.storage().await.disk_bytes;

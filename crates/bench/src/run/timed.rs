@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 use super::analysts::{self, Analysts, Asked, Desk};
 use super::schedule::{Blow, Schedule};
 use super::settings::Loss;
-use super::watch::Watch;
+use super::watch::{Pace, Watch};
 use super::{Run, faults, producers};
 use crate::client::Patience;
 use crate::error::{At, Error};
@@ -85,6 +85,7 @@ impl Run {
         let (me, own_peers) = (self.crew.me(), self.roster.peers_of(self.crew.me()));
         let own_switches = (0..SWITCHES).filter(|&id| self.roster.sender_of(Switches::only(id)) == me);
         self.progress.begin("asking", 0);
+        self.watch.set(if settings.lose.is_some() { Pace::Keen } else { Pace::Usual });
         self.monitor.lap();
 
         let asking = async {
@@ -129,7 +130,7 @@ impl Run {
     }
 
     /// The logs' time. No append has arrived later.
-    fn logs_now(&self) -> Millis {
+    pub(super) fn logs_now(&self) -> Millis {
         self.ledger.last_arrival().max(self.world.week().end)
     }
 
@@ -182,6 +183,7 @@ impl Run {
 
 /// Waits until stripes have been degraded and no longer are, for `limit` at most.
 async fn await_repair(stage: &Stage, watch: &Watch, limit: Duration) {
+    watch.set(if limit.is_zero() { Pace::Usual } else { Pace::Keen });
     let end = Instant::now() + limit;
     let repaired = || degraded_spells(&watch.since(stage.began)).last().is_some_and(|spell| spell.repaired);
     while Instant::now() < end

@@ -1,39 +1,72 @@
 //! What the cluster says of its own health, as the run goes. Only the leader watches.
+//!
+//! Every peer has a part in each status, so it is asked for as rarely as the step under way allows.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde_json::Value;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
 
-use crate::client::Client;
+use crate::client::{Client, Patience};
 use crate::report::Health;
 
-const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
-const LIMIT: Duration = Duration::from_secs(5);
+const LIMIT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Pace {
+    /// For the progress lines, and to know the catalog's leader.
+    #[default]
+    Usual,
+    /// Something is waited for, or timed.
+    Keen,
+    Never,
+}
+
+impl Pace {
+    fn pause(self, peers: usize) -> Duration {
+        Duration::from_secs(match self {
+            Pace::Usual => (peers as u64 / 300).max(5),
+            Pace::Keen => (peers as u64 / 3_000).max(1),
+            Pace::Never => u32::MAX.into(),
+        })
+    }
+}
 
 #[derive(Default)]
 pub struct Watch {
+    pace: watch::Sender<Pace>,
     samples: Mutex<Vec<(Instant, Health)>>,
     latest: Mutex<Value>,
 }
 
 impl Watch {
     pub async fn keep(self: Arc<Self>, client: Client) {
-        let mut peer = 0;
+        // Neither one of the first, which are the catalog's voters, nor of the last, which may be lost.
+        let (mut peer, mut pace) = (client.peers() / 2, self.pace.subscribe());
+        // It takes as long as the slowest peer, which is no reason to have another peer ask them all again.
+        let client = client.with(Patience { silence: LIMIT, ..Patience::RELAXED });
         loop {
             let asked = Instant::now();
-            match timeout(LIMIT, client.at(peer).status()).await {
-                Ok(Ok(status)) => {
-                    self.samples.lock().push((asked, health(&status)));
-                    *self.latest.lock() = status;
+            if *pace.borrow_and_update() != Pace::Never {
+                match timeout(LIMIT, client.at(peer).status()).await {
+                    Ok(Ok(status)) => {
+                        self.samples.lock().push((asked, health(&status)));
+                        *self.latest.lock() = status;
+                    }
+                    _ => peer = rand::random_range(0..client.peers()),
                 }
-                _ => peer = rand::random_range(0..client.peers()),
             }
-            // A status that is dear is asked for less often.
-            sleep((asked.elapsed() * 10).clamp(SHORTEST_PAUSE, LIMIT)).await;
+            let pause = self.pace.borrow().pause(client.peers());
+            let _ = timeout(pause, pace.changed()).await;
         }
+    }
+
+    /// It also looks at once.
+    pub fn set(&self, pace: Pace) {
+        self.pace.send_replace(pace);
     }
 
     /// The last whole reply.
@@ -50,12 +83,13 @@ impl Watch {
     }
 
     pub fn describe(&self) -> String {
-        match self.samples.lock().last() {
-            Some((at, Health { peers_up, stripes, degraded, .. })) if at.elapsed() < 3 * LIMIT => {
-                format!("{peers_up} up, {degraded} of {stripes} stripes degraded")
-            }
-            _ => "no status".into(),
-        }
+        self.samples.lock().last().map_or(
+            "no status".into(),
+            |(at, Health { peers_up, stripes, degraded, .. })| {
+                let age = at.elapsed().as_secs();
+                format!("{age} s ago {peers_up} up, {degraded} of {stripes} stripes degraded")
+            },
+        )
     }
 }
 
