@@ -82,6 +82,31 @@ fn a_lost_early_or_doubled_append_is_caught() {
 }
 
 #[test]
+fn folds_of_parts_add_up_to_the_fold_of_the_whole() {
+    let (world, random) = (World::new(12), &mut Random::seed_from_u64(12));
+    let history = world.history(200_000, 20_000, 3);
+    let entry = |(append, snapshot)| Entry { append, snapshot, csv_bytes: 0 };
+    let entries: Vec<Entry> = history.bulk.into_iter().chain(history.small).zip(1..).map(entry).collect();
+    let mut draw = |query| Question::draw(query, Span::Week, world.week().end, &world, random);
+    let questions: Vec<Question> = QUERIES.iter().map(&mut draw).collect();
+    let questions: Vec<_> = questions.iter().map(|question| (question, entries.len() as u64 - 9)).collect();
+
+    let mut merged = fold(&world, &[], &questions, |_| true).unwrap();
+    for part in entries.chunks(40) {
+        for (merged, part) in merged.iter_mut().zip(fold(&world, part, &questions, |_| true).unwrap()) {
+            assert!(merged.absorb(&part.pack()));
+        }
+    }
+    for (merged, whole) in merged.into_iter().zip(expect(&world, &entries, &questions)) {
+        let merged = merged.finish(&world);
+        assert_eq!(
+            (whole.judge(&perfect(&merged)), whole.rows_in_range),
+            (Verdict::Right, merged.rows_in_range)
+        );
+    }
+}
+
+#[test]
 fn exact_values_must_be_exact() {
     let big = (1 << 53) + 1;
     let shape = Shape::Ordered(vec![vec![Cell::Int(big), Cell::ratio(1, 3)], vec![Cell::Int(2), Cell::Null]]);

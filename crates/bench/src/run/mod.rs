@@ -251,7 +251,13 @@ impl Run {
     /// Waits for all machines, and names the workers that are still there.
     async fn workers(&mut self) -> Result<Vec<Machine>, Error> {
         let present = self.crew.roll_call().await?;
-        Ok(present.into_iter().filter(|machine| self.roster.workers.contains(machine)).collect())
+        let (there, gone): (Vec<_>, Vec<_>) =
+            self.roster.workers.iter().partition(|&at| present.contains(at));
+        let missing = format!("the machines {gone:?} are gone, and their switches silent");
+        if !gone.is_empty() && !self.mishaps.contains(&missing) {
+            self.mishap(missing);
+        }
+        Ok(there)
     }
 
     /// Adds up all machines' usage, for the leader.

@@ -102,7 +102,7 @@ impl Lap {
     }
 
     fn cpu_since_last(&mut self, pid: Pid) -> f64 {
-        cpu_seconds(pid).map_or(0.0, |now| now - self.seen.insert(pid, now).unwrap_or(0.0))
+        cpu_seconds(pid).map_or(0.0, |now| (now - self.seen.insert(pid, now).unwrap_or(0.0)).max(0.0))
     }
 }
 

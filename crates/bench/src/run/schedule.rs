@@ -113,3 +113,25 @@ impl Iterator for Schedule {
         None
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn a_fleet_gets_its_share_of_blows_and_no_peer_two_at_once() {
+        let flags = ["bench", "--rough", "--slow=frozen"];
+        let matches = Settings::augment_args(Command::new("bench")).get_matches_from(flags);
+        let schedule = Schedule::new(&Settings::from_arg_matches(&matches).unwrap(), 1, 9_000, 8_000..9_000);
+        let blows: Vec<Blow> = schedule.take_while(|blow| blow.time.start.as_secs() < 360).collect();
+        let count = |kind| blows.iter().filter(|blow| blow.kind == kind).count();
+        let counts = [FaultKind::Frozen, FaultKind::Killed, FaultKind::KilledAndWiped].map(count);
+        assert_eq!(counts, [12 * 90, 45, 45]);
+        for (place, blow) in blows.iter().enumerate() {
+            let apart = |later: &Blow| later.peer != blow.peer || later.time.start >= blow.time.end;
+            assert!(blow.peer < 8_000 && blows[place + 1..].iter().all(apart), "{blow:?}");
+        }
+    }
+}
