@@ -46,7 +46,7 @@ rough load, in ms:
 Both scheduler variants were tried by preloading a library, and never entered the tree. `dev` now gives its peers about two
 threads a core in all.
 
-## A door at the root (00a9585)
+## A door at the root (00a9585, removed in 98c5b46)
 
 Turns do nothing when the tasks are small and the I/O threads are what is full. 56 peers on two cores were offered 50
 two-phase queries a second. One at a time, a week-long one takes 150 ms there.
@@ -59,9 +59,45 @@ two-phase queries a second. One at a time, a week-long one takes 150 ms there.
 Slow pings all round are a sign that every root sees alike, and appends already use it. A root lets in eight queries when its
 patience with pings reaches 100 ms, and one at 400 ms. Others wait 3 s and are refused.
 
-**This is not yet good.** Under a lasting overload the cluster answers well under half of what it could. One query at each
-of 56 roots is still 56 at once, a twentieth of the rows were rebuilt for holders that were merely late, and clients tried
-each query about 30 times. A limit for the whole cell, and a budget for hedging on stalls, are next.
+That was not good enough. One query at each of 56 roots is still 56 at once, and with 9,000 roots the door does nothing at all.
+
+## One usher for the cluster (98c5b46)
+
+We flooded 28 peers for 30 s, beside the usual queries and 9,000 producers. With the door, the flood took the I/O threads from the appends.
+Heavy queries were worse off still: each was refused by *some* lead in *some* round, up to 16 s after it began, and its work was thrown away.
+
+Every query takes nearly every peer, so the useful number at once is the same for 28 peers as for 9,000. It has to be counted in one place.
+
+| who counts | |
+| --- | --- |
+| each root | sees too few queries, as above |
+| each lead | sees them all, but 28 leads decide differently, and late |
+| each root, by the rate that it sees as a member | needs no message, but thousands of controllers must agree, and a peer without a slot sees nothing. Not built |
+| one voter, asked before the first round | chosen. It costs a round trip, on a connection that the snapshot needs anyway |
+
+20 million rows on a slow machine of 8 cores, single runs. "Back to normal" is from the flood's end until 5 s in which the usual queries all took under a second.
+
+| | door | usher | door | usher |
+| --- | --- | --- | --- | --- |
+| queries offered a second | 300 | 300 | 30 | 30 |
+| rows appended a second | 2,000 | 2,000 | 120,000 | 120,000 |
+| attempts to append refused | 41% | 0 | 0.7% | 0 |
+| acknowledgement p99 | 30 s | 0.47 s | 4.4 s | 2.5 s |
+| dashboard, adhoc and heavy queries answered a second | 77, 13, 1.6 | 46, 4.0, 2.5 | 18, 2.5, 0.2 | 16, 1.4, 1.0 |
+| their median waits, in s | 3.7, 4.0, 4.3 | 0.4, 1.2, 1.9 | 0.5, 0.7, 9.5 | 0.2, 2.0, 3.3 |
+| the latest refusal | 16 s | 0.6 s | 13 s | 0.6 s |
+| back to normal | 10 s | at once | 10 s | at once |
+| rows rebuilt, with nobody out | 1.1% | 0.2% | 1.2% | 1.2% |
+| largest peer | 186 MiB | 129 MiB | 200 MiB | 167 MiB |
+
+**The usher answers fewer queries.** The door's came out of the appends' share, and were the cheap ones, which slipped past the line. An earlier run of the
+door at 300 answered 52, 9.4 and 1.0. A client that asks again until it gets in may still wait for as long as the flood lasts.
+
+Our first usher let every query wait 3 s. On a faster machine, just past capacity, that was worse than the door: heavy queries took 3.3 s at the
+median against 2.0, nearly all of it in line. A line that stands is now cut to 250 ms, and only a burst may wait long.
+
+We expected hedges on false suspicions to be much of the waste, since up to half of the heavy queries rebuild *something*. They rebuild about a hundredth of the rows,
+and decoding was 0.5% of a profile. So stalls still have no budget.
 
 ## A burst, and the highest rate
 
