@@ -9,18 +9,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use net::{Health, PeerId};
-use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::node::Node;
 use crate::view::Common;
 use crate::{CellId, PeerInfo, View};
 
-/// Up to this many peers all deal with the voters, which saves a hop.
+/// In a cluster of one cell, up to this many peers all deal with the voters, which saves a hop.
 const SMALL_CLUSTER: usize = 64;
 const FEEDERS: usize = 3;
-/// How long a request stays with feeders that are all silent, but not known to be gone.
+/// A peer keeps to its feeders until all are gone, or have been silent for this long and for some patiences.
 const LOYALTY: Duration = Duration::from_secs(1);
+const LOYAL_PATIENCES: u32 = 5;
 
 /// The order in which a cell's peers take on its duties: wardens from the lowest, and feeders from the highest. Ids
 /// would not do, since a machine's peers have neighbouring ones, and a few machines would get every cell's duties.
@@ -30,7 +30,8 @@ pub fn seniority(peer: PeerId) -> (u64, PeerId) {
 
 impl Common {
     pub fn feeders(&self, cell: CellId) -> Vec<&PeerInfo> {
-        let members = self.cells.get(&cell).filter(|_| self.peers.len() > SMALL_CLUSTER);
+        let members =
+            self.cells.get(&cell).filter(|_| self.peers.len() > SMALL_CLUSTER || self.cells.len() > 1);
         let mut members: BinaryHeap<_> = members.into_iter().flatten().map(|&id| seniority(id)).collect();
         let mut feeders: Vec<&PeerInfo> = Vec::new();
         while let Some((_, id)) = members.pop().filter(|_| feeders.len() < FEEDERS) {
@@ -63,15 +64,18 @@ impl Node {
         if feeders.contains(&self.me()) || self.voter().is_some() { Vec::new() } else { feeders }
     }
 
-    /// The feeders for a request that was made at `began`, the healthy first. None if it must go to the voters.
-    pub fn go_betweens(&self, began: Instant) -> Vec<PeerId> {
+    /// The feeders to turn to now, the healthy first. None if the voters must be asked.
+    pub fn go_betweens(&self) -> Vec<PeerId> {
         let mut feeders = self.feeders();
         feeders.sort_by_cached_key(|&feeder| self.net.health(feeder));
-        let is_useless = |&best: &PeerId| match self.net.health(best) {
+        let is_useless = |&feeder: &PeerId| match self.net.health(feeder) {
+            Health::Up | Health::Late => false,
+            Health::Suspect => {
+                self.net.unanswered(feeder) > LOYALTY.max(self.net.patience() * LOYAL_PATIENCES)
+            }
             Health::Down => true,
-            health => health.is_silent() && began.elapsed() > LOYALTY,
         };
-        if self.feed.bypassed.load(Relaxed) || feeders.first().is_some_and(is_useless) {
+        if self.feed.bypassed.load(Relaxed) || feeders.iter().all(is_useless) {
             feeders.clear();
         }
         feeders

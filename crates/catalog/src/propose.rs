@@ -13,7 +13,7 @@ use net::{PeerId, Request};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::CatalogError;
 use crate::command::{Proposal, Verdict};
@@ -136,18 +136,18 @@ impl Node {
     }
 
     async fn deliver(&self, mut batch: Vec<Pending>, may_relay: bool) {
-        let (began, mut failed) = (Instant::now(), Vec::new());
+        let mut failed = Vec::new();
         loop {
             batch.retain(|pending| !pending.reply.is_closed());
             if batch.is_empty() {
                 return;
             }
-            let relays = if may_relay { self.go_betweens(began) } else { Vec::new() };
+            let relays = if may_relay { self.go_betweens() } else { Vec::new() };
             let proposals = batch.iter().map(|pending| pending.proposal.clone()).collect();
             let receipts = match relays.iter().find(|relay| !failed.contains(*relay)) {
                 Some(&relay) => {
                     failed.push(relay);
-                    self.submit_through(relay, proposals, began).await
+                    self.submit_through(relay, proposals).await
                 }
                 None if relays.is_empty() => self.submit_to_leader(proposals).await,
                 None => {
@@ -174,18 +174,13 @@ impl Node {
         UNWATCHED + 2 * self.slack()
     }
 
-    async fn submit_through(
-        &self,
-        relay: PeerId,
-        proposals: Vec<Proposal>,
-        began: Instant,
-    ) -> Option<Vec<Receipt>> {
+    async fn submit_through(&self, relay: PeerId, proposals: Vec<Proposal>) -> Option<Vec<Receipt>> {
         // When all look stalled, the one that has the batch is as good as any.
         let outdone = async {
             loop {
                 sleep(self.unwatched()).await;
                 self.net.stalled(relay).await;
-                let best = self.go_betweens(began).first().map(|&best| self.net.health(best));
+                let best = self.go_betweens().first().map(|&best| self.net.health(best));
                 if best.is_none_or(|best| best < self.net.health(relay)) {
                     return;
                 }

@@ -89,6 +89,11 @@ impl Net {
         }
     }
 
+    /// For how long a ping or a dial has gone unanswered.
+    pub fn unanswered(&self, peer: PeerId) -> Duration {
+        self.link(peer).state.lock().asked.map_or(Duration::ZERO, |asked| asked.elapsed())
+    }
+
     /// Cuts `peer` off for as long as this process lives, whatever certificate it shows.
     pub fn revoke(&self, peer: PeerId) {
         let link = self.link(peer);

@@ -112,7 +112,7 @@ impl Node {
     fn upstreams(&self, confirmed: Instant) -> Vec<PeerId> {
         let feeders = self.own_first(self.feeders());
         // Feeders that answer and know nothing new most likely wait for the voters, who are better left alone then.
-        let waits = confirmed.elapsed() < FEEDERS_TRUSTED && !self.go_betweens(confirmed).is_empty();
+        let waits = confirmed.elapsed() < FEEDERS_TRUSTED && !self.go_betweens().is_empty();
         let voters = if waits { Vec::new() } else { self.own_voters() };
         self.voter().map(|_| self.me()).into_iter().chain(feeders).chain(voters).collect()
     }
@@ -125,7 +125,7 @@ impl Node {
             failed.retain(|(_, when)| when.elapsed() < 4 * LONG_POLL);
             let untried = |peer: &PeerId| failed.iter().all(|(other, _)| other != peer);
             let Some(upstream) = self.upstreams(confirmed).into_iter().find(untried) else {
-                if self.go_betweens(confirmed).is_empty() {
+                if self.go_betweens().is_empty() {
                     self.look_for_voters().await;
                 }
                 sleep(pause.next()).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use layout::Snapshot;
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{sleep, timeout_at};
 
 use super::{LONG_POLL, Update};
 use crate::node::Node;
@@ -47,9 +47,8 @@ impl Node {
                 let view = self.feed.view();
                 let hint =
                     hint.filter(|&id| id != self.me() && view.peer(id).is_some_and(|it| it.cell == cell));
-                let began = Instant::now();
                 let sources = || {
-                    let (own, mut upstreams) = (self.voter().map(|_| self.me()), self.go_betweens(began));
+                    let (own, mut upstreams) = (self.voter().map(|_| self.me()), self.go_betweens());
                     if upstreams.is_empty() {
                         upstreams = self.own_voters();
                         upstreams.sort_by_cached_key(|&voter| self.net.health(voter));

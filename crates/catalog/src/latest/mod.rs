@@ -19,7 +19,7 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::VOTERS;
 use crate::node::{Node, RETRY};
@@ -100,9 +100,8 @@ impl Node {
 
     /// Like [`Node::read_mark`], but through a feeder if there is one: it is connected to the voters already.
     pub async fn latest(&self) -> LogId {
-        let began = Instant::now();
         let itself = async {
-            while !self.go_betweens(began).is_empty() {
+            while !self.go_betweens().is_empty() {
                 sleep(RETRY).await;
             }
             self.read_mark().await
@@ -110,7 +109,7 @@ impl Node {
         tokio::select! {
             biased;
             mark = itself => mark,
-            mark = self.hedged(|| self.go_betweens(began), self.hedge_after(HEDGE), ReadFor) => mark,
+            mark = self.hedged(|| self.go_betweens(), self.hedge_after(HEDGE), ReadFor) => mark,
         }
     }
 
