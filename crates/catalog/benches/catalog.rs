@@ -1,9 +1,10 @@
-//! What the catalog costs its callers: `cargo bench -p shardcount-catalog [-- load|faults|fleet]`.
+//! What the catalog costs its callers: `cargo bench -p shardcount-catalog [-- load|faults|fleet|cells]`.
 
 #[path = "../tests/common/mod.rs"]
 mod common;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use common::{Cluster, Peer, eventually};
@@ -46,22 +47,28 @@ impl Waits {
     }
 }
 
-fn cpu() -> Duration {
-    let usage = getrusage(UsageWho::RUSAGE_SELF).unwrap();
+fn cpu(of: UsageWho) -> Duration {
+    let usage = getrusage(of).unwrap();
     Duration::from_micros((usage.user_time() + usage.system_time()).num_microseconds() as u64)
 }
 
 /// Commits at `rate` a second and reads at 200, in an open loop, at the peers that are not voters.
 async fn load(name: &str, peers: Vec<Peer>, table: TableId, rate: usize) {
+    static SEQUENCE: AtomicU64 = AtomicU64::new(1);
     let (commits, reads) = (Waits::default(), Waits::default());
     let (mut ticks, mut turns, mut tasks) =
         (interval(Duration::from_millis(1)), peers.iter().cycle(), Vec::new());
-    let before = cpu();
+    let before = cpu(UsageWho::RUSAGE_SELF);
     for tick in 0..5000 {
         ticks.tick().await;
         for peer in turns.by_ref().take(rate / 1000) {
-            let peer = peer.clone();
-            tasks.push(tokio::spawn(commits.clone().time(async move { peer.append(table).await })));
+            // Each comes round again after about as long as a run lasts.
+            let sequence = SEQUENCE.fetch_add(1, Relaxed);
+            let (peer, producer) =
+                (peer.clone(), Some(((sequence % (rate as u64 * 5)).to_string(), sequence)));
+            tasks.push(tokio::spawn(
+                commits.clone().time(async move { peer.append_as(table, producer).await }),
+            ));
         }
         if tick % 5 == 0 {
             let (peer, reads) = (peers[tick / 5 % peers.len()].clone(), reads.clone());
@@ -74,7 +81,7 @@ async fn load(name: &str, peers: Vec<Peer>, table: TableId, rate: usize) {
     }
     join_all(tasks).await;
     println!("{name}, {rate} commits/s\n  commits {}\n  reads   {}", commits.summary(), reads.summary());
-    println!("  CPU of all peers and the load {:.2?}", cpu() - before);
+    println!("  CPU of all peers and the load {:.2?}", cpu(UsageWho::RUSAGE_SELF) - before);
 }
 
 fn bystanders(cluster: &Cluster) -> Vec<Peer> {
@@ -145,6 +152,22 @@ async fn fleet() {
     println!("a voter came back in {:.2?}, with a checkpoint of {} MB", began.elapsed(), bytes / 1_000_000);
 }
 
+/// As many cells as 9,000 peers make, each of 14 that run. So the voters hear from as many as they would then.
+async fn cells() {
+    const RUNNING: u32 = 64 * 14;
+    let cluster = Cluster::start(RUNNING, Settings { cell_size: 14, ..Settings::default() }).await;
+    let voters = cluster.voters().await;
+    let spent =
+        async |id| cluster.peer(id).run(|_| async { Ok(cpu(UsageWho::RUSAGE_THREAD)) }).await.unwrap();
+    let peers: Vec<_> = (0..RUNNING).filter(|id| !voters.contains(id)).map(|id| cluster.peer(id)).collect();
+    for rate in [2_000, 2_000, 10_000, 20_000, 30_000, 40_000, 60_000] {
+        let (leader, follower) = (spent(voters[0]).await, spent(voters[1]).await);
+        load("64 cells", peers.clone(), cluster.table, rate).await;
+        let (leader, follower) = (spent(voters[0]).await - leader, spent(voters[1]).await - follower);
+        println!("  CPU of the leader {leader:.2?}, of another voter {follower:.2?}");
+    }
+}
+
 #[tokio::main(worker_threads = 4)]
 async fn main() {
     let chosen: Vec<String> = std::env::args().skip(1).filter(|it| !it.starts_with('-')).collect();
@@ -154,6 +177,9 @@ async fn main() {
     }
     if wanted("faults") {
         faults().await;
+    }
+    if wanted("cells") {
+        cells().await;
     }
     if wanted("fleet") {
         fleet().await;

@@ -244,7 +244,7 @@ async fn client(told: Arc<Mutex<Told>>, table: layout::TableId, mut turn: usize)
         };
         let hung_up = Duration::from_millis(300);
         let (read, written) =
-            tokio::join!(timeout(hung_up, peer.count()), timeout(hung_up, peer.append(table)));
+            tokio::join!(timeout(hung_up, peer.count()), timeout(hung_up, peer.append_as(table, None)));
         {
             let told = &mut *told.lock();
             if let Ok(Ok((snapshot, rows))) = read {

@@ -3,7 +3,7 @@
 //! A peer always has one call waiting at its *upstream*, which answers as soon as it has something newer. So
 //! changes travel at once, a slow follower gets more of them in each reply, and an idle one costs a call
 //! every few seconds. In a large cluster only three *feeders* of each cell follow the voters, and the others
-//! rest between calls: there are far more entries than a peer has use for.
+//! rest until their next tick: there are far more entries than a peer has use for.
 //!
 //! Only committed changes travel, in order and without gaps, so it does not matter who passes them on.
 //! Whoever needs a snapshot that has not come yet does not wait for its upstream, but pulls from anyone.
@@ -32,8 +32,6 @@ use crate::{CellId, View};
 const LONG_POLL: Duration = Duration::from_secs(3);
 /// How long a peer goes without news before it asks the voters whether its feeders are cut off from them.
 const FEEDERS_TRUSTED: Duration = Duration::from_secs(30);
-/// How long a peer that follows a feeder rests after each change.
-const REST: Duration = Duration::from_millis(250);
 /// Some 30 s of a cell's commits at Larchmont's rate.
 const HISTORY: usize = 1024;
 
@@ -141,7 +139,7 @@ impl Node {
                     let is_news = !matches!(update, Update::Changes { since, to, .. } if since == to);
                     self.feed.absorb(update, &self.net);
                     if is_news && !feeders.is_empty() {
-                        sleep(REST).await;
+                        sleep_until(self.host.next_tick()).await;
                     }
                 }
                 None => failed.push((upstream, Instant::now())),

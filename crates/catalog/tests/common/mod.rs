@@ -42,10 +42,6 @@ impl Peer {
     }
 
     /// Commits one row, to the first group of its cell.
-    pub async fn append(&self, table: TableId) -> Result<Snapshot, CatalogError> {
-        self.append_as(table, None).await
-    }
-
     pub async fn append_as(
         &self,
         table: TableId,
