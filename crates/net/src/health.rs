@@ -5,7 +5,7 @@
 //! straggler is slow among its fellows. Health only steers hedges and choices. Being wrong costs time, never
 //! an answer. [`crate::lag`] is about peers that are never silent, and slow all the same.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -23,12 +23,17 @@ use crate::{Net, PeerId};
 const LEAST_PATIENCE: Duration = Duration::from_millis(20);
 const MOST_PATIENCE: Duration = Duration::from_secs(1);
 const MEMORY: Duration = Duration::from_secs(3);
-/// So many slow peers, or a fifth of those connected, never raise the patience: hedges are made for them.
+/// So many slow peers, or a fifth of those lately heard, never raise the patience: hedges are made for them.
 const STRAGGLERS: usize = 4;
 /// No peer is late at less, since doing without it for long costs more than hedging one stall.
 const LEAST_LAG: Duration = Duration::from_millis(80);
 /// After a call, the slowest answer of its peer counts as at most this many times what the call took.
 const FORGIVEN_FACTOR: u32 = 4;
+/// How many of its own timers a peer remembers.
+const DELAYS: usize = 16;
+const MOST_DELAY: Duration = Duration::from_millis(50);
+/// For a long call, pings are at most so many patiences apart, and may go unanswered for as long.
+const LONG_CALL_FACTOR: u32 = 3;
 /// A dial is three round trips and two signatures.
 const DIAL_FACTOR: u32 = 4;
 /// Timers are this late even on an idle machine.
@@ -53,18 +58,28 @@ impl Health {
     }
 }
 
-/// Each peer's slowest recent answer, of those slow enough to matter.
+/// Each peer's slowest recent answer.
 #[derive(Default)]
 pub(crate) struct Patience {
     slowest: BTreeMap<PeerId, (Duration, Instant)>,
+    /// How late this peer's own timers have lately been, the newest last.
+    delays: VecDeque<(Duration, Instant)>,
+    /// A relay asks for each of hundreds of pongs.
+    known: Option<(Duration, Instant)>,
 }
 
 impl Patience {
     fn record(&mut self, peer: PeerId, took: Duration, now: Instant) {
         let outdone = |&(slowest, when): &(Duration, Instant)| took > slowest || now - when > MEMORY / 2;
-        if took * 3 > LEAST_PATIENCE && self.slowest.get(&peer).is_none_or(outdone) {
+        if self.slowest.get(&peer).is_none_or(outdone) {
             self.slowest.insert(peer, (took, now));
         }
+    }
+
+    /// A peer that awaits two or three others cannot compare them. But if it is kept off its own core, so are they.
+    fn record_delay(&mut self, late: Duration, now: Instant) {
+        self.delays.truncate(DELAYS - 1);
+        self.delays.push_front((late.min(MOST_DELAY), now));
     }
 
     /// A call that ends promptly shows that a far slower answer is history. Otherwise a peer that was itself frozen, or
@@ -75,15 +90,25 @@ impl Patience {
         }
     }
 
-    fn at(&mut self, now: Instant, peers: usize) -> Duration {
-        self.slowest.retain(|_, (_, when)| now - *when < MEMORY);
-        let rank = STRAGGLERS.max(peers / 5);
-        if self.slowest.len() <= rank {
-            return LEAST_PATIENCE;
+    fn at(&mut self, now: Instant) -> Duration {
+        if let Some((patience, _)) = self.known.filter(|&(_, when)| now - when < TIMER_SLACK) {
+            return patience;
         }
-        let mut times: Vec<_> = self.slowest.values().map(|&(took, _)| took).collect();
-        (*times.select_nth_unstable_by(rank, |a, b| b.cmp(a)).1 * 3).min(MOST_PATIENCE)
+        self.slowest.retain(|_, (_, when)| now - *when < MEMORY);
+        self.delays.retain(|(_, when)| now - *when < MEMORY);
+        let answers = nth_longest(self.slowest.values(), STRAGGLERS.max(self.slowest.len() / 5));
+        // The longest may have been a freeze.
+        let delays = nth_longest(&self.delays, 1);
+        let patience = (answers.max(delays) * 3).clamp(LEAST_PATIENCE, MOST_PATIENCE);
+        self.known = Some((patience, now));
+        patience
     }
+}
+
+/// Counting from 0, and zero if there are not so many.
+fn nth_longest<'a>(times: impl IntoIterator<Item = &'a (Duration, Instant)>, n: usize) -> Duration {
+    let mut times: Vec<_> = times.into_iter().map(|&(took, _)| took).collect();
+    if n < times.len() { *times.select_nth_unstable_by(n, |a, b| b.cmp(a)).1 } else { Duration::ZERO }
 }
 
 impl Net {
@@ -109,20 +134,20 @@ impl Net {
 
     /// How long a ping may now go unanswered: 20 ms when peers are prompt, more when many are slow.
     pub fn patience(&self) -> Duration {
-        let peers = self.0.open.load(Relaxed);
-        self.0.patience.lock().at(Instant::now(), peers)
+        self.0.patience.lock().at(Instant::now())
     }
 
     fn limits(&self) -> Limits {
-        let disks = self.0.disk_patience.lock().at(Instant::now(), self.0.open.load(Relaxed));
+        let disks = self.0.disk_patience.lock().at(Instant::now());
         Limits { round_trip: LEAST_LAG.max(self.patience()), read_waits: LEAST_LAG.max(disks * 2) }
     }
 
     /// Resolves once `peer` is not Up, pinging it meanwhile. For this peer itself, that is if its disk is slow.
     pub async fn stalled(&self, peer: PeerId) {
         if peer == self.me() {
+            let began = Instant::now();
             while self.health(peer) == Health::Up {
-                sleep(LEAST_PATIENCE * 2).await;
+                sleep(began.elapsed().clamp(self.patience() * 2, MOST_PATIENCE * 2)).await;
             }
             return;
         }
@@ -145,34 +170,64 @@ impl Net {
     }
 
     /// Watches every link that has waiters. One task and one timer do it, so that a backlog of waiters adds
-    /// nothing to the load that caused it.
+    /// nothing to the load that caused it. On a crowded core waking costs as much as a message, so it sleeps until
+    /// something is due, and not at all for calls that have ended.
     pub(crate) async fn watch(self, mut wanted: UnboundedReceiver<Arc<Link>>) {
         let (mut links, mut excused) = (Vec::new(), false);
-        let mut pause = Duration::ZERO;
+        let mut wake: Option<Instant> = None;
         loop {
-            if links.is_empty() {
-                links.extend(wanted.recv().await);
+            tokio::select! {
+                biased;
+                () = sleep_until(wake.unwrap_or_else(Instant::now)), if wake.is_some() => {}
+                () = self.0.waiters_changed.notified() => {
+                    links.extend(std::iter::from_fn(|| wanted.try_recv().ok()));
+                    if self.0.waiters.load(Relaxed) == 0 {
+                        links.retain(|link| link.state.lock().stays_watched());
+                    }
+                    let first = Instant::now() + first_ping(self.patience());
+                    wake = (!links.is_empty()).then(|| wake.unwrap_or(first).min(first));
+                    continue;
+                }
             }
-            let wake = Instant::now() + pause.max(LEAST_PATIENCE / 4);
-            sleep_until(wake).await;
-            let (late, patience) = (wake.elapsed(), self.patience());
+            let late = wake.map_or(Duration::ZERO, |wake| wake.elapsed());
+            self.0.patience.lock().record_delay(late, Instant::now());
             // If this process was held up, so perhaps were the others, and their answers may lie unread.
             excused = late > TIMER_SLACK && !excused;
-            pause = if excused { late.min(MOST_PATIENCE / 4) } else { patience / 4 };
             tokio::task::yield_now().await;
-            links.extend(std::iter::from_fn(|| wanted.try_recv().ok()));
-            let limits = self.limits();
-            links.retain(|link| link.look(&self, patience, limits, excused));
+            let (patience, limits) = (self.patience(), self.limits());
+            let mut pause = MOST_PATIENCE;
+            links.retain(|link| {
+                link.look(&self, patience, limits, excused).inspect(|&due| pause = pause.min(due)).is_some()
+            });
+            let least = if excused { late.min(patience) } else { Duration::ZERO }.max(patience / 8);
+            wake = (!links.is_empty()).then(|| Instant::now() + pause.max(least));
         }
     }
 }
 
+/// Most calls end within this, and cost no ping.
+fn first_ping(patience: Duration) -> Duration {
+    patience / 2
+}
+
+impl State {
+    /// While anyone waits, and while a peer that somebody may want is late or in doubt.
+    fn stays_watched(&mut self) -> bool {
+        self.watched = self.waiters > 0 || self.is_doubtful() && self.is_connected() && self.is_of_interest();
+        self.watched
+    }
+
+    fn is_doubtful(&self) -> bool {
+        self.alive == Health::Late || self.lag.is_in_doubt()
+    }
+}
+
 /// Keeps a link watched.
-struct Waiter<'a>(&'a Link);
+struct Waiter<'a>(&'a Net, &'a Link);
 
 impl<'a> Waiter<'a> {
     /// `None` if there is nothing to wait for.
-    fn join(net: &Net, link: &'a Arc<Link>) -> Option<Self> {
+    fn join(net: &'a Net, link: &'a Arc<Link>) -> Option<Self> {
         let mut state = link.state.lock();
         link.want(net, &mut state);
         if state.health != Health::Up || state.current.is_none() {
@@ -181,15 +236,22 @@ impl<'a> Waiter<'a> {
         if state.waiters == 0 {
             state.awaited = Instant::now();
         }
+        state.joined = Instant::now();
         state.waiters += 1;
+        net.0.waiters.fetch_add(1, Relaxed);
         link.enlist(net, &mut state);
-        Some(Self(link))
+        net.0.waiters_changed.notify_one();
+        Some(Self(net, link))
     }
 }
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
-        self.0.state.lock().waiters -= 1;
+        let Self(Net(shared), link) = self;
+        link.state.lock().waiters -= 1;
+        if shared.waiters.fetch_sub(1, Relaxed) == 1 {
+            shared.waiters_changed.notify_one();
+        }
     }
 }
 
@@ -197,40 +259,57 @@ impl Link {
     fn enlist(self: &Arc<Self>, net: &Net, state: &mut State) {
         if !std::mem::replace(&mut state.watched, true) {
             net.0.to_watch.send(self.clone()).ok();
+            net.0.waiters_changed.notify_one();
         }
     }
 
-    /// Pings, suspects or judges the peer if that is due. Says whether to go on: while anyone waits, and while a peer
-    /// that somebody may want is late or in doubt.
-    fn look(self: &Arc<Self>, net: &Net, patience: Duration, limits: Limits, excused: bool) -> bool {
+    /// Pings, suspects or judges the peer if that is due. Says how soon to look again, if at all.
+    fn look(
+        self: &Arc<Self>,
+        net: &Net,
+        patience: Duration,
+        limits: Limits,
+        excused: bool,
+    ) -> Option<Duration> {
         let mut state = self.state.lock();
-        let is_doubtful = state.alive == Health::Late || state.lag.is_in_doubt();
-        state.watched = state.waiters > 0 || is_doubtful && state.is_connected() && state.is_of_interest();
-        if !state.watched {
-            return false;
+        if !state.stays_watched() {
+            return None;
         } else if state.waiters > 0 {
             self.want(net, &mut state);
         }
         if !excused {
             self.judge(&mut state, limits);
         }
-        let allowed =
-            if state.is_connected() { patience.max(state.lag.allowance()) } else { patience * DIAL_FACTOR };
-        // Most calls end within half a patience, and cost no ping.
-        let is_quiet = state.waiters > 0 && state.heard.elapsed() >= patience / 2;
-        let is_due = state.awaited.elapsed() >= patience / 2 && (is_quiet || state.lag.wants_ping());
-        match (state.current.clone(), state.asked) {
-            (Some(connection), None) if is_due => {
-                connection.ping(state.lag.ping());
-                state.asked = Some(Instant::now());
-            }
-            (_, Some(asked)) if asked.elapsed() >= allowed && !excused => {
+        // The longer a call has taken, the less a moment matters to it, and the more its hedge would cost.
+        let age = if state.is_doubtful() { Duration::ZERO } else { state.joined.elapsed() };
+        let most = patience * LONG_CALL_FACTOR;
+        let allowed = match state.is_connected() {
+            true => (age / 4).clamp(patience, most).max(state.lag.allowance()),
+            false => patience * DIAL_FACTOR,
+        };
+        let gap = if state.waiters > 0 { (age / 2).clamp(first_ping(patience), most) } else { patience * 2 };
+        if let Some(asked) = state.asked {
+            let left = allowed.saturating_sub(asked.elapsed());
+            if left.is_zero() && !excused {
                 drop(state);
                 self.suspect(net);
+                return Some(gap);
             }
-            _ => {}
+            return Some(left.min(gap));
         }
-        true
+        let until_quiet = if state.waiters > 0 { gap.saturating_sub(state.heard.elapsed()) } else { most };
+        let until_ping = until_quiet
+            .min(state.lag.until_probe(gap))
+            .max(first_ping(patience).saturating_sub(state.awaited.elapsed()));
+        // Pings that are nearly due go with those that are.
+        match state.current.clone().filter(|_| until_ping <= gap / 4) {
+            Some(connection) => {
+                connection.ping(state.lag.ping());
+                state.asked = Some(Instant::now());
+                Some(allowed.min(gap.max(age)))
+            }
+            None => Some(until_ping),
+        }
     }
 
     fn judge(&self, state: &mut State, limits: Limits) {
@@ -306,16 +385,35 @@ impl Link {
 mod tests {
     use super::*;
 
+    /// Works it out anew.
+    fn at(patience: &mut Patience, now: Instant) -> u128 {
+        patience.known = None;
+        patience.at(now).as_millis()
+    }
+
     #[test]
     fn patience_ignores_four_stragglers_follows_a_slow_crowd_and_forgets() {
-        let (mut patience, now) = (Patience::default(), Instant::now());
+        let (patience, now) = (&mut Patience::default(), Instant::now());
         (0..4).for_each(|peer| patience.record(PeerId(peer), Duration::from_secs(5), now));
-        assert_eq!(patience.at(now, 14), LEAST_PATIENCE);
+        assert_eq!(at(patience, now), 20);
         (4..14).for_each(|peer| patience.record(PeerId(peer), Duration::from_millis(50), now));
-        assert_eq!(patience.at(now, 14), Duration::from_millis(150));
-        assert_eq!(patience.at(now, 140), LEAST_PATIENCE);
+        assert_eq!(at(patience, now), 150);
         (0..14).for_each(|peer| patience.forgive(PeerId(peer), Duration::from_millis(10)));
-        assert_eq!(patience.at(now, 14), Duration::from_millis(120));
-        assert_eq!(patience.at(now + MEMORY, 14), LEAST_PATIENCE);
+        assert_eq!(at(patience, now), 120);
+        (14..140).for_each(|peer| patience.record(PeerId(peer), Duration::from_millis(1), now));
+        assert_eq!(at(patience, now), 20);
+        (0..140).for_each(|peer| patience.record(PeerId(peer), Duration::from_millis(50), now));
+        assert_eq!((at(patience, now), at(patience, now + MEMORY)), (150, 20));
+    }
+
+    #[test]
+    fn patience_follows_a_crowded_core_but_not_one_freeze() {
+        let (patience, now) = (&mut Patience::default(), Instant::now());
+        patience.record_delay(Duration::from_secs(5), now);
+        assert_eq!(at(patience, now), 20);
+        patience.record_delay(Duration::from_millis(25), now);
+        assert_eq!(at(patience, now), 75);
+        (0..DELAYS).for_each(|_| patience.record_delay(Duration::from_millis(1), now));
+        assert_eq!(at(patience, now), 20);
     }
 }

@@ -54,8 +54,13 @@ impl Lag {
         if self.slow_in_a_row == STRIKES { self.round_trip * 2 } else { Duration::ZERO }
     }
 
-    pub(crate) fn wants_ping(&self) -> bool {
-        self.probe.is_none() && self.answered.is_none_or(|answered| answered.elapsed() >= PROBE_EVERY)
+    /// How long until a ping should be timed, if they are at least `gap` apart.
+    pub(crate) fn until_probe(&self, gap: Duration) -> Duration {
+        let every = PROBE_EVERY.max(gap);
+        match (self.probe, self.answered) {
+            (Some(_), _) => every,
+            (None, answered) => answered.map_or(Duration::ZERO, |then| every.saturating_sub(then.elapsed())),
+        }
     }
 
     /// Whether more pings may show it to be late.

@@ -27,7 +27,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use host::Host;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 
 pub use call::{Meter, NetError, Received, Request};
 pub use frame::MAX_MESSAGE_BYTES;
@@ -80,6 +80,9 @@ struct Shared {
     disk_patience: Mutex<health::Patience>,
     /// Holds each link once at most.
     to_watch: mpsc::UnboundedSender<Arc<link::Link>>,
+    /// On all links. The watcher is told when one comes, and when the last goes.
+    waiters: AtomicUsize,
+    waiters_changed: Notify,
     stopped: watch::Sender<bool>,
     bytes_sent: AtomicU64,
     bytes_received: AtomicU64,
@@ -106,6 +109,8 @@ impl Net {
             patience: Mutex::default(),
             disk_patience: Mutex::default(),
             to_watch,
+            waiters: AtomicUsize::new(0),
+            waiters_changed: Notify::new(),
             stopped: watch::Sender::new(false),
             bytes_sent: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),

@@ -46,6 +46,8 @@ pub(crate) struct State {
     pub waiters: usize,
     pub awaited: Instant,
     pub watched: bool,
+    /// When the latest of them began to wait.
+    pub joined: Instant,
     pub current: Option<Arc<Connection>>,
     /// Those that have a socket. `current` is not among them while it is being dialled.
     open: Vec<Arc<Connection>>,
@@ -122,6 +124,7 @@ impl Link {
             waiters: 0,
             awaited: Instant::now(),
             watched: false,
+            joined: Instant::now(),
             current: None,
             open: Vec::new(),
             address,
