@@ -169,6 +169,16 @@ impl Stripe {
         StripeName { id: self.id, appends: self.appends, digest: self.digest }
     }
 
+    /// The earliest snapshot that is known to see just what `snapshot` sees of it, and who has held it.
+    pub fn unchanged_since(&self, snapshot: Snapshot) -> Snapshot {
+        let seen = self.name_at(snapshot).and_then(|name| name.appends.checked_sub(1));
+        match (&self.entries, seen) {
+            _ if self.moves > 0 => snapshot,
+            (Some(entries), Some(last_seen)) => entries[last_seen as usize].0.snapshot,
+            _ => snapshot.min(self.last),
+        }
+    }
+
     /// Names the appends that `snapshot` sees, if any. A sealed stripe is named whole: its members cut it by
     /// the snapshots in its directory.
     pub fn name_at(&self, snapshot: Snapshot) -> Option<StripeName> {

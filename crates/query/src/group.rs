@@ -2,14 +2,13 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use aggregate::Partial;
 use catalog::{Group, Stripe};
 use code::DATA;
 use futures::future::maybe_done;
 use futures::stream::FuturesUnordered;
-use layout::{PARITY, Slice, SlotSet, StripeName, Summary};
+use layout::{PARITY, Slice, SlotSet, Snapshot, StripeName, Summary};
 use net::Meter;
 use rebuild::Scan;
 use tokio::time::timeout;
@@ -29,13 +28,15 @@ use crate::{Report, Route};
 /// ones leave cores idle, and lose more work to a stall.
 const TASK_LINES: u64 = 1 << 20;
 /// Tasks that take longer may be waiting for members that are gone, which the roll call finds out sooner.
-const ROLL_CALL_DELAY: Duration = Duration::from_millis(100);
+const ROLL_CALL_PATIENCES: u32 = 10;
 
 /// A stripe that the snapshot sees.
 #[derive(Clone)]
 pub(crate) struct Wanted {
     pub name: StripeName,
     pub summary: Summary,
+    /// See [`Stripe::unchanged_since`].
+    pub since: Snapshot,
     /// What a rollup answers for.
     pub hole: Option<Span>,
     /// Even what the coded route could take of it goes to the tasks.
@@ -43,8 +44,9 @@ pub(crate) struct Wanted {
 }
 
 impl Wanted {
-    pub fn new(stripe: &Stripe, name: StripeName) -> Wanted {
-        Wanted { name, summary: stripe.summary, hole: None, uncoded: false }
+    pub fn at(stripe: &Stripe, snapshot: Snapshot) -> Option<Wanted> {
+        let (name, since) = (stripe.name_at(snapshot)?, stripe.unchanged_since(snapshot));
+        Some(Wanted { name, summary: stripe.summary, since, hole: None, uncoded: false })
     }
 
     /// Where a rollup leaves edges, the holders are waited for anyway. A few whole stripes besides cost them less than
@@ -100,7 +102,7 @@ impl<'a> Attempt<'a> {
         let mut tasks = pin!(maybe_done(Gathered::all(running, node)));
         // Most of a short query's time is its relay's, making calls. So the roll call is made only if it is needed.
         if self.linear.is_none() && self.tries == 0 && (call_the_roll || round.is_repeat) {
-            _ = timeout(ROLL_CALL_DELAY, &mut tasks).await;
+            _ = timeout(node.net.patience() * ROLL_CALL_PATIENCES, &mut tasks).await;
             if let Some(Ok(gathered)) = tasks.as_mut().output_mut()
                 && (round.is_repeat || call_the_roll && gathered.witnesses.len() >= DATA)
             {
@@ -135,7 +137,8 @@ impl<'a> Attempt<'a> {
             group: self.group.id,
             members: self.group.members,
             stripes: stripes.iter().map(|(stripe, _)| stripe.name).collect(),
-            snapshot: self.relay.round.snapshot,
+            // Members' views lag. Told the query's own snapshot, each would first have to ask for the catalog's news.
+            snapshot: stripes.iter().map(|(stripe, _)| stripe.since).max().unwrap_or_default(),
         };
         Share {
             scan,

@@ -21,6 +21,7 @@ mod pace;
 mod place;
 mod pursuit;
 mod relay;
+mod relays;
 mod report;
 mod rollups;
 mod room;

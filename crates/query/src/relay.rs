@@ -77,9 +77,9 @@ impl Round {
         for stripe in view.stripes(table.id) {
             let in_window = |window| stripe.summary.time.is_some_and(|time| overlaps(window, time));
             if relay.bounds.time.is_none_or(in_window)
-                && let Some(name) = stripe.name_at(self.snapshot)
+                && let Some(wanted) = Wanted::at(stripe, self.snapshot)
             {
-                homes.entry(view.home_of(stripe)).or_default().push(Wanted::new(stripe, name));
+                homes.entry(view.home_of(stripe)).or_default().push(wanted);
                 groups.insert(stripe.group);
             }
         }

@@ -16,15 +16,13 @@ use crate::ballot::digest_of;
 use crate::error::{Failure, LostRange, QueryError};
 use crate::gathered::Gathered;
 use crate::hedge::{Hedge, first_of};
-use crate::relay::{Round, peers_of};
+use crate::relay::Round;
 use crate::rollups::Candidate;
 use crate::usher::{Lane, Ticket};
-use crate::{Node, Options, QueryId, Report};
+use crate::{Node, Options, QueryId, Report, relays};
 
 /// How many of a cell's peers are tried as its relay, before the root does that job itself.
 const RELAYS: usize = 4;
-/// How many share the merging of a long answer's pages.
-const PAGE_RELAYS: usize = 8;
 /// A root whose own link is slow, or just was, finds everyone slow and would hedge nobody. So it has another peer relay.
 const MOST_PATIENCE: Duration = Duration::from_millis(400);
 
@@ -66,8 +64,9 @@ impl Root {
             Round { query: self.query, snapshot: self.snapshot, options: self.options, job, ask, is_repeat };
         let view = self.node.catalog.view_at(self.snapshot, None).await?;
         self.ticket.get_or_try_init(|| self.enter(&view, &round)).await?;
+        let cells = relays::of_all_cells(&view, self.node.net.me(), round.ask.page()).into_iter();
         let cells: FuturesUnordered<_> =
-            view.cells().map(|cell| self.ask_cell(&view, cell, &round)).collect();
+            cells.map(|(cell, relays)| self.ask_cell(&view, cell, relays, &round)).collect();
         let mut gathered = Gathered::all(cells, &self.node).await?;
         gathered.merge(&self.node).await?;
         if !is_repeat && gathered.lost.is_empty() {
@@ -83,17 +82,19 @@ impl Root {
         Ticket::get(&self.node, self.query, lane).await
     }
 
-    async fn ask_cell(&self, view: &Arc<View>, cell: CellId, round: &Round) -> Result<Gathered, Failure> {
+    async fn ask_cell(
+        &self,
+        view: &Arc<View>,
+        cell: CellId,
+        mut relays: Vec<PeerId>,
+        round: &Round,
+    ) -> Result<Gathered, Failure> {
         let node = &*self.node;
-        let turn = round.ask.page() % PAGE_RELAYS;
         let is_fit = node.net.patience() < MOST_PATIENCE && node.net.health(node.net.me()) == Health::Up;
-        if cell == view.cell() && turn == 0 && is_fit {
+        // Where there is one cell, each root is its own relay, and saves a hop.
+        if view.cells().len() == 1 && round.ask.page() == 0 && is_fit {
             return round.relay(node, view).await;
         }
-        // Each root keeps to its own few relays, so that connections do not grow with the queries.
-        let mut relays: Vec<PeerId> = peers_of(view, cell).collect();
-        let first = (node.net.me().0 as usize + turn) % relays.len().max(1);
-        relays.rotate_left(first);
         relays.retain(|&relay| is_fit || relay != node.net.me());
         relays.truncate(RELAYS);
         relays.push(node.net.me());

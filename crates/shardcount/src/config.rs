@@ -159,6 +159,9 @@ pub struct Tuning {
     /// Groups that a peer is in; fixed at founding [default: 1]
     #[arg(long, value_name = "N")]
     groups_per_peer: Option<NonZero<u32>>,
+    /// Groups of a cell that share one day's rows; 1 suits many peers to a core [default: all]
+    #[arg(long, value_name = "N")]
+    groups_per_day: Option<NonZero<u32>>,
     /// Rows at which a stripe is sealed; fixed at founding [default: 250000]
     #[arg(long, value_name = "N")]
     stripe_rows: Option<NonZero<u64>>,
@@ -211,6 +214,7 @@ impl Tuning {
             *millis = seconds.map_or(*millis, |seconds| u64::from(seconds) * 1000);
         }
         *stash_mib = self.stash_mib.unwrap_or(*stash_mib);
+        file.peer.settings.homes_per_day = self.groups_per_day.or(file.peer.settings.homes_per_day);
         file.threads = self.threads.or(file.threads);
         file.memory_mib = self.memory_mib.or(file.memory_mib);
         file.plaintext = self.plaintext.unwrap_or(file.plaintext);

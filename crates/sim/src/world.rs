@@ -64,6 +64,7 @@ fn settings(dice: &Dice, peers: u32) -> Settings {
         stripe_age_ms: dice.pick(&[3000, 10_000]),
         linger_ms: dice.pick(&[0, 500, 5000]),
         scrub_ms: SCRUB,
+        homes_per_day: std::num::NonZero::new(dice.pick(&[0, 0, 1])),
         ..Settings::default()
     }
 }

@@ -147,7 +147,9 @@ impl Peer {
         summary: Summary,
         producer: Producer,
     ) -> Result<Ack, Error> {
-        let mut delivery = Delivery::new(self, table.id, pieces, choice::lot(&self.0.host, &producer));
+        let lot = choice::lot(&self.0.host, &producer);
+        let lot = choice::within_day(lot, &summary, self.0.config.settings.homes_per_day);
+        let mut delivery = Delivery::new(self, table.id, pieces, lot);
         while let Some(Attempt { group, append, born, .. }) = delivery.synced().await {
             let commit = Commit { table: table.id, group, append, born, summary, producer: producer.clone() };
             match self.commit(table, commit).await? {

@@ -81,7 +81,7 @@ impl Chain<'_> {
             [] => None,
             builds => Some(self.read(Read::all_sheets(self.group.id, builds, Some(NO_TIME))).await?),
         };
-        let wanted = stripes.iter().map(|stripe| Wanted::new(stripe, stripe.name())).collect();
+        let wanted = stripes.iter().filter_map(|stripe| Wanted::at(stripe, round.snapshot)).collect();
         let relay = Relay::new(self.node, &round, self.view, table);
         let mut gathered = relay.scan(self.view, wanted).await?;
         gathered.merge(self.node).await?;
