@@ -40,8 +40,10 @@ impl Process {
             dice,
         });
         let (peer, powered) = (Arc::new(OnceLock::new()), port.powered.clone());
-        let (started, host) = (peer.clone(), Host::new(Arc::new(disk), Arc::new(port), machine.clone()));
+        let (started, hardware) = (peer.clone(), machine.clone());
         runtime.spawn(async move {
+            // It reads the clock, which only inside the runtime is the simulated one.
+            let host = Host::new(Arc::new(disk), Arc::new(port), hardware);
             _ = started.set(Peer::start(config, host).await.expect("a peer starts on any disk"));
         });
         Process { runtime, peer, machine, clock: now, pauses: 0, powered }
