@@ -49,6 +49,8 @@ pub const WEEK: Millis = 7 * DAY;
 
 /// 2027-01-04, the day on which the week of history ends.
 const LAST_DAY: Millis = 20_822 * DAY;
+/// No row is older.
+pub const DAWN: Millis = LAST_DAY - WEEK - DAY;
 const LATE_SHARE: f64 = 0.01;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,13 +105,6 @@ pub struct Append {
     /// When the rows were logged. Late rows carry an earlier time.
     pub arrival: Range<Millis>,
     pub rows: u32,
-}
-
-impl Append {
-    /// Covers the time of every row, the late ones too.
-    pub fn times(&self) -> Range<Millis> {
-        self.arrival.start - DAY..self.arrival.end + 1
-    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

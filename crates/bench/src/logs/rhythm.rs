@@ -68,7 +68,14 @@ impl Rhythm {
     }
 
     pub fn time(&self, volume: f64) -> Millis {
-        let minute = self.volumes[1..self.volumes.len() - 1].partition_point(|&start| start <= volume);
+        self.time_in(self.minute(volume), volume)
+    }
+
+    fn minute(&self, volume: f64) -> usize {
+        self.volumes[1..self.volumes.len() - 1].partition_point(|&start| start <= volume)
+    }
+
+    fn time_in(&self, minute: usize, volume: f64) -> Millis {
         let minutes = minute as f64 + (volume - self.volumes[minute]) / self.pace(minute);
         self.start + (minutes * MINUTE as f64) as Millis
     }
@@ -80,9 +87,17 @@ impl Rhythm {
     /// Independent arrivals within `span`, ends included, in order.
     pub fn arrivals(&self, span: &Range<Millis>, count: u32, random: &mut Random) -> Vec<Millis> {
         let volumes = self.volume(span.start)..=self.volume(span.end);
-        let arrival = |_| self.time(random.random_range(volumes.clone())).clamp(span.start, span.end);
-        let mut arrivals: Vec<Millis> = (0..count).map(arrival).collect();
-        arrivals.sort_unstable();
-        arrivals
+        let mut minute = self.minute(*volumes.start());
+        // Volumes are not negative, so their bits sort as they do.
+        let mut drawn: Vec<u64> =
+            (0..count).map(|_| random.random_range(volumes.clone()).to_bits()).collect();
+        drawn.sort_unstable();
+        let arrival = |volume: f64| {
+            while minute + 2 < self.volumes.len() && self.volumes[minute + 1] <= volume {
+                minute += 1;
+            }
+            self.time_in(minute, volume).clamp(span.start, span.end)
+        };
+        drawn.into_iter().map(f64::from_bits).map(arrival).collect()
     }
 }

@@ -92,6 +92,16 @@ impl World {
     }
 }
 
+/// The text of each number of four digits, the first digit in the lowest byte.
+static FOURS: [u32; 10_000] = {
+    let (mut fours, mut n) = ([0; 10_000], 0);
+    while n < 10_000 {
+        fours[n as usize] = u32::from_le_bytes([digit(n / 1_000), digit(n / 100), digit(n / 10), digit(n)]);
+        n += 1;
+    }
+    fours
+};
+
 /// Written by hand because the load generator shares its cores with the cluster that it measures.
 /// Each field brings its own comma, and the last one's becomes the line break.
 struct Csv {
@@ -178,8 +188,18 @@ impl Csv {
         }
     }
 
-    fn number(&mut self, value: impl itoa::Integer) {
-        self.word(itoa::Buffer::new().format(value));
+    /// Copies a fixed length and then cuts it short, which takes no call and no branch.
+    fn number(&mut self, value: impl TryInto<u64>) {
+        let value = value.try_into().unwrap_or_else(|_| unreachable!("no column of numbers is negative"));
+        if value >= 100_000_000 {
+            return self.word(itoa::Buffer::new().format(value));
+        }
+        let digits =
+            u64::from(FOURS[value as usize / 10_000]) | u64::from(FOURS[value as usize % 10_000]) << 32;
+        let zeros = ((digits ^ 0x3030_3030_3030_3030).trailing_zeros() / 8).min(7);
+        self.out.extend_from_slice(&(digits >> (8 * zeros)).to_le_bytes());
+        self.out.truncate(self.out.len() - zeros as usize);
+        self.out.push(b',');
     }
 
     fn word(&mut self, word: &str) {
@@ -196,6 +216,6 @@ impl Csv {
     }
 }
 
-fn digit(value: i64) -> u8 {
+const fn digit(value: i64) -> u8 {
     b'0' + (value % 10) as u8
 }

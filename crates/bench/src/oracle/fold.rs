@@ -14,7 +14,8 @@ use crate::logs::{Fault, Flow, Millis, Rows, World};
 
 /// One question's answer in the making.
 pub trait Fold: Send {
-    fn add(&mut self, rows: &Rows);
+    /// Adds those within `time` of rows that are in order of time.
+    fn add(&mut self, rows: &Rows, time: Range<Millis>);
     /// Its groups, for another machine's fold of the same question to absorb.
     fn pack(self: Box<Self>) -> Bytes;
     /// False if they are not what `pack` made.
@@ -85,7 +86,6 @@ impl<S: State> States<S> {
 }
 
 struct Grouping<R, S, Key, Update, Finish> {
-    time: Range<Millis>,
     rows_in_range: u64,
     states: States<S>,
     key: Key,
@@ -94,22 +94,13 @@ struct Grouping<R, S, Key, Update, Finish> {
     row: PhantomData<fn(&R)>,
 }
 
-/// Folds the rows within `time` for which `key` gives a group.
+/// Folds the rows for which `key` gives a group.
 pub fn grouping<R: Row, S: State>(
-    time: Range<Millis>,
     key: impl Fn(&R) -> Option<usize> + Send + 'static,
     update: impl Fn(&mut S, &R) + Send + 'static,
     finish: impl FnOnce(Groups<S>, &World) -> Shape + Send + 'static,
 ) -> Box<dyn Fold> {
-    Box::new(Grouping {
-        time,
-        rows_in_range: 0,
-        states: States::default(),
-        key,
-        update,
-        finish,
-        row: PhantomData,
-    })
+    Box::new(Grouping { rows_in_range: 0, states: States::default(), key, update, finish, row: PhantomData })
 }
 
 impl<R, S, Key, Update, Finish> Fold for Grouping<R, S, Key, Update, Finish>
@@ -120,14 +111,16 @@ where
     Update: Fn(&mut S, &R) + Send,
     Finish: FnOnce(Groups<S>, &World) -> Shape + Send,
 {
-    fn add(&mut self, rows: &Rows) {
-        let (time, mut in_range) = (self.time.clone(), 0);
-        for row in R::of(rows).iter().filter(|row| time.contains(&row.time())) {
-            in_range += 1;
-            let Some(key) = (self.key)(row) else { continue };
-            (self.update)(self.states.of(key), row);
+    fn add(&mut self, rows: &Rows, time: Range<Millis>) {
+        let rows = R::of(rows);
+        let rows = &rows[rows.partition_point(|row| row.time() < time.start)..];
+        let rows = &rows[..rows.partition_point(|row| row.time() < time.end)];
+        self.rows_in_range += rows.len() as u64;
+        for row in rows {
+            if let Some(key) = (self.key)(row) {
+                (self.update)(self.states.of(key), row);
+            }
         }
-        self.rows_in_range += in_range;
     }
 
     fn pack(self: Box<Self>) -> Bytes {

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use super::compare::Cell::{self, Int, Time};
 use super::compare::Shape;
 use super::fold::{Fold, Groups, Least, Row, Seen, State, Tally, grouping};
-use crate::logs::{APPS, DAY, FIRMWARES, Fault, Flow, HOUR, Protocol, REGIONS, SEVERITIES, World};
+use crate::logs::{APPS, DAWN, DAY, FIRMWARES, Fault, Flow, HOUR, Protocol, REGIONS, SEVERITIES, World};
 use crate::mix::Question;
 
 /// The loosest bounds that the interface allows.
@@ -15,17 +15,15 @@ const DISTINCT_ERROR: f64 = 0.03;
 pub fn fold(question: &Question) -> Box<dyn Fold> {
     let Question { like, rtt_us, code, .. } = *question;
     let word = question.word.clone();
-    let (first_hour, first_day) = (question.time.start / HOUR, question.time.start / DAY);
+    let (first_hour, first_day) = (DAWN / HOUR, DAWN / DAY);
     let hour_of = move |flow: &Flow| (flow.ts / HOUR - first_hour) as usize;
     let hour = move |key: usize| Time((first_hour + key as i64) * HOUR);
     let region = |key: usize| Cell::text(REGIONS[key]);
     let app = |key: usize| Cell::text(APPS[key].name);
     let number = |key: usize| Int(key as i64);
-    let time = question.time.clone();
 
     match question.query.name {
         "totals" => grouping(
-            time,
             |_: &Flow| Some(0),
             |sums: &mut [i64; 4], f| sums.absorb([1, f.bytes, f.packets.into(), f.duration_ms.into()]),
             |groups: Groups<[i64; 4]>, _| {
@@ -38,29 +36,25 @@ pub fn fold(question: &Question) -> Box<dyn Fold> {
             },
         ),
         "bytes_by_hour" => sums(
-            question,
             move |f: &Flow| Some(hour_of(f)),
             |f| [f.bytes],
             move |key, [bytes]| vec![hour(key), Int(bytes)],
         ),
         "apps_in_region" => top(
-            question,
             usize::MAX,
             move |f: &Flow| (f.region == like.region).then_some(usize::from(f.app) * 2 + usize::from(f.up)),
             |f| f.bytes,
             move |key, _| vec![app(key / 2), Cell::text(Flow::direction(key % 2 == 1))],
         ),
         "one_switch" => sums(
-            question,
             move |f: &Flow| (f.switch == like.switch).then_some(f.port.into()),
             |f| [1, f.bytes, f.drops.into()],
             move |key, [n, bytes, drops]| vec![number(key), Int(n), Int(bytes), Int(drops)],
         ),
         "busiest_switches" => {
-            top(question, 20, |f: &Flow| Some(f.switch.into()), |f| f.bytes, move |key, _| vec![number(key)])
+            top(20, |f: &Flow| Some(f.switch.into()), |f| f.bytes, move |key, _| vec![number(key)])
         }
         "rtt_percentiles" => grouping(
-            time,
             |f: &Flow| Some(f.region.into()),
             |tally: &mut Tally, f| tally.add(f.rtt_us),
             by_key(move |key, tally: Tally| {
@@ -69,13 +63,11 @@ pub fn fold(question: &Question) -> Box<dyn Fold> {
             }),
         ),
         "duration_histogram" => sums(
-            question,
             |f: &Flow| Some(f.duration_ms.min(60_000) as usize / 2_000 + 1),
             |_| [1],
             move |key, [n]| vec![number(key), Int(n)],
         ),
         "errors_by_day" => sums(
-            question,
             move |e: &Fault| Some((e.ts / DAY - first_day) as usize * 4 + usize::from(e.severity)),
             |e| [1, e.occurrences.into()],
             move |key, [n, occurrences]| {
@@ -84,14 +76,12 @@ pub fn fold(question: &Question) -> Box<dyn Fold> {
             },
         ),
         "worst_ports" => top(
-            question,
             25,
             move |e: &Fault| (e.code == code).then_some(usize::from(e.switch) * 64 + usize::from(e.port)),
             |e| e.occurrences.into(),
             move |key, _| vec![number(key / 64), number(key % 64)],
         ),
         "weak_optics" => grouping(
-            time,
             |e: &Fault| Some(e.firmware.into()),
             |(sums, least): &mut ([i64; 3], Least), e| {
                 let Some(power) = e.rx_power else { return };
@@ -105,40 +95,31 @@ pub fn fold(question: &Question) -> Box<dyn Fold> {
             }),
         ),
         "message_search" => sums(
-            question,
             move |e: &Fault| e.message.contains(&word).then_some(e.region.into()),
             |_| [1],
             move |key, [n]| vec![region(key), Int(n)],
         ),
         "top_subscribers" => top(
-            question,
             100,
             |f: &Flow| f.up.then_some(f.subscriber as usize),
             |f| f.bytes,
             move |key, _| vec![number(key)],
         ),
-        "top_networks" => top(
-            question,
-            20,
-            |f: &Flow| Some(f.dst_asn as usize),
-            |f| f.bytes,
-            move |key, _| vec![number(key)],
-        ),
+        "top_networks" => {
+            top(20, |f: &Flow| Some(f.dst_asn as usize), |f| f.bytes, move |key, _| vec![number(key)])
+        }
         "top_destinations" => top(
-            question,
             20,
             |f: &Flow| (f.protocol == Protocol::Udp).then_some(f.destination as usize),
             |f| f.packets.into(),
             |key, world| vec![Cell::Text(world.destination_address(key as u32).to_string())],
         ),
         "one_subscriber" => sums(
-            question,
             move |f: &Flow| (f.subscriber == like.subscriber).then_some(f.app.into()),
             |f| [1, f.bytes, f.rtt_us.unwrap_or(0).into(), f.rtt_us.is_some().into()],
             move |key, [n, bytes, rtt, timed]| vec![app(key), Int(n), Int(bytes), Cell::ratio(rtt, timed)],
         ),
         "slow_flows" => sums(
-            question,
             move |f: &Flow| {
                 let slow = (f.dst_port == like.dst_port) & (f.rtt_us > Some(rtt_us)) & (f.bytes > 100_000);
                 slow.then_some(f.region.into())
@@ -147,19 +128,16 @@ pub fn fold(question: &Question) -> Box<dyn Fold> {
             move |key, [n, bytes, drops]| vec![region(key), Int(n), Int(bytes), Cell::ratio(drops, n)],
         ),
         "loss_to_network" => sums(
-            question,
             move |f: &Flow| (f.dst_asn == like.dst_asn).then(|| hour_of(f)),
             |f| [f.drops.into(), f.packets.into()],
             move |key, [drops, packets]| vec![hour(key), Cell::ratio(drops, packets)],
         ),
         "subscribers_by_app" => grouping(
-            time,
             |f: &Flow| Some(f.app.into()),
             |seen: &mut Seen, f| seen.add(f.subscriber),
             by_key(move |key, seen: Seen| vec![app(key), Cell::near(Some(seen.count()), DISTINCT_ERROR)]),
         ),
         "exact_p95" => grouping(
-            time,
             move |f: &Flow| (f.app == like.app).then_some(0),
             |tally: &mut Tally, f| tally.add(f.rtt_us),
             |groups: Groups<Tally>, _| {
@@ -182,7 +160,6 @@ fn by_key<S>(row: impl Fn(usize, S) -> Vec<Cell>) -> impl FnOnce(Groups<S>, &Wor
 
 /// Sums of `values` by `key`, ordered by key.
 fn sums<R: Row, const N: usize>(
-    question: &Question,
     key: impl Fn(&R) -> Option<usize> + Send + 'static,
     values: impl Fn(&R) -> [i64; N] + Send + 'static,
     row: impl Fn(usize, [i64; N]) -> Vec<Cell> + Send + 'static,
@@ -190,17 +167,11 @@ fn sums<R: Row, const N: usize>(
 where
     [i64; N]: State,
 {
-    grouping(
-        question.time.clone(),
-        key,
-        move |sums: &mut [i64; N], row| sums.absorb(values(row)),
-        by_key(row),
-    )
+    grouping(key, move |sums: &mut [i64; N], row| sums.absorb(values(row)), by_key(row))
 }
 
 /// The keys with the `limit` largest sums of `value`.
 fn top<R: Row>(
-    question: &Question,
     limit: usize,
     key: impl Fn(&R) -> Option<usize> + Send + 'static,
     value: impl Fn(&R) -> i64 + Send + 'static,
@@ -214,5 +185,5 @@ fn top<R: Row>(
         let row = |(key, total)| [key_cells(key, world), vec![Int(total)]].concat();
         Shape::Top { candidates: candidates.map(row).collect(), limit }
     };
-    grouping(question.time.clone(), key, move |[total]: &mut [i64; 1], row| *total += value(row), finish)
+    grouping(key, move |[total]: &mut [i64; 1], row| *total += value(row), finish)
 }

@@ -107,6 +107,27 @@ fn folds_of_parts_add_up_to_the_fold_of_the_whole() {
 }
 
 #[test]
+fn questions_that_share_rows_get_the_answers_that_they_get_alone() {
+    let (world, random) = (World::new(13), &mut Random::seed_from_u64(13));
+    let entry = |(append, snapshot)| Entry { append, snapshot, csv_bytes: 0 };
+    let entries: Vec<Entry> = world.history(20_000, 0, 2).bulk.into_iter().zip(1..).map(entry).collect();
+    let mut questions = Vec::new();
+    for (query, lacking) in QUERIES.iter().flat_map(|query| [(query, 0), (query, 11), (query, 30)]) {
+        let question = Question::draw(query, Span::Week, world.week().end, &world, random);
+        questions.push((question, entries.len() as u64 - lacking));
+    }
+    let questions: Vec<_> = questions.iter().map(|(question, snapshot)| (question, *snapshot)).collect();
+    assert!(families(&questions).len() >= 10);
+    for (together, &question) in expect(&world, &entries, &questions).iter().zip(&questions) {
+        let alone = &expect(&world, &entries, &[question])[0];
+        assert_eq!(
+            (alone.judge(&perfect(together)), alone.rows_in_range),
+            (Verdict::Right, together.rows_in_range)
+        );
+    }
+}
+
+#[test]
 fn exact_values_must_be_exact() {
     let big = (1 << 53) + 1;
     let shape = Shape::Ordered(vec![vec![Cell::Int(big), Cell::ratio(1, 3)], vec![Cell::Int(2), Cell::Null]]);

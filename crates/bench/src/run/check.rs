@@ -18,13 +18,11 @@ use crate::crew::{Machine, pack};
 use crate::error::Error;
 use crate::ledger::{Entry, Page};
 use crate::mix::Question;
-use crate::oracle::{self, Expected, Fold, Verdict};
+use crate::oracle::{self, Expected, Fold, QUESTIONS_A_CORE_AT_ONCE, Verdict};
 use crate::report::Outcome;
 
-/// Their groups take about 350 MB over 6 million rows. For more questions the rows are made once more.
-const QUESTIONS_A_CORE_AT_ONCE: usize = 512;
-/// Their packed groups, about as much again, wait until all are exchanged. More would not keep more owners busy.
-const QUESTIONS_IN_AN_EXCHANGE: usize = 2_560;
+/// Their packed groups, 180 MB over 6 million rows, wait until all are exchanged.
+const QUESTIONS_IN_AN_EXCHANGE: usize = 1_050;
 
 /// With its place among all that were asked, and the snapshot of its answer.
 type Task = (usize, Question, u64);
@@ -68,7 +66,7 @@ impl Run {
         self.progress.begin("checking", self.ledger.rows());
 
         let mut expected = BTreeMap::new();
-        let round = QUESTIONS_IN_AN_EXCHANGE.min(workers.len() * QUESTIONS_A_CORE_AT_ONCE * crate::cores());
+        let round = QUESTIONS_IN_AN_EXCHANGE.max(QUESTIONS_A_CORE_AT_ONCE * crate::cores());
         let round = self.crew.announce(|| round).await?;
         for round in tasks.chunks(round) {
             let share =
