@@ -159,7 +159,13 @@ async fn cells() {
     let voters = cluster.voters().await;
     let spent =
         async |id| cluster.peer(id).run(|_| async { Ok(cpu(UsageWho::RUSAGE_THREAD)) }).await.unwrap();
-    let peers: Vec<_> = (0..RUNNING).filter(|id| !voters.contains(id)).map(|id| cluster.peer(id)).collect();
+    // One peer of each cell sends, or this machine would run out of cores long before the catalog did.
+    let view = cluster.peer(0).catalog.view();
+    let senders = view.cells().filter_map(|cell| {
+        let is_plain = |peer: &PeerId| !voters.contains(&peer.0) && !view.feeders(cell).contains(peer);
+        view.peers_of(cell).map(|peer| peer.id).find(is_plain)
+    });
+    let peers: Vec<_> = senders.map(|peer| cluster.peer(peer.0)).collect();
     for rate in [2_000, 2_000, 10_000, 20_000, 30_000, 40_000, 60_000] {
         let (leader, follower) = (spent(voters[0]).await, spent(voters[1]).await);
         load("64 cells", peers.clone(), cluster.table, rate).await;

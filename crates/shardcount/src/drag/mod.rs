@@ -1,13 +1,15 @@
 //! A slow disk and a slow link, for benchmarks and tests. They are wrapped round the real ones at the `host` seam.
 //!
-//! Slowing another process from outside takes root. So a peer that `dev --drag` starts reads how slow it is to be from
+//! Slowing another process from outside takes root. So a peer that `dev --drag` or `host --drag` starts reads how slow it is to be from
 //! a file, and anyone who can write that file can change it meanwhile. Other peers have none of this in their paths.
 
 mod disk;
 mod link;
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -49,14 +51,16 @@ impl Drag {
         let drag = Arc::new(Drag::default());
         let followed = drag.clone();
         std::thread::spawn(move || {
-            let mut known = Vec::new();
+            let (mut known, mut changes) = (Vec::new(), changes_beside(&file));
             loop {
                 let text = std::fs::read(&file).unwrap_or_default();
                 if text != known {
                     followed.obey(&text);
                     known = text;
                 }
-                std::thread::sleep(POLL);
+                if changes.as_mut().is_none_or(|changes| changes.read(&mut [0; 4096]).is_err()) {
+                    std::thread::sleep(POLL);
+                }
             }
         });
         drag
@@ -76,6 +80,21 @@ impl Drag {
     fn slowness(&self) -> Slowness {
         *self.slowness.lock()
     }
+}
+
+/// Readable whenever a file in that directory has changed. Polling would double the cost of an idle peer, but the
+/// kernel grants only so many watches.
+#[cfg(target_os = "linux")]
+fn changes_beside(file: &Path) -> Option<File> {
+    use rustix::fs::inotify::{CreateFlags, WatchFlags, add_watch, init};
+    let changes = init(CreateFlags::CLOEXEC).ok()?;
+    let kinds = WatchFlags::CLOSE_WRITE | WatchFlags::MOVE | WatchFlags::DELETE;
+    add_watch(&changes, file.parent()?, kinds).ok().map(|_| changes.into())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn changes_beside(_: &Path) -> Option<File> {
+    None
 }
 
 /// A device that serves one user at a time, in order. It holds when the last of them will be done.
