@@ -7,11 +7,15 @@ pub use bench::Settings as Args;
 
 /// Enough for a few thousand requests a second, and few enough to leave the machine to the peers.
 const MOST_THREADS: usize = 4;
+/// Beyond this, freed pages are given back at once. The check frees many, and the peers may need them.
+const EASY_MEMORY: usize = 256 << 20;
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     // While a cluster stalls, each of 9,000 producers holds a connection or more.
     let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     let _ = setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files);
+
+    crate::allocator::limit_to(EASY_MEMORY);
 
     let threads = std::thread::available_parallelism()?.get().min(MOST_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
