@@ -90,6 +90,7 @@ impl Round {
         let homes = homes.into_iter().map(|(home, wanted)| relay.ask_home(view, home, wanted));
         let mut gathered = Gathered::all(homes.collect(), node).await?;
         gathered.merge(node).await?;
+        gathered.replies.iter_mut().for_each(|reply| reply.thin(view.cells().len()));
         gathered.lost = LostRange::coalesce(gathered.lost);
         gathered.report.peers_asked = peers_asked;
         Ok(gathered)

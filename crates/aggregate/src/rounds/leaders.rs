@@ -17,6 +17,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::pages::light_bytes;
+use super::reach::Reach;
 use super::{Groups, Pager, Question, Reply, Scatter};
 use crate::group::Numberer;
 use crate::state::{State, Total};
@@ -100,7 +101,7 @@ pub(super) struct Leaders {
 }
 
 /// Four bytes are enough for an upper bound.
-fn round_up(value: f64) -> f32 {
+pub(super) fn round_up(value: f64) -> f32 {
     (value as f32).next_up()
 }
 
@@ -112,6 +113,7 @@ pub(super) struct Standings {
     excesses: Vec<f32>,
     /// Infinite if some score has no bound.
     slack: f64,
+    reach: Option<Reach>,
     tasks: u64,
     ask: Leaders,
     /// The reply also holds every group's states.
@@ -146,6 +148,7 @@ impl Leaders {
             hashes: hashes.into_iter().map(|hash| hash as i64).collect(),
             excesses: named.iter().map(|&(_, score)| round_up(self.ranking.excess(score, slack))).collect(),
             slack,
+            reach: self.ranking.adds.then(|| Reach::of(&partial.keys, slack)).flatten(),
             tasks: 1,
             ask: self,
             is_whole,
@@ -219,7 +222,9 @@ impl Podium {
 
 impl Standings {
     pub fn bytes(&self) -> usize {
-        size_of_val(&self.hashes[..]) + size_of_val(&self.excesses[..])
+        size_of_val(&self.hashes[..])
+            + size_of_val(&self.excesses[..])
+            + self.reach.as_ref().map_or(0, Reach::bytes)
     }
 
     pub fn merge(mut parts: Vec<Self>) -> Option<Self> {
@@ -239,6 +244,7 @@ impl Standings {
             hashes: numberer.finish().columns.remove(0).words,
             excesses: excesses.into_iter().map(round_up).collect(),
             slack: parts.iter().fold(ranking.absent(), |slack, part| ranking.combine(slack, part.slack)),
+            reach: Reach::merge(parts.iter().map(|part| part.reach.as_ref())),
             tasks: parts.iter().map(|part| part.tasks).sum(),
             ask: parts[0].ask,
             is_whole: parts.iter().all(|part| part.is_whole),
@@ -258,17 +264,32 @@ impl Standings {
 
 /// Keeps a merged reply small.
 pub(super) fn trim(reply: &mut Reply) {
+    let Some(Standings { ask, .. }) = reply.standings else { return };
+    cut_down(reply, WHOLE_MERGED_BYTES, ask.depth.saturating_mul(MERGED_DEPTHS).min(MOST_MERGED));
+}
+
+/// What is forgotten adds to the slack. So little is, unless the slacks of the others may well apply to other groups.
+pub(super) fn thin(reply: &mut Reply, among: usize) {
+    let Some(Standings { ask, ref reach, .. }) = reply.standings else { return };
+    let share = |all: usize| all / among.max(1);
+    let named = reach.as_ref().map(|_| share(ask.depth.saturating_mul(MERGED_DEPTHS)).max(ask.depth / 4));
+    // Cells differ in size.
+    cut_down(reply, 2 * share(WHOLE_MERGED_BYTES), named.unwrap_or(MOST_MERGED));
+}
+
+fn cut_down(reply: &mut Reply, whole_bytes: usize, named: usize) {
     let Some(standings) = &mut reply.standings else { return };
-    if reply.partial.bytes() > WHOLE_MERGED_BYTES {
+    if reply.partial.bytes() > whole_bytes {
         (standings.is_whole, reply.partial) = (false, Partial::default());
     }
-    let (excesses, Leaders { ranking, depth, .. }) = (standings.excesses(), standings.ask);
-    if let Some(forgotten) = nth_greatest(&excesses, depth.saturating_mul(MERGED_DEPTHS).min(MOST_MERGED)) {
+    let (excesses, ranking) = (standings.excesses(), standings.ask.ranking);
+    if let Some(forgotten) = nth_greatest(&excesses, named) {
         let kept = indices(&excesses, |excess| excess > forgotten).into_iter().map(|named| named as usize);
         (standings.hashes, standings.excesses) = kept
             .map(|named| (standings.hashes[named], round_up(ranking.excess(excesses[named], forgotten))))
             .unzip();
         standings.slack = ranking.combine(standings.slack, forgotten);
+        standings.reach.iter_mut().for_each(|reach| reach.add(forgotten));
     }
 }
 
@@ -330,8 +351,9 @@ pub(crate) async fn leaders(
         ranking.score_each(&candidates.partial, |_, score| scores.push(score))?;
         let bar = nth_greatest(&scores, limit - 1).unwrap_or(ranking.absent());
         let bar = bar - bar.abs() * ROUNDING;
-        if standings.slack < bar {
-            let had_room = candidates.fetch(standings.above(ranking.excess(bar, standings.slack))).await?;
+        let slack = standings.reach.iter().map(Reach::slack).fold(standings.slack, f64::min);
+        if slack < bar {
+            let had_room = candidates.fetch(standings.above(ranking.excess(bar, slack))).await?;
             return Ok(had_room.then_some(candidates.partial));
         }
         if ask.depth == FULL_DEPTH || bar <= 0.0 || !ranking.adds {

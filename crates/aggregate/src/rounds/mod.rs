@@ -7,6 +7,7 @@
 mod leaders;
 mod pages;
 mod quantile;
+mod reach;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
@@ -165,6 +166,11 @@ impl Reply {
         pages::trim(&mut merged)?;
         leaders::trim(&mut merged);
         Ok(merged)
+    }
+
+    /// Makes it fit to be one of so many that a single peer merges.
+    pub fn thin(&mut self, among: usize) {
+        leaders::thin(self, among);
     }
 
     pub fn bytes(&self) -> usize {

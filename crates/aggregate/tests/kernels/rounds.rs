@@ -207,3 +207,20 @@ fn top_k_is_exact_where_tasks_let_keys_repeat() {
         run(&data, &top(query, 10, true, false), if seed == 17 { 1 } else { 3 });
     }
 }
+
+#[test]
+fn a_slack_counts_only_where_its_task_has_the_key_s_values_and_there_in_full() {
+    let (mut fewest_rounds, keys) = (usize::MAX, ["k - k % 50", "k % 50"]);
+    for seed in 0..12 {
+        // Every other time, key 0 has a modest row in each stretch and leads nowhere.
+        let data = data(40_000 + seed, 8, |random, row| match seed % 2 == 0 && row % 2_000 == 0 {
+            true => (0, Some(3_000)),
+            false => (row, Some(20_000 / random.random_range(1..10) + random.random_range(0..1_000))),
+        });
+        let order = [2, 0, 1].map(|column| Sort { column, descending: true, nulls_first: false }).into();
+        let top = Some(Top { order, limit: 3, with_ties: false });
+        let traffic = run(&data, &Aggregation { top, ..query(&data, &keys, &[(Function::Sum, "v")]) }, 16);
+        fewest_rounds = fewest_rounds.min(traffic.rounds);
+    }
+    assert!(fewest_rounds <= 3, "{fewest_rounds}");
+}

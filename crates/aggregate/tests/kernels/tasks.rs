@@ -236,6 +236,8 @@ impl Scatter for Tasks<'_> {
             if replies.is_empty() {
                 return Ok(merged);
             }
+            let mut merged = merged;
+            merged.thin(if random.random_ratio(1, 4) { 64 } else { 1 });
             replies.push(merged);
         }
     }
