@@ -90,7 +90,7 @@ impl Run {
     }
 
     /// Sends the appends again that were never acknowledged, and says whether any still are not.
-    async fn resolve_doubts(&mut self) -> Result<bool, Error> {
+    pub(super) async fn resolve_doubts(&mut self) -> Result<bool, Error> {
         let mut doubts = self.crew.announce(|| self.ledger.doubts.clone()).await?;
         if doubts.is_empty() {
             return Ok(false);

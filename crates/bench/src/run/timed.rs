@@ -122,6 +122,9 @@ impl Run {
                 ));
             }
             self.say(analysts::first_look(&asked));
+        }
+        self.resolve_doubts().await?;
+        if self.crew.leads() {
             self.progress.begin("counting everything", 0);
             let counting = self.analysts(&stage).count_everything(self.logs_now());
             asked.extend(desk.run(counting).await);
