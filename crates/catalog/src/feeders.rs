@@ -57,8 +57,9 @@ impl Node {
         let view = self.feed.view();
         let feeders: Vec<PeerId> = match &*self.feed.place.borrow() {
             _ if view.snapshot.0 > 0 => view.feeders(view.cell),
+            // Its feeders may be waiting for it to tell them their cell.
+            _ if self.is_seed() => Vec::new(),
             Some(place) => place.feeders.iter().map(|&(feeder, _)| feeder).collect(),
-            None if self.is_seed() => Vec::new(),
             None => self.own_seeds(),
         };
         if feeders.contains(&self.me()) || self.voter().is_some() { Vec::new() } else { feeders }

@@ -20,7 +20,7 @@ const FIRST_PATIENCE: Duration = Duration::from_millis(200);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
 /// The peers that start together may have about so many connections to the seeds and voters in all, or one each.
 const CROWD: u32 = 2048;
-/// A peer that waits in vain asks one more each time that this has passed.
+/// A peer that waits in vain asks one more after this long, and again whenever its wait has doubled.
 const WIDEN: Duration = Duration::from_secs(20);
 
 /// Asks for the caller's cell, and waits until it has one.
@@ -130,7 +130,7 @@ impl Node {
     fn few_of(&self, mut peers: Vec<PeerId>) -> Vec<PeerId> {
         let share = (CROWD / self.config.settings.expected_peers.max(1)).max(1) as usize;
         peers.sort_by_cached_key(|&peer| self.net.health(peer) == Health::Down);
-        peers.truncate(share + self.started.elapsed().div_duration_f32(WIDEN) as usize);
+        peers.truncate(share + (self.started.elapsed().as_secs() / WIDEN.as_secs() + 1).ilog2() as usize);
         peers
     }
 

@@ -13,11 +13,11 @@ use net::{PeerId, Request};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::CatalogError;
 use crate::command::{Proposal, Verdict};
-use crate::node::{Node, RETRY, within};
+use crate::node::{Backoff, Node, RETRY, within};
 
 const MOST_WAITING: usize = 16_384;
 pub(crate) const MOST_IN_BATCH: usize = 1024;
@@ -26,6 +26,8 @@ const BATCHES_IN_FLIGHT: usize = 3;
 const HOLD_LIMIT: Duration = Duration::from_secs(2);
 /// Watching a peer takes pings, and most batches have been answered by now.
 const UNWATCHED: Duration = Duration::from_millis(60);
+/// Long enough to notice a stall, even of a dial.
+const WATCHED_PATIENCES: u32 = 6;
 
 pub(crate) type Receipt = (Snapshot, Verdict);
 
@@ -136,7 +138,7 @@ impl Node {
     }
 
     async fn deliver(&self, mut batch: Vec<Pending>, may_relay: bool) {
-        let mut failed = Vec::new();
+        let (mut failed, mut pause) = (Vec::new(), Backoff::up_to(HOLD_LIMIT / 2));
         loop {
             batch.retain(|pending| !pending.reply.is_closed());
             if batch.is_empty() {
@@ -152,7 +154,7 @@ impl Node {
                 None if relays.is_empty() => self.submit_to_leader(proposals).await,
                 None => {
                     failed.clear();
-                    sleep(self.hedge_after(RETRY)).await;
+                    sleep(self.hedge_after(pause.next())).await;
                     continue;
                 }
             };
@@ -175,11 +177,16 @@ impl Node {
     }
 
     async fn submit_through(&self, relay: PeerId, proposals: Vec<Proposal>) -> Option<Vec<Receipt>> {
-        // When all look stalled, the one that has the batch is as good as any.
+        // Thousands may be waiting for an election, and their pings would hold it up. So they watch less and less.
         let outdone = async {
+            let mut rest = self.unwatched();
             loop {
-                sleep(self.unwatched()).await;
-                self.net.stalled(relay).await;
+                sleep(rest).await;
+                rest = (rest * 2).min(HOLD_LIMIT);
+                if timeout(self.net.patience() * WATCHED_PATIENCES, self.net.stalled(relay)).await.is_err() {
+                    continue;
+                }
+                // When all look stalled, the one that has the batch is as good as any.
                 let best = self.go_betweens().first().map(|&best| self.net.health(best));
                 if best.is_none_or(|best| best < self.net.health(relay)) {
                     return;

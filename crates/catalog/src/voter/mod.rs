@@ -54,6 +54,9 @@ type Raft = openraft::Raft<Types, Machine>;
 const HEARTBEAT_MS: u64 = 200;
 /// openraft waits for a lease and then for a timeout, so an election starts after twice this much silence.
 const ELECTION_MS: std::ops::Range<u64> = 550..850;
+/// Among more peers than this it waits twice as long. Voters then share their cores with many others, and a round of
+/// votes must end within a timeout. Proposals need not wait that long for a dead leader: see `oust`.
+const LARGE_CLUSTER: usize = 500;
 const ENTRIES_IN_FLIGHT: usize = 8;
 const MOST_IN_ENTRY: usize = 2 * MOST_IN_BATCH;
 /// An entry costs every peer some work whatever it holds. So if recent ones had this many proposals, the next waits
@@ -86,6 +89,8 @@ pub(crate) struct Voter {
     /// Somebody has asked who leads, and so may be waiting for a leader that has stalled.
     pub doubted: Notify,
     me: PeerId,
+    /// How long after its last word with the others it is out of touch.
+    touch: Duration,
     raft: Raft,
     log: Log,
     machine: Machine,
@@ -103,6 +108,9 @@ impl Voter {
         let machine = Machine::new(node.clone(), replica.clone());
         // The timeout is drawn here, once, because openraft's own randomness cannot be replayed.
         let timeout = ELECTION_MS.start + node.host.random() % (ELECTION_MS.end - ELECTION_MS.start);
+        let peers = replica.read(|it| it.common.peers.len().max(it.settings.expected_peers as usize));
+        let slowness = if peers > LARGE_CLUSTER { 2 } else { 1 };
+        let timeout = timeout * slowness;
         let config = openraft::Config {
             heartbeat_interval: HEARTBEAT_MS,
             heartbeat_min_interval: Some(HEARTBEAT_MS * 3 / 4),
@@ -128,6 +136,7 @@ impl Voter {
             inbox,
             doubted: Notify::new(),
             me: node.me(),
+            touch: Duration::from_millis(2 * ELECTION_MS.end * slowness),
             raft,
             log,
             machine,
@@ -171,7 +180,7 @@ impl Voter {
         let metrics = self.raft.metrics();
         let metrics = metrics.borrow_watched();
         let heard = metrics.last_quorum_acked.into_iter().chain(metrics.last_leader_contact);
-        heard.into_iter().any(|when| when.elapsed() < Duration::from_millis(2 * ELECTION_MS.end))
+        heard.into_iter().any(|when| when.elapsed() < self.touch)
     }
 
     /// `None` if this voter's word does not count for that roster.
