@@ -14,6 +14,8 @@ const NOTICEABLE: Duration = Duration::from_millis(5);
 /// One read counts for no more, since the whole process may have been frozen meanwhile.
 const MOST_FOR_ONE: Duration = Duration::from_millis(50);
 const HALF_LIFE: Duration = Duration::from_secs(2);
+/// A read that is still under way may only be waiting for a core, up to about this long.
+const HANGING: Duration = Duration::from_millis(500);
 /// While syncs are slow. Trying the disk again costs a query, so it is seldom done.
 const SLOW_HALF_LIFE: Duration = Duration::from_secs(20);
 /// Below what other peers allow when they are all slow, so that a crowd of slow disks has no stragglers.
@@ -48,7 +50,7 @@ impl Waits {
     pub(crate) fn lately(&self) -> Duration {
         let (record, now) = (self.0.lock(), Instant::now());
         let stuck = record.progress.filter(|_| record.reading > 0).map(|since| now - since);
-        record.faded(now) + stuck.unwrap_or_default()
+        record.faded(now) + stuck.filter(|&stuck| stuck >= HANGING).unwrap_or_default()
     }
 
     fn time<T>(&self, read: impl FnOnce() -> T) -> T {
@@ -58,10 +60,13 @@ impl Waits {
             record.progress = record.progress.filter(|_| record.reading > 0).or(Some(began));
             record.reading += 1;
         }
-        let outcome = read();
-        let (now, mut record) = (Instant::now(), self.0.lock());
+        let (blocks, outcome) = (times_blocked(), read());
+        let now = Instant::now();
+        // On a crowded core a read from memory is often interrupted, and takes as long as one from a slow disk.
+        let has_waited = now - began >= NOTICEABLE && (blocks.is_none() || times_blocked() != blocks);
+        let mut record = self.0.lock();
         (record.reading, record.progress) = (record.reading - 1, Some(now));
-        if now - began >= NOTICEABLE {
+        if has_waited {
             record.total =
                 Some(((record.faded(now) + (now - began).min(MOST_FOR_ONE)).min(MOST_IN_ALL), now));
         }
@@ -74,6 +79,16 @@ impl Waits {
         (record.total, record.is_still_slow) = (Some((record.faded(now), now)), now - began >= MOST_FOR_ONE);
         outcome
     }
+}
+
+/// How often this thread has given up its core to wait, where the system says.
+fn times_blocked() -> Option<i64> {
+    #[cfg(target_os = "linux")]
+    return nix::sys::resource::getrusage(nix::sys::resource::UsageWho::RUSAGE_THREAD)
+        .ok()
+        .map(|usage| usage.voluntary_context_switches());
+    #[cfg(not(target_os = "linux"))]
+    None
 }
 
 /// A disk or a file whose reads are timed.
@@ -144,7 +159,14 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn slow_reads_add_up_and_fade_but_quick_ones_and_one_freeze_do_not_count() {
         let (waits, millis) = (Waits::default(), Duration::from_millis);
-        let pass = |time| tokio::time::advance(time).now_or_never();
+        let interrupt = |time| tokio::time::advance(time).now_or_never();
+        let pass = |time| (std::thread::sleep(Duration::from_micros(200)), interrupt(time));
+        if times_blocked().is_some() {
+            // A page fault or two may block it all the same.
+            (0..1000).for_each(|_| _ = waits.time(|| interrupt(millis(20))));
+            assert!(waits.lately() < millis(100));
+        }
+        let waits = Waits::default();
         (0..1000).for_each(|_| _ = waits.time(|| pass(millis(1))));
         assert_eq!(waits.lately(), Duration::ZERO);
         let hanging = waits.time(|| (pass(millis(9000)), waits.lately()).1);

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 
-use crate::frame::{CallId, Kind, MAX_CALLS, Message, ProtocolError, Refusal};
+use crate::frame::{CallId, Kind, MAX_CALLS, Message, Millis, ProtocolError, Refusal};
 use crate::outbox::Outbox;
 use crate::payload::Payload;
 use crate::{Net, NetError, PeerId};
@@ -79,8 +79,10 @@ impl Connection {
         Ok(Call { connection: self.clone(), id, reply })
     }
 
-    pub(crate) fn ping(&self, number: CallId) {
-        self.state.lock().signal(Kind::Ping, number);
+    pub(crate) fn ping(&self, number: CallId, patience: Millis) {
+        let mut state = self.state.lock();
+        state.outbox.signal_with(Kind::Ping, number, &patience.0);
+        state.wake();
     }
 
     /// Says goodbye once this end's calls have ended. The link must have stopped handing out the connection.
@@ -119,8 +121,8 @@ impl Connection {
                 }
             }
             Kind::Ping => {
-                let millis = u16::try_from(net.0.host.read_waits().as_millis()).unwrap_or(u16::MAX);
-                state.outbox.signal_with(Kind::Pong, call, &millis.to_le_bytes());
+                let news = [net.own_patience().0, Millis::of(net.0.host.read_waits()).0];
+                state.outbox.signal_with(Kind::Pong, call, news.as_flattened());
                 state.wake();
             }
             Kind::Goodbye => state.heard_goodbye = true,

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::Net;
 use crate::connection::Connection;
-use crate::frame::{Kind, Parser};
+use crate::frame::{Kind, Millis, Parser};
 use crate::link::Link;
 
 /// Silence is counted in the host's ticks and not by the clock, so that a pause of this process counts as one.
@@ -104,9 +104,10 @@ impl<'a> Driver<'a> {
             for message in messages.drain(..) {
                 match (message.kind, message.body.start()) {
                     (Kind::Goodbye, _) => self.link.retire(self.connection),
-                    (Kind::Pong, &[low, high]) => {
-                        let read_waits = Duration::from_millis(u16::from_le_bytes([low, high]).into());
-                        self.link.answered(self.net, self.connection, message.call, read_waits);
+                    (Kind::Ping, &[a, b]) => self.net.hear_of_patience(self.link.peer, Millis([a, b])),
+                    (Kind::Pong, &[a, b, c, d]) => {
+                        self.net.hear_of_patience(self.link.peer, Millis([a, b]));
+                        self.link.answered(self.net, self.connection, message.call, Millis([c, d]).into());
                     }
                     _ => {}
                 }
@@ -147,7 +148,7 @@ impl<'a> Driver<'a> {
                 0 => {}
                 DEAD_TICKS => return Err(ErrorKind::TimedOut.into()),
                 SUSPECT_TICKS if !retired => self.link.suspect(self.net),
-                _ => self.link.ping(self.connection),
+                _ => self.link.ping(self.net, self.connection),
             }
             self.silent_ticks += 1;
         } else if !self.connection.take_used() {

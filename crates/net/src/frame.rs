@@ -5,6 +5,7 @@
 //! Memory is taken only for bytes that have arrived, never on the word of a length.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::Request;
 use crate::payload::Payload;
@@ -59,8 +60,9 @@ pub(crate) enum Kind {
     Cancel,
     /// In place of a reply, or of the rest of one.
     Refuse(Refusal),
+    /// Carries the sender's patience, as [`Millis`].
     Ping,
-    /// Repeats the ping's number. Its two bytes are the sender's [`host::Host::read_waits`], in milliseconds.
+    /// Repeats the ping's number. It carries the sender's patience too, and then its [`host::Host::read_waits`].
     Pong,
     /// The sender has no calls left here, and starts no more. When both have said so, both close.
     Goodbye,
@@ -178,6 +180,22 @@ impl Parser {
         (self.requests.bytes + self.replies.bytes <= MAX_QUEUED_BYTES)
             .then_some(())
             .ok_or(ProtocolError::Excess)
+    }
+}
+
+/// A short time, in two bytes.
+#[derive(Clone, Copy)]
+pub(crate) struct Millis(pub [u8; 2]);
+
+impl Millis {
+    pub(crate) fn of(time: Duration) -> Self {
+        Self(u16::try_from(time.as_millis()).unwrap_or(u16::MAX).to_le_bytes())
+    }
+}
+
+impl From<Millis> for Duration {
+    fn from(millis: Millis) -> Self {
+        Duration::from_millis(u16::from_le_bytes(millis.0).into())
     }
 }
 

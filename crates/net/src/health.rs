@@ -15,7 +15,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::connection::Connection;
-use crate::frame::CallId;
+use crate::frame::{CallId, Millis};
 use crate::lag::Limits;
 use crate::link::{Link, State};
 use crate::{Net, PeerId};
@@ -34,6 +34,10 @@ const DELAYS: usize = 16;
 const MOST_DELAY: Duration = Duration::from_millis(50);
 /// For a long call, pings are at most so many patiences apart, and may go unanswered for as long.
 const LONG_CALL_FACTOR: u32 = 3;
+/// A peer that has lately timed fewer than so many also goes by what others say, up to a limit.
+const ENOUGH_TO_JUDGE: usize = 12;
+const MOST_HEARSAY: Duration = Duration::from_millis(200);
+const HEARSAY_MEMORY: Duration = Duration::from_secs(30);
 /// A dial is three round trips and two signatures.
 const DIAL_FACTOR: u32 = 4;
 /// Timers are this late even on an idle machine.
@@ -64,8 +68,18 @@ pub(crate) struct Patience {
     slowest: BTreeMap<PeerId, (Duration, Instant)>,
     /// How late this peer's own timers have lately been, the newest last.
     delays: VecDeque<(Duration, Instant)>,
+    /// What others have said that their own patience is.
+    hearsay: BTreeMap<PeerId, (Duration, Instant)>,
     /// A relay asks for each of hundreds of pongs.
-    known: Option<(Duration, Instant)>,
+    known: Option<Estimate>,
+}
+
+#[derive(Clone, Copy)]
+struct Estimate {
+    /// From what this peer has timed itself. Only this is passed on, so that no rumour outlives its cause.
+    own: Duration,
+    patience: Duration,
+    when: Instant,
 }
 
 impl Patience {
@@ -91,17 +105,26 @@ impl Patience {
     }
 
     fn at(&mut self, now: Instant) -> Duration {
-        if let Some((patience, _)) = self.known.filter(|&(_, when)| now - when < TIMER_SLACK) {
-            return patience;
+        self.estimate(now).patience
+    }
+
+    fn estimate(&mut self, now: Instant) -> Estimate {
+        if let Some(known) = self.known.filter(|known| now - known.when < TIMER_SLACK) {
+            return known;
         }
         self.slowest.retain(|_, (_, when)| now - *when < MEMORY);
         self.delays.retain(|(_, when)| now - *when < MEMORY);
+        self.hearsay.retain(|_, (_, when)| now - *when < HEARSAY_MEMORY);
         let answers = nth_longest(self.slowest.values(), STRAGGLERS.max(self.slowest.len() / 5));
         // The longest may have been a freeze.
         let delays = nth_longest(&self.delays, 1);
-        let patience = (answers.max(delays) * 3).clamp(LEAST_PATIENCE, MOST_PATIENCE);
-        self.known = Some((patience, now));
-        patience
+        let own = (answers.max(delays) * 3).clamp(LEAST_PATIENCE, MOST_PATIENCE);
+        // A root, or a lead, times too few peers to know the crowd that its query is about to meet. Relays do.
+        let said = match self.slowest.len() < ENOUGH_TO_JUDGE {
+            true => nth_longest(self.hearsay.values(), self.hearsay.len() / 4).min(MOST_HEARSAY),
+            false => Duration::ZERO,
+        };
+        *self.known.insert(Estimate { own, patience: own.max(said), when: now })
     }
 }
 
@@ -135,6 +158,15 @@ impl Net {
     /// How long a ping may now go unanswered: 20 ms when peers are prompt, more when many are slow.
     pub fn patience(&self) -> Duration {
         self.0.patience.lock().at(Instant::now())
+    }
+
+    /// For a ping or a pong to carry.
+    pub(crate) fn own_patience(&self) -> Millis {
+        Millis::of(self.0.patience.lock().estimate(Instant::now()).own)
+    }
+
+    pub(crate) fn hear_of_patience(&self, peer: PeerId, theirs: Millis) {
+        self.0.patience.lock().hearsay.insert(peer, (theirs.into(), Instant::now()));
     }
 
     fn limits(&self) -> Limits {
@@ -304,7 +336,7 @@ impl Link {
         // Pings that are nearly due go with those that are.
         match state.current.clone().filter(|_| until_ping <= gap / 4) {
             Some(connection) => {
-                connection.ping(state.lag.ping());
+                connection.ping(state.lag.ping(), net.own_patience());
                 state.asked = Some(Instant::now());
                 Some(allowed.min(gap.max(age)))
             }
@@ -357,13 +389,13 @@ impl Link {
         }
     }
 
-    pub(crate) fn ping(&self, connection: &Arc<Connection>) {
+    pub(crate) fn ping(&self, net: &Net, connection: &Arc<Connection>) {
         let mut state = self.state.lock();
         if !state.uses(connection) {
-            return connection.ping(CallId::default());
+            return connection.ping(CallId::default(), net.own_patience());
         }
         state.asked.get_or_insert_with(Instant::now);
-        connection.ping(state.lag.ping());
+        connection.ping(state.lag.ping(), net.own_patience());
     }
 
     pub(crate) fn awaits_answer(&self) -> bool {
@@ -404,6 +436,15 @@ mod tests {
         assert_eq!(at(patience, now), 20);
         (0..140).for_each(|peer| patience.record(PeerId(peer), Duration::from_millis(50), now));
         assert_eq!((at(patience, now), at(patience, now + MEMORY)), (150, 20));
+    }
+
+    #[test]
+    fn hearsay_counts_only_for_one_who_has_timed_few_and_is_not_passed_on() {
+        let (patience, now) = (&mut Patience::default(), Instant::now());
+        patience.hearsay.insert(PeerId(0), (Duration::from_secs(1), now));
+        assert_eq!((at(patience, now), patience.estimate(now).own), (200, LEAST_PATIENCE));
+        (0..14).for_each(|peer| patience.record(PeerId(peer), Duration::from_millis(1), now));
+        assert_eq!([now, now + MEMORY, now + HEARSAY_MEMORY].map(|when| at(patience, when)), [20, 200, 20]);
     }
 
     #[test]

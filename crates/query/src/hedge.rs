@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use net::{Health, PeerId};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Node;
 use crate::error::Failure;
@@ -90,6 +90,8 @@ where
         Err(failure) if !failure.is_final() => None,
         decided => Some(decided),
     };
+    // Those who were hedged for a stall, and whose calls are still open.
+    let stalling = Mutex::new(Vec::new());
     for (turn, &peer) in candidates.iter().enumerate() {
         let reply = ask(peer, &candidates[..turn]);
         running.push(async move {
@@ -99,14 +101,26 @@ where
             }
             (peer, reply)
         });
-        let mut stalled = std::pin::pin!(node.net.stalled(peer));
+        let mut stalled = std::pin::pin!(async {
+            node.net.stalled(peer).await;
+            stalling.lock().push(peer);
+            // On crowded cores everyone is silent now and then. A third is asked only while neither answers.
+            let revived =
+                || stalling.lock().iter().copied().find(|&peer| node.net.health(peer) == Health::Up);
+            while let Some(peer) = revived() {
+                // Its call may fail meanwhile.
+                _ = timeout(LEAST_PATIENCE, node.net.stalled(peer)).await;
+                sleep(Duration::from_millis(1)).await;
+            }
+        });
         let mut dawdled = std::pin::pin!(node.impatience.run_out());
         loop {
             tokio::select! {
                 biased;
                 Some((from, reply)) = running.next() => match verdict(reply) {
                     Some(decided) => return decided,
-                    None => if from == peer { break },
+                    None if from == peer => break,
+                    None => stalling.lock().retain(|&peer| peer != from),
                 },
                 () = &mut stalled, if hedge != Hedge::Never => break,
                 () = &mut dawdled, if hedge == Hedge::IfStalledOrSlow => break,

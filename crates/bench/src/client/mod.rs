@@ -4,7 +4,8 @@
 //! for queries, which change nothing, and for appends, which always carry a producer and a sequence.
 //!
 //! A silent peer's attempt is left running beside the new one, and the first to finish wins. Dropping it
-//! would starve every request whenever the whole machine is slow.
+//! would starve every request whenever the whole machine is slow. If the silence ends within a moment it was only a
+//! crowded core, which a copy of the work would crowd more, and the new attempt is withdrawn.
 
 mod replies;
 mod script;
@@ -174,10 +175,12 @@ impl Client {
                 // So many silent peers at once mean a slow machine or network, which haste only makes worse.
                 longest_silence *= 4;
             }
-            let silence = self.transport.silence(peer, longest_silence);
-            let mut silence = std::pin::pin!(silence);
+            let began = Instant::now();
             loop {
                 let has_other = running.len() < self.peers();
+                let asked: Vec<usize> = running.iter().map(|(peer, _)| *peer).collect();
+                let (is_copy, until) =
+                    (asked.len() > 1 && asked.contains(&newest), began + self.patience.silence * 2);
                 let finished = select_all(running.iter_mut().map(|(_, attempt)| attempt));
                 let (failure, index) = tokio::select! {
                     biased;
@@ -185,7 +188,11 @@ impl Client {
                         Err(failure) if failure.may_pass() => (failure, index),
                         settled => return settled,
                     },
-                    () = &mut silence, if has_other => break,
+                    () = self.transport.heard_between(asked[0], began, until), if is_copy => {
+                        running.truncate(1);
+                        continue;
+                    }
+                    () = self.transport.silence_of_all(&asked, longest_silence), if has_other => break,
                 };
                 attempts.refused += u32::from(matches!(failure, Failure::Refused { .. }));
                 let failed = running.remove(index).map(|(peer, _)| peer);

@@ -121,8 +121,28 @@ impl Transport {
         if status.is_success() { Ok(body) } else { Err(Failure::refused(status.as_u16(), &body)) }
     }
 
+    /// Resolves if the peer shows a sign of life in this time, and otherwise never.
+    pub async fn heard_between(&self, peer: usize, from: Instant, until: Instant) {
+        let mut heard = self.peers[peer].heard.subscribe();
+        if !heard.wait_for(|&heard| heard > from).await.is_ok_and(|heard| *heard < until) {
+            std::future::pending().await
+        }
+    }
+
+    /// Resolves once all of `peers` are silent together.
+    pub async fn silence_of_all(self: &Arc<Self>, peers: &[usize], limit: Duration) {
+        loop {
+            futures::future::join_all(peers.iter().map(|&peer| self.silence(peer, limit))).await;
+            if peers.len() == 1
+                || peers.iter().all(|&peer| self.peers[peer].heard.borrow().elapsed() >= limit)
+            {
+                return;
+            }
+        }
+    }
+
     /// Resolves once the peer has shown no sign of life for `limit`, counting from now at the earliest.
-    pub async fn silence(self: &Arc<Self>, peer: usize, limit: Duration) {
+    async fn silence(self: &Arc<Self>, peer: usize, limit: Duration) {
         let before_ping = limit / 3;
         let mut heard = self.peers[peer].heard.subscribe();
         let mut since = Instant::now();
