@@ -13,7 +13,7 @@ use crate::error::{Failure, LostRange};
 use crate::{Node, Report, room};
 
 /// Unmerged replies may take this much, or as much as those that are merged already.
-const UNMERGED_BYTES: usize = 16 << 20;
+const UNMERGED_BYTES: usize = 2 << 20;
 const MERGED_BYTES: usize = 80 << 20;
 
 const BEGUN_AT_ONCE: usize = 32;
