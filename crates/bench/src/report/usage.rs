@@ -15,6 +15,9 @@ pub struct Usage {
     pub peers_cpu_seconds: f64,
     /// The load generator's.
     pub own_cpu_seconds: f64,
+    /// Sent over TCP by anyone, bare acknowledgements included.
+    pub segments: u64,
+    pub loopback_packets: u64,
     /// At the end, as are the two sums over them that follow.
     pub live_peers: usize,
     pub private_bytes: u64,
@@ -58,6 +61,8 @@ impl Usage {
             busy_cores: self.busy_cores + other.busy_cores,
             peers_cpu_seconds: self.peers_cpu_seconds + other.peers_cpu_seconds,
             own_cpu_seconds: self.own_cpu_seconds + other.own_cpu_seconds,
+            segments: self.segments + other.segments,
+            loopback_packets: self.loopback_packets + other.loopback_packets,
             live_peers: self.live_peers + other.live_peers,
             private_bytes: self.private_bytes + other.private_bytes,
             descriptors: self.descriptors + other.descriptors,
@@ -79,6 +84,12 @@ impl Display for Usage {
         let (busiest, fullest) = (&self.busiest_machine, &self.fullest_machine);
         write!(out, "the busiest {:.0}% (that of {}); ", busiest.value * 100.0, busiest.peer)?;
         writeln!(out, "the fullest memory {:.0}% (that of {})", fullest.value * 100.0, fullest.peer)?;
+        let [all, own] =
+            [self.segments, self.loopback_packets].map(|count| count as f64 / seconds / cores as f64);
+        writeln!(
+            out,
+            "  for each core {all:.0} TCP segments a second, about {own:.0} of them within its machine"
+        )?;
         write!(out, "  each of {live_peers} peers")?;
         let figures = [
             (self.peers_cpu_seconds, &self.most_cpu_seconds, seconds / 100.0, 2, "% of a core"),

@@ -29,6 +29,8 @@ struct Lap {
     peers_cpu: Vec<f64>,
     /// The machine's idle ticks and all its ticks, as the lap began.
     ticks: (f64, f64),
+    /// What [`segments`] said then.
+    segments: (u64, u64),
 }
 
 impl Monitor {
@@ -43,6 +45,7 @@ impl Monitor {
             seen,
             peers_cpu: vec![0.0; cluster.peers().len()],
             ticks: machine_ticks(),
+            segments: segments(),
         }));
         let sampled = Arc::downgrade(&lap);
         std::thread::spawn(move || {
@@ -63,6 +66,9 @@ impl Monitor {
         lap.ticks = now;
         let busy = 1.0 - (now.0 - before.0 + 1e-9) / (now.1 - before.1 + 1e-9);
         (usage.cores, usage.busy_cores) = (crate::cores(), busy * crate::cores() as f64);
+        let (before, now) = (std::mem::replace(&mut lap.segments, segments()), lap.segments);
+        (usage.segments, usage.loopback_packets) =
+            (now.0.saturating_sub(before.0), now.1.saturating_sub(before.1));
         let Some(cluster) = lap.cluster.upgrade() else { return usage };
         usage.busiest_machine = Most { value: busy, peer: cluster.peers()[0].id.clone() };
         for ((peer, pid), cpu) in cluster.peers().iter().zip(cluster.pids()).zip(&mut lap.peers_cpu) {
@@ -122,6 +128,15 @@ fn machine_ticks() -> (f64, f64) {
     let ticks: Vec<f64> =
         stat.split_whitespace().skip(1).take(8).filter_map(|ticks| ticks.parse().ok()).collect();
     (ticks.iter().skip(3).take(2).sum(), ticks.iter().sum())
+}
+
+/// The TCP segments that the machine has sent, and the packets that it has sent to itself.
+fn segments() -> (u64, u64) {
+    let field = |file, title: &str, column| {
+        let text = fs::read_to_string(file).ok()?;
+        text.rsplit_once(title)?.1.split_whitespace().nth(column)?.parse().ok()
+    };
+    (field("/proc/net/snmp", "Tcp:", 10).unwrap_or(0), field("/proc/net/dev", " lo:", 1).unwrap_or(0))
 }
 
 fn cpu_seconds(pid: Pid) -> Option<f64> {

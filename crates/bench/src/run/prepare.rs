@@ -14,12 +14,14 @@ use crate::load::{self, Loader};
 use crate::logs::History;
 use crate::mix;
 use crate::progress::Progress;
-use crate::report::Loading;
+use crate::report::{Health, Loading};
 
 const MOST_SMALL_ROWS: u64 = 10_000_000;
 /// A small append spends its time waiting for syncs, so it takes many at once to keep a cluster busy.
 const SMALL_APPENDS_AT_ONCE: usize = 512;
 const SMALL_APPENDS_OF_A_MACHINE: usize = 8;
+/// Rollups whose number stays the same for this long are not waited for.
+const STUCK_SECONDS: f64 = 10.0;
 
 pub async fn cluster(settings: &Settings, scratch: &Path, progress: &Progress) -> Result<Cluster, Error> {
     if let Some(path) = &settings.cluster {
@@ -140,7 +142,7 @@ impl Run {
         Ok(Some(loading))
     }
 
-    /// Waits for the work that follows a load: until no rollup is pending, and the disks have kept their size
+    /// Waits for the work that follows a load: until no rollup is pending or those that are stay so, and the disks have kept their size
     /// for a second.
     async fn settle(&mut self) -> Result<(), Error> {
         self.progress.begin("settling", 0);
@@ -149,7 +151,7 @@ impl Run {
         let mut before = 0;
         while self.crew.announce(|| began.elapsed() < limit && !self.interrupted.is_cancelled()).await? {
             let now = self.storage().await.disk_bytes;
-            let pending = self.watch.since(began).last().is_none_or(|health| health.rollups_pending > 0);
+            let pending = rollups_go_on(&self.watch.since(began));
             if self.crew.announce(|| !pending && now.abs_diff(before) <= before / 500).await? {
                 return Ok(());
             }
@@ -159,4 +161,11 @@ impl Run {
         self.say(format_args!("The cluster has not come to rest in {:.0?}; going on", began.elapsed()));
         Ok(())
     }
+}
+
+fn rollups_go_on(samples: &[Health]) -> bool {
+    let Some(last) = samples.last() else { return true };
+    let mut unchanged =
+        samples.iter().rev().take_while(|sample| sample.rollups_pending == last.rollups_pending);
+    last.rollups_pending > 0 && !unchanged.any(|sample| last.at_seconds - sample.at_seconds >= STUCK_SECONDS)
 }
