@@ -167,10 +167,12 @@ async fn cells() {
     });
     let peers: Vec<_> = senders.map(|peer| cluster.peer(peer.0)).collect();
     for rate in [2_000, 2_000, 10_000, 20_000, 30_000, 40_000, 60_000] {
-        let (leader, follower) = (spent(voters[0]).await, spent(voters[1]).await);
+        let before = join_all(voters.iter().map(|&id| spent(id))).await;
         load("64 cells", peers.clone(), cluster.table, rate).await;
-        let (leader, follower) = (spent(voters[0]).await - leader, spent(voters[1]).await - follower);
-        println!("  CPU of the leader {leader:.2?}, of another voter {follower:.2?}");
+        let after = join_all(voters.iter().map(|&id| spent(id))).await;
+        let mut times: Vec<_> = after.into_iter().zip(before).map(|(after, before)| after - before).collect();
+        times.sort();
+        println!("  CPU of the busiest voter {:.2?}, of the median one {:.2?}", times[8], times[4]);
     }
 }
 

@@ -1,5 +1,6 @@
-//! The way of a proposal to the leader: batched on its own peer, then by its cell's first feeder, then by
-//! the leader. So the leader hears from one peer of each cell, however many there are.
+//! The way of a proposal to the leader: batched on its own peer, then by its cell's first feeder, then by one of the
+//! voters, then by the leader. So the leader hears from eight peers, however many there are. Without feeders it is
+//! asked directly.
 //!
 //! A batch is sent again whenever its fate is unknown, for as long as anyone waits for it. That is safe
 //! because the state machine knows a second delivery.
@@ -22,6 +23,8 @@ use crate::node::{Backoff, Node, RETRY, within};
 const MOST_WAITING: usize = 16_384;
 pub(crate) const MOST_IN_BATCH: usize = 1024;
 const BATCHES_IN_FLIGHT: usize = 3;
+/// The same for those that are passed on. They come from many, and wait long at the leader of many cells.
+const RELAYED_IN_FLIGHT: usize = 6;
 /// A leader or feeder that is alive but cut off from the rest keeps a batch no longer than this.
 const HOLD_LIMIT: Duration = Duration::from_secs(2);
 /// Watching a peer takes pings, and most batches have been answered by now.
@@ -59,7 +62,7 @@ impl Queue {
 
 pub(crate) struct Outbox {
     own: Queue,
-    /// Other peers' proposals. These go straight to the leader, so none can go round in a circle.
+    /// Other peers' proposals. These go to a voter, and from a voter to the leader, so none goes round in a circle.
     relayed: Queue,
     leader: Mutex<Option<PeerId>>,
 }
@@ -119,37 +122,37 @@ impl Node {
         self.voter().and_then(|voter| voter.leader()).or(*self.outbox.leader.lock())
     }
 
-    async fn batch(self: Arc<Self>, mut waiting: mpsc::Receiver<Pending>, may_relay: bool) {
-        let turns = Arc::new(Semaphore::new(BATCHES_IN_FLIGHT));
+    async fn batch(self: Arc<Self>, mut waiting: mpsc::Receiver<Pending>, is_own: bool) {
+        let turns = Arc::new(Semaphore::new(if is_own { BATCHES_IN_FLIGHT } else { RELAYED_IN_FLIGHT }));
         while let Ok(turn) = turns.clone().acquire_owned().await {
             let (node, mut batch) = (self.clone(), Vec::new());
             if waiting.recv_many(&mut batch, MOST_IN_BATCH).await == 0 {
                 return;
             }
             self.spawn(async move {
-                node.deliver(batch, may_relay).await;
+                node.deliver(batch, is_own).await;
                 drop(turn);
             });
-            // The leader's work then follows the number of cells, and not the number of commits.
-            if !may_relay && !self.slack().is_zero() {
+            // About once for each of the leader's entries.
+            if !is_own && self.is_member() && !self.slack().is_zero() {
                 sleep(self.slack()).await;
             }
         }
     }
 
-    async fn deliver(&self, mut batch: Vec<Pending>, may_relay: bool) {
+    async fn deliver(&self, mut batch: Vec<Pending>, is_own: bool) {
         let (mut failed, mut pause) = (Vec::new(), Backoff::up_to(HOLD_LIMIT / 2));
         loop {
             batch.retain(|pending| !pending.reply.is_closed());
             if batch.is_empty() {
                 return;
             }
-            let relays = if may_relay { self.go_betweens() } else { Vec::new() };
+            let relays = self.relays(is_own);
             let proposals = batch.iter().map(|pending| pending.proposal.clone()).collect();
             let receipts = match relays.iter().find(|relay| !failed.contains(*relay)) {
                 Some(&relay) => {
                     failed.push(relay);
-                    self.submit_through(relay, proposals).await
+                    self.submit_through(relay, proposals, is_own).await
                 }
                 None if relays.is_empty() => self.submit_to_leader(proposals).await,
                 None => {
@@ -166,6 +169,16 @@ impl Node {
         }
     }
 
+    /// Who may pass a batch on, the best first. Nobody, if this peer should go to the leader itself.
+    fn relays(&self, is_own: bool) -> Vec<PeerId> {
+        let mut relays = if is_own { self.go_betweens() } else { Vec::new() };
+        if relays.is_empty() && !self.is_member() && self.feed.view().cells().len() > 1 {
+            relays = self.own_voters();
+            relays.sort_by_cached_key(|&voter| self.net.health(voter));
+        }
+        relays
+    }
+
     /// How much longer than in a small cluster the leader leaves between entries.
     fn slack(&self) -> Duration {
         let cells = self.feed.view().cells().len().isqrt().saturating_sub(1);
@@ -176,7 +189,12 @@ impl Node {
         UNWATCHED + 2 * self.slack()
     }
 
-    async fn submit_through(&self, relay: PeerId, proposals: Vec<Proposal>) -> Option<Vec<Receipt>> {
+    async fn submit_through(
+        &self,
+        relay: PeerId,
+        proposals: Vec<Proposal>,
+        is_own: bool,
+    ) -> Option<Vec<Receipt>> {
         // Thousands may be waiting for an election, and their pings would hold it up. So they watch less and less.
         let outdone = async {
             let mut rest = self.unwatched();
@@ -187,7 +205,7 @@ impl Node {
                     continue;
                 }
                 // When all look stalled, the one that has the batch is as good as any.
-                let best = self.go_betweens().first().map(|&best| self.net.health(best));
+                let best = self.relays(is_own).first().map(|&best| self.net.health(best));
                 if best.is_none_or(|best| best < self.net.health(relay)) {
                     return;
                 }

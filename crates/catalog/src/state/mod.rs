@@ -68,7 +68,8 @@ impl State {
 
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
-        const STRIPE: usize = 256;
+        // With its place in the builds of a few rollups.
+        const STRIPE: usize = 320;
         const ENTRY: usize = 32;
         const RECORD: usize = 128;
         let stripes: usize = self.holdings.values().map(|holdings| holdings.stripes.len()).sum();
