@@ -67,6 +67,26 @@ impl View {
             Change::Cell(_, change) => self.holdings.apply(change),
         }
     }
+
+    /// Whether a change that this view has applied is about a stripe of `peer`'s.
+    pub(crate) fn involves(&self, change: &Change, peer: PeerId) -> bool {
+        use CellChange::{Appended, Arrived, Closed, Moved, Moving, Sealed};
+        let Change::Cell(
+            _,
+            Appended { stripe, .. }
+            | Closed(stripe)
+            | Sealed(stripe, _)
+            | Moving(stripe, _)
+            | Arrived(stripe, _)
+            | Moved(stripe),
+        ) = change
+        else {
+            return false;
+        };
+        let mut groups =
+            self.stripe(*stripe).into_iter().flat_map(|it| [Some(it.group), it.moving_to]).flatten();
+        groups.any(|group| self.group(group).is_some_and(|group| group.members.contains(&peer)))
+    }
 }
 
 impl Common {

@@ -17,6 +17,8 @@ use crate::{CellId, PeerInfo, View};
 
 /// In a cluster of one cell, up to this many peers all deal with the voters, which saves a hop.
 const SMALL_CLUSTER: usize = 64;
+pub(crate) const LARGE_CLUSTER: usize = 500;
+const MOST_PACES: usize = 10;
 const FEEDERS: usize = 3;
 /// A peer keeps to its feeders until all are gone, or have been silent for this long and for some patiences.
 const LOYALTY: Duration = Duration::from_secs(1);
@@ -42,10 +44,21 @@ impl Common {
         }
         feeders
     }
+
+    /// How many paces the leader leaves between entries. Each costs some fifty packets among the voters, and in a large
+    /// cluster they share their machines with many other peers.
+    pub fn paces(&self) -> u64 {
+        if self.cells.len() > 1 { (self.peers.len() / 10).isqrt().clamp(1, MOST_PACES) as u64 } else { 1 }
+    }
 }
 
 impl View {
-    /// The peers whose views of `cell` are the freshest, each in another failure domain. A small cluster has none.
+    /// Whether there are so many peers that what each does by the second must be done less often.
+    pub fn is_large(&self) -> bool {
+        self.common.peers.len() > LARGE_CLUSTER
+    }
+
+    /// The peers who keep `cell` in touch with the voters, each in another failure domain. A small cluster has none.
     pub fn feeders(&self, cell: CellId) -> Vec<PeerId> {
         self.common.feeders(cell).iter().map(|peer| peer.id).collect()
     }

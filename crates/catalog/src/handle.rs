@@ -100,6 +100,11 @@ impl Catalog {
         self.0.feed.reaches(Snapshot(1)).await
     }
 
+    /// Waits, for as long as it takes, until the feed has brought `snapshot` by itself.
+    pub async fn heard_of(&self, snapshot: Snapshot) {
+        self.0.feed.reaches(snapshot).await;
+    }
+
     /// A view at least as new as `snapshot`, which must have been given out. `hint` is a peer that has one.
     pub async fn view_at(&self, snapshot: Snapshot, hint: Option<PeerId>) -> Result<Arc<View>, CatalogError> {
         let (view, snapshot) = (self.view(), snapshot.max(Snapshot(1)));

@@ -129,13 +129,14 @@ impl Node {
             if waiting.recv_many(&mut batch, MOST_IN_BATCH).await == 0 {
                 return;
             }
+            let is_full = batch.len() == MOST_IN_BATCH;
             self.spawn(async move {
                 node.deliver(batch, is_own).await;
                 drop(turn);
             });
-            // About once for each of the leader's entries.
-            if !is_own && self.is_member() && !self.slack().is_zero() {
-                sleep(self.slack()).await;
+            // About twice for each of the leader's entries.
+            if !is_own && self.is_member() && !self.slack().is_zero() && !is_full {
+                sleep(self.slack() * 2 / 3).await;
             }
         }
     }
@@ -181,12 +182,11 @@ impl Node {
 
     /// How much longer than in a small cluster the leader leaves between entries.
     fn slack(&self) -> Duration {
-        let cells = self.feed.view().cells().len().isqrt().saturating_sub(1);
-        Duration::from_millis(self.config.settings.pace_ms * cells as u64)
+        Duration::from_millis(self.config.settings.pace_ms * (self.feed.view().common.paces() - 1))
     }
 
     fn unwatched(&self) -> Duration {
-        UNWATCHED + 2 * self.slack()
+        UNWATCHED + 4 * self.slack()
     }
 
     async fn submit_through(

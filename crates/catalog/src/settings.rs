@@ -27,8 +27,8 @@ pub struct Settings {
     pub voter_grace_ms: u64,
     /// How often a voter writes its files anew, so that rot in them does not last.
     pub rewrite_ms: u64,
-    /// The least time between entries of the log, each of which reaches every peer. It is multiplied by the
-    /// square root of the number of cells, and three more are added while proposals crowd in.
+    /// The least time between entries of the log, each of which reaches every peer. It is up to ten times as
+    /// long in a cluster of many cells, and three more are added while proposals crowd in.
     pub pace_ms: u64,
 }
 

@@ -23,7 +23,8 @@ use crate::link::Link;
 /// Silence is counted in the host's ticks and not by the clock, so that a pause of this process counts as one.
 const SUSPECT_TICKS: u32 = 2;
 const DEAD_TICKS: u32 = 6;
-const IDLE: Duration = Duration::from_secs(120);
+/// A dial costs as much as dozens of calls, and a connection at rest only a little memory.
+const IDLE: Duration = Duration::from_secs(600);
 /// Reads or writes in a row, before other connections get their turn.
 const TURN: usize = 8;
 

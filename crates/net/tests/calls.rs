@@ -179,7 +179,7 @@ async fn an_idle_connection_closes_and_nobody_is_thought_dead() {
     let (a, b, _) = pair().await;
     echo(&a, B).await.unwrap();
     tokio::time::pause();
-    sleep(Duration::from_secs(130)).await;
+    sleep(Duration::from_secs(610)).await;
     tokio::time::resume();
     eventually(|| a.traffic().connections + b.traffic().connections == 0).await;
     assert_eq!((a.health(B), b.health(A)), (Health::Up, Health::Up));

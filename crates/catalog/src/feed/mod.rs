@@ -3,7 +3,7 @@
 //! A peer always has one call waiting at its *upstream*, which answers as soon as it has something newer. So
 //! changes travel at once, a slow follower gets more of them in each reply, and an idle one costs a call
 //! every few seconds. In a large cluster only three *feeders* of each cell follow the voters, and the others
-//! rest until their next tick: there are far more entries than a peer has use for.
+//! rest between calls: there are far more entries than a peer has use for, and each call is three packets.
 //!
 //! Only committed changes travel, in order and without gaps, so it does not matter who passes them on.
 //! Whoever needs a snapshot that has not come yet does not wait for its upstream, but pulls from anyone.
@@ -32,6 +32,8 @@ use crate::{CellId, View};
 const LONG_POLL: Duration = Duration::from_secs(3);
 /// How long a peer goes without news before it asks the voters whether its feeders are cut off from them.
 const FEEDERS_TRUSTED: Duration = Duration::from_secs(30);
+/// In ticks, for a peer of a large cluster whose own groups have no news.
+const BYSTANDERS_REST: u32 = 4;
 /// Some 30 s of a cell's commits at Larchmont's rate.
 const HISTORY: usize = 1024;
 
@@ -45,6 +47,8 @@ pub(crate) struct Feed {
     confirmed: Mutex<Option<Instant>>,
     /// Whether that was a voter, because every feeder had failed.
     pub bypassed: AtomicBool,
+    /// Whether one of this peer's own groups has had news since it last rested.
+    involved: AtomicBool,
     /// Somebody found the view behind, so the upstream may be frozen.
     doubted: Notify,
     /// Held by the one who pulls for all who are waiting.
@@ -90,6 +94,7 @@ impl Feed {
                         net.learn(peer.id, &peer.address);
                     }
                     view.apply(&change);
+                    self.involved.fetch_or(view.involves(&change, net.me()), Relaxed);
                     history.push(snapshot, change, HISTORY);
                 }
                 Arc::new(view)
@@ -138,18 +143,33 @@ impl Node {
                     self.feed.bypassed.store(!feeders.is_empty() && !feeders.contains(&upstream), Relaxed);
                     let is_news = !matches!(update, Update::Changes { since, to, .. } if since == to);
                     self.feed.absorb(update, &self.net);
-                    if is_news && !feeders.is_empty() {
-                        sleep_until(self.host.next_tick()).await;
-                    }
+                    self.rest(is_news, !feeders.is_empty()).await;
                 }
                 None => failed.push((upstream, Instant::now())),
             }
         }
     }
 
+    /// Whoever needs a newer view meanwhile pulls it. That happens far less often than a commit.
+    async fn rest(&self, had_news: bool, is_fed: bool) {
+        let is_large = self.feed.view().is_large() && self.voter().is_none();
+        let is_involved = self.feed.involved.swap(false, Relaxed);
+        let ticks = match is_large && is_fed {
+            true if !is_involved => BYSTANDERS_REST,
+            true => 1,
+            false => u32::from(had_news && (is_fed || is_large)),
+        };
+        if ticks > 0 {
+            sleep_until(self.host.next_tick() + host::TICK * (ticks - 1)).await;
+        }
+    }
+
     async fn poll(&self, upstream: PeerId, cell: CellId) -> Option<Update> {
-        let since = self.feed.view().snapshot;
-        let pull = Pull { cell, since, until: Snapshot(since.0 + 1), urgent: false };
+        let view = self.feed.view();
+        // A call that is left waiting draws pings, which thousands of peers cannot afford.
+        let (since, waits) = (view.snapshot, !view.is_large() || self.feeders().is_empty());
+        drop(view);
+        let pull = Pull { cell, since, until: Snapshot(since.0 + u64::from(waits)), urgent: false };
         // Watching for a stall all the time would keep an idle cluster pinging.
         let stalled = async {
             if self.is_healthy(upstream) {

@@ -86,13 +86,13 @@ impl Node {
             }
         };
         let hurry = async {
-            if urgent {
-                sleep(NOTICE_OVERDUE).await;
-                match &voter {
-                    Some(voter) => voter.learn_of_commit(self.read_mark().await).await,
-                    None if self.feeders().is_empty() => drop(self.catch_up(until, None).await),
-                    None => {}
+            match &voter {
+                Some(voter) if urgent => {
+                    sleep(NOTICE_OVERDUE).await;
+                    voter.learn_of_commit(self.read_mark().await).await;
                 }
+                None if urgent && self.feeders().is_empty() => drop(self.catch_up(until, None).await),
+                _ => {}
             }
             std::future::pending().await
         };
@@ -103,13 +103,15 @@ impl Node {
                 never = hurry => never,
             }
         });
-        if let Ok(update) = waited.await {
-            return update;
+        match waited.await {
+            Ok(Some(Update::Changes { to, .. })) if to == since => {}
+            Ok(update) => return update,
+            Err(_) => {}
         }
         // "Nothing new" is said only by one who would know.
         let informed = match &voter {
             Some(voter) => voter.is_in_touch(),
-            None => self.feed.confirmed.lock().is_some_and(|when| when.elapsed() < LONG_POLL * 3 / 2),
+            None => self.feed.confirmed.lock().is_some_and(|when| when.elapsed() < LONG_POLL * 2),
         };
         (informed && !urgent).then(|| Update::Changes { since, to: since, changes: Vec::new() })
     }

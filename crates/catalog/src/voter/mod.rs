@@ -39,6 +39,7 @@ use self::replica::{Machine, Replica};
 pub(crate) use self::seat::Seat;
 use self::transport::Transport;
 use crate::command::{Proposal, Verdict};
+use crate::feeders::LARGE_CLUSTER;
 use crate::node::{Node, within};
 use crate::propose::{MOST_IN_BATCH, Pending, Queue};
 use crate::{VOTERS, files};
@@ -54,9 +55,9 @@ type Raft = openraft::Raft<Types, Machine>;
 const HEARTBEAT_MS: u64 = 200;
 /// openraft waits for a lease and then for a timeout, so an election starts after twice this much silence.
 const ELECTION_MS: std::ops::Range<u64> = 550..850;
-/// Among more peers than this it waits twice as long. Voters then share their cores with many others, and a round of
+/// A large cluster waits so many times as long. Voters then share their cores with many others, and a round of
 /// votes must end within a timeout. Proposals need not wait that long for a dead leader: see `oust`.
-const LARGE_CLUSTER: usize = 500;
+const LARGE_SLOWNESS: u64 = 2;
 const ENTRIES_IN_FLIGHT: usize = 8;
 const MOST_IN_ENTRY: usize = 2 * MOST_IN_BATCH;
 /// An entry costs every peer some work whatever it holds. So if recent ones had this many proposals, the next waits
@@ -109,11 +110,11 @@ impl Voter {
         // The timeout is drawn here, once, because openraft's own randomness cannot be replayed.
         let timeout = ELECTION_MS.start + node.host.random() % (ELECTION_MS.end - ELECTION_MS.start);
         let peers = replica.read(|it| it.common.peers.len().max(it.settings.expected_peers as usize));
-        let slowness = if peers > LARGE_CLUSTER { 2 } else { 1 };
+        let slowness = if peers > LARGE_CLUSTER { LARGE_SLOWNESS } else { 1 };
         let timeout = timeout * slowness;
         let config = openraft::Config {
-            heartbeat_interval: HEARTBEAT_MS,
-            heartbeat_min_interval: Some(HEARTBEAT_MS * 3 / 4),
+            heartbeat_interval: HEARTBEAT_MS * slowness,
+            heartbeat_min_interval: Some(HEARTBEAT_MS * slowness * 3 / 4),
             election_timeout_min: timeout,
             election_timeout_max: timeout + 1,
             // A voter that wakes from a pause must not depose a leader that the rest are content with.
@@ -214,7 +215,7 @@ impl Voter {
         while let Ok(turn) = turns.clone().acquire_owned().await {
             let (voter, node, mut batch) = (self.clone(), node.clone(), Vec::new());
             waiting.recv_many(&mut batch, MOST_IN_ENTRY).await;
-            let (pace, cells) = self.replica.read(|it| (it.settings.pace_ms, it.common.cells.len()));
+            let (pace, paces) = self.replica.read(|it| (it.settings.pace_ms, it.common.paces()));
             if crowd >= CROWD && batch.len() < MOST_IN_ENTRY {
                 tokio::time::sleep(Duration::from_millis(pace * GATHERING_PACES)).await;
                 let room = MOST_IN_ENTRY - batch.len();
@@ -227,7 +228,7 @@ impl Voter {
                 drop(turn);
             });
             if !full && pace > 0 {
-                tokio::time::sleep(Duration::from_millis(pace * cells.isqrt().max(1) as u64)).await;
+                tokio::time::sleep(Duration::from_millis(pace * paces)).await;
             }
         }
     }

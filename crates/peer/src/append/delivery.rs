@@ -216,10 +216,10 @@ impl<'a> Delivery<'a> {
     fn start(&mut self, group: &Group, born: Snapshot) {
         assert!(group.fits(&[], &self.held), "a peer would get a second slot of the same rows");
         let (parts, attempt) = (&*self.peer.0, self.attempts.len());
-        let append = AppendId(parts.host.random());
+        let (append, is_large) = (AppendId(parts.host.random()), parts.catalog.view().is_large());
         for ((member, slot), piece) in seats(&group.members).zip(self.pieces.clone()) {
             let staged = Staged { append, table: self.table, group: group.id, born, piece };
-            let receipt = parts.writer.courier.send(member, staged);
+            let receipt = parts.writer.courier.send(member, staged, is_large);
             let event = async move {
                 let reply = receipt.await.unwrap_or(Err(NetError::Lost(member)));
                 if reply == Ok(false) {

@@ -22,6 +22,8 @@ const SHARED_BYTES: usize = 16 << 10;
 const LINGER_DIVISOR: u32 = 10;
 /// Watching a member takes pings, which cost as much as the pieces. Most have been synced by now.
 const UNWATCHED: Duration = Duration::from_millis(40);
+/// The same in a large cluster, where peers queue for their machines' cores.
+const UNWATCHED_IF_LARGE: Duration = Duration::from_millis(150);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Put(pub Vec<Staged<Parcel>>);
@@ -57,10 +59,16 @@ impl Courier {
     }
 
     /// The call is cancelled once none of its pieces' receipts is awaited.
-    pub(super) fn send(&self, member: PeerId, piece: Staged<Parcel>) -> oneshot::Receiver<Receipt> {
+    pub(super) fn send(
+        &self,
+        member: PeerId,
+        piece: Staged<Parcel>,
+        is_large: bool,
+    ) -> oneshot::Receiver<Receipt> {
+        let unwatched = if is_large { UNWATCHED_IF_LARGE.max(self.net.patience()) } else { UNWATCHED };
         let (done, receipt) = oneshot::channel();
         if piece.piece.byte_len() > SHARED_BYTES {
-            tokio::spawn(carry(self.net.clone(), member, (vec![piece], vec![done])));
+            tokio::spawn(carry(self.net.clone(), member, (vec![piece], vec![done]), unwatched));
             return receipt;
         }
         let mut bundles = self.bundles.lock();
@@ -69,7 +77,7 @@ impl Courier {
             tokio::spawn(async move {
                 tokio::task::yield_now().await;
                 for (member, bundle) in std::mem::take(&mut *bundles.lock()) {
-                    tokio::spawn(carry(net.clone(), member, bundle));
+                    tokio::spawn(carry(net.clone(), member, bundle, unwatched));
                 }
             });
         }
@@ -80,7 +88,7 @@ impl Courier {
     }
 }
 
-async fn carry(net: Net, member: PeerId, (pieces, mut waiters): Bundle) {
+async fn carry(net: Net, member: PeerId, (pieces, mut waiters): Bundle, unwatched: Duration) {
     let unwanted = async {
         for waiter in &mut waiters {
             waiter.closed().await;
@@ -88,7 +96,7 @@ async fn carry(net: Net, member: PeerId, (pieces, mut waiters): Bundle) {
     };
     // Deliveries look at the member's health, which is kept fresh only while someone watches.
     let watch = async {
-        sleep(UNWATCHED).await;
+        sleep(unwatched).await;
         net.stalled(member).await;
         std::future::pending().await
     };

@@ -71,14 +71,18 @@ impl Peer {
     pub(super) async fn perform(self, view: Arc<View>, id: StripeId, chore: Chore) -> Result<(), ChoreError> {
         let (catalog, store, peer) = (&self.0.catalog, &self.0.store, self.0.config.id);
         let stripe = || view.stripe(id).expect("a stripe that is gone can only be discarded");
-        let report =
-            |group| catalog.propose(Command::Holds { stripe: id, group, peer, moves: stripe().moves });
+        // Until the view shows its effect, the same chore would be found again.
+        let propose = async |command| {
+            catalog.heard_of(catalog.propose(command).await?.0).await;
+            Ok::<_, ChoreError>(())
+        };
+        let report = |group| propose(Command::Holds { stripe: id, group, peer, moves: stripe().moves });
         match chore {
-            Chore::Close => drop(catalog.propose(Command::CloseStripe { stripe: id }).await?),
+            Chore::Close => propose(Command::CloseStripe { stripe: id }).await?,
             Chore::Acquire => tokio::time::timeout(LONGEST_REPAIR, self.acquire(&view, stripe())).await??,
             Chore::Seal => store.seal(&stripe().name()).await?,
-            Chore::ReportSealed => drop(report(stripe().group).await?),
-            Chore::ReportArrived => drop(report(stripe().moving_to.expect("the stripe is moving")).await?),
+            Chore::ReportSealed => report(stripe().group).await?,
+            Chore::ReportArrived => report(stripe().moving_to.expect("the stripe is moving")).await?,
             Chore::Discard => {
                 // An old view may know neither the stripe nor this peer's seat in it.
                 let fresh = catalog.view_at(catalog.latest().await?, None).await?;
@@ -128,6 +132,10 @@ impl Peer {
     /// For commands that their sender would think of again if they were lost. Returns whether all were decided.
     pub(crate) async fn propose_all(&self, commands: Vec<Command>) -> bool {
         let proposals = commands.into_iter().map(|command| self.0.catalog.propose(command));
-        futures::future::join_all(proposals).await.iter().all(Result::is_ok)
+        let outcomes = futures::future::join_all(proposals).await;
+        if let Some(&(last, _)) = outcomes.iter().flatten().max_by_key(|(snapshot, _)| snapshot) {
+            _ = self.0.catalog.view_at(last, None).await;
+        }
+        outcomes.iter().all(Result::is_ok)
     }
 }

@@ -12,7 +12,7 @@ mod vitals;
 
 use std::time::Duration;
 
-use catalog::{Command, seniority};
+use catalog::{Command, View, seniority};
 use host::vital;
 use net::PeerId;
 use tokio::sync::watch;
@@ -34,6 +34,12 @@ const STAGGER: Duration = Duration::from_millis(400);
 const FIRST_CALL: Duration = Duration::from_millis(10);
 /// A warden gives up after so many rounds in a row in which most were silent.
 const UNHEARD_ROUNDS: u32 = 5;
+
+/// In how many rounds a peer that answers is called once. On a machine of many peers, the calls' packets would otherwise
+/// be most of what they cost at rest.
+fn spacing(view: &View) -> u32 {
+    if view.is_large() { 4 } else { 1 }
+}
 
 /// When this peer was last called by anyone, and by a more senior peer.
 #[derive(Clone, Copy)]
@@ -65,10 +71,11 @@ impl Peer {
         loop {
             let view = self.0.catalog.view();
             let cell: Vec<_> = view.peers_of(view.cell()).map(|peer| seniority(peer.id)).collect();
+            let vacancy = VACANCY + ROUND * (spacing(&view) - 1);
             drop(view);
             let rank = cell.iter().filter(|&&other| other < me).count();
             let stagger = STAGGER.max(FIRST_CALL * cell.len() as u32).max(self.0.net.patience() * 2);
-            let wait = VACANCY + stagger * (rank + 1).ilog2();
+            let wait = vacancy + stagger * (rank + 1).ilog2();
             let vacant = || since.max(called.borrow().by_any) + wait;
             if Instant::now() < vacant() {
                 sleep_until(vacant()).await;
@@ -93,7 +100,9 @@ impl Peer {
             let next = Instant::now() + ROUND;
             let view = self.0.catalog.view();
             let cell: Vec<_> = view.peers_of(view.cell()).map(|peer| peer.id).collect();
-            let mut answers = roll.call(&self.0.net, cell.iter().copied().filter(|&id| id != me), next).await;
+            let mut answers = roll
+                .call(&self.0.net, cell.iter().copied().filter(|&id| id != me), spacing(&view), next)
+                .await;
             answers.insert(me, readings.borrow().vitals());
             let view = self.0.catalog.view();
             let present = cell.iter().filter_map(|id| Some((view.peer(*id)?, answers.contains_key(id))));

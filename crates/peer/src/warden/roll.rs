@@ -24,26 +24,38 @@ impl Request for RollCall {
 }
 
 #[derive(Default)]
-pub(super) struct Roll(FuturesUnordered<BoxFuture<'static, Option<(PeerId, Vitals)>>>);
+pub(super) struct Roll {
+    calls: FuturesUnordered<BoxFuture<'static, Option<(PeerId, Vitals)>>>,
+    present: BTreeMap<PeerId, Vitals>,
+    round: u32,
+}
 
 impl Roll {
-    /// The answers that come by `deadline`.
+    /// Those who answer by `deadline`. One who was present is called only once in `spacing` rounds, and counts as
+    /// present in between.
     pub async fn call(
         &mut self,
         net: &Net,
         peers: impl Iterator<Item = PeerId>,
+        spacing: u32,
         deadline: Instant,
     ) -> BTreeMap<PeerId, Vitals> {
-        for (peer, net) in peers.map(|peer| (peer, net.clone())) {
+        let earlier = std::mem::take(&mut self.present);
+        self.round += 1;
+        for (place, peer) in (self.round..).zip(peers) {
+            if let Some(&vitals) = earlier.get(&peer).filter(|_| place % spacing != 0) {
+                self.present.insert(peer, vitals);
+                continue;
+            }
+            let net = net.clone();
             let call = async move {
                 Some((peer, timeout(LONGEST_ANSWER, net.call(peer, RollCall)).await.ok()?.ok()?))
             };
-            self.0.push(call.boxed());
+            self.calls.push(call.boxed());
         }
-        let mut answers = BTreeMap::new();
-        while let Ok(Some(answer)) = timeout_at(deadline, self.0.next()).await {
-            answers.extend(answer);
+        while let Ok(Some(answer)) = timeout_at(deadline, self.calls.next()).await {
+            self.present.extend(answer);
         }
-        answers
+        self.present.clone()
     }
 }
