@@ -20,6 +20,8 @@ const MAX_ADMITTED: usize = 1024;
 const WIDEST: u32 = 512;
 /// So many small ones count as a large one, since they share their messages.
 const SMALL_PER_LARGE: u32 = 16;
+/// However narrow the gate. Fewer would cost as many messages and get less done, which keeps an overload alive.
+const LEAST_SMALL: u32 = 64;
 const SLOW_DELIVERY: Duration = Duration::from_millis(500);
 const SLOW_PATIENCE: Duration = Duration::from_millis(100);
 const MAX_WAIT: Duration = Duration::from_secs(3);
@@ -63,7 +65,8 @@ impl Gate {
         let asked = Instant::now();
         let turn = async {
             let _first = self.line.lock().await;
-            let share = WHOLE / self.width.lock().deliveries as u32 * if small { 1 } else { SMALL_PER_LARGE };
+            let width = self.width.lock().deliveries as u32;
+            let share = if small { WHOLE / width.max(LEAST_SMALL) } else { WHOLE / width * SMALL_PER_LARGE };
             self.delivering.clone().acquire_many_owned(share.min(WHOLE)).await
         };
         match timeout(MAX_WAIT, turn).await {
@@ -107,11 +110,11 @@ mod tests {
         let gate = Gate::default();
         assert_eq!(round(&gate, true, 2000, 20).await, 512);
         assert_eq!(round(&gate, false, 30, 500).await, 32);
-        for expected in [512, 256, 128, 64, 32, 16, 8, 4, 2, 1, 1] {
+        for expected in [512, 256, 128, 64, 64, 64] {
             assert_eq!(round(&gate, true, 2000, 500).await, expected);
         }
         assert_eq!(round(&gate, false, 2000, 500).await, 1);
-        for expected in [1, 2, 4, 8] {
+        for expected in [64, 68, 136, 272] {
             assert_eq!(round(&gate, true, 30, 20).await, expected);
         }
     }
