@@ -53,16 +53,24 @@ impl Chain<'_> {
             rows += stripe.summary.rows;
             rows - stripe.summary.rows < BUILD_ROWS
         };
-        let stripes: Vec<&Stripe> = self.view.unrolled(self.group.id, self.rollup).take_while(fits).collect();
+        let mut stripes: Vec<&Stripe> =
+            self.view.unrolled(self.group.id, self.rollup).take_while(fits).collect();
         if stripes.is_empty() {
             return Ok(());
         }
-        match self.extend(&stripes).await {
-            Err(Failure::Data(why)) => {
-                tracing::info!(rollup = self.rollup.name, %why, "abandoning a rollup");
-                self.propose(Command::AbandonRollup { rollup: self.rollup.id, why: why.to_string() }).await
+        loop {
+            match self.extend(&stripes).await {
+                Err(Failure::Data(why)) => {
+                    tracing::info!(rollup = self.rollup.name, %why, "abandoning a rollup");
+                    let abandon = Command::AbandonRollup { rollup: self.rollup.id, why: why.to_string() };
+                    return self.propose(abandon).await;
+                }
+                // The same stripes might never fit a peer with a small budget.
+                Err(Failure::Cramped | Failure::Busy) if stripes.len() > 1 => {
+                    stripes.truncate(stripes.len() / 2)
+                }
+                outcome => return outcome,
             }
-            outcome => outcome,
         }
     }
 
