@@ -38,6 +38,7 @@ const LONG_CALL_FACTOR: u32 = 3;
 const ENOUGH_TO_JUDGE: usize = 12;
 const MOST_HEARSAY: Duration = Duration::from_millis(200);
 const HEARSAY_MEMORY: Duration = Duration::from_secs(30);
+const MOST_DOUBT: Duration = Duration::from_millis(250);
 /// A dial is three round trips and two signatures.
 const DIAL_FACTOR: u32 = 4;
 /// Timers are this late even on an idle machine.
@@ -158,6 +159,22 @@ impl Net {
     /// How long a ping may now go unanswered: 20 ms when peers are prompt, more when many are slow.
     pub fn patience(&self) -> Duration {
         self.0.patience.lock().at(Instant::now())
+    }
+
+    /// Like [`Net::stalled`], for a call whose hedge is costly. Where cores are crowded stalls come and go, so there it
+    /// waits to see whether this one lasts.
+    pub async fn stalled_for_good(&self, peer: PeerId) {
+        loop {
+            self.stalled(peer).await;
+            let doubt = (self.patience() - LEAST_PATIENCE).min(MOST_DOUBT);
+            if doubt.is_zero() || self.health(peer) == Health::Down {
+                return;
+            }
+            sleep(doubt).await;
+            if self.health(peer) != Health::Up {
+                return;
+            }
+        }
     }
 
     /// For a ping or a pong to carry.

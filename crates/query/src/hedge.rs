@@ -62,13 +62,15 @@ impl Impatience {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd)]
 pub(crate) enum Hedge {
     /// For measuring what the others gain.
     Never,
     /// For a peer that reads no disk and hedges its own calls: asking another would repeat all of them.
     IfStalled,
     IfStalledOrSlow,
+    /// For many rows, which a stand-in would have to fetch ten times over.
+    IfStalledForGoodOrSlow,
 }
 
 /// Asks `candidates` in order, healthy ones first. The next is asked when the last fails, stalls or
@@ -102,7 +104,10 @@ where
             (peer, reply)
         });
         let mut stalled = std::pin::pin!(async {
-            node.net.stalled(peer).await;
+            match hedge {
+                Hedge::IfStalledForGoodOrSlow => node.net.stalled_for_good(peer).await,
+                _ => node.net.stalled(peer).await,
+            }
             stalling.lock().push(peer);
             // On crowded cores everyone is silent now and then. A third is asked only while neither answers.
             let revived =
@@ -123,7 +128,7 @@ where
                     None => stalling.lock().retain(|&peer| peer != from),
                 },
                 () = &mut stalled, if hedge != Hedge::Never => break,
-                () = &mut dawdled, if hedge == Hedge::IfStalledOrSlow => break,
+                () = &mut dawdled, if hedge >= Hedge::IfStalledOrSlow => break,
             }
         }
     }

@@ -6,10 +6,10 @@
 use layout::{Family, FamilySet, Slot, Table};
 use net::{Health, PeerId};
 
+use crate::Node;
 use crate::error::Failure;
 use crate::hedge::{Hedge, first_of};
 use crate::step::Portion;
-use crate::{Node, Options};
 
 /// An expression over all families but one has too few places in its group to survive any four
 /// losses, so this many peers from outside the group may stand in.
@@ -60,7 +60,7 @@ pub(crate) fn candidates(
 /// Runs a step over `families` at the first of its `candidates` that answers.
 pub(crate) async fn run_at<T, F>(
     node: &Node,
-    options: Options,
+    portion: &Portion,
     families: FamilySet,
     candidates: Vec<PeerId>,
     ask: impl Fn(PeerId, &[PeerId]) -> F,
@@ -68,7 +68,11 @@ pub(crate) async fn run_at<T, F>(
 where
     F: Future<Output = Result<T, Failure>>,
 {
-    let hedge = if options.no_hedges { Hedge::Never } else { Hedge::IfStalledOrSlow };
+    let hedge = match () {
+        () if portion.options.no_hedges => Hedge::Never,
+        () if portion.large => Hedge::IfStalledForGoodOrSlow,
+        () => Hedge::IfStalledOrSlow,
+    };
     let outcome = first_of(node, candidates.clone(), hedge, ask).await;
     let all_out = || candidates.iter().all(|&peer| node.net.health(peer).is_silent());
     match outcome {

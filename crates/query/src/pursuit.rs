@@ -94,7 +94,7 @@ impl Relay<'_> {
             let call = node.net.call_metered(lead, task, &meter);
             async move { Ok((lead, call.await??)) }
         };
-        let (lead, done) = place::run_at(node, round.options, steps.anchor, leads, ask).await?;
+        let (lead, done) = place::run_at(node, &portion, steps.anchor, leads, ask).await?;
         if let Some(name) = name.filter(|_| done.effort.rebuilt && !round.ask.is_last()) {
             node.keepers.note(name, lead);
         }

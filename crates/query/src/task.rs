@@ -269,8 +269,7 @@ impl Lead<'_> {
             async { call.await? }
         };
         let done =
-            place::run_at(self.node, self.task.portion.options, families, self.candidates(families), ask)
-                .await?;
+            place::run_at(self.node, &self.task.portion, families, self.candidates(families), ask).await?;
         let mut effort = self.effort.lock();
         effort.add(done.effort);
         effort.network_bytes += meter.total();

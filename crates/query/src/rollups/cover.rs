@@ -27,6 +27,9 @@ const ROWS_FOR_A_CELL: u64 = 50;
 /// This many cells take less time than the messages of a scan, however few its rows.
 const FREE_CELLS: u64 = 20_000;
 
+/// Replies this small are decoded in less time than it takes to wake another thread.
+const INLINE_BYTES: usize = 1 << 10;
+
 pub(super) const NO_TIME: Span = (0, -1);
 
 /// A rollup that can serve the job exactly.
@@ -143,8 +146,10 @@ impl<'a> Cover<'a> {
             parity: votes.decoded().iter().filter(|&slot| position(slot).slice().is_none()).collect(),
             checked: votes.checked(),
         });
+        let is_quick = votes.0[0].1.iter().map(Sheet::byte_len).sum::<usize>() < INLINE_BYTES;
         let decode = move || fit.partial(&decode(&votes)?).map_err(unable);
-        let (partial, rows) = relay.node.host.compute(Priority::Urgent, decode).await?;
+        let (partial, rows) =
+            if is_quick { decode() } else { relay.node.host.compute(Priority::Urgent, decode).await }?;
         report.count(Route::Coded, rows);
         Ok((partial, report))
     }

@@ -21,6 +21,8 @@ use crate::share::Span;
 
 const DIRECTORY: &str = "rollups";
 const CACHE_BYTES: u64 = 16 << 20;
+/// Sheets this small are added up in less time than it takes to wake another thread.
+const INLINE_BYTES: u64 = 32 << 10;
 
 /// One slot of one build. It names no group: a home's successor keeps its members in their slots.
 #[derive(Debug, Serialize, Deserialize)]
@@ -144,10 +146,17 @@ impl Shelf {
         seat: Option<Slot>,
         priority: Priority,
     ) -> Result<(Slot, Vec<Sheet>), Failure> {
+        let cached = |(build, _): &(BuildId, _)| {
+            self.cache.0.get(build).filter(|leaf| seat.is_none_or(|slot| slot == leaf.slot))
+        };
+        let cached: Option<Vec<_>> = read.builds.iter().map(cached).collect();
+        let bytes =
+            |leaves: &Vec<Arc<Leaf>>| leaves.iter().map(|leaf| BySize.weight(&leaf.build, leaf)).sum::<u64>();
+        let is_quick = cached.as_ref().is_some_and(|leaves| bytes(leaves) < INLINE_BYTES);
         let shelf = self.clone();
         let fold = move || {
-            let leaves: Option<Vec<_>> =
-                read.builds.iter().map(|(build, _)| shelf.get_for(*build, seat)).collect();
+            let leaves =
+                cached.or_else(|| read.builds.iter().map(|(build, _)| shelf.get_for(*build, seat)).collect());
             let leaves = leaves.ok_or(Failure::Missing(Vec::new()))?;
             let slot = leaves.first().ok_or(Failure::Unable)?.slot;
             if leaves.iter().any(|leaf| leaf.slot != slot) {
@@ -163,7 +172,7 @@ impl Shelf {
             };
             Ok((slot, read.readings.iter().map(fold).collect::<Result<_, _>>()?))
         };
-        self.host.compute(priority, fold).await
+        if is_quick { fold() } else { self.host.compute(priority, fold).await }
     }
 }
 
