@@ -23,13 +23,8 @@ use crate::error::Failure;
 use crate::hedge::{Hedge, first_of};
 use crate::{Node, QueryId};
 
-/// Queries in a lane while pings are prompt. As the patience with them grows the lane narrows, and leaves the I/O
-/// threads to appends.
-const WIDEST: u32 = 16;
-const NARROWEST: u32 = 3;
-const PROMPT: Duration = Duration::from_millis(50);
-/// Permits for a whole lane, however narrow: a query takes more of them instead.
-const WHOLE: u32 = 1 << 16;
+/// Places in a lane. A query spends much of its time waiting for other peers, so a few would leave the cores idle.
+const WIDTH: usize = 12;
 /// A burst may wait this long for places. Once a lane has been full for longer, waiting only adds to every answer's
 /// delay, and a short line keeps the lane as busy.
 const BURST_WAIT: Duration = Duration::from_secs(3);
@@ -134,29 +129,29 @@ struct Places {
 
 impl Default for Places {
     fn default() -> Self {
-        Self { free: Arc::new(Semaphore::new(WHOLE as usize)), crowded: Mutex::default() }
+        Self { free: Arc::new(Semaphore::new(WIDTH)), crowded: Mutex::default() }
     }
 }
 
 impl Places {
-    fn take_at_once(&self, share: u32) -> Option<OwnedSemaphorePermit> {
-        if self.free.available_permits() >= WHOLE as usize / 2 {
+    fn take_at_once(&self) -> Option<OwnedSemaphorePermit> {
+        if self.free.available_permits() >= WIDTH / 2 {
             *self.crowded.lock() = None;
         }
-        self.free.clone().try_acquire_many_owned(share).ok()
+        self.free.clone().try_acquire_owned().ok()
     }
 
-    async fn wait_for(&self, share: u32) -> Option<OwnedSemaphorePermit> {
+    async fn wait_for(&self) -> Option<OwnedSemaphorePermit> {
         let crowded = self.crowded.lock().get_or_insert_with(Instant::now).elapsed();
         let wait = BURST_WAIT.saturating_sub(crowded).max(STANDING_WAIT);
-        timeout(wait, self.free.clone().acquire_many_owned(share)).await.ok()?.ok()
+        timeout(wait, self.free.clone().acquire_owned()).await.ok()?.ok()
     }
 }
 
 impl Enter {
     pub async fn run(self, node: &Node, root: PeerId) -> bool {
         let net = node.net.clone();
-        node.usher.enter(self, node.net.patience(), async move { net.stays_silent(root, GRACE).await }).await
+        node.usher.enter(self, async move { net.stays_silent(root, GRACE).await }).await
     }
 }
 
@@ -170,12 +165,10 @@ impl Usher {
     async fn enter(
         self: &Arc<Self>,
         Enter { query, lane, waits }: Enter,
-        patience: Duration,
         root_is_gone: impl Future + Send + 'static,
     ) -> bool {
-        let width = (f64::from(WIDEST) * PROMPT.div_duration_f64(patience)) as u32;
-        let (lane, share) = (&self.lanes[lane as usize], WHOLE / width.clamp(NARROWEST, WIDEST));
-        let place = if waits { lane.wait_for(share).await } else { lane.take_at_once(share) };
+        let lane = &self.lanes[lane as usize];
+        let place = if waits { lane.wait_for().await } else { lane.take_at_once() };
         let Some(place) = place else { return false };
         let usher = self.clone();
         let keep = async move {
@@ -212,11 +205,10 @@ mod tests {
     use super::*;
 
     /// Offers a hundred queries that never end by themselves, and returns those that got in at once.
-    async fn crowd(usher: &Arc<Usher>, first: u64, lane: Lane, patience_ms: u64) -> Vec<QueryId> {
+    async fn crowd(usher: &Arc<Usher>, first: u64, lane: Lane) -> Vec<QueryId> {
         let mut inside = Vec::new();
         for query in (first..first + 100).map(QueryId) {
-            let enter = Enter { query, lane, waits: false };
-            if usher.enter(enter, Duration::from_millis(patience_ms), pending::<()>()).await {
+            if usher.enter(Enter { query, lane, waits: false }, pending::<()>()).await {
                 inside.push(query);
             }
         }
@@ -224,12 +216,12 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_lane_narrows_as_pings_slow_down_and_is_wide_again_at_once() {
+    async fn a_crowd_of_scans_leaves_the_other_lane_free_and_places_come_back_at_once() {
         let usher = Arc::default();
-        assert_eq!(crowd(&usher, 1000, Lane::Scans, 20).await.len(), 16);
-        for (patience, expected) in [(20, 16), (100, 8), (1000, 3), (20, 16)] {
-            let inside = crowd(&usher, 0, Lane::Rollups, patience).await;
-            assert_eq!(inside.len(), expected);
+        assert_eq!(crowd(&usher, 1000, Lane::Scans).await.len(), WIDTH);
+        for _ in 0..2 {
+            let inside = crowd(&usher, 0, Lane::Rollups).await;
+            assert_eq!(inside.len(), WIDTH);
             inside.into_iter().for_each(|query| usher.leave(query));
             sleep(Duration::from_millis(1)).await;
         }
@@ -240,9 +232,9 @@ mod tests {
         let usher: Arc<Usher> = Arc::default();
         let wait = |id| {
             let enter = Enter { query: QueryId(id), lane: Lane::Scans, waits: true };
-            usher.enter(enter, PROMPT, pending::<()>())
+            usher.enter(enter, pending::<()>())
         };
-        crowd(&usher, 0, Lane::Scans, 20).await;
+        crowd(&usher, 0, Lane::Scans).await;
         let waited = futures::future::join_all((100..110).map(wait)).await;
         assert_eq!(waited.iter().filter(|&&entered| entered).count(), MOST_LONG);
         let began = Instant::now();
@@ -251,7 +243,7 @@ mod tests {
         assert!(usher.inside.lock().is_empty());
 
         let enter = Enter { query: QueryId(0), lane: Lane::Scans, waits: false };
-        assert!(usher.enter(enter, PROMPT, sleep(LONG * 2)).await);
+        assert!(usher.enter(enter, sleep(LONG * 2)).await);
         sleep(LONG * 3).await;
         assert!(usher.inside.lock().is_empty() && usher.long.available_permits() == MOST_LONG);
     }
