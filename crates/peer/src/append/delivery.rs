@@ -176,7 +176,14 @@ impl<'a> Delivery<'a> {
         }
         let untried =
             |group: &&Group| self.attempts.iter().all(|attempt| attempt.over || attempt.group != group.id);
-        let nearness = |group: &&Group| (group.id != home.id, group.home() != home.id);
+        // Where one peer has just gone silent its whole machine may have, and finding that out takes a wait for each.
+        let domain = |peer: &PeerId| view.peer(*peer).map(|peer| &peer.domain);
+        let silent = without.iter().filter(|&&peer| view.is_up(peer) && net.health(peer).is_silent());
+        let doubted: Vec<_> = silent.map(domain).collect();
+        let is_doubted = |group: &Group| {
+            !doubted.is_empty() && group.members.iter().any(|it| doubted.contains(&domain(it)))
+        };
+        let nearness = |group: &&Group| (group.id != home.id, is_doubted(group), group.home() != home.id);
         if let Some(group) = view.writable(&without, &self.held).filter(untried).min_by_key(nearness).cloned()
         {
             return self.start(&group, view.snapshot());
@@ -216,10 +223,11 @@ impl<'a> Delivery<'a> {
     fn start(&mut self, group: &Group, born: Snapshot) {
         assert!(group.fits(&[], &self.held), "a peer would get a second slot of the same rows");
         let (parts, attempt) = (&*self.peer.0, self.attempts.len());
-        let (append, is_large) = (AppendId(parts.host.random()), parts.catalog.view().is_large());
+        let (append, is_relaxed) =
+            (AppendId(parts.host.random()), attempt == 0 && parts.catalog.view().is_large());
         for ((member, slot), piece) in seats(&group.members).zip(self.pieces.clone()) {
             let staged = Staged { append, table: self.table, group: group.id, born, piece };
-            let receipt = parts.writer.courier.send(member, staged, is_large);
+            let receipt = parts.writer.courier.send(member, staged, is_relaxed);
             let event = async move {
                 let reply = receipt.await.unwrap_or(Err(NetError::Lost(member)));
                 if reply == Ok(false) {

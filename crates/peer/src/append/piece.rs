@@ -22,8 +22,8 @@ const SHARED_BYTES: usize = 16 << 10;
 const LINGER_DIVISOR: u32 = 10;
 /// Watching a member takes pings, which cost as much as the pieces. Most have been synced by now.
 const UNWATCHED: Duration = Duration::from_millis(40);
-/// The same in a large cluster, where peers queue for their machines' cores.
-const UNWATCHED_IF_LARGE: Duration = Duration::from_millis(150);
+/// The same for a first attempt in a large cluster, where peers queue for their machines' cores.
+const UNWATCHED_IF_RELAXED: Duration = Duration::from_millis(150);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Put(pub Vec<Staged<Parcel>>);
@@ -63,9 +63,9 @@ impl Courier {
         &self,
         member: PeerId,
         piece: Staged<Parcel>,
-        is_large: bool,
+        is_relaxed: bool,
     ) -> oneshot::Receiver<Receipt> {
-        let unwatched = if is_large { UNWATCHED_IF_LARGE.max(self.net.patience()) } else { UNWATCHED };
+        let unwatched = if is_relaxed { UNWATCHED_IF_RELAXED.max(self.net.patience()) } else { UNWATCHED };
         let (done, receipt) = oneshot::channel();
         if piece.piece.byte_len() > SHARED_BYTES {
             tokio::spawn(carry(self.net.clone(), member, (vec![piece], vec![done]), unwatched));
