@@ -80,6 +80,8 @@ the profile suggests that followers fall behind the kept history and are sent wh
 
 ## The feed
 
+What follows is as it was at 420 peers. [fleet-control.md](fleet-control.md) says what changed for more.
+
 Voters decide and emit *changes*; a view applies the same changes by the same code. Replaying commands instead would need the
 producers and the other cells on every peer. Each peer keeps one call waiting at its upstream. That needs no list of
 subscribers and no queue for each, and a slow follower just gets more in each reply. Up to 64 peers follow the voters, and

@@ -8,8 +8,8 @@ milliseconds, and must not come merely because 15 peers share a core.
 
 ## What was built
 
-Frames of at most 16 KiB on one TLS connection for each pair that talks, dialled on first use and closed after two
-idle minutes. Small messages go first and share a write; large ones take turns by the chunk. A connection at rest
+Frames of at most 16 KiB on one TLS connection for each pair that talks, dialled on first use and closed after ten
+idle minutes (two at first). Small messages go first and share a write; large ones take turns by the chunk. A connection at rest
 holds no buffer of ours. gRPC and QUIC were not built or measured: we needed to know *when any byte last arrived*
 and to answer pings from the I/O task, and both hide that.
 
