@@ -24,7 +24,7 @@ With `examples/kernels.rs`: 19 million rows in 20 tasks, two runs each, on a bus
 | top 10 addresses by `max`, pages | 7 | 2.5 | 79, 192 |
 | with bounds | 2 | 0.015 | 1.0, 1.0 |
 
-At 95 million rows in 100 tasks all of these still took two rounds. 13,000 tasks have not been tried.
+At 95 million rows in 100 tasks all of these still took two rounds. For 3,200 tasks in 64 cells, see [many-cells.md](many-cells.md).
 
 **A wrong guess.** A task that is small is sent whole, which saves the second round. We raised "small" from 32 to
 384 KiB (8f1fd6e), to get the top of 9,000 switches in one round. Merging then took 30 ms for 100 tasks, and 4 to 9 ms

@@ -2,7 +2,8 @@
 //!
 //! Any byte from a peer is a sign of life, and pings are answered by its I/O task, so long work does not look
 //! like a stall. How long silence is borne follows how long *other* peers have lately taken to answer: a
-//! straggler is slow among its fellows. Health only steers hedges and choices. Being wrong costs time, never
+//! straggler is slow among its fellows. Where there are too few to compare, this peer's own delays and others' word
+//! stand in for them. Health only steers hedges and choices. Being wrong costs time, never
 //! an answer. [`crate::lag`] is about peers that are never silent, and slow all the same.
 
 use std::collections::{BTreeMap, VecDeque};
