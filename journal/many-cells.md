@@ -12,7 +12,7 @@ figure here is from one run. Counts are steadier than times.
 
 ## What it was, largest first
 
-**Pings.** With 560 peers a scan cost each up to 277 packets, of which about ten were work. An awaited link was pinged every 10
+**Pings.** With 560 peers a scan cost each up to 277 packets, where a query that ended quickly cost 6. An awaited link was pinged every 10
 to 40 ms, and every peer with a call open woke every 5 ms to look. Now pings thin out as a call grows old, and the watcher sleeps until
 something is due.
 
@@ -61,6 +61,15 @@ for themselves. All now use the cell's three feeders, and a root picks them on d
 
 **A relay kept 16 MiB of replies unmerged,** and asked for half as much again to merge them. With 80 MiB a peer, a sketch of each of 20 groups from each
 task was refused on real machines. It now merges at 2 MiB.
+
+**After a lull nobody remembered the crowd.** On 30 real machines a lone dashboard took seconds just after a restart. We did not see that here, and our
+explanation is from the code: patience was back at 20 ms, a relay's hundred dials took longer than the 80 that each was allowed, and every hedge dialled more. Now a
+dial is allowed more for each other that is under way, and from 1,000 peers on, silence is borne for at least 80 ms. `peer_calls` in the metrics counts each kind of message.
+
+## At 28 peers
+
+20 million rows on 8 cores, rough, 333 queries, all right. Two pairs of runs on a badly disturbed machine, before the last change above. The median was 431 and 354 ms
+before, and 395 and 244 after; the p99 2,307 and 2,830 before, 2,216 and 1,042 after. That shows no large loss, and nothing finer.
 
 ## The root of 64 cells
 

@@ -10,7 +10,7 @@ a whole query had taken 18. A week on 28 peers is two homes and their detours, w
 
 - **The roll call is made only if it is needed** (82f8094). Each task's first step looks up every stripe at its member, so ten
   holders that answer are ten members that have them all. The relay counts those *witnesses*, and calls the roll if there are
-  fewer, if a task fails, or after 100 ms. A later round of the same job needs no witnesses. Where a rollup leaves edges, a few
+  fewer, if a task fails, or after 100 ms (now ten patiences). A later round of the same job needs no witnesses. Where a rollup leaves edges, a few
   whole stripes go to the tasks too, since the holders are waited for anyway.
 - **Calls are begun in one go** (1758f4c). `strace` showed some 70 writes to 27 peers. A `FuturesUnordered` that holds others
   yields after every second one, and each yield flushed the connections.

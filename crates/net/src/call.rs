@@ -163,6 +163,7 @@ impl Net {
         let message =
             encode(&Method::of::<R>().0, &request).map_err(|refusal| NetError::refused(peer, refusal))?;
         drop(request);
+        self.count_call(R::NAME);
         let sent = message.len();
         let reply = self.link(peer).call(self, message)?;
         count(sent);

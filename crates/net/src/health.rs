@@ -40,6 +40,12 @@ const ENOUGH_TO_JUDGE: usize = 12;
 const MOST_HEARSAY: Duration = Duration::from_millis(200);
 const HEARSAY_MEMORY: Duration = Duration::from_secs(30);
 const MOST_DOUBT: Duration = Duration::from_millis(250);
+/// Among many peers some are always a little late, and after a lull nobody remembers how late. So the watcher bears
+/// this much for each peer that is known, up to a limit.
+const FOR_EACH_PEER: Duration = Duration::from_micros(80);
+const MOST_FOR_PEERS: Duration = Duration::from_millis(80);
+/// What each dial that is under way may keep the others waiting.
+const FOR_EACH_DIAL: Duration = Duration::from_millis(3);
 /// A dial is three round trips and two signatures.
 const DIAL_FACTOR: u32 = 4;
 /// Timers are this late even on an idle machine.
@@ -187,9 +193,14 @@ impl Net {
         self.0.patience.lock().hearsay.insert(peer, (theirs.into(), Instant::now()));
     }
 
+    fn silence_borne(&self) -> Duration {
+        let peers = self.0.links.read().len() as u32;
+        self.patience().max((FOR_EACH_PEER * peers).min(MOST_FOR_PEERS))
+    }
+
     fn limits(&self) -> Limits {
         let disks = self.0.disk_patience.lock().at(Instant::now());
-        Limits { round_trip: LEAST_LAG.max(self.patience()), read_waits: LEAST_LAG.max(disks * 2) }
+        Limits { round_trip: LEAST_LAG.max(self.silence_borne()), read_waits: LEAST_LAG.max(disks * 2) }
     }
 
     /// Resolves once `peer` is not Up, pinging it meanwhile. For this peer itself, that is if its disk is slow.
@@ -223,7 +234,7 @@ impl Net {
     /// nothing to the load that caused it. On a crowded core waking costs as much as a message, so it sleeps until
     /// something is due, and not at all for calls that have ended.
     pub(crate) async fn watch(self, mut wanted: UnboundedReceiver<Arc<Link>>) {
-        let (mut links, mut excused) = (Vec::new(), false);
+        let (mut links, mut excused) = (Vec::<Arc<Link>>::new(), false);
         let mut wake: Option<Instant> = None;
         loop {
             tokio::select! {
@@ -234,7 +245,7 @@ impl Net {
                     if self.0.waiters.load(Relaxed) == 0 {
                         links.retain(|link| link.state.lock().stays_watched());
                     }
-                    let first = Instant::now() + first_ping(self.patience());
+                    let first = Instant::now() + first_ping(self.silence_borne());
                     wake = (!links.is_empty()).then(|| wake.unwrap_or(first).min(first));
                     continue;
                 }
@@ -244,10 +255,14 @@ impl Net {
             // If this process was held up, so perhaps were the others, and their answers may lie unread.
             excused = late > TIMER_SLACK && !excused;
             tokio::task::yield_now().await;
-            let (patience, limits) = (self.patience(), self.limits());
+            let (patience, limits) = (self.silence_borne(), self.limits());
+            let dials = links.iter().filter(|link| !link.state.lock().is_connected()).count() as u32;
+            let for_dials = patience * DIAL_FACTOR + FOR_EACH_DIAL * dials;
             let mut pause = MOST_PATIENCE;
             links.retain(|link| {
-                link.look(&self, patience, limits, excused).inspect(|&due| pause = pause.min(due)).is_some()
+                link.look(&self, patience, for_dials, limits, excused)
+                    .inspect(|&due| pause = pause.min(due))
+                    .is_some()
             });
             let least = if excused { late.min(patience) } else { Duration::ZERO }.max(patience / 8);
             wake = (!links.is_empty()).then(|| Instant::now() + pause.max(least));
@@ -318,6 +333,7 @@ impl Link {
         self: &Arc<Self>,
         net: &Net,
         patience: Duration,
+        for_dials: Duration,
         limits: Limits,
         excused: bool,
     ) -> Option<Duration> {
@@ -335,9 +351,10 @@ impl Link {
         let most = patience * LONG_CALL_FACTOR;
         let allowed = match state.is_connected() {
             true => (age / 4).clamp(patience, most).max(state.lag.allowance()),
-            false => patience * DIAL_FACTOR,
+            false => for_dials,
         };
-        let gap = if state.waiters > 0 { (age / 2).clamp(first_ping(patience), most) } else { patience * 2 };
+        let quiet = if patience > LEAST_PATIENCE * 2 { age } else { age / 2 };
+        let gap = if state.waiters > 0 { quiet.clamp(first_ping(patience), most) } else { patience * 2 };
         if let Some(asked) = state.asked {
             let left = allowed.saturating_sub(asked.elapsed());
             if left.is_zero() && !excused {
@@ -354,6 +371,7 @@ impl Link {
         // Pings that are nearly due go with those that are.
         match state.current.clone().filter(|_| until_ping <= gap / 4) {
             Some(connection) => {
+                net.count_call("ping");
                 connection.ping(state.lag.ping(), net.own_patience());
                 state.asked = Some(Instant::now());
                 Some(allowed.min(gap.max(age)))

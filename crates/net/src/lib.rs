@@ -87,6 +87,7 @@ struct Shared {
     bytes_sent: AtomicU64,
     bytes_received: AtomicU64,
     stalls: AtomicU64,
+    calls: Mutex<BTreeMap<&'static str, u64>>,
     open: AtomicUsize,
 }
 
@@ -115,6 +116,7 @@ impl Net {
             bytes_sent: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),
             stalls: AtomicU64::new(0),
+            calls: Mutex::default(),
             open: AtomicUsize::new(0),
         }));
         net.spawn(host::vital(net.clone().accept(listener)));
@@ -153,6 +155,15 @@ impl Net {
             stalls: self.0.stalls.load(Relaxed),
             connections: self.0.open.load(Relaxed),
         }
+    }
+
+    /// How many of each request this peer has sent to others, and how many pings and dials.
+    pub fn calls(&self) -> BTreeMap<&'static str, u64> {
+        self.0.calls.lock().clone()
+    }
+
+    fn count_call(&self, name: &'static str) {
+        *self.0.calls.lock().entry(name).or_default() += 1;
     }
 
     /// Leaves the network as a killed process would: connections close, handlers stop, and calls fail.

@@ -166,6 +166,7 @@ impl Link {
         }
         let address = state.address.clone().filter(|_| !state.revoked && !*net.0.stopped.borrow());
         let Some(address) = address else { return };
+        net.count_call("dial");
         let connection = Connection::new(self.peer);
         (state.dialled, state.asked) = (Some(Instant::now()), Some(Instant::now()));
         state.current = Some(connection.clone());

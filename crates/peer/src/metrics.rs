@@ -63,6 +63,11 @@ impl Peer {
         for (name, help, value) in counters {
             registry.register(name, help, ConstCounter::new(value));
         }
+        let calls = Family::<[(&str, &str); 1], Counter>::default();
+        for (request, count) in self.0.net.calls() {
+            calls.get_or_create(&[("request", request)]).inc_by(count);
+        }
+        registry.register("peer_calls", "Requests, pings and dials to other peers", calls);
         let gauges = [
             ("snapshot", "The newest snapshot known here", self.0.catalog.view().snapshot().0 as f64),
             ("staged_pieces", "Pieces waiting for their commit", usage.staged_pieces as f64),
