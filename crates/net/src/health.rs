@@ -194,7 +194,8 @@ impl Net {
     }
 
     fn silence_borne(&self) -> Duration {
-        let peers = self.0.links.read().len() as u32;
+        let linked = self.0.links.read().len();
+        let peers = (linked + self.0.strangers.lock().len()) as u32;
         self.patience().max((FOR_EACH_PEER * peers).min(MOST_FOR_PEERS))
     }
 
