@@ -20,6 +20,11 @@ const MAGIC: [u8; 4] = *b"SHRD";
 const VERSION: u8 = 2;
 const LIMIT: Duration = Duration::from_secs(5);
 const MAX_UNDER_WAY: usize = 256;
+/// When the peers of a machine all dial their cells at once, they share its core so evenly that none would be done within
+/// the limit. So a peer dials only so many at a time.
+pub(crate) const DIALS_AT_ONCE: usize = 8;
+/// A dial that takes longer lets the next begin, since its peer may be frozen.
+const LONGEST_TURN: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
@@ -68,8 +73,14 @@ impl Net {
                 hello => Err(io::Error::other(format!("{address} is {}", hello.id))),
             }
         };
+        let turn = self.0.dials.acquire().await;
         // Boxed, because a handshake's state is large and its task lives long.
-        timeout(LIMIT, Box::pin(greet)).await?
+        let mut greet = Box::pin(greet);
+        if let Ok(greeted) = timeout(LONGEST_TURN, &mut greet).await {
+            return greeted;
+        }
+        drop(turn);
+        timeout(LIMIT - LONGEST_TURN, greet).await?
     }
 
     pub(crate) async fn accept(self, mut listener: Box<dyn Listener>) {

@@ -27,7 +27,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use host::Host;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
 pub use call::{Meter, NetError, Received, Request};
 pub use frame::MAX_MESSAGE_BYTES;
@@ -73,6 +73,7 @@ struct Shared {
     links: RwLock<BTreeMap<PeerId, Arc<link::Link>>>,
     /// The addresses of those that have no link yet, which in a large cluster is nearly all.
     strangers: Mutex<BTreeMap<PeerId, Box<str>>>,
+    dials: Semaphore,
     handlers: RwLock<BTreeMap<frame::Method, Arc<dyn call::Handler>>>,
     observer: RwLock<Option<call::Observer>>,
     patience: Mutex<health::Patience>,
@@ -105,6 +106,7 @@ impl Net {
             tls,
             links: RwLock::default(),
             strangers: Mutex::default(),
+            dials: Semaphore::new(handshake::DIALS_AT_ONCE),
             handlers: RwLock::default(),
             observer: RwLock::default(),
             patience: Mutex::default(),

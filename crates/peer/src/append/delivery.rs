@@ -22,6 +22,9 @@ use crate::Peer;
 const TICK: Duration = Duration::from_millis(25);
 /// Most stalls are over within five times the patience, which is 100 ms while pings are prompt.
 const MOST_BEFORE_DETOUR: Duration = Duration::from_secs(1);
+/// In a large cluster another group means 14 handshakes, and a stripe for every query to call on. Those would turn one
+/// crowded machine's pause into pauses of many, so it is sat out for this long.
+const BORNE_IF_LARGE: Duration = Duration::from_millis(300);
 const BETWEEN_DETOURS: Duration = Duration::from_millis(250);
 /// How long to go on with no attempt whose members are all alive, and how long at all.
 const WITHOUT_HOPE: Duration = Duration::from_secs(2);
@@ -159,6 +162,14 @@ impl<'a> Delivery<'a> {
             }
         }
         let view = self.peer.0.catalog.view();
+        if let [first] = &self.attempts[..]
+            && view.is_large()
+            && !first.over
+            && now < self.untroubled + BORNE_IF_LARGE
+            && first.awaited().all(|member| net.health(member) != Health::Down)
+        {
+            return;
+        }
         let Some(home) = choice::home(&view, self.lot).filter(|_| self.attempts.len() < MAX_ATTEMPTS) else {
             return;
         };
