@@ -147,7 +147,11 @@ impl<'a> Driver<'a> {
         if retired || self.connection.is_busy() || self.link.awaits_answer() {
             match self.silent_ticks {
                 0 => {}
-                DEAD_TICKS => return Err(ErrorKind::TimedOut.into()),
+                ticks @ DEAD_TICKS.. => {
+                    if ticks >= DEAD_TICKS * self.net.endurance() {
+                        return Err(ErrorKind::TimedOut.into());
+                    }
+                }
                 SUSPECT_TICKS if !retired => self.link.suspect(self.net),
                 _ => self.link.ping(self.net, self.connection),
             }

@@ -17,7 +17,7 @@ use crate::read_ahead::ReadAhead;
 use crate::{Net, PeerId, identity};
 
 const MAGIC: [u8; 4] = *b"SHRD";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const LIMIT: Duration = Duration::from_secs(5);
 const MAX_UNDER_WAY: usize = 256;
 /// When the peers of a machine all dial their cells at once, they share its core so evenly that none would be done within
@@ -76,11 +76,11 @@ impl Net {
         let turn = self.0.dials.acquire().await;
         // Boxed, because a handshake's state is large and its task lives long.
         let mut greet = Box::pin(greet);
-        if let Ok(greeted) = timeout(LONGEST_TURN, &mut greet).await {
+        if let Ok(greeted) = timeout(LONGEST_TURN * self.endurance(), &mut greet).await {
             return greeted;
         }
         drop(turn);
-        timeout(LIMIT - LONGEST_TURN, greet).await?
+        timeout((LIMIT - LONGEST_TURN) * self.endurance(), greet).await?
     }
 
     pub(crate) async fn accept(self, mut listener: Box<dyn Listener>) {
@@ -96,7 +96,7 @@ impl Net {
             };
             let net = self.clone();
             self.spawn(async move {
-                let greeted = timeout(LIMIT, Box::pin(net.answer(stream))).await;
+                let greeted = timeout(LIMIT * net.endurance(), Box::pin(net.answer(stream))).await;
                 drop(place);
                 match greeted.unwrap_or_else(|late| Err(late.into())) {
                     Ok(greeted) => net.link(greeted.1.id).accepted(&net, greeted).await,

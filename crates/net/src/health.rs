@@ -44,6 +44,7 @@ const MOST_DOUBT: Duration = Duration::from_millis(250);
 /// this much for each peer that is known, up to a limit.
 const FOR_EACH_PEER: Duration = Duration::from_micros(80);
 const MOST_FOR_PEERS: Duration = Duration::from_millis(80);
+const LARGE_CLUSTER: u32 = 500;
 /// What each dial that is under way may keep the others waiting.
 const FOR_EACH_DIAL: Duration = Duration::from_millis(3);
 /// A dial is three round trips and two signatures.
@@ -194,9 +195,18 @@ impl Net {
     }
 
     fn silence_borne(&self) -> Duration {
+        self.patience().max((FOR_EACH_PEER * self.known_peers()).min(MOST_FOR_PEERS))
+    }
+
+    fn known_peers(&self) -> u32 {
         let linked = self.0.links.read().len();
-        let peers = (linked + self.0.strangers.lock().len()) as u32;
-        self.patience().max((FOR_EACH_PEER * peers).min(MOST_FOR_PEERS))
+        (linked + self.0.strangers.lock().len()) as u32
+    }
+
+    /// How many times as long a dial or a silent connection is kept before it is given up. In a large cluster, machines
+    /// that are behind with their packets would otherwise be kept so by the dials that follow. Hedges do not wait for it.
+    pub(crate) fn endurance(&self) -> u32 {
+        if self.known_peers() > LARGE_CLUSTER { 5 } else { 1 }
     }
 
     fn limits(&self) -> Limits {
