@@ -85,7 +85,7 @@ struct Node {
     keepers: kept::Keepers,
     shelf: rollups::Shelf,
     impatience: hedge::Impatience,
-    usher: Arc<usher::Usher>,
+    usher: usher::Usher,
     turns: turns::Turns,
     pages: Semaphore,
     rows_scanned: Arc<AtomicU64>,
@@ -110,7 +110,7 @@ impl Engine {
         let node = Arc::new(Node {
             shelf,
             kept: host.memory().enrol(kept::Kept::default()),
-            usher: Arc::default(),
+            usher: usher::Usher::default(),
             // One more than its cores, as a task also waits for other peers.
             turns: turns::Turns::new(host.cores() + 1),
             pages: Semaphore::new(room::PAGES_AT_ONCE),
@@ -132,7 +132,7 @@ impl Engine {
             )*};
         }
         serve!(relay::Round, coded::Sum, task::Task, step::Trim, step::Filter, step::Prepare, step::Fold);
-        serve!(usher::Enter, usher::Leave);
+        serve!(usher::Hold, usher::Enquire);
         serve!(rollups::Read, rollups::Put, rollups::Merge);
         tokio::spawn(host::vital(rollups::tend(node.clone())));
         Engine(node)

@@ -7,16 +7,19 @@
 //!
 //! Nothing but speed depends on this. The usher is the first voter that answers, it keeps no state worth saving, and two
 //! may serve at once. A root that can reach none goes ahead.
+//!
+//! A place is a call that the root keeps open. So it is given back however the query, the root or the connection ends.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::future::pending;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use net::{PeerId, Request};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::AbortHandle;
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::Failure;
@@ -32,7 +35,7 @@ const STANDING_WAIT: Duration = Duration::from_millis(250);
 /// A query that has run this long leaves its lane, if fewer than so many others have.
 const LONG: Duration = Duration::from_secs(2);
 const MOST_LONG: usize = 4;
-/// Word that a query has ended may be lost.
+/// After this a query runs on without a place.
 const LEASE: Duration = Duration::from_secs(60);
 /// How long a silent usher, or a silent root, is waited for.
 const GRACE: Duration = Duration::from_secs(1);
@@ -46,145 +49,126 @@ pub(crate) enum Lane {
     Scans,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Enter {
-    query: QueryId,
-    lane: Lane,
-    /// The first request does not, so that an usher who is silent can be told from one who is crowded.
-    waits: bool,
+/// In the order in which they may follow each other.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub(crate) enum Standing {
+    Unknown,
+    Waiting,
+    Inside,
+    Refused,
 }
 
-impl Request for Enter {
-    /// Whether the query was let in.
-    type Reply = bool;
-    const NAME: &'static str = "query.enter";
-}
-
+/// Takes a place, and keeps it. There is no reply.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Leave(QueryId);
+pub(crate) struct Hold(QueryId, Lane);
 
-impl Request for Leave {
+impl Request for Hold {
     type Reply = ();
-    const NAME: &'static str = "query.leave";
+    const NAME: &'static str = "query.hold";
+}
+
+/// Asks what has come of a [`Hold`], once that is more than this.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Enquire(QueryId, Standing);
+
+impl Request for Enquire {
+    type Reply = Standing;
+    const NAME: &'static str = "query.enquire";
 }
 
 /// A query's place, at its root, until it is dropped.
 pub(crate) struct Ticket {
-    node: Arc<Node>,
-    query: QueryId,
-    asked: Mutex<Vec<PeerId>>,
+    _hold: JoinSet<()>,
 }
 
 impl Ticket {
-    pub async fn get(node: &Arc<Node>, query: QueryId, lane: Lane) -> Result<Ticket, Failure> {
-        let ticket = Ticket { node: node.clone(), query, asked: Mutex::default() };
+    pub async fn get(node: &Node, query: QueryId, lane: Lane) -> Result<Ticket, Failure> {
         let mut ushers = node.catalog.voters();
         ushers.sort();
         ushers.truncate(USHERS);
         ushers.push(node.net.me());
         let ask = async |usher| {
-            ticket.asked.lock().push(usher);
-            Ok((usher, node.net.call(usher, Enter { query, lane, waits: false }).await?))
+            let (net, mut hold) = (node.net.clone(), JoinSet::new());
+            hold.spawn(async move { _ = net.call(usher, Hold(query, lane)).await });
+            let standing = node.net.call(usher, Enquire(query, Standing::Unknown)).await?;
+            Ok((usher, standing, Ticket { _hold: hold }))
         };
-        if let (usher, false) = first_of(node, ushers, Hedge::IfStalled, |usher, _| ask(usher)).await? {
+        // The first reply is prompt, so a silent usher is soon passed over. One who is only crowded is not.
+        let (usher, mut standing, ticket) =
+            first_of(node, ushers, Hedge::IfStalled, |usher, _| ask(usher)).await?;
+        if standing == Standing::Waiting {
             tokio::select! {
                 biased;
-                reply = node.net.call(usher, Enter { query, lane, waits: true }) => if reply == Ok(false) {
-                    return Err(Failure::Busy);
-                },
+                reply = node.net.call(usher, Enquire(query, standing)) => standing = reply.unwrap_or(standing),
                 () = node.net.stays_silent(usher, GRACE) => {}
             }
         }
-        Ok(ticket)
+        if standing == Standing::Refused { Err(Failure::Busy) } else { Ok(ticket) }
     }
 }
 
-impl Drop for Ticket {
-    fn drop(&mut self) {
-        for usher in self.asked.get_mut().drain(..) {
-            let (net, leave) = (self.node.net.clone(), Leave(self.query));
-            tokio::spawn(async move { timeout(GRACE, net.call(usher, leave)).await });
-        }
+impl Hold {
+    pub async fn run(self, node: &Node, root: PeerId) {
+        node.usher.hold(self, node.net.stays_silent(root, GRACE)).await;
+    }
+}
+
+impl Enquire {
+    pub async fn run(self, node: &Node, _root: PeerId) -> Standing {
+        node.usher.enquire(self).await
     }
 }
 
 pub(crate) struct Usher {
     lanes: [Places; 2],
     long: Semaphore,
-    /// The task that keeps each query's place.
-    inside: Mutex<BTreeMap<QueryId, AbortHandle>>,
+    /// Each lives as long as a call about its query does.
+    standings: Mutex<BTreeMap<QueryId, Weak<watch::Sender<Standing>>>>,
 }
 
 impl Default for Usher {
     fn default() -> Self {
-        Self { lanes: Default::default(), long: Semaphore::new(MOST_LONG), inside: Mutex::default() }
-    }
-}
-
-struct Places {
-    free: Arc<Semaphore>,
-    /// When a query first had to wait, since one last found the lane at most half full.
-    crowded: Mutex<Option<Instant>>,
-}
-
-impl Default for Places {
-    fn default() -> Self {
-        Self { free: Arc::new(Semaphore::new(WIDTH)), crowded: Mutex::default() }
-    }
-}
-
-impl Places {
-    fn take_at_once(&self) -> Option<OwnedSemaphorePermit> {
-        if self.free.available_permits() >= WIDTH / 2 {
-            *self.crowded.lock() = None;
-        }
-        self.free.clone().try_acquire_owned().ok()
-    }
-
-    async fn wait_for(&self) -> Option<OwnedSemaphorePermit> {
-        let crowded = self.crowded.lock().get_or_insert_with(Instant::now).elapsed();
-        let wait = BURST_WAIT.saturating_sub(crowded).max(STANDING_WAIT);
-        timeout(wait, self.free.clone().acquire_owned()).await.ok()?.ok()
-    }
-}
-
-impl Enter {
-    pub async fn run(self, node: &Node, root: PeerId) -> bool {
-        let net = node.net.clone();
-        node.usher.enter(self, async move { net.stays_silent(root, GRACE).await }).await
-    }
-}
-
-impl Leave {
-    pub async fn run(self, node: &Node, _root: PeerId) {
-        node.usher.leave(self.0);
+        Self { lanes: Default::default(), long: Semaphore::new(MOST_LONG), standings: Mutex::default() }
     }
 }
 
 impl Usher {
-    async fn enter(
-        self: &Arc<Self>,
-        Enter { query, lane, waits }: Enter,
-        root_is_gone: impl Future + Send + 'static,
-    ) -> bool {
-        let lane = &self.lanes[lane as usize];
-        let place = if waits { lane.wait_for().await } else { lane.take_at_once() };
-        let Some(place) = place else { return false };
-        let usher = self.clone();
-        let keep = async move {
-            _ = timeout(LEASE, usher.keep(place, root_is_gone)).await;
-            usher.inside.lock().remove(&query);
-        };
-        self.inside.lock().insert(query, tokio::spawn(keep).abort_handle());
-        true
+    fn standing(&self, query: QueryId) -> Arc<watch::Sender<Standing>> {
+        let mut standings = self.standings.lock();
+        standings.retain(|_, standing| standing.strong_count() > 0);
+        let standing = standings.get(&query).and_then(Weak::upgrade);
+        let standing = standing.unwrap_or_else(|| Arc::new(watch::Sender::new(Standing::Unknown)));
+        standings.insert(query, Arc::downgrade(&standing));
+        standing
     }
 
-    async fn keep(&self, place: OwnedSemaphorePermit, root_is_gone: impl Future) {
+    async fn enquire(&self, Enquire(query, known): Enquire) -> Standing {
+        let standing = self.standing(query);
+        // The hold may have been lost with an earlier connection.
+        _ = timeout(BURST_WAIT + GRACE, standing.subscribe().wait_for(|&now| now > known)).await;
+        *standing.borrow()
+    }
+
+    async fn hold(&self, Hold(query, lane): Hold, root_is_gone: impl Future) {
+        let (standing, lane) = (self.standing(query), &self.lanes[lane as usize]);
+        let mut place = lane.take_at_once();
+        if place.is_none() {
+            standing.send_replace(Standing::Waiting);
+            place = lane.wait().await;
+        }
+        standing.send_replace(if place.is_some() { Standing::Inside } else { Standing::Refused });
+        if let Some(place) = place {
+            _ = timeout(LEASE, self.keep(place, root_is_gone)).await;
+        }
+        pending().await
+    }
+
+    async fn keep(&self, place: SemaphorePermit<'_>, root_is_gone: impl Future) {
         sleep(LONG).await;
         let step_aside = async {
             let _long = self.long.acquire().await;
             drop(place);
-            std::future::pending::<()>().await
+            pending().await
         };
         tokio::select! {
             biased;
@@ -192,59 +176,76 @@ impl Usher {
             () = step_aside => {}
         }
     }
+}
 
-    fn leave(&self, query: QueryId) {
-        self.inside.lock().remove(&query).inspect(|keeper| keeper.abort());
+struct Places {
+    free: Semaphore,
+    /// When a query first had to wait, since one last found the lane at most half full.
+    crowded: Mutex<Option<Instant>>,
+}
+
+impl Default for Places {
+    fn default() -> Self {
+        Self { free: Semaphore::new(WIDTH), crowded: Mutex::default() }
+    }
+}
+
+impl Places {
+    fn take_at_once(&self) -> Option<SemaphorePermit<'_>> {
+        if self.free.available_permits() >= WIDTH / 2 {
+            *self.crowded.lock() = None;
+        }
+        self.free.try_acquire().ok()
+    }
+
+    async fn wait(&self) -> Option<SemaphorePermit<'_>> {
+        let crowded = self.crowded.lock().get_or_insert_with(Instant::now).elapsed();
+        timeout(BURST_WAIT.saturating_sub(crowded).max(STANDING_WAIT), self.free.acquire()).await.ok()?.ok()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::future::pending;
+    use std::ops::Range;
+
+    use futures::future::join_all;
 
     use super::*;
 
-    /// Offers a hundred queries that never end by themselves, and returns those that got in at once.
-    async fn crowd(usher: &Arc<Usher>, first: u64, lane: Lane) -> Vec<QueryId> {
-        let mut inside = Vec::new();
-        for query in (first..first + 100).map(QueryId) {
-            if usher.enter(Enter { query, lane, waits: false }, pending::<()>()).await {
-                inside.push(query);
-            }
+    /// Queries whose roots keep their calls open until the set is dropped, and fall silent after `life`. Says how many
+    /// got in, at once or after waiting.
+    async fn crowd(usher: &Arc<Usher>, ids: Range<u64>, lane: Lane, life: Duration) -> (JoinSet<()>, usize) {
+        let mut holds = JoinSet::new();
+        for (id, usher) in ids.clone().map(|id| (id, usher.clone())) {
+            holds.spawn(async move { usher.hold(Hold(QueryId(id), lane), sleep(life)).await });
         }
-        inside
+        let standings = join_all(ids.map(|id| usher.enquire(Enquire(QueryId(id), Standing::Waiting)))).await;
+        assert!(standings.iter().all(|&standing| standing > Standing::Waiting));
+        (holds, standings.into_iter().filter(|&standing| standing == Standing::Inside).count())
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_crowd_of_scans_leaves_the_other_lane_free_and_places_come_back_at_once() {
+    async fn a_crowd_of_scans_is_cut_short_and_leaves_the_other_lane_free() {
         let usher = Arc::default();
-        assert_eq!(crowd(&usher, 1000, Lane::Scans).await.len(), WIDTH);
-        for _ in 0..2 {
-            let inside = crowd(&usher, 0, Lane::Rollups).await;
-            assert_eq!(inside.len(), WIDTH);
-            inside.into_iter().for_each(|query| usher.leave(query));
-            sleep(Duration::from_millis(1)).await;
-        }
+        let (_scans, inside) = crowd(&usher, 0..100, Lane::Scans, LEASE).await;
+        assert_eq!(inside, WIDTH + MOST_LONG);
+        let began = Instant::now();
+        assert_eq!(crowd(&usher, 100..101, Lane::Scans, LEASE).await.1, 0);
+        assert_eq!(crowd(&usher, 200..200 + WIDTH as u64, Lane::Rollups, LEASE).await.1, WIDTH);
+        assert_eq!(began.elapsed(), STANDING_WAIT);
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_few_long_queries_step_aside_and_no_place_is_kept_for_ever() {
-        let usher: Arc<Usher> = Arc::default();
-        let wait = |id| {
-            let enter = Enter { query: QueryId(id), lane: Lane::Scans, waits: true };
-            usher.enter(enter, pending::<()>())
-        };
-        crowd(&usher, 0, Lane::Scans).await;
-        let waited = futures::future::join_all((100..110).map(wait)).await;
-        assert_eq!(waited.iter().filter(|&&entered| entered).count(), MOST_LONG);
-        let began = Instant::now();
-        assert!(!wait(110).await && began.elapsed() == STANDING_WAIT);
+    async fn places_come_back_when_calls_end_when_roots_fall_silent_and_at_last_anyway() {
+        let (usher, all) = (Arc::default(), WIDTH + MOST_LONG);
+        drop(crowd(&usher, 0..100, Lane::Scans, LEASE).await);
+        sleep(Duration::from_millis(1)).await;
+        let (_of_silent_roots, inside) = crowd(&usher, 100..200, Lane::Scans, LONG * 2).await;
+        assert_eq!(inside, all);
+        sleep(LONG * 2).await;
+        let (_endless, inside) = crowd(&usher, 200..300, Lane::Scans, LEASE * 2).await;
+        assert_eq!(inside, all);
         sleep(LEASE).await;
-        assert!(usher.inside.lock().is_empty());
-
-        let enter = Enter { query: QueryId(0), lane: Lane::Scans, waits: false };
-        assert!(usher.enter(enter, sleep(LONG * 2)).await);
-        sleep(LONG * 3).await;
-        assert!(usher.inside.lock().is_empty() && usher.long.available_permits() == MOST_LONG);
+        assert_eq!(crowd(&usher, 300..400, Lane::Scans, LEASE).await.1, all);
     }
 }
