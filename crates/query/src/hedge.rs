@@ -124,8 +124,12 @@ where
                 biased;
                 Some((from, reply)) = running.next() => match verdict(reply) {
                     Some(decided) => return decided,
-                    None if from == peer => break,
-                    None => stalling.lock().retain(|&peer| peer != from),
+                    None => {
+                        stalling.lock().retain(|&peer| peer != from);
+                        if from == peer {
+                            break;
+                        }
+                    }
                 },
                 () = &mut stalled, if hedge != Hedge::Never => break,
                 () = &mut dawdled, if hedge >= Hedge::IfStalledOrSlow => break,
