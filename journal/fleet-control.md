@@ -97,5 +97,7 @@ A voter's state at 300,000 would be about 100 MB by estimate, so it is counted o
 ## Left
 
 - A root that finds four relays of a cell stalled still fetches that cell's whole view from a voter, with the list of all peers.
-- The simulation has feeders, but at most 34 peers, so it does not take the paths for more than 500.
+- The simulation has feeders, but at most 34 peers, so it does not take the paths for more than 500. Built once with the catalog's threshold at 20, it kept
+  every promise in 240 seeds.
+- Eight first dials to silent peers hold up a large cluster's further dials for 5 s.
 - The founder's directory is the only copy of the authority.

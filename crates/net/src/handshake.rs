@@ -61,7 +61,8 @@ impl Hello {
 }
 
 impl Net {
-    pub(crate) async fn dial(&self, peer: PeerId, address: &str) -> io::Result<Greeted> {
+    /// A peer that `was_down` takes no turn, or a few dead machines would hold up the dials to all the living.
+    pub(crate) async fn dial(&self, peer: PeerId, address: &str, was_down: bool) -> io::Result<Greeted> {
         let greet = async {
             let mut stream = self.0.host.network().dial(address).await?;
             if let Some(tls) = &self.0.tls {
@@ -73,7 +74,7 @@ impl Net {
                 hello => Err(io::Error::other(format!("{address} is {}", hello.id))),
             }
         };
-        let turn = self.0.dials.acquire().await;
+        let turn = if was_down { None } else { self.0.dials.acquire().await.ok() };
         // Boxed, because a handshake's state is large and its task lives long.
         let mut greet = Box::pin(greet);
         if let Ok(greeted) = timeout(LONGEST_TURN * self.endurance(), &mut greet).await {

@@ -170,12 +170,12 @@ impl Link {
         let connection = Connection::new(self.peer);
         (state.dialled, state.asked) = (Some(Instant::now()), Some(Instant::now()));
         state.current = Some(connection.clone());
-        let (net, link) = (net.clone(), self.clone());
+        let (net, link, was_down) = (net.clone(), self.clone(), state.health == Health::Down);
         tokio::spawn(async move {
             // Made in the task, because dropping it takes the lock that the spawner holds.
             let attempt = Attempt { net: net.clone(), link, connection };
             net.until_stopped(async {
-                match net.dial(attempt.link.peer, &address).await {
+                match net.dial(attempt.link.peer, &address, was_down).await {
                     Ok(greeted) => attempt.drive(greeted, true).await,
                     Err(error) => tracing::debug!(peer = %attempt.link.peer, %error, "cannot connect"),
                 }

@@ -159,7 +159,8 @@ impl Peer {
     }
 
     async fn survey_of(&self, view: &View, cell: CellId) -> Result<Survey, Error> {
-        if cell == view.cell() {
+        // In a large cluster this peer may have no connection to most of its own cell, and no time to make them.
+        if cell == view.cell() && !view.is_large() {
             return Ok(self.survey(view).await);
         }
         // The warden comes first, since it is connected to all the others.
