@@ -83,13 +83,13 @@ BUGS = {
         [
             (
                 "query/src/pursuit.rs",
-                "let (lead, done) = place::run_at(node, round.options, steps.anchor, leads, ask).await?;",
+                "let (lead, done) = place::run_at(node, &portion, steps.anchor, leads, ask).await?;",
                 """let (first, hedged) = (leads.first().copied(), std::sync::atomic::AtomicBool::new(false));
                 let watched = |lead, out: &[PeerId]| {
                     hedged.fetch_or(!out.is_empty(), std::sync::atomic::Ordering::Relaxed);
                     ask(lead, out)
                 };
-                let (lead, mut done) = place::run_at(node, round.options, steps.anchor, leads, watched).await?;
+                let (lead, mut done) = place::run_at(node, &portion, steps.anchor, leads, watched).await?;
                 if let Some(first) = first.filter(|_| ON && hedged.into_inner()) && let Ok((_, late)) = ask(first, &[]).await {
                     done.value = aggregate::Reply::merge(vec![done.value, late.value])?;
                 }""",
