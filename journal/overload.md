@@ -96,6 +96,13 @@ door at 300 answered 52, 9.4 and 1.0. A client that asks again until it gets in 
 Our first usher let every query wait 3 s. On a faster machine, just past capacity, that was worse than the door: heavy queries took 3.3 s at the
 median against 2.0, nearly all of it in line. A line that stands is now cut to 250 ms, and only a burst may wait long.
 
+**The lanes narrowed at first,** from 16 places to 3 as the usher's pings slowed, and the table is of that version. On 28 small machines pings are always
+slow, and a query mostly waits, so three places were a bottleneck of their own. Twelve, fixed (026797d), gave a p99 of 14.0 and 29.5 s against 13.6 and 56.8, and lower medians. The rows grew from run to run, which
+favours it. Under the flood it still had no append refused. It is also simpler.
+
+**Places leaked.** A root told the usher when its query had ended, and an independent check lost that word twice over: by freezing the usher for 2.5 s, and by restarting a
+root. Every scan was then refused for a minute. A place is now a call that stays open (74224b7), which the transport already ends in every such case.
+
 We expected hedges on false suspicions to be much of the waste, since up to half of the heavy queries rebuild *something*. They rebuild about a hundredth of the rows,
 and decoding was 0.5% of a profile. So stalls still have no budget.
 

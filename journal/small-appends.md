@@ -71,6 +71,10 @@ The gate now halves when appends take long *and* pings are slow, down to one app
 append waits there unparsed, and is dropped if its client leaves. After 5 s with all 28 peers on one core, one peer's
 appends took 4,466, 1,602, 124 and 113 ms in the first four seconds back on 16.
 
+**Down to one append was wrong for small ones.** Those of a beat share their messages, so fewer cost as many packets and get less done. On 28 machines of one core the gate
+closed, and stayed closed: a third of the appends got through, 67% of attempts were refused, and the p99 was 58 s. With at least 64 at a time (ad4864a) all got through, with a p99
+of 0.6 to 1.1 s in five runs. The host was busier in the one run before, so that is not all the gate's doing.
+
 **Lasting overload is still wasteful.** On 4 cores 48,000 to 91,000 rows a second got through, and acknowledgements took 4 to
 8 s. One hiccup of 50 ms sends all of a peer's waiting clients to others on new connections, whose handshakes are the next
 hiccup: clients made three attempts of each append, and accepting them was over a third of the CPU. Giving the benchmark's
