@@ -36,12 +36,24 @@ encrypted under a key that only the process has, which also serves as their chec
 cheap, and the slowest queries are those that overlap other heavy ones. Why the very slowest doubled is not known. With the peers' directories in memory, a
 cold query cost the same either way, so we suspect the writes.
 
+## On a real network
+
+026797d on 28 machines of one core, with 143 million rows, freezes and deaths, and no appends. Each pair has one seed, each run began with empty stashes, and every answer was right. Without, then with:
+
+| queries | p50, ms | p99 | dashboard p99 | heavy p99 | network bytes a row |
+| --- | --- | --- | --- | --- | --- |
+| 300 | 158, 130 | 3,779, **4,734** | 1,704, 1,665 | 4,336, 7,814 | 0.35, 0.21 |
+| 300 | 166, 110 | 3,441, **4,525** | 704, 545 | 5,264, 5,076 | 0.45, 0.27 |
+| 1,300 | 148, 124 | 3,624, **2,781** | 1,044, 610 | 5,107, 5,126 | 0.37, 0.23 |
+
+It loses the p99 of a short run, which we take to be a column's first rebuild, made dearer by the writing. It wins the median always, and the p99 of the one long run.
+
 ## The choice
 
-It stays, on by default, **on indirect evidence.** At full size a cold rebuild is four times as large, and is bound by four I/O threads. There the code
+It stays, on by default, since a cluster runs for long. **The evidence is thin:** that one pair, and this. At full size a cold rebuild is four times as large, and is bound by four I/O threads. There the code
 before it (68faec8) and with it (f672039) had p99s of 1,046, 605 and 1,797 ms, and of 321, 408 and 428 ([results](../docs/results.md)). The old code's
 slowest queries moved up to 1.8 GB, and adhoc queries' bytes fell by 60% or more, as above. But relief, a budget of memory and narrower lanes came between those
-two commits as well, and the stash was not timed by itself at that size. On a real network, where a byte costs more, it should gain more. That too is still to be measured.
+two commits as well.
 
 Its price is certain: 0.11 to 0.14 of the CSV more on the disks at the end of those runs, in spite of narrower lanes, until 15 minutes after the last straggler.
 Where rebuilds are small and the network is fast, `--stash-mib 0` may well be the better setting.
