@@ -4,8 +4,8 @@
 Shardcount and is not in this repository. It records all that its 6 producers and 5 analysts send and get back, and
 then checks the record against each promise, and every answer against its own oracle.
 
-**No run gave a wrong answer or lost an acknowledged row.** Five runs missed a limit on availability or repair, one
-client hung, and one simulated run timed out. Two more passed the audit's limits, but showed a slow peer costing
+**No run gave a wrong answer or lost an acknowledged row.** Some missed a limit on availability, repair or status, one
+client hung, and two simulated runs failed. Others passed the audit's limits, but showed a slow peer or a crowded stripe costing
 availability. They are all below.
 
 ## On one machine
@@ -32,6 +32,28 @@ Half a minute fills no stripe, so the plain audit says little about sealing, mov
 (`tools/harder_audit.py`) have stripes of 2,000 rows, a grace of 3 s, forced routes, and rollups and tables
 dropped under the queries. Two of those on 582bb55 had three cells. The runs with slow peers last 45 s, on 14, 18 and
 28 peers. Three that count as healthy, in every other round the leader among them, have a slow link, disk or both, and four others are killed or frozen.
+
+## 4 January 2027, later: the usher, feeders and `host`
+
+Checked on a7d9ac3 by someone who wrote none of it. Earlier passes that evening found (9) and (10).
+
+| | passed | answers judged | appends | faults |
+| --- | --- | --- | --- | --- |
+| the ten scenarios, ushers struck, and 4 of 18 `host`s wiped or frozen; seed 511 | **12 of 12** | 5,891 | 3,415 | 93 |
+| three cells, and two with `--groups-per-day 1`: all but five lost, and ushers and feeders struck; seeds 512, 513 | **22 of 22** | 10,203 | 6,450 | 163 |
+| harder, on one to three cells; seeds 514 to 518 | **15 of 15** | 6,476 | 4,035 | 121 |
+| 520 peers in four cells: attrition, churn, ushers, feeders | **4 of 4** | 2,293 | 1,433 | 50 |
+| simulation, seeds 502,000 to 502,999 | **999 of 1,000** (11) | 112,003 | 57,132 | |
+| 20 machines of 3 peers in two cells, 2,400 appends a second | passed, but see (12) | 849 | 579 | |
+
+- **The machines** had the usher frozen and its power cut, four cut off both ways and four one way, the leader killed, and four without power for 26 s.
+  They were near their limit: appends took 1 s at the median, and 18% of 20 counts a second got `overloaded`. `bench`'s 150 answers were right, with a p99 of 30 s.
+- **On 5fcb7b8 only,** 520 peers also passed a blackout, four lost, half lost, old disks and the leaders' run. The blackout's checker was cut off by our
+  own time limit, and its complete history was checked afterwards.
+- **Not checked:** the SQL fuzzer, the three-minute query, and faults at 1,000 peers or more, where more silence is borne.
+
+No test changed since 4d385ae was loosened to pass. The gate's, the patience's, the slow reads' and the idle connection's follow a changed rule, and are
+as exact. The door's test went with the door. `tests/test_usher.py` fails on the code that had (9).
 
 ## 4 January 2027: the stash, relief, the memory budget and a new format
 
@@ -184,6 +206,16 @@ had 14 fragments on 14 of the other machines, and the one lost voter had been re
    All nine voters rose to 580 to 830 MiB and missed their roll calls. On one machine, 100 requests waiting at each of four peers did the same to
    their memory, on 68faec8 too. Since 5e41171 one pull serves all who wait, and the voters there stay under 170 MiB. The same faults and seed then
    passed on 20 machines, though those were others, and seemed faster.
+9. **The usher lost places.** Word that a query had ended was lost if the usher froze for 2.5 s, or its root restarted quickly. After two such faults under 20
+   clients every scan got `overloaded`, even alone, and would have until the leases ran out. Since 74224b7 a place is an open call.
+10. **Status called a hundred live peers down** (5fcb7b8, 520 peers, crowded cores), in about one answer of three. The peer that was asked had to dial its whole cell
+    within a second. Since 046198b it asks the warden. The same seed then passed, on less crowded cores.
+11. **Status called the catalog robust while four voters could not write** (seed 502,063). A periodic rewrite had failed on their full disks and ended the logs' writers,
+    which Raft learns only with the next entry. On that word four peers were destroyed, and with six voters out the catalog waited for an operator. The code is
+    older than 4d385ae. Not fixed.
+12. **Four machines off made 7 stripes unreadable,** and one table had no answer for 27 s. Its queries named their range. Stripes had become crowded from the second fault on, when
+    19 machines were up. We believe that detours left out so many late peers that they took two on one machine: placement prefers other machines, and does not insist.
+    Had those four lost their disks, rows would have been lost. Not fixed; the promise is narrowed.
 
 ## Tests that had been changed after failing
 
