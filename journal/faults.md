@@ -212,7 +212,8 @@ had 14 fragments on 14 of the other machines, and the one lost voter had been re
     within a second. Since 046198b it asks the warden. The same seed then passed, on less crowded cores.
 11. **Status called the catalog robust while four voters could not write** (seed 502,063). A periodic rewrite had failed on their full disks and ended the logs' writers,
     which Raft learns only with the next entry. On that word four peers were destroyed, and with six voters out the catalog waited for an operator. The code is
-    older than 4d385ae. Not fixed.
+    older than 4d385ae. A voter now gives up its seat when its log's writer ends. With that the same 1,000 seeds pass, so do 17 of 17 audits (the ten
+    scenarios among them, seeds 521 to 523), and `tests/plant.py` catches all seven bugs.
 12. **Four machines off made 7 stripes unreadable,** and one table had no answer for 27 s. Its queries named their range. Stripes had become crowded from the second fault on, when
     19 machines were up. We believe that detours left out so many late peers that they took two on one machine: placement prefers other machines, and does not insist.
     Had those four lost their disks, rows would have been lost. Not fixed; the promise is narrowed.

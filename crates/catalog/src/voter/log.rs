@@ -124,6 +124,11 @@ impl Log {
         self.close.lock().take();
     }
 
+    /// Resolves once nothing more can be written.
+    pub async fn closed(&self) {
+        self.writes.closed().await;
+    }
+
     pub fn contents(&self) -> (Vote, Vec<Entry>) {
         let contents = self.contents.lock();
         (contents.vote, contents.entries.iter().cloned().collect())

@@ -177,6 +177,8 @@ impl Node {
         tokio::select! {
             _ = rosters.wait_for(|it| it.as_ref().is_some_and(|it| !it.members.contains_key(&self.me()))) => {}
             () = failed => tracing::error!(state = ?voter.raft.metrics().borrow_watched().running_state, "Raft stopped"),
+            // Raft would learn of a failed rewrite only with the next entry, and pass for a sound voter until then.
+            () = voter.log.closed() => tracing::error!("the catalog's log cannot be written"),
             () = get_ready => {}
         }
     }
