@@ -215,8 +215,10 @@ had 14 fragments on 14 of the other machines, and the one lost voter had been re
     older than 4d385ae. A voter now gives up its seat when its log's writer ends. With that the same 1,000 seeds pass, so do 17 of 17 audits (the ten
     scenarios among them, seeds 521 to 523), and `tests/plant.py` catches all seven bugs.
 12. **Four machines off made 7 stripes unreadable,** and one table had no answer for 27 s. Its queries named their range. Stripes had become crowded from the second fault on, when
-    19 machines were up. We believe that detours left out so many late peers that they took two on one machine: placement prefers other machines, and does not insist.
-    Had those four lost their disks, rows would have been lost. Not fixed; the promise is narrowed.
+    19 machines were up. Had those four lost their disks, rows would have been lost. Detours left out so many late peers that they took two on one machine:
+    placement preferred other machines, and did not insist. A test even asserted this, since it took "left out" for "down". Now the catalog
+    refuses a group that is more crowded than its own record of who is up makes necessary, so the append waits for a late peer instead. Crowded groups are
+    thinned out when machines return, which they never were. The test was replaced by three stricter ones (`state/tests/domains.rs`).
 
 ## Tests that had been changed after failing
 

@@ -11,6 +11,7 @@
 mod access;
 mod change;
 mod command;
+mod crowding;
 mod feed;
 mod feeders;
 mod files;

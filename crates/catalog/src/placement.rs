@@ -2,9 +2,10 @@
 //!
 //! Invariant 1 rests on one rule here: a peer that was given one slot of some rows is never given another.
 //! Among the peers that the rule allows, a slot goes to the emptiest failure domain, then to whoever
-//! does its [`Lineage`] the least harm, then to the least load.
+//! does its [`Lineage`] the least harm, then to the least load. Nothing but the repair of a lost fragment may make a group
+//! more crowded than it need be, and such a group is thinned out when it can be.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use layout::{GroupId, Slot};
 use net::PeerId;
@@ -64,17 +65,12 @@ impl View {
         !self.holdings.groups[&stripe.group].fits(without, &[]) && self.target(stripe, without).is_none()
     }
 
-    /// Whether [`Command::Succeed`](crate::Command::Succeed) would replace `home`: to do without these peers, or
-    /// to take in stripes that it has left behind.
+    /// Whether [`Command::Succeed`](crate::Command::Succeed) would replace `home`: to do without these peers,
+    /// to take in stripes that it has left behind, or to span more failure domains.
     pub fn wants_successor(&self, home: &Group, without: &[PeerId]) -> bool {
         let left_behind = self.groups().any(|group| group.parent == Some(home.id) && !group.open);
-        (left_behind || !home.fits(without, &[])) && self.successor(home, without).is_some()
-    }
-
-    /// Whether two of its members are in one failure domain.
-    pub fn is_crowded(&self, group: &Group) -> bool {
-        let mut domains = BTreeSet::new();
-        group.members.iter().filter_map(|&peer| self.peer(peer)).any(|peer| !domains.insert(&peer.domain))
+        (left_behind || !home.fits(without, &[]) || self.excess(&home.members) > 0)
+            && self.successor(home, without).is_some()
     }
 
     fn is_eligible(&self, peer: PeerId) -> bool {
@@ -96,6 +92,7 @@ impl View {
         let down = home.members.iter().filter(|&&peer| !self.is_eligible(peer));
         let without: Vec<PeerId> = without.iter().chain(down).copied().collect();
         self.variant(home, &without, held, &Lineage::of(self, home))
+            .filter(|members| self.excess(members) <= self.excess(&home.members))
     }
 
     /// The members of the successor of `home`. If it can be, it is one that all the stripes of `home` and of
@@ -103,16 +100,15 @@ impl View {
     pub(crate) fn successor(&self, home: &Group, without: &[PeerId]) -> Option<Members> {
         let lineage = Lineage::of(self, home);
         let mended = Group { members: self.mend(home, without, &lineage), ..home.clone() };
-        self.variant(&mended, without, &[], &lineage).filter(|members| *members != home.members)
+        self.variant(&mended, without, &[], &lineage)
+            .filter(|members| *members != home.members && self.excess(members) <= self.excess(&home.members))
     }
 
     /// `home` with each torn member's slot given back to a peer that has had only that one, if there is any.
     fn mend(&self, home: &Group, without: &[PeerId], lineage: &Lineage) -> Members {
         let mut members = home.members;
-        let domain = |peer| self.peer(peer).map(|peer| &peer.domain);
         for (torn, slot) in seats(&home.members).filter(|&(peer, slot)| lineage.fit(peer, slot) != Fit::Own) {
-            let crowd =
-                |of| members.iter().filter(|&&peer| peer != torn && domain(peer) == domain(of)).count();
+            let crowd = |peer| self.neighbours(&members, torn, peer);
             let owners = self.peers_of(self.cell).map(|peer| peer.id).filter(|&peer| {
                 lineage.fit(peer, slot) == Fit::Own
                     && self.is_eligible(peer)
@@ -144,7 +140,8 @@ impl View {
         (self.target(stripe, &left_out).unwrap_or(Target::Existing(current.id)), left_out)
     }
 
-    /// Where the stripe can do without all of them: at home, or else where it is or is heading, or else as near as may be.
+    /// Where the stripe can do without all of them, and is the least crowded: at home, or else where it is or is heading,
+    /// or else as near as may be.
     fn target(&self, stripe: &Stripe, without: &[PeerId]) -> Option<Target> {
         let (current, held) = self.history(stripe);
         let newcomers_up = |group: &Group| {
@@ -156,11 +153,24 @@ impl View {
         };
         let first_choices = [Some(current.home()), Some(current.id), stripe.moving_to];
         let first_choices = first_choices.into_iter().flatten().map(|id| &self.holdings.groups[&id]);
-        let mut choices = first_choices.chain(self.groups().filter(|group| near(group)));
-        match choices.find(|group| group.fits(without, &held) && newcomers_up(group)) {
-            Some(group) => Some(Target::Existing(group.id)),
-            None => self.variant(current, without, &held, &Lineage::default()).map(Target::New),
+        let existing = first_choices
+            .chain(self.groups().filter(|group| near(group)))
+            .filter(|group| group.fits(without, &held) && newcomers_up(group))
+            .map(|group| (self.excess(&group.members), Target::Existing(group.id)));
+        let new = std::iter::once_with(|| self.variant(current, without, &held, &Lineage::default()));
+        let new = new.flatten().map(|members| (self.excess(&members), Target::New(members)));
+        // A fragment beside another is better than none, but worse than one on a peer that is only slow or leaving.
+        let is_repair = || current.members.iter().all(|peer| !without.contains(peer) || !self.is_up(*peer));
+        let mut best = None;
+        for (excess, target) in existing.chain(new) {
+            if excess == 0 {
+                return Some(target);
+            } else if best.as_ref().is_none_or(|&(least, _)| excess < least) {
+                best = Some((excess, target));
+            }
         }
+        let (excess, target) = best?;
+        (excess <= self.excess(&current.members) || is_repair()).then_some(target)
     }
 
     /// Better members than those of [`Target::New`], at the price of a pass over all stripes.
@@ -175,7 +185,7 @@ impl View {
         (current, seats(&current.members).chain(stripe.past.iter().copied()).collect())
     }
 
-    /// `group` with others in the slots of those who are left out, or who hold another slot.
+    /// `group` with others in the slots of those who are left out, who hold another slot, or who crowd it needlessly.
     fn variant(
         &self,
         group: &Group,
@@ -188,7 +198,18 @@ impl View {
             *place = (!without.contains(&seat.0) && !clashes(held, seat)).then_some(seat.0);
         }
         let held: Vec<_> = held.iter().copied().chain(seats(&group.members)).collect();
-        self.fill(kept, without, &held, lineage, group.id.0)
+        let fill = |kept| self.fill(kept, without, &held, lineage, group.id.0);
+        let mut members = fill(kept)?;
+        for slot in 0..WIDTH {
+            let excess = self.excess(&members);
+            if excess == 0 {
+                break;
+            }
+            let mut kept = members.map(Some);
+            kept[slot] = None;
+            members = fill(kept).filter(|thinned| self.excess(thinned) < excess).unwrap_or(members);
+        }
+        Some(members)
     }
 
     /// How many homes each peer is in, if any.

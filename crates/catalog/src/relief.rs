@@ -35,13 +35,10 @@ impl View {
             let is_fresh = |peer: &&&PeerInfo| lineage.fit(peer.id, Slot(0)) == Fit::Fresh;
             let worst = if takers.iter().filter(is_fresh).count() > PARITY { Fit::Fresh } else { Fit::Own };
             for (giver, slot) in seats(&home.members) {
-                let others =
-                    home.members.iter().filter(|&&member| member != giver).filter_map(|&id| self.peer(id));
-                let crowd =
-                    |of: &PeerInfo| others.clone().filter(|member| member.domain == of.domain).count();
+                let crowd = |peer| self.neighbours(&home.members, giver, peer);
                 for taker in takers.iter().filter(|taker| load(giver) > load(taker.id) + 1) {
                     let fit = lineage.fit(taker.id, slot);
-                    if fit <= worst && self.peer(giver).is_some_and(|giver| crowd(taker) <= crowd(giver)) {
+                    if fit <= worst && crowd(taker.id) <= crowd(giver) {
                         offers.push(((fit, Reverse(load(giver) - load(taker.id))), home, slot, taker.id));
                     }
                 }

@@ -118,7 +118,8 @@ impl State {
         let target = match view.best_target(&stripe, without) {
             (Target::Existing(group), _) => group,
             (Target::New(members), left_out) => {
-                let members = view.side_group(&stripe, &left_out).unwrap_or(members);
+                let better = view.side_group(&stripe, &left_out);
+                let members = better.filter(|it| view.excess(it) <= view.excess(&members)).unwrap_or(members);
                 let home = self.group(stripe.group)?.home();
                 self.create_group(view.cell, members, Some(home), false)
             }

@@ -7,6 +7,7 @@ use super::*;
 use crate::{Commit, Group, Stripe, seats};
 
 mod churn;
+mod domains;
 
 /// A state machine, and the view of cell 0 as a peer would have it from the changes alone.
 struct Script {
@@ -121,22 +122,6 @@ fn a_fleet_is_dealt_into_even_cells_and_groups_across_machines() {
         assert!(load.values().all(|groups| groups.abs_diff(groups_per_peer) <= 1));
         assert!(load.values().filter(|&&groups| groups < groups_per_peer).count() <= most_passed_over);
     }
-}
-
-#[test]
-fn a_group_is_crowded_only_if_too_few_domains_are_up() {
-    let mut script = Script::new(28, 14, Settings::default());
-    let home = script.home();
-    let lost = home.members[0];
-    let mut detour = |without| {
-        let Outcome::Group(id) = script.run(Command::Detour { group: home.id, without, held: Vec::new() })
-        else {
-            panic!()
-        };
-        script.followed.is_crowded(script.followed.group(id).unwrap())
-    };
-    assert!(!detour(vec![lost]));
-    assert!(detour(vec![lost, PeerId(lost.0 ^ 1)]));
 }
 
 #[test]

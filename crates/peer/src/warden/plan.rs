@@ -65,7 +65,9 @@ impl Planner {
         let whole: Vec<GroupId> = view.writable(leaving, &[]).map(|group| group.id).collect();
         let (earlier, mut commands) = (std::mem::take(&mut self.needless), Vec::new());
         for group in view.groups().filter(|group| group.open) {
-            match (group.parent, group.fits(leaving, &[])) {
+            let home = view.group(group.home()).unwrap_or(group);
+            let is_spread = view.excess(&group.members) <= view.excess(&home.members);
+            match (group.parent, group.fits(leaving, &[]) && is_spread) {
                 (None, _) if view.wants_successor(group, leaving) => {
                     commands.push(Command::Succeed { group: group.id, without: leaving.to_vec() });
                 }

@@ -92,10 +92,19 @@ pub(super) fn marked(view: &View) -> impl Iterator<Item = PeerId> {
     view.peers_of(view.cell()).filter(|peer| peer.condition == Condition::Slow).map(|peer| peer.id)
 }
 
-/// Whether every stripe can do without these peers, and appends could then outlast four deaths.
+/// Whether every stripe can do without these peers, and appends could then span as many failure domains, and outlast
+/// four deaths.
 fn can_spare(view: &View, without: &[PeerId]) -> bool {
-    let others = view.peers_of(view.cell()).filter(|peer| peer.is_eligible() && !without.contains(&peer.id));
-    others.count() >= WIDTH + PARITY && !view.all_stripes().any(|stripe| view.is_stranded(stripe, without))
+    let able = || {
+        view.peers_of(view.cell())
+            .filter(|peer| peer.up && !peer.draining && peer.condition != Condition::Full)
+    };
+    let others = || able().filter(|peer| !without.contains(&peer.id));
+    let [domains, left] =
+        [BTreeSet::from_iter(able().map(|peer| &peer.domain)), others().map(|peer| &peer.domain).collect()];
+    others().count() >= WIDTH + PARITY
+        && left.len() >= domains.len().min(WIDTH)
+        && !view.all_stripes().any(|stripe| view.is_stranded(stripe, without))
 }
 
 #[cfg(test)]

@@ -9,8 +9,8 @@ use super::*;
 const STALLS_AN_OUTAGE: usize = 10;
 const OUT_AT_ONCE: usize = 2;
 
-struct Churn {
-    script: Script,
+pub(super) struct Churn {
+    pub script: Script,
     seed: u64,
     draws: u64,
     out: VecDeque<PeerId>,
@@ -22,11 +22,15 @@ struct Churn {
 
 impl Churn {
     fn new(peers: u32, seed: u64) -> Churn {
-        let (out, dead, slots) = Default::default();
-        Churn { script: Script::small(peers), seed, draws: 0, out, dead, slots }
+        Churn::of(Script::small(peers), seed)
     }
 
-    fn draw<T: Copy>(&mut self, from: &[T]) -> T {
+    pub fn of(script: Script, seed: u64) -> Churn {
+        let (out, dead, slots) = Default::default();
+        Churn { script, seed, draws: 0, out, dead, slots }
+    }
+
+    pub fn draw<T: Copy>(&mut self, from: &[T]) -> T {
         self.draws += 1;
         from[xxh3_64_with_seed(&self.draws.to_le_bytes(), self.seed) as usize % from.len()]
     }
@@ -35,7 +39,7 @@ impl Churn {
         self.script.followed.peers().filter(|peer| !peer.up).map(|peer| peer.id).collect()
     }
 
-    fn homes(&self) -> Vec<GroupId> {
+    pub fn homes(&self) -> Vec<GroupId> {
         self.script.followed.groups().filter(|group| group.parent.is_none()).map(|group| group.id).collect()
     }
 
@@ -54,7 +58,7 @@ impl Churn {
     }
 
     /// Does what the warden would, and carries out the moves.
-    fn settle(&mut self) {
+    pub fn settle(&mut self) {
         let without = self.leaving();
         for group in self.homes() {
             let view = &self.script.followed;

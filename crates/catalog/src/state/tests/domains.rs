@@ -1,0 +1,86 @@
+//! A machine is one loss: who may put two fragments in one failure domain, and for how long.
+
+use super::churn::Churn;
+use super::*;
+use crate::Refusal;
+
+fn machines(peers: u32, domains: u32) -> Script {
+    Script::new(peers, domains, Settings { stripe_rows: 100, ..Settings::default() })
+}
+
+/// Of two peers to a machine.
+fn machine_of(peer: PeerId) -> [PeerId; 2] {
+    [peer, PeerId(peer.0 ^ 1)]
+}
+
+fn set_up(script: &mut Script, peers: [PeerId; 2], up: bool) {
+    peers.into_iter().for_each(|peer| _ = script.run(Command::SetUp { peer, up }));
+}
+
+fn crowded_stripes(view: &View) -> usize {
+    view.all_stripes().filter(|stripe| view.is_crowded(view.group(stripe.group).unwrap())).count()
+}
+
+#[test]
+fn a_detour_is_crowded_only_if_the_catalog_has_too_few_domains_up() {
+    let mut script = machines(28, 14);
+    let home = script.home();
+    let machine = machine_of(home.members[0]);
+    let is_crowded = |script: &mut Script, without: &[PeerId]| {
+        let (without, held) = (without.to_vec(), seats(&home.members).collect());
+        match script.run(Command::Detour { group: home.id, without, held }) {
+            Outcome::Group(id) => Ok(script.followed.is_crowded(script.followed.group(id).unwrap())),
+            refused => Err(refused),
+        }
+    };
+    assert_eq!(is_crowded(&mut script, &machine), Err(Outcome::Refused(Refusal::TooFewPeers)));
+    assert_eq!(is_crowded(&mut script, &machine[..1]), Ok(false));
+    set_up(&mut script, machine, false);
+    assert_eq!(is_crowded(&mut script, &[]), Ok(true));
+}
+
+#[test]
+fn no_number_of_late_peers_crowds_a_stripe() {
+    let mut churn = Churn::of(machines(30, 20), 1);
+    let peers: Vec<_> = (0..30).map(PeerId).collect();
+    let mut detours = 0;
+    for round in 0..300 {
+        let without: Vec<_> = (0..round % 16).map(|_| churn.draw(&peers)).collect();
+        let group = churn.draw(&churn.homes());
+        let script = &mut churn.script;
+        let held = seats(&script.followed.group(group).unwrap().members).collect();
+        let detour = Command::Detour { group, without: without.clone(), held };
+        if let Outcome::Group(detour) = script.run(detour) {
+            script.append(detour, 10, None);
+            detours += 1;
+        }
+        let stripe = script.stripe().id;
+        if let Outcome::Group(target) = script.run(Command::Move { stripe, without }) {
+            script.report(stripe, target, 0..14);
+        }
+        assert!(!script.followed.groups().any(|group| script.followed.is_crowded(group)), "round {round}");
+        churn.settle();
+    }
+    assert!(detours > 150, "only {detours} appends found a group");
+}
+
+#[test]
+fn stripes_crowded_by_an_outage_spread_out_when_the_machine_returns() {
+    for seed in 0..20 {
+        let mut churn = Churn::of(machines(28, 14), seed);
+        let machine = machine_of(churn.draw(&churn.script.home().members));
+        let append = |churn: &mut Churn| {
+            churn.homes().into_iter().for_each(|home| _ = churn.script.append(home, 100, None));
+        };
+        append(&mut churn);
+        set_up(&mut churn.script, machine, false);
+        churn.settle();
+        append(&mut churn);
+        assert_eq!(crowded_stripes(&churn.script.followed), 4, "they were repaired, and appends went on");
+        set_up(&mut churn.script, machine, true);
+        (0..3).for_each(|_| churn.settle());
+        let view = &churn.script.followed;
+        assert_eq!(crowded_stripes(view), 0, "seed {seed}");
+        assert!(!view.all_stripes().any(|stripe| view.wants_move(stripe, &[])));
+    }
+}
