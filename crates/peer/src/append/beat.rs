@@ -4,6 +4,9 @@
 //! together share those. So a peer that is given many pieces holds its own appends until the next beat. Beats
 //! fall on multiples of the wall clock, so that peers whose clocks agree also share their syncs and the catalog's
 //! entries. A wrong clock loses only that. The busier the peer the longer the beat, and a quiet one has none.
+//!
+//! A peer may be given nothing while the cluster is busy, as when appends shun its group for one straggler. So it also
+//! keeps the beat of the members that it sends to, which their receipts tell it.
 
 use std::time::{Duration, SystemTime};
 
@@ -21,6 +24,8 @@ pub(super) struct Beat {
     pieces: u32,
     /// Pieces a second in the window before.
     rate: u32,
+    /// The longest that a receipt has lately told of.
+    heard: Option<(Duration, Instant)>,
     /// Worked out once for each beat, so that all who wait for it wake in one turn of the runtime.
     next: Option<Instant>,
 }
@@ -30,7 +35,17 @@ impl Beat {
         self.pieces = self.pieces.saturating_add(pieces as u32);
     }
 
-    /// Zero if there is no beat.
+    pub(super) fn hear(&mut self, theirs: Duration) {
+        if theirs >= self.of_members() {
+            self.heard = Some((theirs, Instant::now()));
+        }
+    }
+
+    fn of_members(&self) -> Duration {
+        self.heard.filter(|(_, when)| when.elapsed() < WINDOW).map_or(Duration::ZERO, |(length, _)| length)
+    }
+
+    /// Zero if there is no beat. It is by this peer's own count, so that no rumour outlives its cause.
     pub(super) fn length(&mut self) -> Duration {
         let passed = self.since.get_or_insert_with(Instant::now).elapsed();
         if passed >= WINDOW {
@@ -42,7 +57,8 @@ impl Beat {
 
     pub(super) fn next(&mut self, now: SystemTime) -> Option<Instant> {
         if self.next.is_none_or(|next| next <= Instant::now()) {
-            let (length, now) = (self.length(), now.duration_since(SystemTime::UNIX_EPOCH).ok()?);
+            let length = self.length().max(self.of_members());
+            let now = now.duration_since(SystemTime::UNIX_EPOCH).ok()?;
             let passed = Duration::from_nanos(now.as_nanos().checked_rem(length.as_nanos())? as u64);
             self.next = Some(Instant::now() + length - passed);
         }
@@ -65,5 +81,15 @@ mod tests {
             tokio::time::advance(Duration::from_secs(seconds)).await;
             assert_eq!(beat.next(now), wait.map(|wait| Instant::now() + Duration::from_millis(wait)));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_that_is_given_nothing_keeps_its_members_beat_but_does_not_pass_it_on() {
+        let (mut beat, now) = (Beat::default(), SystemTime::UNIX_EPOCH + Duration::from_millis(1010));
+        [25, 100, 0].into_iter().for_each(|length| beat.hear(Duration::from_millis(length)));
+        assert_eq!(beat.next(now), Some(Instant::now() + Duration::from_millis(90)));
+        assert_eq!(beat.length(), Duration::ZERO);
+        tokio::time::advance(WINDOW).await;
+        assert_eq!(beat.next(now), None);
     }
 }

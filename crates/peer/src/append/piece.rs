@@ -29,33 +29,44 @@ const UNWATCHED_IF_RELAXED: Duration = Duration::from_millis(150);
 pub(super) struct Put(pub Vec<Staged<Parcel>>);
 
 impl Request for Put {
-    /// Whether the pieces are synced.
-    type Reply = bool;
-    const NAME: &'static str = "peer.pieces";
+    type Reply = Stored;
+    const NAME: &'static str = "peer.put_pieces";
 }
 
+#[derive(Serialize, Deserialize)]
+pub(super) struct Stored {
+    is_synced: bool,
+    /// The member's own [`Beat::length`].
+    beat_ms: u8,
+}
+
+/// Whether the pieces are synced.
 type Receipt = Result<bool, NetError>;
 type Bundle = (Vec<Staged<Parcel>>, Vec<oneshot::Sender<Receipt>>);
 
 /// Its bundles are bounded by the gate.
+#[derive(Clone)]
 pub(super) struct Courier {
     net: Net,
+    beat: Arc<Mutex<Beat>>,
     bundles: Arc<Mutex<BTreeMap<PeerId, Bundle>>>,
 }
 
 impl Courier {
     pub(super) fn start(net: Net, store: Store, beat: Arc<Mutex<Beat>>) -> Courier {
-        net.serve(move |from, Put(pieces)| {
+        let courier = Courier { net, beat: beat.clone(), bundles: Arc::default() };
+        courier.net.serve(move |from, Put(pieces)| {
             let mut beat = beat.lock();
-            let linger = beat.length() / LINGER_DIVISOR;
+            let length = beat.length();
             beat.note(pieces.len());
             let store = store.clone();
             async move {
-                let stored = store.put_all(pieces, linger).await;
-                stored.inspect_err(|error| tracing::warn!(%from, %error, "cannot store pieces")).is_ok()
+                let stored = store.put_all(pieces, length / LINGER_DIVISOR).await;
+                let stored = stored.inspect_err(|error| tracing::warn!(%from, %error, "cannot store pieces"));
+                Stored { is_synced: stored.is_ok(), beat_ms: length.as_millis() as u8 }
             }
         });
-        Courier { net, bundles: Arc::default() }
+        courier
     }
 
     /// The call is cancelled once none of its pieces' receipts is awaited.
@@ -68,16 +79,16 @@ impl Courier {
         let unwatched = if is_relaxed { UNWATCHED_IF_RELAXED.max(self.net.patience()) } else { UNWATCHED };
         let (done, receipt) = oneshot::channel();
         if piece.piece.byte_len() > SHARED_BYTES {
-            tokio::spawn(carry(self.net.clone(), member, (vec![piece], vec![done]), unwatched));
+            tokio::spawn(self.clone().carry(member, (vec![piece], vec![done]), unwatched));
             return receipt;
         }
         let mut bundles = self.bundles.lock();
         if bundles.is_empty() {
-            let (net, bundles) = (self.net.clone(), self.bundles.clone());
+            let courier = self.clone();
             tokio::spawn(async move {
                 tokio::task::yield_now().await;
-                for (member, bundle) in std::mem::take(&mut *bundles.lock()) {
-                    tokio::spawn(carry(net.clone(), member, bundle, unwatched));
+                for (member, bundle) in std::mem::take(&mut *courier.bundles.lock()) {
+                    tokio::spawn(courier.clone().carry(member, bundle, unwatched));
                 }
             });
         }
@@ -86,25 +97,29 @@ impl Courier {
         waiters.push(done);
         receipt
     }
-}
 
-async fn carry(net: Net, member: PeerId, (pieces, mut waiters): Bundle, unwatched: Duration) {
-    let unwanted = async {
-        for waiter in &mut waiters {
-            waiter.closed().await;
-        }
-    };
-    // Deliveries look at the member's health, which is kept fresh only while someone watches.
-    let watch = async {
-        sleep(unwatched).await;
-        net.stalled(member).await;
-        std::future::pending().await
-    };
-    let receipt = tokio::select! {
-        biased;
-        receipt = net.call(member, Put(pieces)) => receipt,
-        () = unwanted => return,
-        never = watch => never,
-    };
-    waiters.into_iter().for_each(|waiter| _ = waiter.send(receipt));
+    async fn carry(self, member: PeerId, (pieces, mut waiters): Bundle, unwatched: Duration) {
+        let unwanted = async {
+            for waiter in &mut waiters {
+                waiter.closed().await;
+            }
+        };
+        // Deliveries look at the member's health, which is kept fresh only while someone watches.
+        let watch = async {
+            sleep(unwatched).await;
+            self.net.stalled(member).await;
+            std::future::pending().await
+        };
+        let receipt = tokio::select! {
+            biased;
+            receipt = self.net.call(member, Put(pieces)) => receipt,
+            () = unwanted => return,
+            never = watch => never,
+        };
+        let receipt = receipt.map(|Stored { is_synced, beat_ms }| {
+            self.beat.lock().hear(Duration::from_millis(beat_ms.into()));
+            is_synced
+        });
+        waiters.into_iter().for_each(|waiter| _ = waiter.send(receipt));
+    }
 }
