@@ -104,12 +104,15 @@ impl Common {
             CommonChange::RollupDropped(rollup) => drop(self.rollups.remove(rollup)),
             CommonChange::Peer(peer) => {
                 self.cells.entry(peer.cell).or_default().insert(peer.id);
-                self.peers.insert(peer.id, peer.clone());
+                if self.peers.insert(peer.id, peer.clone()).is_none_or(|old| old.domain != peer.domain) {
+                    self.lines = Arc::default();
+                }
             }
             CommonChange::Access(change) => self.access.apply(change),
             CommonChange::PeerRemoved(id) => {
                 let peer = self.peers.remove(id).expect("only known peers are removed");
                 self.cells[&peer.cell].remove(id);
+                self.lines = Arc::default();
             }
         }
     }

@@ -4,10 +4,12 @@
 //! through a cell's *feeders*. The hard part is to keep it so under load, when everyone looks stalled now and then:
 //! peers that then went round their feeders would bring the voters down, and keep them down.
 
-use std::collections::BinaryHeap;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use imbl::OrdSet;
 use net::{Health, PeerId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,7 +19,6 @@ use crate::{CellId, PeerInfo, View};
 
 /// In a cluster of one cell, up to this many peers all deal with the voters, which saves a hop.
 const SMALL_CLUSTER: usize = 64;
-pub(crate) const LARGE_CLUSTER: usize = 500;
 const MOST_PACES: usize = 10;
 const FEEDERS: usize = 3;
 /// A peer keeps to its feeders until all are gone, or have been silent for this long and for some patiences.
@@ -30,19 +31,42 @@ pub fn seniority(peer: PeerId) -> (u64, PeerId) {
     (xxh3_64(&peer.0.to_le_bytes()), peer)
 }
 
+/// Each cell's peers, in the order in which they become its feeders.
+pub(crate) type Lines = BTreeMap<CellId, Vec<PeerId>>;
+
 impl Common {
     pub fn feeders(&self, cell: CellId) -> Vec<&PeerInfo> {
-        let members =
-            self.cells.get(&cell).filter(|_| self.peers.len() > SMALL_CLUSTER || self.cells.len() > 1);
-        let mut members: BinaryHeap<_> = members.into_iter().flatten().map(|&id| seniority(id)).collect();
         let mut feeders: Vec<&PeerInfo> = Vec::new();
-        while let Some((_, id)) = members.pop().filter(|_| feeders.len() < FEEDERS) {
-            let peer = &*self.peers[&id];
-            if peer.up && feeders.iter().all(|other| other.domain != peer.domain) {
-                feeders.push(peer);
+        if self.peers.len() > SMALL_CLUSTER || self.cells.len() > 1 {
+            let mut line = self.lines.get_or_init(|| self.line_up()).get(&cell).into_iter().flatten();
+            while let Some(peer) = line.next().filter(|_| feeders.len() < FEEDERS).map(|id| &*self.peers[id])
+            {
+                if peer.up && feeders.iter().all(|other| other.domain != peer.domain) {
+                    feeders.push(peer);
+                }
             }
         }
         feeders
+    }
+
+    /// A feeder has the work of dozens of peers, and a query waits for the busiest machine. So the first in each line are
+    /// from the domains that have the fewest so far. Who is up plays no part, or one death would change other cells' feeders.
+    fn line_up(&self) -> Lines {
+        let mut duties = BTreeMap::<&str, u32>::new();
+        let line = |(&cell, members): (&CellId, &OrdSet<PeerId>)| {
+            let mut line: Vec<PeerId> = members.iter().copied().collect();
+            line.sort_by_cached_key(|&peer| Reverse(seniority(peer)));
+            for place in 0..FEEDERS.min(line.len()) {
+                let domain = |peer: PeerId| self.peers[&peer].domain.as_str();
+                let burden = |&other: &usize| duties.get(domain(line[other]));
+                let free = (place..line.len()).find(|other| burden(other).is_none());
+                let best = free.or_else(|| (place..line.len()).min_by_key(burden)).unwrap_or(place);
+                line[place..=best].rotate_right(1);
+                *duties.entry(domain(line[place])).or_default() += 1;
+            }
+            (cell, line)
+        };
+        self.cells.iter().map(line).collect()
     }
 
     /// How many paces the leader leaves between entries. Each costs some fifty packets among the voters, and in a large
@@ -53,11 +77,6 @@ impl Common {
 }
 
 impl View {
-    /// Whether there are so many peers that what each does by the second must be done less often.
-    pub fn is_large(&self) -> bool {
-        self.common.peers.len() > LARGE_CLUSTER
-    }
-
     /// The peers who keep `cell` in touch with the voters, each in another failure domain. A small cluster has none.
     pub fn feeders(&self, cell: CellId) -> Vec<PeerId> {
         self.common.feeders(cell).iter().map(|peer| peer.id).collect()

@@ -1,7 +1,7 @@
 //! The catalog as one cell sees it at one snapshot: the tables and peers of all cells, and its own groups
 //! and stripes. A view is immutable, and shares its memory with the views before it.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use imbl::{OrdMap, OrdSet};
 use layout::{GroupId, Snapshot, StripeId, Table, TableId};
@@ -18,6 +18,9 @@ pub(crate) struct Common {
     pub peers: OrdMap<PeerId, Arc<PeerInfo>>,
     pub cells: OrdMap<CellId, OrdSet<PeerId>>,
     pub access: crate::Access,
+    /// Worked out from `cells` and the peers' domains, and forgotten when those change.
+    #[serde(skip)]
+    pub lines: Arc<OnceLock<crate::feeders::Lines>>,
 }
 
 /// The part that only one cell follows.

@@ -156,6 +156,10 @@ impl<'a> Driver<'a> {
                 _ => self.link.ping(self.net, self.connection),
             }
             self.silent_ticks += 1;
+            if self.net.is_large() {
+                self.dozing = false;
+                return Ok(self.net.0.host.next_tick() + host::TICK * self.net.patience().as_secs() as u32);
+            }
         } else if !self.connection.take_used() {
             if !self.dozing {
                 self.dozing = true;

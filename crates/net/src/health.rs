@@ -44,7 +44,9 @@ const MOST_DOUBT: Duration = Duration::from_millis(250);
 /// this much for each peer that is known, up to a limit.
 const FOR_EACH_PEER: Duration = Duration::from_micros(80);
 const MOST_FOR_PEERS: Duration = Duration::from_millis(80);
-const LARGE_CLUSTER: u32 = 500;
+/// In a large cluster the limits on patience are this many times as long. Among 36 busy peers on one core, each has its
+/// turn once in 600 ms, and hedging all of them would keep it so.
+const LARGE_FACTOR: u32 = 5;
 /// What each dial that is under way may keep the others waiting.
 const FOR_EACH_DIAL: Duration = Duration::from_millis(3);
 /// A dial is three round trips and two signatures.
@@ -81,6 +83,7 @@ pub(crate) struct Patience {
     hearsay: BTreeMap<PeerId, (Duration, Instant)>,
     /// A relay asks for each of hundreds of pongs.
     known: Option<Estimate>,
+    is_large: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -102,7 +105,7 @@ impl Patience {
     /// A peer that awaits two or three others cannot compare them. But if it is kept off its own core, so are they.
     fn record_delay(&mut self, late: Duration, now: Instant) {
         self.delays.truncate(DELAYS - 1);
-        self.delays.push_front((late.min(MOST_DELAY), now));
+        self.delays.push_front((late, now));
     }
 
     /// A call that ends promptly shows that a far slower answer is history. Otherwise a peer that was itself frozen, or
@@ -121,16 +124,18 @@ impl Patience {
         if let Some(known) = self.known.filter(|known| now - known.when < TIMER_SLACK) {
             return known;
         }
-        self.slowest.retain(|_, (_, when)| now - *when < MEMORY);
-        self.delays.retain(|(_, when)| now - *when < MEMORY);
+        let factor = if self.is_large { LARGE_FACTOR } else { 1 };
+        let memory = MEMORY.max(self.known.map_or(Duration::ZERO, |known| known.own * 2));
+        self.slowest.retain(|_, (_, when)| now - *when < memory);
+        self.delays.retain(|(_, when)| now - *when < memory);
         self.hearsay.retain(|_, (_, when)| now - *when < HEARSAY_MEMORY);
         let answers = nth_longest(self.slowest.values(), STRAGGLERS.max(self.slowest.len() / 5));
         // The longest may have been a freeze.
-        let delays = nth_longest(&self.delays, 1);
-        let own = (answers.max(delays) * 3).clamp(LEAST_PATIENCE, MOST_PATIENCE);
+        let delays = nth_longest(&self.delays, 1).min(MOST_DELAY * factor * factor);
+        let own = (answers.max(delays) * 3).clamp(LEAST_PATIENCE, MOST_PATIENCE * factor);
         // A root, or a lead, times too few peers to know the crowd that its query is about to meet. Relays do.
         let said = match self.slowest.len() < ENOUGH_TO_JUDGE {
-            true => nth_longest(self.hearsay.values(), self.hearsay.len() / 4).min(MOST_HEARSAY),
+            true => nth_longest(self.hearsay.values(), self.hearsay.len() / 4).min(MOST_HEARSAY * factor),
             false => Duration::ZERO,
         };
         *self.known.insert(Estimate { own, patience: own.max(said), when: now })
@@ -166,7 +171,13 @@ impl Net {
 
     /// How long a ping may now go unanswered: 20 ms when peers are prompt, more when many are slow.
     pub fn patience(&self) -> Duration {
-        self.0.patience.lock().at(Instant::now())
+        self.estimate().patience
+    }
+
+    fn estimate(&self) -> Estimate {
+        let mut patience = self.0.patience.lock();
+        patience.is_large = self.is_large();
+        patience.estimate(Instant::now())
     }
 
     /// Like [`Net::stalled`], for a call whose hedge is costly. Where cores are crowded stalls come and go, so there it
@@ -187,31 +198,29 @@ impl Net {
 
     /// For a ping or a pong to carry.
     pub(crate) fn own_patience(&self) -> Millis {
-        Millis::of(self.0.patience.lock().estimate(Instant::now()).own)
+        Millis::of(self.estimate().own)
     }
 
     pub(crate) fn hear_of_patience(&self, peer: PeerId, theirs: Millis) {
         self.0.patience.lock().hearsay.insert(peer, (theirs.into(), Instant::now()));
     }
 
-    fn silence_borne(&self) -> Duration {
-        self.patience().max((FOR_EACH_PEER * self.known_peers()).min(MOST_FOR_PEERS))
-    }
-
-    fn known_peers(&self) -> u32 {
-        let linked = self.0.links.read().len();
-        (linked + self.0.strangers.lock().len()) as u32
+    /// The patience, or more if there are many peers.
+    pub fn silence_borne(&self) -> Duration {
+        self.patience().max((FOR_EACH_PEER * self.0.known.load(Relaxed) as u32).min(MOST_FOR_PEERS))
     }
 
     /// How many times as long a dial or a silent connection is kept before it is given up. In a large cluster, machines
     /// that are behind with their packets would otherwise be kept so by the dials that follow. Hedges do not wait for it.
     pub(crate) fn endurance(&self) -> u32 {
-        if self.known_peers() > LARGE_CLUSTER { 5 } else { 1 }
+        if self.is_large() { LARGE_FACTOR } else { 1 }
     }
 
     fn limits(&self) -> Limits {
         let disks = self.0.disk_patience.lock().at(Instant::now());
-        Limits { round_trip: LEAST_LAG.max(self.silence_borne()), read_waits: LEAST_LAG.max(disks * 2) }
+        // All the peers of a machine that is a little slower than the rest would be late together.
+        let round_trip = self.silence_borne() * if self.is_large() { 2 } else { 1 };
+        Limits { round_trip: LEAST_LAG.max(round_trip), read_waits: LEAST_LAG.max(disks * 2) }
     }
 
     /// Resolves once `peer` is not Up, pinging it meanwhile. For this peer itself, that is if its disk is slow.
@@ -219,7 +228,7 @@ impl Net {
         if peer == self.me() {
             let began = Instant::now();
             while self.health(peer) == Health::Up {
-                sleep(began.elapsed().clamp(self.patience() * 2, MOST_PATIENCE * 2)).await;
+                sleep(began.elapsed().min(MOST_PATIENCE * 2).max(self.patience() * 2)).await;
             }
             return;
         }

@@ -34,6 +34,9 @@ pub use frame::MAX_MESSAGE_BYTES;
 pub use health::Health;
 use identity::{Authority, Credentials};
 
+/// See [`Net::is_large`].
+pub const LARGE_PEERS: u32 = 500;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PeerId(pub u32);
 
@@ -73,6 +76,9 @@ struct Shared {
     links: RwLock<BTreeMap<PeerId, Arc<link::Link>>>,
     /// The addresses of those that have no link yet, which in a large cluster is nearly all.
     strangers: Mutex<BTreeMap<PeerId, Box<str>>>,
+    /// With a link or without, and how many make a large cluster.
+    known: AtomicUsize,
+    large: AtomicUsize,
     dials: Semaphore,
     handlers: RwLock<BTreeMap<frame::Method, Arc<dyn call::Handler>>>,
     observer: RwLock<Option<call::Observer>>,
@@ -106,6 +112,8 @@ impl Net {
             tls,
             links: RwLock::default(),
             strangers: Mutex::default(),
+            known: AtomicUsize::new(0),
+            large: AtomicUsize::new(LARGE_PEERS as usize),
             dials: Semaphore::new(handshake::DIALS_AT_ONCE),
             handlers: RwLock::default(),
             observer: RwLock::default(),
@@ -148,6 +156,21 @@ impl Net {
     /// Where others reach this peer.
     pub fn address(&self) -> &str {
         &self.0.hello.address
+    }
+
+    /// Whether there are so many peers that they may share their cores by the dozen, and that some are late at any
+    /// moment. What each does by the second is then done less often, and hedges wait longer.
+    pub fn is_large(&self) -> bool {
+        self.would_be_large(self.0.known.load(Relaxed))
+    }
+
+    pub fn would_be_large(&self, peers: usize) -> bool {
+        peers > self.0.large.load(Relaxed)
+    }
+
+    /// In place of [`LARGE_PEERS`].
+    pub fn count_as_large(&self, more_than: u32) {
+        self.0.large.store(more_than as usize, Relaxed);
     }
 
     pub fn traffic(&self) -> Traffic {

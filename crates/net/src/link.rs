@@ -6,6 +6,7 @@
 
 use std::fmt::Display;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -82,7 +83,9 @@ impl Net {
     pub fn learn(&self, peer: PeerId, address: impl Display) {
         let (links, address) = (self.0.links.read(), address.to_string());
         let Some(link) = links.get(&peer).cloned() else {
-            return drop(self.0.strangers.lock().insert(peer, address.into()));
+            let is_new = self.0.strangers.lock().insert(peer, address.into()).is_none();
+            self.0.known.fetch_add(is_new.into(), Relaxed);
+            return;
         };
         drop(links);
         let (mut state, address) = (link.state.lock(), Some(address));
@@ -108,7 +111,11 @@ impl Net {
 
     pub(crate) fn link(&self, peer: PeerId) -> Arc<Link> {
         let known = self.0.links.read().get(&peer).cloned();
-        let new = || Link::new(peer, self.0.strangers.lock().remove(&peer).map(String::from));
+        let new = || {
+            let address = self.0.strangers.lock().remove(&peer).map(String::from);
+            self.0.known.fetch_add(address.is_none().into(), Relaxed);
+            Link::new(peer, address)
+        };
         known.unwrap_or_else(|| self.0.links.write().entry(peer).or_insert_with(new).clone())
     }
 }

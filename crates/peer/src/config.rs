@@ -44,6 +44,8 @@ pub struct Settings {
     pub stash_mib: u32,
     /// How many of a cell's homes take the rows of one day, at most. It must be the same on all of its peers.
     pub homes_per_day: Option<std::num::NonZero<u32>>,
+    /// See [`net::Net::is_large`].
+    pub large_peers: u32,
 }
 
 impl Default for Settings {
@@ -59,6 +61,7 @@ impl Default for Settings {
             repair_mib_s: 8,
             stash_mib: 1024,
             homes_per_day: None,
+            large_peers: net::LARGE_PEERS,
         }
     }
 }

@@ -58,8 +58,9 @@ impl Peer {
         let Config { id, listen, advertise, credentials, domain, seeds, settings, .. } = config.clone();
         let revoked = access::read_revoked(&host).await;
         let net = Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await?;
+        net.count_as_large(settings.large_peers);
         revoked.into_iter().for_each(|peer| net.revoke(peer));
-        let writer = append::Writer::start(net.clone(), store.clone());
+        let writer = append::Writer::start(host.clone(), net.clone(), store.clone());
         let catalog = catalog::Config { domain, seeds, settings: settings.catalog };
         let catalog = Catalog::start(catalog, host.clone(), net.clone()).await?;
         let stash_bytes = u64::from(settings.stash_mib) << 20;

@@ -160,7 +160,7 @@ impl Peer {
 
     async fn survey_of(&self, view: &View, cell: CellId) -> Result<Survey, Error> {
         // In a large cluster this peer may have no connection to most of its own cell, and no time to make them.
-        if cell == view.cell() && !view.is_large() {
+        if cell == view.cell() && !self.0.net.is_large() {
             return Ok(self.survey(view).await);
         }
         // The warden comes first, since it is connected to all the others.

@@ -102,7 +102,7 @@ impl<'a> Attempt<'a> {
         let mut tasks = pin!(maybe_done(Gathered::all(running, node)));
         // Most of a short query's time is its relay's, making calls. So the roll call is made only if it is needed.
         if self.linear.is_none() && self.tries == 0 && (call_the_roll || round.is_repeat) {
-            _ = timeout(node.net.patience() * ROLL_CALL_PATIENCES, &mut tasks).await;
+            _ = timeout(node.net.silence_borne() * ROLL_CALL_PATIENCES, &mut tasks).await;
             if let Some(Ok(gathered)) = tasks.as_mut().output_mut()
                 && (round.is_repeat || call_the_roll && gathered.witnesses.len() >= DATA)
             {

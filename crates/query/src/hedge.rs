@@ -22,6 +22,12 @@ const SLOW_FACTOR: u32 = 10;
 /// How many calls must succeed to earn one hedge against a live peer, and how many can be saved up.
 const CALLS_FOR_A_HEDGE: u32 = 200;
 const SAVED_HEDGES: u32 = 4;
+/// In a large cluster a ping costs as much as most calls, so a call is watched only once it has taken twice as long as
+/// usual, within these limits.
+const LEAST_UNWATCHED: Duration = Duration::from_millis(60);
+const MOST_UNWATCHED: Duration = Duration::from_secs(1);
+/// There a lead makes too few calls to know what is usual, and thousands would each spend their one hedge on the same query.
+const LONGER_IF_LARGE: Duration = Duration::from_secs(2);
 
 /// Tells a slow peer from a slow cluster. Under overload every call is slow, and a hedge, which must
 /// rebuild what the holder has, costs several times the call. So hedges are a small share of the calls.
@@ -44,6 +50,10 @@ impl Impatience {
         let mut record = self.0.lock();
         record.usual = (record.usual * 15 + took) / 16;
         record.credit = (record.credit + 1).min(CALLS_FOR_A_HEDGE * SAVED_HEDGES);
+    }
+
+    fn unwatched(&self) -> Duration {
+        (self.0.lock().usual * 2).clamp(LEAST_UNWATCHED, MOST_UNWATCHED)
     }
 
     /// Resolves when a call that has just been made should be hedged. Without credit that takes long,
@@ -104,6 +114,9 @@ where
             (peer, reply)
         });
         let mut stalled = std::pin::pin!(async {
+            if node.net.is_large() && node.net.health(peer) == Health::Up {
+                sleep(node.impatience.unwatched()).await;
+            }
             match hedge {
                 Hedge::IfStalledForGoodOrSlow => node.net.stalled_for_good(peer).await,
                 _ => node.net.stalled(peer).await,
@@ -118,7 +131,12 @@ where
                 sleep(Duration::from_millis(1)).await;
             }
         });
-        let mut dawdled = std::pin::pin!(node.impatience.run_out());
+        let mut dawdled = std::pin::pin!(async {
+            if node.net.is_large() {
+                sleep(LONGER_IF_LARGE).await;
+            }
+            node.impatience.run_out().await;
+        });
         loop {
             tokio::select! {
                 biased;

@@ -28,7 +28,9 @@ use crate::{Node, QueryId};
 
 /// Places in a lane. A query spends much of its time waiting for other peers, so a few would leave the cores idle.
 const WIDTH: usize = 12;
-/// A burst may wait this long for places. Once a lane has been full for longer, waiting only adds to every answer's
+/// A query of a large cluster takes so many. It is a burst of calls for every machine, behind which appends wait.
+const PLACES_IF_LARGE: u32 = 3;
+/// A burst may wait this long for each place. Once a lane has been full for longer, waiting only adds to every answer's
 /// delay, and a short line keeps the lane as busy.
 const BURST_WAIT: Duration = Duration::from_secs(3);
 const STANDING_WAIT: Duration = Duration::from_millis(250);
@@ -109,7 +111,8 @@ impl Ticket {
 
 impl Hold {
     pub async fn run(self, node: &Node, root: PeerId) {
-        node.usher.hold(self, node.net.stays_silent(root, GRACE)).await;
+        let places = if node.net.is_large() { PLACES_IF_LARGE } else { 1 };
+        node.usher.hold(self, places, node.net.stays_silent(root, GRACE)).await;
     }
 }
 
@@ -145,16 +148,17 @@ impl Usher {
     async fn enquire(&self, Enquire(query, known): Enquire) -> Standing {
         let standing = self.standing(query);
         // The hold may have been lost with an earlier connection.
-        _ = timeout(BURST_WAIT + GRACE, standing.subscribe().wait_for(|&now| now > known)).await;
+        _ = timeout(BURST_WAIT * PLACES_IF_LARGE + GRACE, standing.subscribe().wait_for(|&now| now > known))
+            .await;
         *standing.borrow()
     }
 
-    async fn hold(&self, Hold(query, lane): Hold, root_is_gone: impl Future) {
+    async fn hold(&self, Hold(query, lane): Hold, places: u32, root_is_gone: impl Future) {
         let (standing, lane) = (self.standing(query), &self.lanes[lane as usize]);
-        let mut place = lane.take_at_once();
+        let mut place = lane.take_at_once(places);
         if place.is_none() {
             standing.send_replace(Standing::Waiting);
-            place = lane.wait().await;
+            place = lane.wait(places).await;
         }
         standing.send_replace(if place.is_some() { Standing::Inside } else { Standing::Refused });
         if let Some(place) = place {
@@ -166,7 +170,7 @@ impl Usher {
     async fn keep(&self, place: SemaphorePermit<'_>, root_is_gone: impl Future) {
         sleep(LONG).await;
         let step_aside = async {
-            let _long = self.long.acquire().await;
+            let _long = self.long.acquire_many(place.num_permits() as u32).await;
             drop(place);
             pending().await
         };
@@ -191,16 +195,22 @@ impl Default for Places {
 }
 
 impl Places {
-    fn take_at_once(&self) -> Option<SemaphorePermit<'_>> {
+    fn take_at_once(&self, places: u32) -> Option<SemaphorePermit<'_>> {
         if self.free.available_permits() >= WIDTH / 2 {
             *self.crowded.lock() = None;
         }
-        self.free.try_acquire().ok()
+        self.free.try_acquire_many(places).ok()
     }
 
-    async fn wait(&self) -> Option<SemaphorePermit<'_>> {
+    async fn wait(&self, places: u32) -> Option<SemaphorePermit<'_>> {
         let crowded = self.crowded.lock().get_or_insert_with(Instant::now).elapsed();
-        timeout(BURST_WAIT.saturating_sub(crowded).max(STANDING_WAIT), self.free.acquire()).await.ok()?.ok()
+        timeout(
+            (BURST_WAIT * places).saturating_sub(crowded).max(STANDING_WAIT),
+            self.free.acquire_many(places),
+        )
+        .await
+        .ok()?
+        .ok()
     }
 }
 
@@ -217,7 +227,7 @@ mod tests {
     async fn crowd(usher: &Arc<Usher>, ids: Range<u64>, lane: Lane, life: Duration) -> (JoinSet<()>, usize) {
         let mut holds = JoinSet::new();
         for (id, usher) in ids.clone().map(|id| (id, usher.clone())) {
-            holds.spawn(async move { usher.hold(Hold(QueryId(id), lane), sleep(life)).await });
+            holds.spawn(async move { usher.hold(Hold(QueryId(id), lane), 1, sleep(life)).await });
         }
         let standings = join_all(ids.map(|id| usher.enquire(Enquire(QueryId(id), Standing::Waiting)))).await;
         assert!(standings.iter().all(|&standing| standing > Standing::Waiting));

@@ -42,25 +42,28 @@ struct Args {
     /// Run this many seeds from that one on, on all cores.
     #[arg(long)]
     count: Option<u64>,
+    /// Have the peers behave as they do among thousands.
+    #[arg(long)]
+    large: bool,
     /// Tell the story: `warn` has the faults, `info` the clients too, `debug,openraft=off` everything.
     #[arg(long, value_name = "FILTER", conflicts_with = "count")]
     log: Option<String>,
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, log } = Args::parse();
+    let Args { seed, count, large, log } = Args::parse();
     log.inspect(|filter| log::start(filter));
     let kept = match count {
-        Some(count) => run_many(seed, count),
+        Some(count) => run_many(seed, count, large),
         None => {
-            let run = thread::Builder::new().stack_size(STACK_BYTES).spawn(move || run_one(seed));
+            let run = thread::Builder::new().stack_size(STACK_BYTES).spawn(move || run_one(seed, large));
             run.is_ok_and(|run| run.join().is_ok_and(|kept| kept))
         }
     };
     if kept { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run_one(seed: u64) -> bool {
+fn run_one(seed: u64, large: bool) -> bool {
     // Peers survive some panics. None should happen all the same.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
@@ -68,7 +71,7 @@ fn run_one(seed: u64) -> bool {
         report(panic);
         std::process::exit(1);
     }));
-    let world = World::new(seed);
+    let world = World::new(seed, large);
     world.run(world.play());
     let history = world.history.take();
     let broken = promises::PROMISES.iter().filter_map(|(name, check)| Some((name, check(&history)?)));
@@ -93,14 +96,15 @@ fn tally(history: &History) -> String {
 }
 
 /// Each in a process of its own, just as it would be replayed.
-fn run_many(first: u64, count: u64) -> bool {
+fn run_many(first: u64, count: u64, large: bool) -> bool {
     let (next, broken) = (AtomicU64::new(first), AtomicU64::new(0));
     let work = || {
         while let seed = next.fetch_add(1, Relaxed)
             && seed < first + count
         {
-            let status =
-                std::env::current_exe().and_then(|me| Command::new(me).arg(seed.to_string()).status());
+            let status = std::env::current_exe().and_then(|me| {
+                Command::new(me).arg(seed.to_string()).args(large.then_some("--large")).status()
+            });
             if !status.as_ref().is_ok_and(|status| status.success()) {
                 println!("seed {seed} failed: {status:?}");
                 broken.fetch_add(1, Relaxed);

@@ -70,11 +70,13 @@ fn settings(dice: &Dice, peers: u32) -> Settings {
 }
 
 impl World {
-    pub fn new(seed: u64) -> World {
+    pub fn new(seed: u64, large: bool) -> World {
         let dice = Dice::new(seed);
         // Thirty make two cells, and so queries with relays.
         let peers = dice.pick(&[14, 14, 14, 15, 15, 16, 16, 17, 18, 18, 18, 30]);
-        let settings = settings(&dice, peers);
+        // Only a cluster of several cells has feeders.
+        let (peers, large_peers) = if large { (30, 0) } else { (peers, net::LARGE_PEERS) };
+        let settings = Settings { large_peers, ..settings(&dice, peers) };
         tracing::info!(peers, ?settings);
         let site = |id: u32| {
             let config = Config {

@@ -152,7 +152,7 @@ impl Node {
 
     /// Whoever needs a newer view meanwhile pulls it. That happens far less often than a commit.
     async fn rest(&self, had_news: bool, is_fed: bool) {
-        let is_large = self.feed.view().is_large() && self.voter().is_none();
+        let is_large = self.net.is_large() && self.voter().is_none();
         let is_involved = self.feed.involved.swap(false, Relaxed);
         let ticks = match is_large && is_fed {
             true if !is_involved => BYSTANDERS_REST,
@@ -165,10 +165,8 @@ impl Node {
     }
 
     async fn poll(&self, upstream: PeerId, cell: CellId) -> Option<Update> {
-        let view = self.feed.view();
         // A call that is left waiting draws pings, which thousands of peers cannot afford.
-        let (since, waits) = (view.snapshot, !view.is_large() || self.feeders().is_empty());
-        drop(view);
+        let (since, waits) = (self.feed.view().snapshot, !self.net.is_large() || self.feeders().is_empty());
         let pull = Pull { cell, since, until: Snapshot(since.0 + u64::from(waits)), urgent: false };
         // Watching for a stall all the time would keep an idle cluster pinging.
         let stalled = async {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,8 @@ impl Request for ReadFor {
 
 /// How long a read waits for one feeder before it asks another too.
 const HEDGE: Duration = Duration::from_millis(15);
+/// Long enough for a ping or a dial to be overdue.
+const WATCH: Duration = Duration::from_millis(500);
 
 /// The replies to one read.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -102,7 +104,10 @@ impl Node {
     pub async fn latest(&self) -> LogId {
         let itself = async {
             while !self.go_betweens().is_empty() {
-                sleep(RETRY).await;
+                sleep(self.hedge_after(RETRY)).await;
+                // Nobody is known to be silent unless somebody watches.
+                let stalls = self.go_betweens().into_iter().map(|feeder| self.net.stalled(feeder));
+                _ = timeout(WATCH.max(self.net.patience() * 2), join_all(stalls)).await;
             }
             self.read_mark().await
         };

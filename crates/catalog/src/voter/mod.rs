@@ -39,7 +39,6 @@ use self::replica::{Machine, Replica};
 pub(crate) use self::seat::Seat;
 use self::transport::Transport;
 use crate::command::{Proposal, Verdict};
-use crate::feeders::LARGE_CLUSTER;
 use crate::node::{Node, within};
 use crate::propose::{MOST_IN_BATCH, Pending, Queue};
 use crate::{VOTERS, files};
@@ -110,7 +109,7 @@ impl Voter {
         // The timeout is drawn here, once, because openraft's own randomness cannot be replayed.
         let timeout = ELECTION_MS.start + node.host.random() % (ELECTION_MS.end - ELECTION_MS.start);
         let peers = replica.read(|it| it.common.peers.len().max(it.settings.expected_peers as usize));
-        let slowness = if peers > LARGE_CLUSTER { LARGE_SLOWNESS } else { 1 };
+        let slowness = if node.net.would_be_large(peers) { LARGE_SLOWNESS } else { 1 };
         let timeout = timeout * slowness;
         let config = openraft::Config {
             heartbeat_interval: HEARTBEAT_MS * slowness,

@@ -18,16 +18,21 @@ use super::Producer;
 
 const DAY: i64 = 24 * HOUR;
 
+/// The first draws an append's home, and the others the homes that it should rather go to than to any other.
+pub(super) type Lots = [u64; 3];
+
 pub(super) fn lot(host: &Host, producer: &Producer) -> u64 {
     producer
         .as_ref()
         .map_or_else(|| host.random(), |(name, sequence)| xxh3_64_with_seed(name.as_bytes(), *sequence))
 }
 
-/// One of so many lots that the day of the latest row has, whatever the table.
-pub(super) fn within_day(lot: u64, rows: &Summary, lots: Option<NonZero<u32>>) -> u64 {
-    let Some(((_, latest), lots)) = rows.time.zip(lots) else { return lot };
-    xxh3_64_with_seed(&latest.div_euclid(DAY).to_le_bytes(), lot % u64::from(lots.get()))
+/// One of so many lots that the day of the latest row has, whatever the table, and then the same of the next days. Their
+/// homes get that day's late rows, so rows that are turned aside to them bring no query to one more home.
+pub(super) fn within_day(lot: u64, rows: &Summary, lots: Option<NonZero<u32>>) -> Lots {
+    let Some(((_, latest), lots)) = rows.time.zip(lots) else { return [lot; _] };
+    let (day, lot) = (latest.div_euclid(DAY), lot % u64::from(lots.get()));
+    std::array::from_fn(|later| xxh3_64_with_seed(&(day + later as i64).to_le_bytes(), lot))
 }
 
 /// By rendezvous hashing, so that a change to one home leaves the lots of the others alone.

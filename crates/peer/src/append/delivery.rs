@@ -11,11 +11,11 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use layout::{AppendId, GroupId, Slot, SlotSet, Snapshot, TableId, WIDTH};
-use net::{Health, NetError, PeerId};
+use net::{Health, PeerId};
 use store::{Parcel, Staged};
 use tokio::time::{Instant, sleep};
 
-use super::choice;
+use super::choice::{self, Lots};
 use crate::Peer;
 
 /// An older delivery looks round less often, so that a backlog does not burn the time it waits for.
@@ -65,7 +65,7 @@ pub(super) struct Delivery<'a> {
     peer: &'a Peer,
     table: TableId,
     pieces: [Parcel; WIDTH],
-    lot: u64,
+    lots: Lots,
     attempts: Vec<Attempt>,
     events: FuturesUnordered<BoxFuture<'a, Event>>,
     /// Who has, or may have from an earlier try of the client's, which slot.
@@ -81,13 +81,13 @@ pub(super) struct Delivery<'a> {
 }
 
 impl<'a> Delivery<'a> {
-    pub(super) fn new(peer: &'a Peer, table: TableId, pieces: [Parcel; WIDTH], lot: u64) -> Self {
+    pub(super) fn new(peer: &'a Peer, table: TableId, pieces: [Parcel; WIDTH], lots: Lots) -> Self {
         let now = Instant::now();
         Self {
             peer,
             table,
             pieces,
-            lot,
+            lots,
             attempts: Vec::new(),
             events: FuturesUnordered::new(),
             held: Vec::new(),
@@ -105,7 +105,8 @@ impl<'a> Delivery<'a> {
         self.hopeful = Instant::now();
         loop {
             self.reconsider();
-            if self.hopeful.elapsed() > WITHOUT_HOPE || self.started.elapsed() > IN_ALL {
+            let without_hope = WITHOUT_HOPE.max(self.peer.0.net.patience() * 2);
+            if self.hopeful.elapsed() > without_hope || self.started.elapsed() > IN_ALL {
                 return None;
             }
             let mut tick = std::pin::pin!(sleep(TICK.max(self.started.elapsed() / 8)));
@@ -162,15 +163,14 @@ impl<'a> Delivery<'a> {
             }
         }
         let view = self.peer.0.catalog.view();
-        if let [first] = &self.attempts[..]
-            && view.is_large()
-            && !first.over
-            && now < self.untroubled + BORNE_IF_LARGE
-            && first.awaited().all(|member| net.health(member) != Health::Down)
+        if let Some(last) = self.attempts.last().filter(|last| net.is_large() && !last.over)
+            && now < self.untroubled.max(last.started) + BORNE_IF_LARGE.max(net.patience() * 2)
+            && last.awaited().all(|member| net.health(member) != Health::Down)
         {
             return;
         }
-        let Some(home) = choice::home(&view, self.lot).filter(|_| self.attempts.len() < MAX_ATTEMPTS) else {
+        let Some(home) = choice::home(&view, self.lots[0]).filter(|_| self.attempts.len() < MAX_ATTEMPTS)
+        else {
             return;
         };
         if self.held.is_empty() {
@@ -194,7 +194,9 @@ impl<'a> Delivery<'a> {
         let is_doubted = |group: &Group| {
             !doubted.is_empty() && group.members.iter().any(|it| doubted.contains(&domain(it)))
         };
-        let nearness = |group: &&Group| (group.id != home.id, is_doubted(group), group.home() != home.id);
+        let drawn = self.lots.map(|lot| choice::home(&view, lot).map(|home| home.id));
+        let rank = |group: &Group| drawn.iter().take_while(|&&id| id != Some(group.home())).count();
+        let nearness = |group: &&Group| (group.id != home.id, is_doubted(group), rank(group));
         if let Some(group) = view.writable(&without, &self.held).filter(untried).min_by_key(nearness).cloned()
         {
             return self.start(&group, view.snapshot());
@@ -234,13 +236,18 @@ impl<'a> Delivery<'a> {
     fn start(&mut self, group: &Group, born: Snapshot) {
         assert!(group.fits(&[], &self.held), "a peer would get a second slot of the same rows");
         let (parts, attempt) = (&*self.peer.0, self.attempts.len());
-        let (append, is_relaxed) =
-            (AppendId(parts.host.random()), attempt == 0 && parts.catalog.view().is_large());
-        for ((member, slot), piece) in seats(&group.members).zip(self.pieces.clone()) {
-            let staged = Staged { append, table: self.table, group: group.id, born, piece };
-            let receipt = parts.writer.courier.send(member, staged, is_relaxed);
+        let append = AppendId(parts.host.random());
+        let pieces = self.pieces.clone().map(|piece| Staged {
+            append,
+            table: self.table,
+            group: group.id,
+            born,
+            piece,
+        });
+        let receipts = self.peer.send_pieces(&group.members, pieces, attempt == 0);
+        for ((member, slot), receipt) in seats(&group.members).zip(receipts) {
             let event = async move {
-                let reply = receipt.await.unwrap_or(Err(NetError::Lost(member)));
+                let reply = receipt.await;
                 if reply == Ok(false) {
                     parts.writer.laggards.lock().shun(member);
                 }

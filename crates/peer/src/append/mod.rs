@@ -11,6 +11,7 @@ mod gate;
 mod labels;
 mod laggards;
 mod piece;
+mod post;
 #[cfg(test)]
 mod tests;
 
@@ -19,7 +20,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use catalog::{Command, Commit, Outcome, Refusal};
-use host::Priority;
+use host::{Host, Priority};
 use layout::{AppendId, GroupId, Snapshot, Summary, Table, WIDTH};
 use net::Net;
 use parking_lot::Mutex;
@@ -48,6 +49,7 @@ pub struct Ack {
 pub(crate) struct Writer {
     beat: Arc<Mutex<beat::Beat>>,
     courier: piece::Courier,
+    post: post::Post,
     gate: gate::Gate,
     labels: labels::Admitter,
     laggards: Mutex<laggards::Laggards>,
@@ -55,12 +57,13 @@ pub(crate) struct Writer {
 
 impl Writer {
     /// From now on the peer takes others' pieces.
-    pub(crate) fn start(net: Net, store: Store) -> Writer {
+    pub(crate) fn start(host: Host, net: Net, store: Store) -> Writer {
         let beat = Arc::<Mutex<_>>::default();
-        let courier = piece::Courier::start(net, store, beat.clone());
+        let courier = piece::Courier::start(net.clone(), store.clone(), beat.clone());
         Writer {
             beat,
             courier,
+            post: post::Post::start(host, net, store),
             gate: Default::default(),
             labels: Default::default(),
             laggards: Mutex::default(),
@@ -148,8 +151,8 @@ impl Peer {
         producer: Producer,
     ) -> Result<Ack, Error> {
         let lot = choice::lot(&self.0.host, &producer);
-        let lot = choice::within_day(lot, &summary, self.0.config.settings.homes_per_day);
-        let mut delivery = Delivery::new(self, table.id, pieces, lot);
+        let lots = choice::within_day(lot, &summary, self.0.config.settings.homes_per_day);
+        let mut delivery = Delivery::new(self, table.id, pieces, lots);
         while let Some(Attempt { group, append, born, .. }) = delivery.synced().await {
             let commit = Commit { table: table.id, group, append, born, summary, producer: producer.clone() };
             match self.commit(table, commit).await? {

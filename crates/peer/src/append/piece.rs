@@ -7,14 +7,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use net::{Net, NetError, PeerId, Request};
+use catalog::Members;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use layout::WIDTH;
+use net::{Health, Net, NetError, PeerId, Request};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use store::{Parcel, Staged, Store};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
+use super::Writer;
 use super::beat::Beat;
+use crate::Peer;
 
 /// A larger piece travels alone, so that small ones overtake it.
 const SHARED_BYTES: usize = 16 << 10;
@@ -44,6 +50,40 @@ pub(super) struct Stored {
 type Receipt = Result<bool, NetError>;
 type Bundle = (Vec<Staged<Parcel>>, Vec<oneshot::Sender<Receipt>>);
 
+impl Peer {
+    /// Each piece to its member: by post where that pays, and otherwise or after that directly.
+    pub(super) fn send_pieces(
+        &self,
+        members: &Members,
+        pieces: [Staged<Parcel>; WIDTH],
+        is_first_attempt: bool,
+    ) -> Vec<BoxFuture<'_, Receipt>> {
+        let (Writer { courier, post, .. }, net) = (&self.0.writer, &self.0.net);
+        let postman = self.postman();
+        let letter = |(&member, piece)| postman.and_then(|_| Some((member, post.letter(member, piece)?)));
+        let letters: Vec<_> = members.iter().zip(&pieces).filter_map(letter).collect();
+        let posted: Vec<PeerId> = letters.iter().map(|&(member, _)| member).collect();
+        let synced = postman.map(|postman| post.send(postman, letters).shared());
+        let send = |(&member, piece)| match synced.clone().filter(|_| posted.contains(&member)) {
+            None => courier.send(member, piece, is_first_attempt && net.is_large()).boxed(),
+            Some(synced) => Box::pin(async move {
+                if synced.await.contains(&member) {
+                    Ok(true)
+                } else {
+                    courier.send(member, piece, false).await
+                }
+            }),
+        };
+        members.iter().zip(pieces).map(send).collect()
+    }
+
+    /// Commits go through the first feeder, so the last has the most time.
+    fn postman(&self) -> Option<PeerId> {
+        let view = self.0.net.is_large().then(|| self.0.catalog.view())?;
+        view.feeders(view.cell()).into_iter().rfind(|&feeder| self.0.net.health(feeder) == Health::Up)
+    }
+}
+
 /// Its bundles are bounded by the gate.
 #[derive(Clone)]
 pub(super) struct Courier {
@@ -70,14 +110,15 @@ impl Courier {
     }
 
     /// The call is cancelled once none of its pieces' receipts is awaited.
-    pub(super) fn send(
+    fn send(
         &self,
         member: PeerId,
         piece: Staged<Parcel>,
         is_relaxed: bool,
-    ) -> oneshot::Receiver<Receipt> {
+    ) -> impl Future<Output = Receipt> + use<> {
         let unwatched = if is_relaxed { UNWATCHED_IF_RELAXED.max(self.net.patience()) } else { UNWATCHED };
         let (done, receipt) = oneshot::channel();
+        let receipt = receipt.map(move |receipt| receipt.unwrap_or(Err(NetError::Lost(member))));
         if piece.piece.byte_len() > SHARED_BYTES {
             tokio::spawn(self.clone().carry(member, (vec![piece], vec![done]), unwatched));
             return receipt;

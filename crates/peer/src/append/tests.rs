@@ -17,6 +17,7 @@ use parking_lot::{Condvar, Mutex};
 use tempfile::TempDir;
 
 use super::piece::Put;
+use super::post::{Deliver, Mail};
 use super::{Ack, choice};
 use crate::{Config, Error, Peer, Settings};
 
@@ -92,6 +93,10 @@ struct Cluster {
 
 impl Cluster {
     async fn start(count: u32) -> Self {
+        Self::with(count, Settings::default()).await
+    }
+
+    async fn with(count: u32, settings: Settings) -> Self {
         let dir = tempfile::tempdir().unwrap();
         // The ports are free for a moment, so clusters that start together must not share an address.
         static CLUSTERS: AtomicU8 = AtomicU8::new(1);
@@ -114,7 +119,7 @@ impl Cluster {
                 domain: id.to_string(),
                 credentials: None,
                 root_token: crate::fingerprint("root"),
-                settings: Settings::default(),
+                settings,
             };
             peers.push(Peer::start(config, host).await.unwrap());
             switches.push(switch);
@@ -234,4 +239,53 @@ async fn appends_on_a_beat_share_messages_and_each_is_committed_once_past_a_fail
     join_all((1..=40).map(twice)).await;
     assert_eq!(cluster.committed_rows().await, (1..=40).sum::<u64>());
     assert!(bundles.lock().iter().any(|&pieces| pieces > 10), "{bundles:?}");
+}
+
+#[tokio::test]
+async fn a_postman_cannot_read_what_it_carries_and_is_not_needed() {
+    let catalog = catalog::Settings { cell_size: 16, expected_peers: 32, ..Default::default() };
+    let cluster = Cluster::with(32, Settings { catalog, large_peers: 0, ..Settings::default() }).await;
+    let view = cluster.peers[0].0.catalog.view();
+    let feeders = view.feeders(view.cell());
+    let postman = *feeders.last().unwrap();
+    let writer = view.peers_of(view.cell()).find(|peer| !feeders.contains(&peer.id)).unwrap().id.0 as usize;
+    let (pieces, mail, delivered) =
+        <(Arc<Mutex<Vec<Vec<u8>>>>, Arc<Mutex<Vec<Vec<u8>>>>, Arc<Mutex<usize>>)>::default();
+    for peer in &cluster.peers {
+        let (pieces, mail, delivered) = (pieces.clone(), mail.clone(), delivered.clone());
+        peer.net().on_frame(move |frame| match (frame.name, frame.is_reply) {
+            (Put::NAME, false) => {
+                let Put(staged) = postcard::from_bytes(frame.payload).unwrap();
+                pieces.lock().extend(staged.iter().map(|staged| postcard::to_stdvec(&staged.piece).unwrap()));
+            }
+            (Mail::NAME, false) => mail.lock().push(frame.payload.to_vec()),
+            (Deliver::NAME, true) => {
+                let synced: Vec<bool> = postcard::from_bytes(frame.payload).unwrap();
+                *delivered.lock() += synced.into_iter().filter(|&synced| synced).count();
+            }
+            _ => {}
+        });
+    }
+    // The rows are the same each time, and so are their pieces. The first go directly, while the keys are fetched.
+    for sequence in 1..=10 {
+        cluster.append(writer, sequence, 30).await.unwrap();
+    }
+    assert!(pieces.lock().len() >= 13 && *delivered.lock() >= 13, "{delivered:?}");
+    let shows = |mail: &Vec<u8>| {
+        pieces.lock().iter().any(|piece| mail.windows(piece.len()).any(|part| part == piece))
+    };
+    assert!(!mail.lock().iter().any(shows));
+
+    // A member that cannot sync is not reported as synced, and a dead postman is done without.
+    let failing = cluster.member_for(11);
+    cluster.set(failing, Syncs::Fail);
+    let Ack { snapshot, .. } = cluster.append(writer, 11, 30).await.unwrap();
+    let view = cluster.peers[0].fresh_view().await.unwrap();
+    let stripe = view.all_stripes().find(|stripe| stripe.unchanged_since(snapshot) == snapshot).unwrap();
+    assert!(!view.group(stripe.group).unwrap().members.contains(&failing));
+    cluster.set(failing, Syncs::Work);
+    cluster.peers[postman.0 as usize].net().shutdown();
+    cluster.append(writer, 12, 30).await.unwrap();
+    let view = cluster.peers[writer].fresh_view().await.unwrap();
+    assert_eq!(view.all_stripes().map(|stripe| stripe.summary.rows).sum::<u64>(), 12 * 30);
 }

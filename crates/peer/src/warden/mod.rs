@@ -12,9 +12,9 @@ mod vitals;
 
 use std::time::Duration;
 
-use catalog::{Command, View, seniority};
+use catalog::{Command, seniority};
 use host::vital;
-use net::PeerId;
+use net::{Net, PeerId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
@@ -37,8 +37,8 @@ const UNHEARD_ROUNDS: u32 = 5;
 
 /// In how many rounds a peer that answers is called once. On a machine of many peers, the calls' packets would otherwise
 /// be most of what they cost at rest.
-fn spacing(view: &View) -> u32 {
-    if view.is_large() { 4 } else { 1 }
+fn spacing(net: &Net) -> u32 {
+    if net.is_large() { 4 } else { 1 }
 }
 
 /// When this peer was last called by anyone, and by a more senior peer.
@@ -71,7 +71,7 @@ impl Peer {
         loop {
             let view = self.0.catalog.view();
             let cell: Vec<_> = view.peers_of(view.cell()).map(|peer| seniority(peer.id)).collect();
-            let vacancy = VACANCY + ROUND * (spacing(&view) - 1);
+            let vacancy = VACANCY + ROUND * (spacing(&self.0.net) - 1);
             drop(view);
             let rank = cell.iter().filter(|&&other| other < me).count();
             let stagger = STAGGER.max(FIRST_CALL * cell.len() as u32).max(self.0.net.patience() * 2);
@@ -101,7 +101,7 @@ impl Peer {
             let view = self.0.catalog.view();
             let cell: Vec<_> = view.peers_of(view.cell()).map(|peer| peer.id).collect();
             let mut answers = roll
-                .call(&self.0.net, cell.iter().copied().filter(|&id| id != me), spacing(&view), next)
+                .call(&self.0.net, cell.iter().copied().filter(|&id| id != me), spacing(&self.0.net), next)
                 .await;
             answers.insert(me, readings.borrow().vitals());
             let view = self.0.catalog.view();

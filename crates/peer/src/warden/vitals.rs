@@ -65,7 +65,7 @@ impl Peer {
         // The peers of a machine start together, and should not all sync together.
         sleep(period * (self.0.config.id.0.wrapping_mul(37) % 64) / 64).await;
         loop {
-            sleep(period * super::spacing(&self.0.catalog.view())).await;
+            sleep(period * super::spacing(&self.0.net)).await;
             let link = self.time_link().await;
             let began = Instant::now();
             readings.send_modify(|readings| readings.writing = Some(began));

@@ -40,6 +40,18 @@ fn a_detour_is_crowded_only_if_the_catalog_has_too_few_domains_up() {
 }
 
 #[test]
+fn each_feeder_has_a_machine_to_itself_and_a_death_changes_only_its_own_cell() {
+    let mut script = machines(1400, 40);
+    let feeders = |view: &View| Vec::from_iter(view.cells().flat_map(|cell| view.feeders(cell)));
+    let before = feeders(&script.followed);
+    let domains = BTreeSet::from_iter(before.iter().map(|&peer| &script.followed.peer(peer).unwrap().domain));
+    assert_eq!((before.len(), domains.len()), (30, 30));
+    script.run(Command::SetUp { peer: before[0], up: false });
+    let after = feeders(&script.followed);
+    assert_eq!((&after[..2], &after[3..]), (&before[1..3], &before[3..]));
+}
+
+#[test]
 fn no_number_of_late_peers_crowds_a_stripe() {
     let mut churn = Churn::of(machines(30, 20), 1);
     let peers: Vec<_> = (0..30).map(PeerId).collect();
