@@ -6,9 +6,9 @@ use std::process::Command;
 const SEEDS_PER_CORE: usize = 25;
 
 /// The line of each seed, in order.
-fn simulate(first: usize, count: usize) -> Vec<String> {
+fn simulate(first: usize, count: usize, flags: &[&str]) -> Vec<String> {
     let mut command = Command::new(env!("CARGO_BIN_EXE_simulate"));
-    let output = command.args([first.to_string(), format!("--count={count}")]).output().unwrap();
+    let output = command.args([first.to_string(), format!("--count={count}")]).args(flags).output().unwrap();
     let text = String::from_utf8(output.stdout).unwrap();
     let (mut kept, rest): (Vec<_>, Vec<_>) =
         text.lines().map(String::from).partition(|it| it.contains(" ok: "));
@@ -21,15 +21,20 @@ fn simulate(first: usize, count: usize) -> Vec<String> {
 #[test]
 fn every_promise_holds_under_faults() {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let lines = simulate(0, (SEEDS_PER_CORE * cores).clamp(50, 400));
+    let lines = simulate(0, (SEEDS_PER_CORE * cores).clamp(50, 400), &[]);
     for seen in ["acks", "refused", "coded", "two_phase", "rebuilt", "unavailable"] {
         assert!(lines.iter().any(|line| !line.contains(&format!(" {seen}=0 "))), "no run had any {seen}");
     }
+}
+
+#[test]
+fn every_promise_holds_when_peers_behave_as_among_thousands() {
+    simulate(0, 48, &["--large"]);
 }
 
 /// A line ends in a hash of every byte that crossed the network, and of when it arrived.
 #[test]
 #[cfg(target_os = "linux")]
 fn a_seed_replays_byte_for_byte() {
-    assert_eq!(simulate(1000, 12), simulate(1000, 12));
+    assert_eq!(simulate(1000, 12, &[]), simulate(1000, 12, &[]));
 }
