@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::command::Proposal;
-use crate::node::{Node, within};
+use crate::node::Node;
 use crate::propose::Outbox;
 use crate::roster::Roster;
 use crate::voter::Seat;
@@ -79,11 +79,12 @@ impl Catalog {
     /// At least every snapshot that anyone was given before the call. It needs a majority of the voters, but
     /// no leader.
     pub async fn latest(&self) -> Result<Snapshot, CatalogError> {
-        within(READ_LIMIT, async {
-            self.0.caught_up().await;
-            Snapshot(self.0.latest().await.index)
-        })
-        .await
+        self.0
+            .within(READ_LIMIT, async {
+                self.0.caught_up().await;
+                Snapshot(self.0.latest().await.index)
+            })
+            .await
     }
 
     /// What this peer knows now, which is the empty view until it has been placed in a cell.
@@ -111,7 +112,7 @@ impl Catalog {
         if view.snapshot >= snapshot {
             return Ok(view);
         }
-        within(READ_LIMIT, self.0.catch_up(snapshot, hint)).await
+        self.0.within(READ_LIMIT, self.0.catch_up(snapshot, hint)).await
     }
 
     /// The view of any cell, at least as new as `snapshot`. Another cell's is fetched whole from a voter.
@@ -120,7 +121,7 @@ impl Catalog {
         if own.cell == cell {
             return Ok(own);
         }
-        within(READ_LIMIT, self.0.fetch_view(cell, snapshot)).await?.ok_or(CatalogError::NoQuorum)
+        self.0.within(READ_LIMIT, self.0.fetch_view(cell, snapshot)).await?.ok_or(CatalogError::NoQuorum)
     }
 
     /// On return, [`Catalog::latest`] on any peer covers the snapshot. This peer's view may not yet.
@@ -130,7 +131,7 @@ impl Catalog {
             _ => (self.0.host.random(), self.view_at(Snapshot(1), None).await?.snapshot),
         };
         let reply = self.0.outbox.send(Proposal::new(id, born, command))?;
-        match within(PROPOSAL_LIMIT, reply).await? {
+        match self.0.within(PROPOSAL_LIMIT, reply).await? {
             Ok((snapshot, Some(outcome))) => Ok((snapshot, outcome)),
             _ => Err(CatalogError::NoQuorum),
         }

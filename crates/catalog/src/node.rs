@@ -150,6 +150,10 @@ impl Node {
             }
         }
     }
+
+    pub async fn within<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Result<T, CatalogError> {
+        self.net.within(limit, work).await.ok_or(CatalogError::NoQuorum)
+    }
 }
 
 /// The pause before asking again when everyone has refused.
@@ -170,16 +174,4 @@ impl Backoff {
         self.pause = (self.pause * 4 / 3).min(self.longest);
         self.pause
     }
-}
-
-/// A timeout that counts only time in which this process ran: one that was frozen has not yet been patient.
-pub(crate) async fn within<T>(limit: Duration, work: impl Future<Output = T>) -> Result<T, CatalogError> {
-    const STEPS: u32 = 4;
-    let mut work = std::pin::pin!(work);
-    for _ in 0..STEPS {
-        if let Ok(done) = tokio::time::timeout(limit / STEPS, &mut work).await {
-            return Ok(done);
-        }
-    }
-    Err(CatalogError::NoQuorum)
 }

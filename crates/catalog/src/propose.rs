@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::CatalogError;
 use crate::command::{Proposal, Verdict};
-use crate::node::{Backoff, Node, RETRY, within};
+use crate::node::{Backoff, Node, RETRY};
 
 const MOST_WAITING: usize = 16_384;
 pub(crate) const MOST_IN_BATCH: usize = 1024;
@@ -54,9 +54,9 @@ impl Queue {
         Ok(receipt)
     }
 
-    pub async fn send_all(&self, proposals: Vec<Proposal>) -> Option<Vec<Receipt>> {
+    pub async fn send_all(&self, node: &Node, proposals: Vec<Proposal>) -> Option<Vec<Receipt>> {
         let receipts: Result<Vec<_>, _> = proposals.into_iter().map(|proposal| self.send(proposal)).collect();
-        within(HOLD_LIMIT, try_join_all(receipts.ok()?)).await.ok()?.ok()
+        node.within(HOLD_LIMIT, try_join_all(receipts.ok()?)).await.ok()?.ok()
     }
 }
 
@@ -108,8 +108,8 @@ impl Node {
         });
         self.serve(|node, _, Submit { proposals, relay }| async move {
             let receipts = match node.voter().filter(|voter| voter.leads()) {
-                _ if relay => node.outbox.relayed.send_all(proposals).await?,
-                Some(leader) => leader.inbox.send_all(proposals).await?,
+                _ if relay => node.outbox.relayed.send_all(&node, proposals).await?,
+                Some(leader) => leader.inbox.send_all(&node, proposals).await?,
                 None => Vec::new(),
             };
             Some((receipts, node.leader()))
@@ -225,7 +225,7 @@ impl Node {
         let known = *self.outbox.leader.lock();
         let leader = match known {
             Some(leader) => leader,
-            None => within(HOLD_LIMIT, self.who_leads()).await.ok()?,
+            None => self.within(HOLD_LIMIT, self.who_leads()).await.ok()?,
         };
         *self.outbox.leader.lock() = Some(leader);
         tokio::select! {

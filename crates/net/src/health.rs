@@ -47,6 +47,8 @@ const MOST_FOR_PEERS: Duration = Duration::from_millis(80);
 /// In a large cluster the limits on patience are this many times as long. Among 36 busy peers on one core, each has its
 /// turn once in 600 ms, and hedging all of them would keep it so.
 const LARGE_FACTOR: u32 = 5;
+const STEPS: u32 = 4;
+const CROWDED: Duration = Duration::from_millis(250);
 /// What each dial that is under way may keep the others waiting.
 const FOR_EACH_DIAL: Duration = Duration::from_millis(3);
 /// A dial is three round trips and two signatures.
@@ -172,6 +174,36 @@ impl Net {
     /// How long a ping may now go unanswered: 20 ms when peers are prompt, more when many are slow.
     pub fn patience(&self) -> Duration {
         self.estimate().patience
+    }
+
+    /// Whether a large cluster's machines are short of time. Everyone is then slow by turns, so whatever is done twice
+    /// only keeps it so.
+    pub fn is_crowded(&self) -> bool {
+        self.is_large() && self.patience() >= CROWDED
+    }
+
+    /// A time limit that is stretched while the cluster is crowded, or no work would end before it was thrown away.
+    pub fn stretched(&self, limit: Duration) -> Duration {
+        if self.is_crowded() { limit * LARGE_FACTOR } else { limit }
+    }
+
+    /// Like [`sleep`], for a [`Net::stretched`] time. It is counted in steps, so that a crowd which gathers meanwhile is
+    /// noticed, and a pause of this process uses up only one.
+    pub async fn outlast(&self, limit: Duration) {
+        let (step, mut slept) = (limit / STEPS, Duration::ZERO);
+        while slept + step <= self.stretched(limit) && !step.is_zero() {
+            sleep(step).await;
+            slept += step;
+        }
+    }
+
+    /// `None` if `work` has not ended within [`Net::outlast`].
+    pub async fn within<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            done = work => Some(done),
+            () = self.outlast(limit) => None,
+        }
     }
 
     fn estimate(&self) -> Estimate {

@@ -70,6 +70,11 @@ impl Peer {
         registry.register("peer_calls", "Requests, pings and dials to other peers", calls);
         let gauges = [
             ("snapshot", "The newest snapshot known here", self.0.catalog.view().snapshot().0 as f64),
+            (
+                "patience_seconds",
+                "How long a ping may now go unanswered",
+                self.0.net.patience().as_secs_f64(),
+            ),
             ("staged_pieces", "Pieces waiting for their commit", usage.staged_pieces as f64),
             ("open_fragments", "Fragments not yet sealed", usage.open_fragments as f64),
             ("sealed_fragments", "Sealed fragments", usage.sealed_fragments as f64),

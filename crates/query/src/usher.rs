@@ -29,6 +29,7 @@ use crate::{Node, QueryId};
 /// Places in a lane. A query spends much of its time waiting for other peers, so a few would leave the cores idle.
 const WIDTH: usize = 12;
 /// A query of a large cluster takes so many. It is a burst of calls for every machine, behind which appends wait.
+/// While the usher's own machine is crowded, so are the others, and a query takes its whole lane.
 const PLACES_IF_LARGE: u32 = 3;
 /// A burst may wait this long for each place. Once a lane has been full for longer, waiting only adds to every answer's
 /// delay, and a short line keeps the lane as busy.
@@ -111,7 +112,11 @@ impl Ticket {
 
 impl Hold {
     pub async fn run(self, node: &Node, root: PeerId) {
-        let places = if node.net.is_large() { PLACES_IF_LARGE } else { 1 };
+        let places = match () {
+            () if node.net.is_crowded() => WIDTH as u32,
+            () if node.net.is_large() => PLACES_IF_LARGE,
+            () => 1,
+        };
         node.usher.hold(self, places, node.net.stays_silent(root, GRACE)).await;
     }
 }
@@ -170,7 +175,7 @@ impl Usher {
     async fn keep(&self, place: SemaphorePermit<'_>, root_is_gone: impl Future) {
         sleep(LONG).await;
         let step_aside = async {
-            let _long = self.long.acquire_many(place.num_permits() as u32).await;
+            let _long = self.long.acquire_many(PLACES_IF_LARGE.min(place.num_permits() as u32)).await;
             drop(place);
             pending().await
         };
@@ -205,7 +210,7 @@ impl Places {
     async fn wait(&self, places: u32) -> Option<SemaphorePermit<'_>> {
         let crowded = self.crowded.lock().get_or_insert_with(Instant::now).elapsed();
         timeout(
-            (BURST_WAIT * places).saturating_sub(crowded).max(STANDING_WAIT),
+            (BURST_WAIT * places.min(PLACES_IF_LARGE)).saturating_sub(crowded).max(STANDING_WAIT),
             self.free.acquire_many(places),
         )
         .await

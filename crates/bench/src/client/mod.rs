@@ -162,8 +162,7 @@ impl Client {
         let last_retry = Instant::now() + self.patience.retry_for;
         let mut running: VecDeque<(usize, BoxFuture<Result<Bytes, Failure>>)> = VecDeque::new();
         let mut pause = Duration::ZERO;
-        let mut longest_silence = self.patience.silence;
-        let mut peer = self.home;
+        let (mut peer, first_sent) = (self.home, Instant::now());
         loop {
             if running.len() == RACING_ATTEMPTS {
                 running.pop_front();
@@ -171,16 +170,18 @@ impl Client {
             attempts.made += 1;
             running.push_back((peer, Box::pin(self.transport.send(peer, request))));
             let newest = peer;
-            if running.len() == RACING_ATTEMPTS {
-                // So many silent peers at once mean a slow machine or network, which haste only makes worse.
-                longest_silence *= 4;
-            }
             let began = Instant::now();
             loop {
                 let has_other = running.len() < self.peers();
                 let asked: Vec<usize> = running.iter().map(|(peer, _)| *peer).collect();
                 let (is_copy, until) =
                     (asked.len() > 1 && asked.contains(&newest), began + self.patience.silence * 2);
+                // Watching takes a ping in each third of this. With another peer at work already, and the first still
+                // not done, the likely cause is a slow machine or network, which haste only makes worse.
+                let longest_silence = match asked.len() {
+                    1 => self.patience.silence,
+                    _ => self.patience.silence.max(first_sent.elapsed() * 4),
+                };
                 let finished = select_all(running.iter_mut().map(|(_, attempt)| attempt));
                 let (failure, index) = tokio::select! {
                     biased;

@@ -17,7 +17,7 @@ use super::survey::Ledger;
 use super::{Entry, LogId, Membership, Vote, log};
 use crate::command::Verdict;
 use crate::files;
-use crate::node::{Node, within};
+use crate::node::Node;
 use crate::roster::Roster;
 use crate::state::State;
 
@@ -169,7 +169,8 @@ impl Node {
     pub(super) async fn fetch_image(&self, from: PeerId) -> Option<Image> {
         let (parcel, mut bytes) = (self.host.random(), Vec::new());
         while (bytes.len() as u64) < files::MOST_BYTES {
-            let call = within(CHUNK_LIMIT, self.call(from, Fetch { parcel, offset: bytes.len() as u64 }));
+            let call =
+                self.within(CHUNK_LIMIT, self.call(from, Fetch { parcel, offset: bytes.len() as u64 }));
             let (piece, last) = tokio::select! {
                 reply = call => reply.ok()??,
                 () = self.stays_stalled(from) => return None,

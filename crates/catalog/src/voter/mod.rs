@@ -39,7 +39,7 @@ use self::replica::{Machine, Replica};
 pub(crate) use self::seat::Seat;
 use self::transport::Transport;
 use crate::command::{Proposal, Verdict};
-use crate::node::{Node, within};
+use crate::node::Node;
 use crate::propose::{MOST_IN_BATCH, Pending, Queue};
 use crate::{VOTERS, files};
 
@@ -204,8 +204,9 @@ impl Voter {
     }
 
     /// Commits a new entry, if this is the leader of a majority.
-    async fn write(&self, proposals: &[Proposal]) -> Option<(LogId, Vec<Verdict>)> {
-        let written = within(WRITE_LIMIT, self.raft.client_write(Batch::of(proposals))).await.ok()?.ok()?;
+    async fn write(&self, node: &Node, proposals: &[Proposal]) -> Option<(LogId, Vec<Verdict>)> {
+        let written =
+            node.within(WRITE_LIMIT, self.raft.client_write(Batch::of(proposals))).await.ok()?.ok()?;
         Some((written.log_id, written.data))
     }
 
@@ -237,8 +238,8 @@ impl Voter {
         node.roster().filter(|roster| roster.voters.len() >= VOTERS)?;
         let wanted = batch.into_iter().filter(|pending| !pending.reply.is_closed());
         let (proposals, replies): (Vec<_>, Vec<_>) = wanted.map(|it| (it.proposal, it.reply)).unzip();
-        let (mark, verdicts) = self.write(&proposals).await?;
-        within(WRITE_LIMIT, node.spread_mark(mark)).await.ok()?;
+        let (mark, verdicts) = self.write(node, &proposals).await?;
+        node.within(WRITE_LIMIT, node.spread_mark(mark)).await.ok()?;
         for (reply, verdict) in replies.into_iter().zip(verdicts) {
             let _ = reply.send((Snapshot(mark.index), verdict));
         }

@@ -13,7 +13,7 @@ use serde::Serialize;
 use super::LogId;
 use super::image::{Checkpoint, Image};
 use super::survey::best;
-use crate::node::{Node, within};
+use crate::node::Node;
 
 /// More entries, terms and ids than a lost end of the log can have had: two months of the busiest log.
 const GAP: u64 = 1 << 30;
@@ -40,7 +40,7 @@ pub enum OverruleError {
 
 impl Node {
     pub async fn overrule(&self) -> Result<Overruled, OverruleError> {
-        if within(LAST_CHANCE, self.read_mark()).await.is_ok() {
+        if self.within(LAST_CHANCE, self.read_mark()).await.is_ok() {
             return Err(OverruleError::NotNeeded);
         }
         self.survey(self.seeds()).await;

@@ -49,7 +49,7 @@ pub(super) enum Setback {
 
 impl Node {
     pub(super) async fn answer_barrier(self: Arc<Self>, _: PeerId, _: Barrier) -> Option<LogId> {
-        Some(self.voter()?.write(&[]).await?.0)
+        Some(self.voter()?.write(&self, &[]).await?.0)
     }
 
     pub(super) async fn barrier(&self, leader: PeerId) -> Option<LogId> {

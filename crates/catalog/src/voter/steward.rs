@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::Voter;
 use super::choice::{Member, PRESENT, Situation, Step};
 use crate::command::Proposal;
-use crate::node::{Node, within};
+use crate::node::Node;
 use crate::{Command, WIDTH};
 
 const TICK: Duration = Duration::from_millis(200);
@@ -57,8 +57,8 @@ impl Voter {
             if !std::mem::replace(&mut term.begun, true) {
                 tracing::info!("leading the catalog");
             }
-            self.place_newcomers(&mut term).await;
-            let _ = within(CHANGE_LIMIT, self.mend_voters(&node, &mut term)).await;
+            self.place_newcomers(&node, &mut term).await;
+            let _ = node.within(CHANGE_LIMIT, self.mend_voters(&node, &mut term)).await;
         }
     }
 
@@ -72,7 +72,7 @@ impl Voter {
         }
     }
 
-    async fn place_newcomers(&self, term: &mut Term) {
+    async fn place_newcomers(&self, node: &Node, term: &mut Term) {
         let (waiting, placed, expected) = self
             .replica
             .read(|it| (it.waiting.len(), it.common.peers.len(), it.settings.expected_peers as usize));
@@ -87,7 +87,7 @@ impl Voter {
             return;
         }
         if due {
-            self.write(&[Proposal::new(0, Snapshot(0), Command::Arrange)]).await;
+            self.write(node, &[Proposal::new(0, Snapshot(0), Command::Arrange)]).await;
         } else {
             term.waiting = Some((waiting, first, last));
         }

@@ -10,7 +10,7 @@ use openraft::type_config::alias::MembershipOf;
 use serde::{Deserialize, Serialize};
 
 use super::{LogId, Types, Vote, Voter};
-use crate::node::{Node, within};
+use crate::node::Node;
 use crate::roster::Roster;
 
 const SURVEY_LIMIT: Duration = Duration::from_secs(2);
@@ -125,7 +125,7 @@ impl Node {
     pub async fn survey(&self, peers: impl IntoIterator<Item = PeerId>) -> Heard {
         let ask = |peer| async move {
             let standing = tokio::select! {
-                reply = within(SURVEY_LIMIT, self.net.call(peer, Survey)) => reply.ok()?.ok()?,
+                reply = self.within(SURVEY_LIMIT, self.net.call(peer, Survey)) => reply.ok()?.ok()?,
                 () = self.stays_stalled(peer) => return None,
             };
             standing.roster.iter().for_each(|roster| self.hear(roster.clone()));

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::image::Checkpoint;
 use super::replica::for_raft;
 use super::{LogId, Types, Vote};
-use crate::node::{Node, within};
+use crate::node::Node;
 
 const MESSAGE_LIMIT: Duration = Duration::from_secs(3);
 const CHECKPOINT_LIMIT: Duration = Duration::from_secs(60);
@@ -72,7 +72,7 @@ pub(super) struct Line {
 
 impl Line {
     async fn send<R: Request>(&self, limit: Duration, request: R) -> Result<R::Reply, Unreachable<Types>> {
-        let reply = within(limit, self.node.call(self.to, request)).await.ok().flatten();
+        let reply = self.node.within(limit, self.node.call(self.to, request)).await.ok().flatten();
         reply.ok_or_else(|| Unreachable::from_string(format!("{} does not answer", self.to)))
     }
 }

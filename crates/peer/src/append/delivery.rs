@@ -25,6 +25,7 @@ const MOST_BEFORE_DETOUR: Duration = Duration::from_secs(1);
 /// In a large cluster another group means 14 handshakes, and a stripe for every query to call on. Those would turn one
 /// crowded machine's pause into pauses of many, so it is sat out for this long.
 const BORNE_IF_LARGE: Duration = Duration::from_millis(300);
+const BORNE_IF_CROWDED: Duration = Duration::from_secs(8);
 const BETWEEN_DETOURS: Duration = Duration::from_millis(250);
 /// How long to go on with no attempt whose members are all alive, and how long at all.
 const WITHOUT_HOPE: Duration = Duration::from_secs(2);
@@ -105,7 +106,7 @@ impl<'a> Delivery<'a> {
         self.hopeful = Instant::now();
         loop {
             self.reconsider();
-            let without_hope = WITHOUT_HOPE.max(self.peer.0.net.patience() * 2);
+            let without_hope = self.peer.0.net.stretched(WITHOUT_HOPE);
             if self.hopeful.elapsed() > without_hope || self.started.elapsed() > IN_ALL {
                 return None;
             }
@@ -164,7 +165,9 @@ impl<'a> Delivery<'a> {
         }
         let view = self.peer.0.catalog.view();
         if let Some(last) = self.attempts.last().filter(|last| net.is_large() && !last.over)
-            && now < self.untroubled.max(last.started) + BORNE_IF_LARGE.max(net.patience() * 2)
+            && now
+                < self.untroubled.max(last.started)
+                    + if net.is_crowded() { BORNE_IF_CROWDED } else { BORNE_IF_LARGE }
             && last.awaited().all(|member| net.health(member) != Health::Down)
         {
             return;
@@ -181,7 +184,9 @@ impl<'a> Delivery<'a> {
             without = self.unwell(&view, view.peers_of(view.cell()).map(|peer| peer.id));
         }
         let cell = view.peers_of(view.cell()).count();
-        if cell < without.len() + WIDTH || self.detour_refused {
+        if net.is_crowded() && self.attempts.is_empty() {
+            without.retain(|&peer| net.health(peer) == Health::Down);
+        } else if cell < without.len() + WIDTH || self.detour_refused {
             // Those who are merely slow are needed after all.
             without.retain(|&peer| self.is_out(&view, peer));
         }

@@ -24,7 +24,7 @@ use ring::hmac;
 use serde::{Deserialize, Serialize};
 use store::{Parcel, Staged, Store};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 /// A larger piece costs more to send twice than its message and its sync do.
 const MOST_BYTES: usize = 2 << 10;
@@ -58,8 +58,8 @@ impl Request for AskKey {
 pub(super) struct Mail(pub Vec<(PeerId, Letter)>);
 
 impl Request for Mail {
-    /// The members that have synced theirs.
-    type Reply = Vec<PeerId>;
+    /// The members that have answered, and whether each has synced its own.
+    type Reply = Vec<(PeerId, bool)>;
     const NAME: &'static str = "peer.post.send";
 }
 
@@ -153,9 +153,8 @@ impl Post {
 
     /// Returns the members that are known to have synced theirs.
     pub(super) async fn send(&self, postman: PeerId, letters: Vec<(PeerId, Letter)>) -> Vec<PeerId> {
-        let members: Vec<PeerId> = letters.iter().map(|&(member, _)| member).collect();
         let stalled = async {
-            sleep(UNWATCHED.max(self.net.patience() * 2)).await;
+            self.net.outlast(UNWATCHED).await;
             self.net.stalled(postman).await;
         };
         let reply = tokio::select! {
@@ -163,11 +162,10 @@ impl Post {
             reply = self.net.call(postman, Mail(letters)) => reply.ok(),
             () = stalled => None,
         };
-        let Some(synced) = reply else { return Vec::new() };
-        // Any of the others may have restarted, and have new keys.
-        let is_doubted = |member: &PeerId| members.contains(member) && !synced.contains(member);
-        self.keys.lock().retain(|member, key| key.is_none() || !is_doubted(member));
-        synced
+        let answers = reply.unwrap_or_default();
+        // One that says no may have restarted, and have new keys.
+        self.keys.lock().retain(|&member, _| !answers.contains(&(member, false)));
+        answers.into_iter().filter_map(|(member, synced)| synced.then_some(member)).collect()
     }
 }
 
@@ -186,21 +184,25 @@ struct Bag {
 type Bundle = (Vec<(PeerId, Letter)>, Vec<oneshot::Sender<bool>>);
 
 impl Postman {
-    async fn carry(self: Arc<Self>, writer: PeerId, letters: Vec<(PeerId, Letter)>) -> Vec<PeerId> {
+    async fn carry(self: Arc<Self>, writer: PeerId, letters: Vec<(PeerId, Letter)>) -> Vec<(PeerId, bool)> {
         let take = |(member, letter)| {
             let receipt = self.take(member, writer, letter);
-            async move { receipt.await.unwrap_or(false).then_some(member) }
+            async move { Some((member, receipt.await.ok()?)) }
         };
         let mut receipts: FuturesUnordered<_> = letters.into_iter().map(take).collect();
-        let (mut synced, patience) = (Vec::new(), self.net.patience());
-        let mut deadline = Instant::now() + LONGEST.max(patience * 4);
-        while let Ok(Some(member)) = timeout_at(deadline, receipts.next()).await {
-            synced.extend(member);
-            if receipts.len() <= PARITY {
-                deadline = deadline.min(Instant::now() + LAST_FEW.max(patience));
-            }
+        let mut answers = Vec::new();
+        // Each ends with its call, which has a limit.
+        while receipts.len() > PARITY || answers.is_empty() {
+            let Some(answer) = receipts.next().await else { return answers };
+            answers.extend(answer);
         }
-        synced
+        let the_rest = async {
+            while let Some(answer) = receipts.next().await {
+                answers.extend(answer);
+            }
+        };
+        self.net.within(LAST_FEW.max(self.net.patience()), the_rest).await;
+        answers
     }
 
     fn take(self: &Arc<Self>, member: PeerId, writer: PeerId, letter: Letter) -> oneshot::Receiver<bool> {
@@ -222,8 +224,7 @@ impl Postman {
         for (member, (letters, waiters)) in std::mem::take(&mut self.bag.lock().bundles) {
             let net = self.net.clone();
             tokio::spawn(async move {
-                let call = timeout(LONGEST.max(net.patience() * 4), net.call(member, Deliver(letters)));
-                if let Ok(Ok(synced)) = call.await {
+                if let Some(Ok(synced)) = net.within(LONGEST, net.call(member, Deliver(letters))).await {
                     waiters.into_iter().zip(synced).for_each(|(waiter, synced)| _ = waiter.send(synced));
                 }
             });
