@@ -78,27 +78,30 @@ impl Pool {
     pub(crate) fn run(&self, priority: Priority, job: Job) {
         let mut state = self.0.state.lock();
         state.queued[priority as usize].push_back(job);
-        self.0.recruit(&mut state);
+        self.0.hire(&mut state, priority as usize);
+        self.0.wake(&state);
     }
 }
 
 impl Shared {
-    /// Finds a thread for each priority that has a job which may start.
-    fn recruit(self: &Arc<Self>, state: &mut State) {
-        for priority in 0..PRIORITIES {
-            if !state.is_ready(priority, self.cores)
-                || self.work_arrived[priority].notify_one()
-                || state.threads[priority] > state.running[priority]
-                || state.threads[priority] == self.most_threads(priority)
-            {
-                continue;
-            }
+    /// Starts a thread for a new job, even one that must wait. A thread inherits its starter's niceness and can only add
+    /// to it, so one that a worker started later would be starved by the other peers' for as long as it lived.
+    fn hire(self: &Arc<Self>, state: &mut State, priority: usize) {
+        let jobs = state.running[priority] + state.queued[priority].len();
+        if state.threads[priority] < jobs.min(self.most_threads(priority)) {
             let shared = self.clone();
             let thread = std::thread::Builder::new().name("compute".into()).stack_size(STACK_BYTES);
             match thread.spawn(move || shared.work(priority)) {
                 Ok(_) => state.threads[priority] += 1,
                 Err(error) => assert!(state.threads[priority] > 0, "cannot start a compute thread: {error}"),
             }
+        }
+    }
+
+    /// Wakes a thread for each priority that has a job which may start.
+    fn wake(&self, state: &State) {
+        for priority in (0..PRIORITIES).filter(|&priority| state.is_ready(priority, self.cores)) {
+            self.work_arrived[priority].notify_one();
         }
     }
 
@@ -111,7 +114,7 @@ impl Shared {
         let mut state = self.state.lock();
         while let Some(job) = self.next(&mut state, priority) {
             state.running[priority] += 1;
-            self.recruit(&mut state);
+            self.wake(&state);
             let began = Instant::now();
             MutexGuard::unlocked(&mut state, job);
             if priority == Priority::Background as usize {
@@ -119,17 +122,21 @@ impl Shared {
             }
             state.running[priority] -= 1;
             if !state.is_ready(priority, self.cores) {
-                self.recruit(&mut state);
+                self.wake(&state);
             }
         }
         state.threads[priority] -= 1;
     }
 
-    /// Waits for a job that may start, and gives up after lingering.
+    /// Waits for a job that may start, and gives up after lingering with none in line.
     fn next(&self, state: &mut MutexGuard<'_, State>, priority: usize) -> Option<Job> {
         let arrived = &self.work_arrived[priority];
-        while !state.is_ready(priority, self.cores) && !arrived.wait_for(state, LINGER).timed_out() {}
-        state.is_ready(priority, self.cores).then(|| state.queued[priority].pop_front()).flatten()
+        while !state.is_ready(priority, self.cores) {
+            if arrived.wait_for(state, LINGER).timed_out() && state.queued[priority].is_empty() {
+                return None;
+            }
+        }
+        state.queued[priority].pop_front()
     }
 }
 
@@ -212,6 +219,20 @@ mod tests {
         drop(release);
         last.await;
         assert_eq!(*order.lock(), ["kept"]);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn work_that_had_to_wait_is_no_nicer_for_it() {
+        let niceness = || {
+            let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+            stat.rsplit(") ").next().unwrap().split(' ').nth(16).unwrap().parse::<i32>().unwrap()
+        };
+        let host = one_core();
+        let (release, _busy) = occupy(&host, Priority::Urgent);
+        let waiting = host.compute(Priority::Normal, niceness);
+        drop(release);
+        assert_eq!(waiting.await, (niceness() + NICENESS[Priority::Normal as usize]).min(19));
     }
 
     #[tokio::test]
