@@ -11,6 +11,7 @@ mod machine;
 mod memory;
 mod network;
 mod pool;
+mod thread;
 mod watched;
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::thread::{Thread, times_blocked};
 use crate::{Disk, File};
 
 /// A quicker read came from memory, or from a disk that is fast enough.
@@ -14,7 +15,7 @@ const NOTICEABLE: Duration = Duration::from_millis(5);
 /// One read counts for no more, since the whole process may have been frozen meanwhile.
 const MOST_FOR_ONE: Duration = Duration::from_millis(50);
 const HALF_LIFE: Duration = Duration::from_secs(2);
-/// A read that is still under way may only be waiting for a core, up to about this long.
+/// A read that is under way, and not known to be asleep, may only be waiting for a core for up to about this long.
 const HANGING: Duration = Duration::from_millis(500);
 /// While syncs are slow. Trying the disk again costs a query, so it is seldom done.
 const SLOW_HALF_LIFE: Duration = Duration::from_secs(20);
@@ -28,7 +29,7 @@ pub(crate) struct Waits(Mutex<Record>);
 struct Record {
     /// What noticeable reads have taken, and when that was last added to.
     total: Option<(Duration, Instant)>,
-    reading: usize,
+    reading: Vec<Thread>,
     /// When a read last ended, or the first of those under way began.
     progress: Option<Instant>,
     /// The last sync was slow. A peer that is passed over reads nothing, so only its syncs show when its disk is better.
@@ -49,23 +50,27 @@ impl Waits {
     /// A read that hangs counts in full.
     pub(crate) fn lately(&self) -> Duration {
         let (record, now) = (self.0.lock(), Instant::now());
-        let stuck = record.progress.filter(|_| record.reading > 0).map(|since| now - since);
-        record.faded(now) + stuck.filter(|&stuck| stuck >= HANGING).unwrap_or_default()
+        let stuck = record.progress.filter(|_| !record.reading.is_empty()).map(|since| now - since);
+        let hangs = |&stuck: &Duration| {
+            stuck >= HANGING || stuck >= MOST_FOR_ONE && record.reading.iter().any(Thread::is_asleep)
+        };
+        record.faded(now) + stuck.filter(hangs).unwrap_or_default()
     }
 
     fn time<T>(&self, read: impl FnOnce() -> T) -> T {
-        let began = Instant::now();
+        let (began, thread) = (Instant::now(), Thread::current());
         {
             let mut record = self.0.lock();
-            record.progress = record.progress.filter(|_| record.reading > 0).or(Some(began));
-            record.reading += 1;
+            record.progress = record.progress.filter(|_| !record.reading.is_empty()).or(Some(began));
+            record.reading.push(thread);
         }
         let (blocks, outcome) = (times_blocked(), read());
         let now = Instant::now();
         // On a crowded core a read from memory is often interrupted, and takes as long as one from a slow disk.
         let has_waited = now - began >= NOTICEABLE && (blocks.is_none() || times_blocked() != blocks);
         let mut record = self.0.lock();
-        (record.reading, record.progress) = (record.reading - 1, Some(now));
+        record.reading.retain(|&reading| reading != thread);
+        record.progress = Some(now);
         if has_waited {
             record.total =
                 Some(((record.faded(now) + (now - began).min(MOST_FOR_ONE)).min(MOST_IN_ALL), now));
@@ -79,16 +84,6 @@ impl Waits {
         (record.total, record.is_still_slow) = (Some((record.faded(now), now)), now - began >= MOST_FOR_ONE);
         outcome
     }
-}
-
-/// How often this thread has given up its core to wait, where the system says.
-fn times_blocked() -> Option<i64> {
-    #[cfg(target_os = "linux")]
-    return nix::sys::resource::getrusage(nix::sys::resource::UsageWho::RUSAGE_THREAD)
-        .ok()
-        .map(|usage| usage.voluntary_context_switches());
-    #[cfg(not(target_os = "linux"))]
-    None
 }
 
 /// A disk or a file whose reads are timed.
@@ -155,6 +150,24 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test(start_paused = true)]
+    async fn a_read_under_way_counts_early_only_if_its_thread_is_asleep() {
+        let (waits, stuck) = (Waits::default(), HANGING / 2);
+        let awake = waits.time(|| (tokio::time::advance(stuck).now_or_never(), waits.lately()).1);
+        assert_eq!(awake, Duration::ZERO);
+
+        let (waits, runtime) = (&Waits::default(), tokio::runtime::Handle::current());
+        let (finish, finished) = std::sync::mpsc::channel::<()>();
+        std::thread::scope(|scope| {
+            scope.spawn(move || (runtime.enter(), waits.time(|| finished.recv())).1);
+            while !waits.0.lock().reading.iter().any(Thread::is_asleep) {}
+            tokio::time::advance(stuck).now_or_never();
+            while waits.lately() != stuck {}
+            drop(finish);
+        });
+    }
 
     #[tokio::test(start_paused = true)]
     async fn slow_reads_add_up_and_fade_but_quick_ones_and_one_freeze_do_not_count() {
