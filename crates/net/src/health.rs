@@ -218,7 +218,8 @@ impl Net {
         loop {
             self.stalled(peer).await;
             let doubt = (self.patience() - LEAST_PATIENCE).min(MOST_DOUBT);
-            if doubt.is_zero() || self.health(peer) == Health::Down {
+            // One that is late has been so for several pings already.
+            if doubt.is_zero() || matches!(self.health(peer), Health::Late | Health::Down) {
                 return;
             }
             sleep(doubt).await;
