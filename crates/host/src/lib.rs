@@ -11,6 +11,7 @@ mod machine;
 mod memory;
 mod network;
 mod pool;
+mod stretch;
 mod thread;
 mod watched;
 
@@ -63,6 +64,16 @@ impl Host {
     /// How long slow reads have kept this peer waiting in the last few seconds.
     pub fn read_waits(&self) -> Duration {
         self.read_waits.lately()
+    }
+
+    /// How many times as long as their work this peer's scans have lately taken, if there were enough to tell.
+    pub fn stretch(&self) -> Option<f32> {
+        self.machine.stretch()
+    }
+
+    /// Keeps [`Host::stretch`] fresh while there are no scans. It may be called at any rate.
+    pub fn probe_stretch(&self) {
+        self.machine.probe_stretch();
     }
 
     pub fn network(&self) -> &Arc<dyn Network> {

@@ -23,6 +23,13 @@ pub trait Machine: Send + Sync + 'static {
     fn cores(&self) -> usize;
     fn run_blocking(&self, job: Job);
     fn run_compute(&self, priority: Priority, job: Job);
+
+    /// Simulated cores keep nobody waiting.
+    fn stretch(&self) -> Option<f32> {
+        None
+    }
+
+    fn probe_stretch(&self) {}
 }
 
 pub struct LocalMachine {
@@ -61,5 +68,13 @@ impl Machine for LocalMachine {
 
     fn run_compute(&self, priority: Priority, job: Job) {
         self.pool.run(priority, job);
+    }
+
+    fn stretch(&self) -> Option<f32> {
+        self.pool.stretch()
+    }
+
+    fn probe_stretch(&self) {
+        self.pool.probe_stretch();
     }
 }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use crate::stretch::Stretch;
 use crate::{Job, Priority};
 
 const PRIORITIES: usize = 3;
@@ -33,6 +34,8 @@ struct Shared {
     cores: usize,
     state: Mutex<State>,
     work_arrived: [Condvar; PRIORITIES],
+    /// Of normal work.
+    stretch: Stretch,
 }
 
 /// The arrays are indexed by priority.
@@ -68,7 +71,19 @@ impl State {
 
 impl Pool {
     pub(crate) fn new(cores: usize) -> Self {
-        Self(Arc::new(Shared { cores, state: Mutex::default(), work_arrived: Default::default() }))
+        let (state, work_arrived, stretch) = Default::default();
+        Self(Arc::new(Shared { cores, state, work_arrived, stretch }))
+    }
+
+    pub(crate) fn stretch(&self) -> Option<f32> {
+        self.0.stretch.lately()
+    }
+
+    pub(crate) fn probe_stretch(&self) {
+        if self.0.stretch.begin_probe() {
+            let shared = self.0.clone();
+            self.run(Priority::Normal, Box::new(move || shared.stretch.probe()));
+        }
     }
 
     pub(crate) fn cores(&self) -> usize {
@@ -116,7 +131,9 @@ impl Shared {
             state.running[priority] += 1;
             self.wake(&state);
             let began = Instant::now();
-            MutexGuard::unlocked(&mut state, job);
+            MutexGuard::unlocked(&mut state, || {
+                if priority == Priority::Normal as usize { self.stretch.time(job) } else { job() }
+            });
             if priority == Priority::Background as usize {
                 state.charge_background(began);
             }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 
-use crate::frame::{CallId, Kind, MAX_CALLS, Message, Millis, ProtocolError, Refusal};
+use crate::frame::{CallId, Kind, MAX_CALLS, Message, Millis, Mood, ProtocolError, Refusal};
 use crate::outbox::Outbox;
 use crate::payload::Payload;
 use crate::{Net, NetError, PeerId};
@@ -79,9 +79,9 @@ impl Connection {
         Ok(Call { connection: self.clone(), id, reply })
     }
 
-    pub(crate) fn ping(&self, number: CallId, patience: Millis) {
+    pub(crate) fn ping(&self, number: CallId, mood: Mood) {
         let mut state = self.state.lock();
-        state.outbox.signal_with(Kind::Ping, number, &patience.0);
+        state.outbox.signal_with(Kind::Ping, number, &mood);
         state.wake();
     }
 
@@ -121,8 +121,8 @@ impl Connection {
                 }
             }
             Kind::Ping => {
-                let news = [net.own_patience().0, Millis::of(net.0.host.read_waits()).0];
-                state.outbox.signal_with(Kind::Pong, call, news.as_flattened());
+                let ([a, b, c], Millis([d, e])) = (net.mood(), Millis::of(net.0.host.read_waits()));
+                state.outbox.signal_with(Kind::Pong, call, &[a, b, c, d, e, net.is_starved().into()]);
                 state.wake();
             }
             Kind::Goodbye => state.heard_goodbye = true,

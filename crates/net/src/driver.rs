@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::Net;
 use crate::connection::Connection;
 use crate::frame::{Kind, Millis, Parser};
+use crate::lag::Plight;
 use crate::link::Link;
 
 /// Silence is counted in the host's ticks and not by the clock, so that a pause of this process counts as one.
@@ -105,10 +106,11 @@ impl<'a> Driver<'a> {
             for message in messages.drain(..) {
                 match (message.kind, message.body.start()) {
                     (Kind::Goodbye, _) => self.link.retire(self.connection),
-                    (Kind::Ping, &[a, b]) => self.net.hear_of_patience(self.link.peer, Millis([a, b])),
-                    (Kind::Pong, &[a, b, c, d]) => {
-                        self.net.hear_of_patience(self.link.peer, Millis([a, b]));
-                        self.link.answered(self.net, self.connection, message.call, Millis([c, d]).into());
+                    (Kind::Ping, &[a, b, c]) => self.net.hear_mood(self.link.peer, [a, b, c]),
+                    (Kind::Pong, &[a, b, c, d, e, starved]) => {
+                        self.net.hear_mood(self.link.peer, [a, b, c]);
+                        let plight = Plight { read_waits: Millis([d, e]).into(), is_starved: starved != 0 };
+                        self.link.answered(self.net, self.connection, message.call, plight);
                     }
                     _ => {}
                 }

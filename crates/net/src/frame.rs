@@ -60,13 +60,16 @@ pub(crate) enum Kind {
     Cancel,
     /// In place of a reply, or of the rest of one.
     Refuse(Refusal),
-    /// Carries the sender's patience, as [`Millis`].
+    /// Carries the sender's [`Mood`].
     Ping,
-    /// Repeats the ping's number. It carries the sender's patience too, and then its [`host::Host::read_waits`].
+    /// Repeats the ping's number. It carries the sender's [`Mood`] too, its [`host::Host::read_waits`], and whether it is starved.
     Pong,
     /// The sender has no calls left here, and starts no more. When both have said so, both close.
     Goodbye,
 }
+
+/// A peer's patience, as [`Millis`], and its [`crate::hunger::Stretch`].
+pub(crate) type Mood = [u8; 3];
 
 /// A kind's place here is its byte on the wire.
 const KINDS: [Kind; 12] = [

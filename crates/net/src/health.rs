@@ -16,8 +16,9 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::connection::Connection;
-use crate::frame::{CallId, Millis};
-use crate::lag::Limits;
+use crate::frame::{CallId, Millis, Mood};
+use crate::hunger::Stretch;
+use crate::lag::{Limits, Plight};
 use crate::link::{Link, State};
 use crate::{Net, PeerId};
 
@@ -25,7 +26,7 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(20);
 const MOST_PATIENCE: Duration = Duration::from_secs(1);
 const MEMORY: Duration = Duration::from_secs(3);
 /// So many slow peers, or a fifth of those lately heard, never raise the patience: hedges are made for them.
-const STRAGGLERS: usize = 4;
+pub(crate) const STRAGGLERS: usize = 4;
 /// No peer is late at less, since doing without it for long costs more than hedging one stall.
 const LEAST_LAG: Duration = Duration::from_millis(80);
 /// After a call, the slowest answer of its peer counts as at most this many times what the call took.
@@ -60,7 +61,7 @@ const TIMER_SLACK: Duration = Duration::from_millis(3);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Health {
     Up,
-    /// It answers, but its link or its disk is far slower than the other peers'.
+    /// It answers, but its link, its disk or its scans are far slower than the other peers'.
     Late,
     /// It has not answered a ping in time.
     Suspect,
@@ -154,7 +155,7 @@ impl Net {
     /// From what is known here, without waiting. A peer never tried is Up.
     pub fn health(&self, peer: PeerId) -> Health {
         if peer == self.me() {
-            return if self.0.host.read_waits() > self.limits().read_waits {
+            return if self.0.host.read_waits() > self.limits().read_waits || self.is_starved() {
                 Health::Late
             } else {
                 Health::Up
@@ -230,12 +231,15 @@ impl Net {
     }
 
     /// For a ping or a pong to carry.
-    pub(crate) fn own_patience(&self) -> Millis {
-        Millis::of(self.estimate().own)
+    pub(crate) fn mood(&self) -> Mood {
+        let Millis([a, b]) = Millis::of(self.estimate().own);
+        [a, b, self.own_stretch().0]
     }
 
-    pub(crate) fn hear_of_patience(&self, peer: PeerId, theirs: Millis) {
-        self.0.patience.lock().hearsay.insert(peer, (theirs.into(), Instant::now()));
+    pub(crate) fn hear_mood(&self, peer: PeerId, [a, b, stretch]: Mood) {
+        let now = Instant::now();
+        self.0.patience.lock().hearsay.insert(peer, (Millis([a, b]).into(), now));
+        self.0.hunger.lock().hear(peer, Stretch(stretch), now);
     }
 
     /// The patience, or more if there are many peers.
@@ -256,7 +260,7 @@ impl Net {
         Limits { round_trip: LEAST_LAG.max(round_trip), read_waits: LEAST_LAG.max(disks * 2) }
     }
 
-    /// Resolves once `peer` is not Up, pinging it meanwhile. For this peer itself, that is if its disk is slow.
+    /// Resolves once `peer` is not Up, pinging it meanwhile. For this peer itself, that is if its disk is slow or it is starved.
     pub async fn stalled(&self, peer: PeerId) {
         if peer == self.me() {
             let began = Instant::now();
@@ -425,7 +429,7 @@ impl Link {
         match state.current.clone().filter(|_| until_ping <= gap / 4) {
             Some(connection) => {
                 net.count_call("ping");
-                connection.ping(state.lag.ping(), net.own_patience());
+                connection.ping(state.lag.ping(), net.mood());
                 state.asked = Some(Instant::now());
                 Some(allowed.min(gap.max(age)))
             }
@@ -448,14 +452,14 @@ impl Link {
         net: &Net,
         connection: &Arc<Connection>,
         ping: CallId,
-        read_waits: Duration,
+        plight: Plight,
     ) {
         let (limits, now, mut state) = (net.limits(), Instant::now(), self.state.lock());
         if state.uses(connection)
-            && let Some(took) = state.lag.pong(ping, read_waits, limits)
+            && let Some(took) = state.lag.pong(ping, plight, limits)
         {
             net.0.patience.lock().record(self.peer, took, now);
-            net.0.disk_patience.lock().record(self.peer, read_waits, now);
+            net.0.disk_patience.lock().record(self.peer, plight.read_waits, now);
             // That a peer is late is left to the watcher, which by then has the other peers' pongs to compare.
             if !state.lag.is_late(limits) {
                 self.judge(&mut state, limits);
@@ -481,10 +485,10 @@ impl Link {
     pub(crate) fn ping(&self, net: &Net, connection: &Arc<Connection>) {
         let mut state = self.state.lock();
         if !state.uses(connection) {
-            return connection.ping(CallId::default(), net.own_patience());
+            return connection.ping(CallId::default(), net.mood());
         }
         state.asked.get_or_insert_with(Instant::now);
-        connection.ping(state.lag.ping(), net.own_patience());
+        connection.ping(state.lag.ping(), net.mood());
     }
 
     pub(crate) fn awaits_answer(&self) -> bool {

@@ -2,7 +2,8 @@
 //!
 //! On a slow link bytes keep coming, so the peer is never silent, but each ping takes long to come back. With a slow disk
 //! pings are prompt too, so a pong says how long reads have kept its sender waiting. Either counts only against the other
-//! peers: when many are slow the cause is load, and there is nobody better to ask.
+//! peers: when many are slow the cause is load, and there is nobody better to ask. A peer that is starved of CPU makes that
+//! comparison itself, in [`crate::hunger`].
 
 use std::time::Duration;
 
@@ -22,6 +23,14 @@ pub(crate) struct Limits {
     pub read_waits: Duration,
 }
 
+/// What a pong says of its sender.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Plight {
+    pub read_waits: Duration,
+    /// See [`crate::hunger`].
+    pub is_starved: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Lag {
     /// The ping that is being timed. Those sent meanwhile repeat its number.
@@ -30,7 +39,7 @@ pub(crate) struct Lag {
     answered: Option<Instant>,
     round_trip: Duration,
     slow_in_a_row: u32,
-    read_waits: Duration,
+    plight: Plight,
 }
 
 impl Lag {
@@ -41,11 +50,11 @@ impl Lag {
     }
 
     /// The round trip, unless the pong repeats an earlier one.
-    pub(crate) fn pong(&mut self, number: CallId, read_waits: Duration, limits: Limits) -> Option<Duration> {
+    pub(crate) fn pong(&mut self, number: CallId, plight: Plight, limits: Limits) -> Option<Duration> {
         let took = self.probe.take_if(|_| number == self.number)?.elapsed();
         self.slow_in_a_row = if took > limits.round_trip { (self.slow_in_a_row + 1).min(STRIKES) } else { 0 };
         (self.number, self.answered) = (CallId(number.0.wrapping_add(1)), Some(Instant::now()));
-        (self.round_trip, self.read_waits) = (took, read_waits);
+        (self.round_trip, self.plight) = (took, plight);
         Some(took)
     }
 
@@ -72,7 +81,7 @@ impl Lag {
         let overdue = self.probe.map_or(0.0, |sent| sent.elapsed().div_duration_f32(limits.round_trip));
         let is_fresh = self.answered.is_some_and(|answered| answered.elapsed() < limits.round_trip * 4);
         self.slow_in_a_row.saturating_add(overdue as u32) >= STRIKES
-            || is_fresh && self.read_waits > limits.read_waits
+            || is_fresh && (self.plight.read_waits > limits.read_waits || self.plight.is_starved)
     }
 }
 
@@ -89,7 +98,8 @@ mod tests {
     async fn exchange(lag: &mut Lag, round_trip_ms: u64, read_waits_ms: u64) -> bool {
         let numbers = [lag.ping(), lag.ping()];
         advance(Duration::from_millis(round_trip_ms)).await;
-        let pongs = numbers.map(|number| lag.pong(number, Duration::from_millis(read_waits_ms), LIMITS));
+        let plight = Plight { read_waits: Duration::from_millis(read_waits_ms), is_starved: false };
+        let pongs = numbers.map(|number| lag.pong(number, plight, LIMITS));
         assert_eq!(pongs, [Some(Duration::from_millis(round_trip_ms)), None]);
         lag.is_late(LIMITS)
     }
@@ -100,6 +110,9 @@ mod tests {
         assert!(!exchange(lag, 5000, 0).await && !exchange(lag, 1, 0).await);
         assert!(!exchange(lag, 100, 0).await && exchange(lag, 100, 0).await && !exchange(lag, 1, 0).await);
         assert!(exchange(lag, 1, 500).await && !exchange(lag, 1, 10).await);
+        let ping = lag.ping();
+        lag.pong(ping, Plight { is_starved: true, ..Plight::default() }, LIMITS);
+        assert!(lag.is_late(LIMITS) && !exchange(lag, 1, 0).await);
         lag.ping();
         advance(LIMIT * STRIKES).await;
         assert!(lag.is_late(LIMITS));

@@ -11,6 +11,7 @@ mod driver;
 mod frame;
 mod handshake;
 mod health;
+mod hunger;
 pub mod identity;
 mod lag;
 mod link;
@@ -85,6 +86,7 @@ struct Shared {
     patience: Mutex<health::Patience>,
     /// The same measure, of what pongs say about disks.
     disk_patience: Mutex<health::Patience>,
+    hunger: Mutex<hunger::Hunger>,
     /// Holds each link once at most.
     to_watch: mpsc::UnboundedSender<Arc<link::Link>>,
     /// On all links. The watcher is told when one comes, and when the last goes.
@@ -119,6 +121,7 @@ impl Net {
             observer: RwLock::default(),
             patience: Mutex::default(),
             disk_patience: Mutex::default(),
+            hunger: Mutex::default(),
             to_watch,
             waiters: AtomicUsize::new(0),
             waiters_changed: Notify::new(),
