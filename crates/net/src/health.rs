@@ -132,13 +132,18 @@ impl Patience {
         self.slowest.retain(|_, (_, when)| now - *when < memory);
         self.delays.retain(|(_, when)| now - *when < memory);
         self.hearsay.retain(|_, (_, when)| now - *when < HEARSAY_MEMORY);
-        let answers = nth_longest(self.slowest.values(), STRAGGLERS.max(self.slowest.len() / 5));
+        let answers =
+            nth_longest(self.slowest.values().map(|it| it.0), STRAGGLERS.max(self.slowest.len() / 5));
         // The longest may have been a freeze.
-        let delays = nth_longest(&self.delays, 1).min(MOST_DELAY * factor * factor);
+        let delays = nth_longest(self.delays.iter().map(|it| it.0), 1).min(MOST_DELAY * factor * factor);
         let own = (answers.max(delays) * 3).clamp(LEAST_PATIENCE, MOST_PATIENCE * factor);
         // A root, or a lead, times too few peers to know the crowd that its query is about to meet. Relays do.
+        // Only fresh word can make it take the cluster for crowded.
+        let believed = |&(said, when): &(Duration, Instant)| {
+            said.min(MOST_HEARSAY * if now - when < MEMORY { factor } else { 1 })
+        };
         let said = match self.slowest.len() < ENOUGH_TO_JUDGE {
-            true => nth_longest(self.hearsay.values(), self.hearsay.len() / 4).min(MOST_HEARSAY * factor),
+            true => nth_longest(self.hearsay.values().map(believed), self.hearsay.len() / 4),
             false => Duration::ZERO,
         };
         *self.known.insert(Estimate { own, patience: own.max(said), when: now })
@@ -146,8 +151,8 @@ impl Patience {
 }
 
 /// Counting from 0, and zero if there are not so many.
-fn nth_longest<'a>(times: impl IntoIterator<Item = &'a (Duration, Instant)>, n: usize) -> Duration {
-    let mut times: Vec<_> = times.into_iter().map(|&(took, _)| took).collect();
+fn nth_longest(times: impl Iterator<Item = Duration>, n: usize) -> Duration {
+    let mut times: Vec<_> = times.collect();
     if n < times.len() { *times.select_nth_unstable_by(n, |a, b| b.cmp(a)).1 } else { Duration::ZERO }
 }
 

@@ -90,6 +90,12 @@ impl Peer {
         &self.0.net
     }
 
+    /// Whether whole cells wait for it: as a voter, or as a feeder.
+    pub fn is_on_duty(&self) -> bool {
+        let (view, me) = (self.0.catalog.view(), self.0.config.id);
+        view.feeders(view.cell()).contains(&me) || self.0.catalog.voters().contains(&me)
+    }
+
     /// Whether it has reached the cluster since it started, and knows its cell.
     pub fn is_placed(&self) -> bool {
         self.0.catalog.view().peer(self.0.config.id).is_some()

@@ -43,6 +43,8 @@ pub struct PeerFile {
     pub threads: Option<NonZero<usize>>,
     /// The most private memory that it should take. By default 256.
     memory_mib: Option<u32>,
+    /// For its I/O thread, while [`peer::Peer::is_on_duty`].
+    pub duty_niceness: Option<i8>,
     /// What clients are shown, if not the peer's own certificate.
     tls: Option<TlsFiles>,
     #[serde(default)]
@@ -186,6 +188,9 @@ pub struct Tuning {
     /// The most private memory that each peer should take [default: 256]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(64..))]
     memory_mib: Option<u32>,
+    /// The niceness of voters and feeders, for many peers to a core; it takes the right to lower niceness [default: as it is]
+    #[arg(long, value_name = "N", allow_negative_numbers = true, value_parser = clap::value_parser!(i8).range(-20..0))]
+    duty_niceness: Option<i8>,
     /// From where clients' tokens are taken without TLS [default: local]
     #[arg(long, value_name = "WHERE")]
     plaintext: Option<front::Plaintext>,
@@ -217,6 +222,7 @@ impl Tuning {
         file.peer.settings.homes_per_day = self.groups_per_day.or(file.peer.settings.homes_per_day);
         file.threads = self.threads.or(file.threads);
         file.memory_mib = self.memory_mib.or(file.memory_mib);
+        file.duty_niceness = self.duty_niceness.or(file.duty_niceness);
         file.plaintext = self.plaintext.unwrap_or(file.plaintext);
     }
 }
@@ -298,6 +304,7 @@ impl Charter {
             postgres: sites[0].first,
             threads: None,
             memory_mib: None,
+            duty_niceness: None,
             tls: None,
             plaintext: front::Plaintext::default(),
             may_drag: false,

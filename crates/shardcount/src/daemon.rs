@@ -75,11 +75,30 @@ async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
     let host = host.with_memory(allocator::limit_to(file.memory_bytes()));
     let peer = Peer::start(file.peer, host.clone()).await.context("cannot start the peer")?;
     tracing::info!(http = %file.http, postgres = %file.postgres, dir = %file.dir.display(), "started");
+    if let Some(niceness) = file.duty_niceness {
+        tokio::spawn(go_first_on_duty(peer.clone(), host.clone(), niceness.into()));
+    }
     tokio::join!(
         front::serve_http(http, door.clone(), peer.clone(), host.clone()),
         front::serve_postgres(postgres, door, peer, host)
     );
     Ok(())
+}
+
+/// Among dozens of busy peers on a core each waits long for its turn, and a commit takes ten such turns in a row.
+async fn go_first_on_duty(peer: Peer, host: Host, niceness: i32) {
+    // On Linux these are of the calling thread.
+    use rustix::process::{getpriority_process, setpriority_process};
+    let (usual, mut was_on_duty) = (getpriority_process(None).unwrap_or(0), false);
+    loop {
+        tokio::time::sleep_until(host.next_tick()).await;
+        if peer.is_on_duty() != was_on_duty {
+            was_on_duty = !was_on_duty;
+            if let Err(error) = setpriority_process(None, if was_on_duty { niceness } else { usual }) {
+                return tracing::warn!(%error, "--duty-niceness has no effect");
+            }
+        }
+    }
 }
 
 pub fn raise_file_limit() -> nix::Result<()> {

@@ -162,7 +162,7 @@ impl Client {
         let last_retry = Instant::now() + self.patience.retry_for;
         let mut running: VecDeque<(usize, BoxFuture<Result<Bytes, Failure>>)> = VecDeque::new();
         let mut pause = Duration::ZERO;
-        let (mut peer, first_sent) = (self.home, Instant::now());
+        let (mut peer, first_sent, mut met_silence) = (self.home, Instant::now(), false);
         loop {
             if running.len() == RACING_ATTEMPTS {
                 running.pop_front();
@@ -176,11 +176,11 @@ impl Client {
                 let asked: Vec<usize> = running.iter().map(|(peer, _)| *peer).collect();
                 let (is_copy, until) =
                     (asked.len() > 1 && asked.contains(&newest), began + self.patience.silence * 2);
-                // Watching takes a ping in each third of this. With another peer at work already, and the first still
-                // not done, the likely cause is a slow machine or network, which haste only makes worse.
-                let longest_silence = match asked.len() {
-                    1 => self.patience.silence,
-                    _ => self.patience.silence.max(first_sent.elapsed() * 4),
+                // Watching takes a ping in each third of this. If trying another peer has not helped, the likely cause is
+                // a slow machine or network, which haste only makes worse.
+                let longest_silence = match met_silence {
+                    false => self.patience.silence,
+                    true => self.patience.silence.max(first_sent.elapsed() * 4),
                 };
                 let finished = select_all(running.iter_mut().map(|(_, attempt)| attempt));
                 let (failure, index) = tokio::select! {
@@ -193,7 +193,10 @@ impl Client {
                         running.truncate(1);
                         continue;
                     }
-                    () = self.transport.silence_of_all(&asked, longest_silence), if has_other => break,
+                    () = self.transport.silence_of_all(&asked, longest_silence), if has_other => {
+                        met_silence = true;
+                        break;
+                    }
                 };
                 attempts.refused += u32::from(matches!(failure, Failure::Refused { .. }));
                 let failed = running.remove(index).map(|(peer, _)| peer);

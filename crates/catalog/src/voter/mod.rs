@@ -54,9 +54,9 @@ type Raft = openraft::Raft<Types, Machine>;
 const HEARTBEAT_MS: u64 = 200;
 /// openraft waits for a lease and then for a timeout, so an election starts after twice this much silence.
 const ELECTION_MS: std::ops::Range<u64> = 550..850;
-/// A large cluster waits so many times as long. Voters then share their cores with many others, and a round of
-/// votes must end within a timeout. Proposals need not wait that long for a dead leader: see `oust`.
-const LARGE_SLOWNESS: u64 = 2;
+/// A large cluster waits so many times as long. Voters then share their cores with many others, and a call that
+/// takes longer than a heartbeat is thrown away. Proposals need not wait that long for a dead leader: see `oust`.
+const LARGE_SLOWNESS: u64 = 6;
 const ENTRIES_IN_FLIGHT: usize = 8;
 const MOST_IN_ENTRY: usize = 2 * MOST_IN_BATCH;
 /// An entry costs every peer some work whatever it holds. So if recent ones had this many proposals, the next waits

@@ -123,7 +123,7 @@ impl Voter {
         if let Some(change) = moved {
             return self.raft.change_membership(change, false).await.ok().map(drop);
         }
-        let grace = Duration::from_millis(settings.voter_grace_ms);
+        let grace = node.net.stretched(Duration::from_millis(settings.voter_grace_ms));
         let situation = Situation {
             leader: self.me,
             members: members.collect(),
