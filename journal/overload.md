@@ -149,6 +149,45 @@ Nicer scans did not help. The p99 in ms of 80 s, on two machines whose speed dri
 | 8 and 19, and slices of 0.3 ms for the I/O thread | 678, 1,246 |
 | 3 and `SCHED_IDLE`, with those slices | 418, 386 |
 
+## A longer tail when CPU is short
+
+Three pairs of runs, made in turn, had later code with a far worse rough p99 than 5e41171. We suspected the usher, the gate, and the patience that was added for crowded fleets. So we ran
+two builds at the same time on 8 cores each, with one seed, and traced every round, task and hedge. **The suspects were innocent, and the difference did not recur:** the new code's p99 was worse
+in two pairs and better in one. The same build differed twofold between cores that halted when idle and cores that were kept awake.
+
+| suspect | |
+| --- | --- |
+| the usher | it took under 60 ms in the slow rounds that we read |
+| all the newer rules off, and merging at 16 MiB | p99 3,136 and 857 ms, against 2,647 and 795 with them |
+| patience by a peer's own timers | it helps here too: 4 large hedges of healthy peers with it, and 38 without |
+| slow disks noticed later | true, by 80 ms: [slow-peers.md](slow-peers.md) |
+
+The traces did show two defects, which both builds had.
+
+**One straggler took the beat from half the cluster.** Appends avoid a straggler by going to a group that exists, often the other home. The 13 healthy members of its group were then given no
+pieces, and a peer kept the [beat](small-appends.md) only by what it was given. So they sent every append alone. Whether that happened depended on whether a detour had been left from earlier, which
+for a while made us take it for the regression: our loaded copy for the old code happened to be spared. Receipts now tell the member's beat (d9cc9ff). Counting the pieces that a peer sends would have been simpler, and would
+hold up a lone client. With one slow link, for 15 s:
+
+| | messages of pieces a second | TCP segments a second | peers' cores | query p50 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| before | 17,700 | 74,000 | 4.9 | 134 ms | 857 ms |
+| after | 3,800 | 35,000 | 3.5 | 39 ms | 413 ms |
+
+**Threads inherited each other's niceness.** In a burst, two peers held up eight queries for 2 s, and jobs of 3 ms took them 400. The scheduler's trace had threads at 6 and 9, where there should be only
+3, 10 and 13. A worker that started a thread passed its niceness on, and the new one added its own, so a peer could scan at 13 or 19 for as long as it was kept busy. Only the caller starts threads now (a6d84ff). Together with
+the two changes for slow disks, heavy queries' p90 was 948 and 1,071 ms, against 1,186 and 1,317. The table of niceness above was measured with this defect.
+
+Tried by switches that never entered the tree, and dropped:
+
+| | |
+| --- | --- |
+| scans at niceness 3 or 4, before that fix | heavy queries one at a time took about 6% less. Rough runs were better in three pairs and no better in one, with slower dashboards. We kept 10, for the pings' sake |
+| two more turns at each lead, shared among 12 queries | p99 547 and 554 ms, against 598 and 671. That is less than the two sets of cores differed by |
+| never treating a large task's step as urgent | worse in the one run |
+
+What is left on such a machine is arithmetic: appends take half of it, and five or more week-long heavy queries at once need seconds of the rest.
+
 ## The benchmark's own queue
 
 On a machine short of CPU, queries that their root answered in 300 ms were reported at over 4 s, with one attempt. `curl` got an

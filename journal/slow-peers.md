@@ -68,6 +68,40 @@ What went wrong on the way:
 
 A slow sync alone makes nobody late, and a narrow link with a short round trip is late only while it is full.
 
+**A read that hangs** had come to count only after 500 ms, since on a crowded core it may just be waiting for its turn. A query that met a slow disk
+first was then hedged after 180 ms at the median, against about 100 without that rule. Now the thread's state is looked up after 50 ms, and a read that is
+asleep counts (99dd36a): 42 to 158 ms in four runs. A peer that is late is also hedged without the pause that a silent one gets (39ed1cd), which was not measured by itself.
+
+## A peer that is short of CPU
+
+On 28 small machines, one was nearly always busy, and every scan waited for it ([fleet.md](../docs/fleet.md)). Its pings were prompt, because the I/O thread outranks the scans.
+
+| sign | |
+| --- | --- |
+| a round's last tasks take far longer than its others | not built: every query would first wait, and the slow peer may be a step of another lead's task |
+| how long its jobs have queued | not built: that is also what a useful stand-in looks like, and it vanishes as soon as the peer is passed over |
+| a probe on the roll call, and a mark | not built: it takes minutes, and gives some other peer two groups |
+| **how many times their CPU time its scans take** | chosen (0f89c8f; `host::stretch`, `net::hunger`) |
+
+Pings and pongs carry that *stretch*. A peer that is three times above its fellows' fifth highest says so in its pongs, and is late. It judges itself, since it is pinged by
+everybody, while a lead hears from too few to compare. In an overload all stretches rise together, so nobody is passed over. A peer that is passed over has no scans
+to time, and spins for 10 ms every 2 s instead. Single runs, with 30,000 rows a second appended; waits in ms:
+
+| | passed over | p99 | adhoc p90 | heavy p50 | heavy p90 | heavy queries' bytes a row |
+| --- | --- | --- | --- | --- | --- | --- |
+| 19 peers with a core each, one beside a busy loop | no | 839 | 154 | 46 | 406 | 0.65 |
+| | first version | 372 | 68 | 36 | 133 | 1.15 |
+| | 0f89c8f | 462 | 86 | 35 | 247 | 1.13 |
+| 27 peers on 8 cores, and one beside three loops | no | 1,022 | 117 | | 766 | |
+| | first version | 294 | 112 | | 234 | |
+| the same with one loop | no, and not judged starved either | 273 | 108 | | 222 | |
+
+In the first version's run the slowest queries were those of the 5 s that it takes to notice, and the first rebuilds. The peer was used again about 10 s after the loop ended. The last row's peer had
+a stretch of 5.5 among fellows of about 3, and cost nothing. The first version took no healthy peer for starved among 280 on 8 cores, nor in six rough runs of 28 on 8. The final one also leaves out the
+longest wait, which may be a pause of the whole machine.
+
+It does not see a core that is merely slow, until that is also full. It is off in clusters of over 500 peers, where a machine's 36 would be passed over at once and packets are what is scarce.
+
 ## Moving off one that stays slow
 
 | who measures | |
@@ -89,6 +123,6 @@ its few stripes had moved within 4 s. What that gains was not measured: waits wi
 
 ## Limits
 
-- The probes see latency. A narrow link shows only while it is full, and slow reads only if syncs are slow too. A slow CPU does not show.
+- The probes see latency. A narrow link shows only while it is full, and slow reads only if syncs are slow too. A want of CPU moves no fragments.
 - A new warden keeps the marks, but starts the other debts again.
 - The simulation runs the probes, but no run of it is long enough for a mark.

@@ -14,7 +14,8 @@ on a machine whose other half was compiling, where a bulk load made half the row
 **A beat** (5bcdf9f). A peer that is given 200, 400 or 800 pieces a second holds its own small appends, already encoded,
 until the wall clock is a multiple of 25, 50 or 100 ms. All that it has for one member then travel in one message, and the
 member waits a tenth of a beat so that one sync serves all senders. Nothing is agreed between peers, and a wrong clock loses
-only the sharing. A peer of a large fleet gets a few pieces a second, has no beat, and sends at once.
+only the sharing. A peer of a large fleet gets a few pieces a second, has no beat, and sends at once. A peer also keeps the beat of the members that it
+sends to, or one straggler would [take it from a whole group](overload.md).
 
 With it:
 
