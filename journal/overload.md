@@ -165,8 +165,8 @@ in two pairs and better in one. The same build differed twofold between cores th
 The traces did show two defects, which both builds had.
 
 **One straggler took the beat from half the cluster.** Appends avoid a straggler by going to a group that exists, often the other home. The 13 healthy members of its group were then given no
-pieces, and a peer kept the [beat](small-appends.md) only by what it was given. So they sent every append alone. Whether that happened depended on whether a detour had been left from earlier, which
-for a while made us take it for the regression: our loaded copy for the old code happened to be spared. Receipts now tell the member's beat (d9cc9ff). Counting the pieces that a peer sends would have been simpler, and would
+pieces, and a peer kept the [beat](small-appends.md) only by what it was given. So they sent every append alone. It did not always happen, we think because a detour may be left from earlier.
+For a while we took it for the regression, since our loaded copy for the old code was spared; freshly loaded, the old code had it too. Receipts now tell the member's beat (d9cc9ff). Counting the pieces that a peer sends would have been simpler, and would
 hold up a lone client. With one slow link, for 15 s:
 
 | | messages of pieces a second | TCP segments a second | peers' cores | query p50 | p99 |
