@@ -52,7 +52,7 @@ catalog's, whatever the rate of appends: 60 entries a second, each replicated, a
 The sizes differ, and the larger spreads the fixed cost further, so the gain is somewhat less than it looks. Entries are up to 50 ms apart, feeders rest too and pull when a
 query needs it, and bystanders and the roll go at 4 s. A call is three segments, or four if its reply takes over 40 ms or both ends call. `TCP_QUICKACK` changed neither.
 
-Not built: one courier for each group, to whom the cell's peers hand their small appends. It would save most of the 42 that remain for pieces, but one peer would see every row of its cell.
+Most of the 42 that remained for pieces have since gone to a [postman](crowded-machines.md).
 
 ## The highest rate
 
@@ -97,7 +97,5 @@ A voter's state at 300,000 would be about 100 MB by estimate, so it is counted o
 ## Left
 
 - A root that finds four relays of a cell stalled still fetches that cell's whole view from a voter, with the list of all peers.
-- The simulation has feeders, but at most 34 peers, so it does not take the paths for more than 500. Built once with the catalog's threshold at 20, it kept
-  every promise in 240 seeds.
 - Eight first dials to silent peers hold up a large cluster's further dials for 5 s.
 - The founder's directory is the only copy of the authority.

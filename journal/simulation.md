@@ -59,7 +59,7 @@ The last went unseen in 41 seeds while the losses fell at any time in the 2 s af
 | **fdb8608, seeds 400,000 to 409,999** | **10,000** | **0** | |
 
 The first long run had 566,535 acknowledgements, 1,113,764 answers, and 5,014 queries that rightly named lost ranges. It took
-18,700 s of CPU, or five minutes on ten machines of eight cores. `simulate 100000 --count 10000` makes such a run on one.
+18,700 s of CPU, or five minutes on ten machines of eight cores. `simulate 100000 --count 10000` makes such a run on one. With `--large`, 30 peers behave as they would among thousands.
 The last had 564,106 acknowledgements, 1,122,065 answers and 4,834 such queries, and took 11,400 s of CPU.
 
 No run has given a wrong answer or lost an acknowledged row. A seed takes about 2 s of CPU. The profile is flat, and
