@@ -1,10 +1,12 @@
 //! What a run may be told. The defaults are the main job on one machine.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use serde::Serialize;
 use serde_json::Value;
 
+use crate::client::Patience;
 use crate::error::Error;
 use crate::mix::{QUERIES, Query};
 
@@ -101,6 +103,9 @@ pub struct Settings {
     /// How often each producer sends
     #[arg(long, value_name = "MS", default_value_t = 5_000, value_parser = clap::value_parser!(u64).range(10..), help_heading = "Load")]
     pub period_ms: u64,
+    /// How long clients and producers bear a peer's silence. They ping it three times as often
+    #[arg(long, value_name = "MS", default_value_t = 50, value_parser = clap::value_parser!(u64).range(10..), help_heading = "Load")]
+    pub silence_ms: u64,
     /// First measure what the peers take while nothing is asked of them, for this long
     #[arg(long, value_name = "SECONDS", help_heading = "Load")]
     pub idle: Option<u64>,
@@ -182,6 +187,10 @@ impl Settings {
         }
         let unknown = self.only.iter().find(|name| !QUERIES.iter().any(|query| is_named(query, name)));
         unknown.map_or(Ok(()), |name| Err(Error::UnknownQuery(name.clone())))
+    }
+
+    pub(super) fn patience(&self) -> Patience {
+        Patience { silence: Duration::from_millis(self.silence_ms), ..Patience::EAGER }
     }
 
     /// What all machines of a run must have been told alike.

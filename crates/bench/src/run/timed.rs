@@ -13,7 +13,6 @@ use super::schedule::{Blow, Schedule};
 use super::settings::Loss;
 use super::watch::{Pace, Watch};
 use super::{Run, faults, producers};
-use crate::client::Patience;
 use crate::error::{At, Error};
 use crate::load::Loader;
 use crate::logs::{Millis, Random, SWITCHES, Switches};
@@ -81,7 +80,7 @@ impl Run {
         let start = began + if rate > 0 { period } else { Duration::ZERO };
         let stage = Arc::new(Stage { began, start, logs_began: now, stop: self.interrupted.child_token() });
         let (analysts, loader) = (self.analysts(&stage), self.loader(stage.stop.clone()));
-        let loader = Loader { client: self.client.with(Patience::EAGER), ..loader };
+        let loader = Loader { client: self.client.with(self.settings.patience()), ..loader };
         let (me, own_peers) = (self.crew.me(), self.roster.peers_of(self.crew.me()));
         let own_switches = (0..SWITCHES).filter(|&id| self.roster.sender_of(Switches::only(id)) == me);
         self.progress.begin("asking", 0);
@@ -144,7 +143,7 @@ impl Run {
             stage: stage.clone(),
             world: self.world.clone(),
             // With connections of their own, as analysts do not wait for a switch's.
-            client: self.cluster.client_of(self.roster.addresses()).with(Patience::EAGER),
+            client: self.cluster.client_of(self.roster.addresses()).with(self.settings.patience()),
             progress: self.progress.clone(),
             abandon: self.abandon_after(&all_asked),
             all_asked,
