@@ -12,7 +12,9 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 const DIRECTORY: &str = "catalog";
-const VERSION: u32 = 1;
+/// The log holds commands, not their effects. So this must also rise whenever a command comes to be decided otherwise, or
+/// an older log would be replayed into a state that never was. Version 2 stopped crowding failure domains.
+pub(crate) const VERSION: u32 = 2;
 /// Far above the state of 9,000 peers and 300,000 stripes.
 pub(crate) const MOST_BYTES: u64 = 1 << 31;
 
@@ -46,7 +48,9 @@ pub(crate) fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Resu
     let mut rest = bytes.as_slice();
     match next_record::<u32>(&mut rest) {
         Some(VERSION) => Ok(std::iter::from_fn(|| next_record(&mut rest)).collect()),
-        Some(other) => Err(io::Error::other(format!("{DIRECTORY}/{name} has the unknown version {other}"))),
+        Some(other) => Err(io::Error::other(format!(
+            "{DIRECTORY}/{name} has version {other}, and this program reads only {VERSION}"
+        ))),
         None => Ok(Vec::new()),
     }
 }

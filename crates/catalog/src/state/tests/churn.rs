@@ -183,3 +183,15 @@ fn a_cell_that_runs_out_of_spares_strands_stripes_and_gives_no_second_slot() {
     let (_, stranded) = Churn::new(20, 1).live(50, 1);
     assert!(stranded > 0, "the spares never ran out");
 }
+
+/// A voter that restarts replays its log. If this fails, logs of the present version would be replayed wrongly: raise it.
+#[test]
+fn commands_are_decided_as_they_were_when_the_files_got_their_version() {
+    let mut churn = Churn::of(Script::new(40, 15, Settings { stripe_rows: 100, ..Settings::default() }), 1);
+    let mut digest = 0;
+    for _ in 0..30 {
+        churn.live(2, 1);
+        digest = xxh3_64_with_seed(&crate::files::encode(&churn.script.state), digest);
+    }
+    assert_eq!((crate::files::VERSION, digest), (2, 15_489_681_236_748_681_370));
+}

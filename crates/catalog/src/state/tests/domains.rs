@@ -96,3 +96,13 @@ fn stripes_crowded_by_an_outage_spread_out_when_the_machine_returns() {
         assert!(!view.all_stripes().any(|stripe| view.wants_move(stripe, &[])));
     }
 }
+
+#[test]
+fn a_crowded_group_is_thinned_out_when_a_new_machine_joins() {
+    let mut churn = Churn::of(machines(26, 13), 1);
+    churn.homes().into_iter().for_each(|home| _ = churn.script.append(home, 100, None));
+    assert_eq!(crowded_stripes(&churn.script.followed), 2);
+    churn.script.join(100..102, |_| 100);
+    (0..3).for_each(|_| churn.settle());
+    assert_eq!(crowded_stripes(&churn.script.followed), 0);
+}
