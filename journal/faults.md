@@ -33,6 +33,23 @@ Half a minute fills no stripe, so the plain audit says little about sealing, mov
 dropped under the queries. Two of those on 582bb55 had three cells. The runs with slow peers last 45 s, on 14, 18 and
 28 peers. Three that count as healthy, in every other round the leader among them, have a slow link, disk or both, and four others are killed or frozen.
 
+## 5 January 2027: failure domains, the postman and starved peers
+
+Checked on one machine, with crowded cores, by someone who wrote none of it. "Machines" are `host`s on loopback addresses.
+
+| | 49f527e | 107b3c8, after the last fix |
+| --- | --- | --- |
+| the audit's ten scenarios | 10 of 10 | 10 of 10 |
+| earlier rounds' scenarios | 12 of 12 | |
+| 60 peers with `large_peers` 0, and 400 more appends a second offered | 16 of 16 | 5 of 5 |
+| 520 peers | 3 of 3 | |
+| one of 14 or of 6 machines killed or frozen | 4 of 4 | 2 of 2 |
+| 20 machines of 3 peers that stall by turns, then four destroyed | 2 of 4 (item 14) | 2 of 2, with a grace too long for repair |
+| a restart of all, with the same program and from the last round's | the first passed, the second failed (item 13) | the old files are refused, and unchanged |
+| simulation, and with `--large` | 1,000 and 500 seeds, all passed | 500 and 250, all passed |
+
+Under the stalls the last round's program had up to 43 stripes crowded. With one of 14 or of 6 machines gone, appends paused for 2.6 to 5.7 s.
+
 ## 4 January 2027, later: the usher, feeders and `host`
 
 Checked on a7d9ac3 by someone who wrote none of it. Earlier passes that evening found (9) and (10).
@@ -219,6 +236,11 @@ had 14 fragments on 14 of the other machines, and the one lost voter had been re
     placement preferred other machines, and did not insist. A test even asserted this, since it took "left out" for "down". Now the catalog
     refuses a group that is more crowded than its own record of who is up makes necessary, so the append waits for a late peer instead. Crowded groups are
     thinned out when machines return, which they never were. The test was replaced by three stricter ones (`state/tests/domains.rs`).
+13. **A new program replayed an old log into another state** (49f527e, seed 604). The log holds commands, and item 12's fix decides them otherwise. After a clean
+    stop 36 stripes had become 23, two were unreadable, and old snapshots silently lacked acknowledged rows. Since 107b3c8 the catalog's files have a new version,
+    and a peer refuses older ones. There is no way to carry them over.
+14. **A repair still doubles up** (49f527e, seeds 602 and 684): one and two of over 250 stripes, with 18 of 20 machines up, until the other two returned. The promises allow
+    it where no other peer may take the slot. In a model with such outages, 281 of 12,348 moves crowded a stripe. All were repairs, but 9 had a free peer, and we did not find out why.
 
 ## Tests that had been changed after failing
 
@@ -226,6 +248,7 @@ Each was checked again by someone who had not changed it.
 
 | test | finding |
 | --- | --- |
+| crowded groups | The old test demanded a crowded detour while every machine was up. Three of its replacements fail on the old placement. |
 | the catalog's faults | Retried commits could add a row, so counts had become "at least", and a double could hide a loss. Retries now name a producer, and counts are exact. |
 | hostile statements | It had come to accept syntax errors, which hid that one case never reached its guard. Mended. |
 | privacy | A query was changed because it found a real leak. The bare sums are back, excused only for a row alone in its group. |
