@@ -25,7 +25,7 @@ const FEEDERS: usize = 3;
 const LOYALTY: Duration = Duration::from_secs(1);
 const LOYAL_PATIENCES: u32 = 5;
 
-/// The order in which a cell's peers take on its duties: wardens from the lowest, and feeders from the highest. Ids
+/// The order in which a cell's peers take on its duties: wardens from the lowest, and feeders mostly from the highest. Ids
 /// would not do, since a machine's peers have neighbouring ones, and a few machines would get every cell's duties.
 pub fn seniority(peer: PeerId) -> (u64, PeerId) {
     (xxh3_64(&peer.0.to_le_bytes()), peer)

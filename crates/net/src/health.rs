@@ -16,6 +16,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::connection::Connection;
+use crate::crowd::LARGE_FACTOR;
 use crate::frame::{CallId, Millis, Mood};
 use crate::hunger::Stretch;
 use crate::lag::{Limits, Plight};
@@ -45,11 +46,6 @@ const MOST_DOUBT: Duration = Duration::from_millis(250);
 /// this much for each peer that is known, up to a limit.
 const FOR_EACH_PEER: Duration = Duration::from_micros(80);
 const MOST_FOR_PEERS: Duration = Duration::from_millis(80);
-/// In a large cluster the limits on patience are this many times as long. Among 36 busy peers on one core, each has its
-/// turn once in 600 ms, and hedging all of them would keep it so.
-const LARGE_FACTOR: u32 = 5;
-const STEPS: u32 = 4;
-const CROWDED: Duration = Duration::from_millis(250);
 /// What each dial that is under way may keep the others waiting.
 const FOR_EACH_DIAL: Duration = Duration::from_millis(3);
 /// A dial is three round trips and two signatures.
@@ -182,36 +178,6 @@ impl Net {
         self.estimate().patience
     }
 
-    /// Whether a large cluster's machines are short of time. Everyone is then slow by turns, so whatever is done twice
-    /// only keeps it so.
-    pub fn is_crowded(&self) -> bool {
-        self.is_large() && self.patience() >= CROWDED
-    }
-
-    /// A time limit that is stretched while the cluster is crowded, or no work would end before it was thrown away.
-    pub fn stretched(&self, limit: Duration) -> Duration {
-        if self.is_crowded() { limit * LARGE_FACTOR } else { limit }
-    }
-
-    /// Like [`sleep`], for a [`Net::stretched`] time. It is counted in steps, so that a crowd which gathers meanwhile is
-    /// noticed, and a pause of this process uses up only one.
-    pub async fn outlast(&self, limit: Duration) {
-        let (step, mut slept) = (limit / STEPS, Duration::ZERO);
-        while slept + step <= self.stretched(limit) && !step.is_zero() {
-            sleep(step).await;
-            slept += step;
-        }
-    }
-
-    /// `None` if `work` has not ended within [`Net::outlast`].
-    pub async fn within<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
-        tokio::select! {
-            biased;
-            done = work => Some(done),
-            () = self.outlast(limit) => None,
-        }
-    }
-
     fn estimate(&self) -> Estimate {
         let mut patience = self.0.patience.lock();
         patience.is_large = self.is_large();
@@ -250,12 +216,6 @@ impl Net {
     /// The patience, or more if there are many peers.
     pub fn silence_borne(&self) -> Duration {
         self.patience().max((FOR_EACH_PEER * self.0.known.load(Relaxed) as u32).min(MOST_FOR_PEERS))
-    }
-
-    /// How many times as long a dial or a silent connection is kept before it is given up. In a large cluster, machines
-    /// that are behind with their packets would otherwise be kept so by the dials that follow. Hedges do not wait for it.
-    pub(crate) fn endurance(&self) -> u32 {
-        if self.is_large() { LARGE_FACTOR } else { 1 }
     }
 
     fn limits(&self) -> Limits {

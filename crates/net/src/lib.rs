@@ -7,6 +7,7 @@
 
 mod call;
 mod connection;
+mod crowd;
 mod driver;
 mod frame;
 mod handshake;
@@ -31,12 +32,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
 pub use call::{Meter, NetError, Received, Request};
+pub use crowd::LARGE_PEERS;
 pub use frame::MAX_MESSAGE_BYTES;
 pub use health::Health;
 use identity::{Authority, Credentials};
-
-/// See [`Net::is_large`].
-pub const LARGE_PEERS: u32 = 500;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PeerId(pub u32);
@@ -159,21 +158,6 @@ impl Net {
     /// Where others reach this peer.
     pub fn address(&self) -> &str {
         &self.0.hello.address
-    }
-
-    /// Whether there are so many peers that they may share their cores by the dozen, and that some are late at any
-    /// moment. What each does by the second is then done less often, and hedges wait longer.
-    pub fn is_large(&self) -> bool {
-        self.would_be_large(self.0.known.load(Relaxed))
-    }
-
-    pub fn would_be_large(&self, peers: usize) -> bool {
-        peers > self.0.large.load(Relaxed)
-    }
-
-    /// In place of [`LARGE_PEERS`].
-    pub fn count_as_large(&self, more_than: u32) {
-        self.0.large.store(more_than as usize, Relaxed);
     }
 
     pub fn traffic(&self) -> Traffic {

@@ -209,13 +209,8 @@ impl Places {
 
     async fn wait(&self, places: u32) -> Option<SemaphorePermit<'_>> {
         let crowded = self.crowded.lock().get_or_insert_with(Instant::now).elapsed();
-        timeout(
-            (BURST_WAIT * places.min(PLACES_IF_LARGE)).saturating_sub(crowded).max(STANDING_WAIT),
-            self.free.acquire_many(places),
-        )
-        .await
-        .ok()?
-        .ok()
+        let wait = (BURST_WAIT * places.min(PLACES_IF_LARGE)).saturating_sub(crowded).max(STANDING_WAIT);
+        timeout(wait, self.free.acquire_many(places)).await.ok()?.ok()
     }
 }
 

@@ -164,10 +164,9 @@ impl<'a> Delivery<'a> {
             }
         }
         let view = self.peer.0.catalog.view();
+        let borne = if net.is_crowded() { BORNE_IF_CROWDED } else { BORNE_IF_LARGE };
         if let Some(last) = self.attempts.last().filter(|last| net.is_large() && !last.over)
-            && now
-                < self.untroubled.max(last.started)
-                    + if net.is_crowded() { BORNE_IF_CROWDED } else { BORNE_IF_LARGE }
+            && now < self.untroubled.max(last.started) + borne
             && last.awaited().all(|member| net.health(member) != Health::Down)
         {
             return;
@@ -185,6 +184,7 @@ impl<'a> Delivery<'a> {
         }
         let cell = view.peers_of(view.cell()).count();
         if net.is_crowded() && self.attempts.is_empty() {
+            // Any other group has as many who are slow.
             without.retain(|&peer| net.health(peer) == Health::Down);
         } else if cell < without.len() + WIDTH || self.detour_refused {
             // Those who are merely slow are needed after all.

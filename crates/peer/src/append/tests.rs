@@ -249,8 +249,8 @@ async fn a_postman_cannot_read_what_it_carries_and_is_not_needed() {
     let feeders = view.feeders(view.cell());
     let postman = *feeders.last().unwrap();
     let writer = view.peers_of(view.cell()).find(|peer| !feeders.contains(&peer.id)).unwrap().id.0 as usize;
-    let (pieces, mail, delivered) =
-        <(Arc<Mutex<Vec<Vec<u8>>>>, Arc<Mutex<Vec<Vec<u8>>>>, Arc<Mutex<usize>>)>::default();
+    let [pieces, mail] = [(); 2].map(|()| Arc::new(Mutex::new(Vec::<Vec<u8>>::new())));
+    let delivered = Arc::new(Mutex::new(0));
     for peer in &cluster.peers {
         let (pieces, mail, delivered) = (pieces.clone(), mail.clone(), delivered.clone());
         peer.net().on_frame(move |frame| match (frame.name, frame.is_reply) {

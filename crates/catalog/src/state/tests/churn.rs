@@ -187,7 +187,7 @@ fn a_cell_that_runs_out_of_spares_strands_stripes_and_gives_no_second_slot() {
 /// A voter that restarts replays its log. If this fails, logs of the present version would be replayed wrongly: raise it.
 #[test]
 fn commands_are_decided_as_they_were_when_the_files_got_their_version() {
-    let mut churn = Churn::of(Script::new(40, 15, Settings { stripe_rows: 100, ..Settings::default() }), 1);
+    let mut churn = Churn::of(Script::new(40, 13, Settings { stripe_rows: 100, ..Settings::default() }), 1);
     let mut digest = 0;
     for _ in 0..30 {
         churn.live(2, 1);
