@@ -235,7 +235,7 @@ had 14 fragments on 14 of the other machines, and the one lost voter had been re
     19 machines were up. Had those four lost their disks, rows would have been lost. Detours left out so many late peers that they took two on one machine:
     placement preferred other machines, and did not insist. A test even asserted this, since it took "left out" for "down". Now the catalog
     refuses a group that is more crowded than its own record of who is up makes necessary, so the append waits for a late peer instead. Crowded groups are
-    thinned out when machines return, which they never were. The test was replaced by three stricter ones (`state/tests/domains.rs`).
+    also thinned out as soon as a peer elsewhere can take a slot. The test was replaced by three stricter ones (`state/tests/domains.rs`).
 13. **A new program replayed an old log into another state** (49f527e, seed 604). The log holds commands, and item 12's fix decides them otherwise. After a clean
     stop 36 stripes had become 23, two were unreadable, and old snapshots silently lacked acknowledged rows. Since 107b3c8 the catalog's files have a new version,
     and a peer refuses older ones. There is no way to carry them over.
