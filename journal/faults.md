@@ -240,7 +240,8 @@ had 14 fragments on 14 of the other machines, and the one lost voter had been re
     stop 36 stripes had become 23, two were unreadable, and old snapshots silently lacked acknowledged rows. Since 107b3c8 the catalog's files have a new version,
     and a peer refuses older ones. There is no way to carry them over.
 14. **A repair still doubles up** (49f527e, seeds 602 and 684): one and two of over 250 stripes, with 18 of 20 machines up, until the other two returned. The promises allow
-    it where no other peer may take the slot. In a model with such outages, 281 of 12,348 moves crowded a stripe. All were repairs, but 9 had a free peer, and we did not find out why.
+    it where no other peer may take the slot. In a model with such outages, 281 of 12,348 moves crowded a stripe. All were repairs. 9 had a free peer, and for each of those the next move
+    takes it. The check, which allows no crowding at all, still fails on this. We left it so: refusing such a repair would leave the stripe a fragment short, which is never safer.
 
 ## Tests that had been changed after failing
 
