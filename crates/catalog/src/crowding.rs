@@ -16,11 +16,16 @@ impl View {
     }
 
     /// How many more pairs of them share a domain than would in the best group that the cell could form now.
-    pub fn excess(&self, members: &Members) -> usize {
+    pub(crate) fn excess(&self, members: &Members) -> usize {
         match self.sharing_pairs(members) {
             0 => 0,
             pairs => pairs.saturating_sub(self.fewest_sharing_pairs()),
         }
+    }
+
+    /// Whether `members` are no more crowded than they need be, or than `others` are.
+    pub fn is_as_spread(&self, members: &Members, others: &Members) -> bool {
+        self.excess(members) <= self.excess(others)
     }
 
     /// How many of `members`, other than `leaver`, are in the domain of `peer`.
@@ -28,7 +33,7 @@ impl View {
         members.iter().filter(|&&member| member != leaver && self.domain(member) == self.domain(peer)).count()
     }
 
-    fn domain(&self, peer: PeerId) -> Option<&str> {
+    pub fn domain(&self, peer: PeerId) -> Option<&str> {
         self.peer(peer).map(|peer| peer.domain.as_str())
     }
 

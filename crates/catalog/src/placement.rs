@@ -92,7 +92,7 @@ impl View {
         let down = home.members.iter().filter(|&&peer| !self.is_eligible(peer));
         let without: Vec<PeerId> = without.iter().chain(down).copied().collect();
         self.variant(home, &without, held, &Lineage::of(self, home))
-            .filter(|members| self.excess(members) <= self.excess(&home.members))
+            .filter(|members| self.is_as_spread(members, &home.members))
     }
 
     /// The members of the successor of `home`. If it can be, it is one that all the stripes of `home` and of
@@ -101,7 +101,7 @@ impl View {
         let lineage = Lineage::of(self, home);
         let mended = Group { members: self.mend(home, without, &lineage), ..home.clone() };
         self.variant(&mended, without, &[], &lineage)
-            .filter(|members| *members != home.members && self.excess(members) <= self.excess(&home.members))
+            .filter(|members| *members != home.members && self.is_as_spread(members, &home.members))
     }
 
     /// `home` with each torn member's slot given back to a peer that has had only that one, if there is any.

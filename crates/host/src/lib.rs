@@ -89,6 +89,11 @@ impl Host {
         self.machine.random()
     }
 
+    /// 256 bits of [`Host::random`].
+    pub fn random_key(&self) -> [u8; 32] {
+        *[(); 4].map(|()| self.random().to_le_bytes()).as_flattened().first_chunk().expect("it has 256 bits")
+    }
+
     /// For showing to people and for expiry. No promise about data may depend on it.
     pub fn wall_clock(&self) -> SystemTime {
         self.machine.wall_clock()

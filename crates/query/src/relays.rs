@@ -19,7 +19,7 @@ pub(crate) fn of_all_cells(view: &View, root: PeerId, page: usize) -> Vec<(CellI
     let choose = |cell| {
         let mut relays = view.feeders(cell);
         // A query waits for its slowest relay, and peers of one domain may share a core.
-        let domain = |&relay: &PeerId| view.peer(relay).map(|peer| &peer.domain);
+        let domain = |&relay: &PeerId| view.domain(relay);
         rotate(&mut relays, root.0 as usize);
         relays.sort_by_key(|relay| busy.contains(&domain(relay)));
         busy.extend(relays.first().map(domain));

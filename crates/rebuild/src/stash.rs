@@ -80,8 +80,7 @@ fn name_of(file: u64) -> String {
 impl Stash {
     /// Removes what an earlier process left, which nobody can read any more.
     pub fn start(host: Host, budget: u64) -> Arc<Stash> {
-        let key = [(); 4].map(|()| host.random().to_le_bytes());
-        let key = UnboundKey::new(&AES_256_GCM, key.as_flattened()).expect("it has 256 bits");
+        let key = UnboundKey::new(&AES_256_GCM, &host.random_key()).expect("it has 256 bits");
         let writer = Arc::new(AsyncMutex::new(0));
         let (turn, disk) = (writer.clone().try_lock_owned(), host.disk().clone());
         tokio::spawn(host.blocking(move || {

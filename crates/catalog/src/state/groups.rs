@@ -119,7 +119,7 @@ impl State {
             (Target::Existing(group), _) => group,
             (Target::New(members), left_out) => {
                 let better = view.side_group(&stripe, &left_out);
-                let members = better.filter(|it| view.excess(it) <= view.excess(&members)).unwrap_or(members);
+                let members = better.filter(|it| view.is_as_spread(it, &members)).unwrap_or(members);
                 let home = self.group(stripe.group)?.home();
                 self.create_group(view.cell, members, Some(home), false)
             }

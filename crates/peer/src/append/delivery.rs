@@ -171,8 +171,8 @@ impl<'a> Delivery<'a> {
         {
             return;
         }
-        let Some(home) = choice::home(&view, self.lots[0]).filter(|_| self.attempts.len() < MAX_ATTEMPTS)
-        else {
+        let drawn = self.lots.map(|lot| choice::home(&view, lot));
+        let Some(home) = drawn[0].filter(|_| self.attempts.len() < MAX_ATTEMPTS) else {
             return;
         };
         if self.held.is_empty() {
@@ -193,14 +193,12 @@ impl<'a> Delivery<'a> {
         let untried =
             |group: &&Group| self.attempts.iter().all(|attempt| attempt.over || attempt.group != group.id);
         // Where one peer has just gone silent its whole machine may have, and finding that out takes a wait for each.
-        let domain = |peer: &PeerId| view.peer(*peer).map(|peer| &peer.domain);
         let silent = without.iter().filter(|&&peer| view.is_up(peer) && net.health(peer).is_silent());
-        let doubted: Vec<_> = silent.map(domain).collect();
+        let doubted: Vec<_> = silent.map(|&peer| view.domain(peer)).collect();
         let is_doubted = |group: &Group| {
-            !doubted.is_empty() && group.members.iter().any(|it| doubted.contains(&domain(it)))
+            !doubted.is_empty() && group.members.iter().any(|&it| doubted.contains(&view.domain(it)))
         };
-        let drawn = self.lots.map(|lot| choice::home(&view, lot).map(|home| home.id));
-        let rank = |group: &Group| drawn.iter().take_while(|&&id| id != Some(group.home())).count();
+        let rank = |group: &Group| drawn.iter().flatten().take_while(|home| home.id != group.home()).count();
         let nearness = |group: &&Group| (group.id != home.id, is_doubted(group), rank(group));
         if let Some(group) = view.writable(&without, &self.held).filter(untried).min_by_key(nearness).cloned()
         {

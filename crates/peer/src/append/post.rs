@@ -77,13 +77,9 @@ fn cipher(key: &Key) -> LessSafeKey {
     LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key).expect("it has 256 bits"))
 }
 
-fn random_key(host: &Host) -> Key {
-    *[(); 4].map(|()| host.random().to_le_bytes()).as_flattened().first_chunk().expect("it has 256 bits")
-}
-
 impl Letter {
     fn seal(piece: &Staged<Parcel>, key: &Key, host: &Host) -> Letter {
-        let nonce = *random_key(host).first_chunk().expect("a nonce is shorter");
+        let nonce = *host.random_key().first_chunk().expect("a nonce is shorter");
         let mut bytes = postcard::to_stdvec(piece).expect("writing to memory cannot fail");
         let sealed = cipher(key).seal_in_place_append_tag(
             Nonce::assume_unique_for_key(nonce),
@@ -111,7 +107,7 @@ pub(super) struct Post {
 impl Post {
     /// From now on the peer also takes letters, and is a postman to whoever asks.
     pub(super) fn start(host: Host, net: Net, store: Store) -> Post {
-        let secret = hmac::Key::new(hmac::HMAC_SHA256, &random_key(&host));
+        let secret = hmac::Key::new(hmac::HMAC_SHA256, &host.random_key());
         let key_of = Arc::new(move |writer: PeerId| -> Key {
             *hmac::sign(&secret, &writer.0.to_le_bytes()).as_ref().first_chunk().expect("it has 256 bits")
         });

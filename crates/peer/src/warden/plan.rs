@@ -66,7 +66,7 @@ impl Planner {
         let (earlier, mut commands) = (std::mem::take(&mut self.needless), Vec::new());
         for group in view.groups().filter(|group| group.open) {
             let home = view.group(group.home()).unwrap_or(group);
-            let is_spread = view.excess(&group.members) <= view.excess(&home.members);
+            let is_spread = view.is_as_spread(&group.members, &home.members);
             match (group.parent, group.fits(leaving, &[]) && is_spread) {
                 (None, _) if view.wants_successor(group, leaving) => {
                     commands.push(Command::Succeed { group: group.id, without: leaving.to_vec() });
