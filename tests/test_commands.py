@@ -3,12 +3,15 @@ import json
 import os
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.feather
 import pyarrow.parquet
 import pytest
+
+from cluster import eventually
 
 ROWS = pa.table({"k": ['a,"b"\nc', "é", None, "plain"] * 250, "n": range(1000), "m": [1, None] * 500})
 SUMMARY = [[1000, 750, 499500, 500]]
@@ -52,6 +55,20 @@ def test_sql_runs_a_script_and_prints_each_format(cluster, client):
     assert "raw_rows" in client("sql", "SELECT * FROM shell", ok=False).stderr
 
 
+def test_sql_names_the_unreadable_range_whichever_peers_it_tries(start_cluster):
+    cluster = start_cluster(peers=18)
+    cluster.ask("CREATE TABLE t (ts TIMESTAMP, n BIGINT)")
+    cluster.deliver("t", "ts,n\n2027-01-04 09:15:00,1\n")
+    cluster.await_whole()
+    voters = {int(voter[1:]) for voter in cluster.status()["catalog"]["voters"]}
+    cluster.kill(*sorted(set(range(18)) - voters))
+    eventually(lambda: cluster.status()["peers"]["up"] == 9, "the deaths to show")
+    ask = lambda _: run(cluster.binary, "sql", "SELECT sum(n) FROM t", "--cluster", cluster.directory, ok=False).stderr
+    with ThreadPoolExecutor(8) as pool:
+        for complaint in pool.map(ask, range(8)):
+            assert "range_unavailable" in complaint and "t, from 2027-01-04T09:" in complaint
+
+
 @pytest.mark.parametrize("extension", WRITERS)
 def test_load_cuts_a_file_into_appends(cluster, client, tmp_path, extension):
     table, path = f"from_{extension}", tmp_path / f"rows.{extension}"
@@ -82,6 +99,7 @@ def test_bench_checks_every_answer_calm_and_then_rough(binary, tmp_path):
         assert done.stdout.splitlines()[-1].startswith("p99 ")
         report = json.loads(report.read_text())
         assert len(report["by_query"]) == 19 and report["appends"]["rows"] > 0
+        assert "queries: 100 answered" in done.stdout and report["throughput"]["attempts"] >= 100
         assert {query["verdict"] for query in report["queries"]} <= {"right", "unlucky"}
         assert (bool(report["faults"]), bool(report["loading"])) == (bool(flags), not flags)
     assert {fault["kind"] for fault in report["faults"]} == {"slow_disk", "slow_link"}

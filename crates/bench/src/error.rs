@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::client::Failure;
+use client::Failure;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

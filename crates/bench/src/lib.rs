@@ -5,7 +5,6 @@
 
 #![allow(clippy::disallowed_methods, reason = "a client, which no simulation replays")]
 
-pub mod client;
 pub mod cluster;
 mod crew;
 mod error;

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
+use client::{Attempts, Batch, Client, Script};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use crate::client::{Attempts, Batch, Client, Script};
 use crate::error::Error;
 use crate::ledger::{Doubt, Entry, Receipts};
 use crate::logs::{Append, World};

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, bail};
-use bench::client::{Client, Trust};
 use bench::cluster::Description;
+use client::{Client, Trust};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]

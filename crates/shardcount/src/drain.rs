@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bench::client::{Client, Failure};
+use client::{Client, Failure};
 use peer::Seats;
 use serde_json::Value;
 

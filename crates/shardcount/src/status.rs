@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bench::client::Patience;
+use client::Policy;
 use serde_json::Value;
 
 use crate::connect::{Connect, block_on};
@@ -20,7 +20,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let status = block_on(async {
-        let client = args.connect.client()?.with(Patience { retry_for: PATIENCE, ..Patience::RELAXED });
+        let client = args.connect.client()?.with(Policy { retry_for: PATIENCE, ..Policy::RELAXED });
         anyhow::Ok(client.status().await?)
     })?;
     if args.json {

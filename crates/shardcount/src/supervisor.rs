@@ -6,7 +6,7 @@ use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use bench::client::{Client, Patience};
+use client::{Client, Policy};
 use serde_json::Value;
 use tokio::process::{Child, Command};
 use tokio::task::JoinSet;
@@ -18,7 +18,7 @@ use crate::daemon;
 const START_LIMIT: Duration = Duration::from_secs(300);
 const RESTART_LIMIT: Duration = Duration::from_secs(30);
 pub const POLL: Duration = Duration::from_millis(100);
-pub const ONCE: Patience = Patience { retry_for: Duration::ZERO, ..Patience::RELAXED };
+pub const ONCE: Policy = Policy { retry_for: Duration::ZERO, ..Policy::RELAXED };
 
 pub struct Supervisor {
     pub home: PathBuf,

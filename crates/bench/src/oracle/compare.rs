@@ -1,10 +1,10 @@
 //! Holds an answer against the right one, allowing what the interface allows and no more.
 
 use chrono::DateTime;
+use client::{Answer, Bound};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::client::{Answer, Bound};
 use crate::logs::Millis;
 
 const DOUBLE_ERROR: f64 = 1e-9;
@@ -97,7 +97,9 @@ pub enum Verdict {
     /// Right, but a value lies a little outside a bound that holds only with some confidence.
     Unlucky,
     Wrong(String),
-    /// There was no answer.
+    /// The cluster said `overloaded`.
+    Refused,
+    /// There was no answer, for any other reason.
     Failed(String),
     /// There was an answer, and nothing to hold it against.
     Unchecked,

@@ -1,11 +1,11 @@
 //! That the oracle agrees with an engine is shown by every run. These show that it can disagree.
 
+use client::Answer;
 use rand::SeedableRng;
 use serde_json::{Value, json};
 
 use super::compare::{Cell, Shape};
 use super::*;
-use crate::client::Answer;
 use crate::logs::{Append, Flow, Random, Switches, Table};
 use crate::mix::{QUERIES, Span};
 
@@ -19,7 +19,7 @@ fn judge(shape: &Shape, rows: Value, bound: Value) -> &'static str {
     match (Expected { shape: shape.clone(), rows_in_range: 0 }).judge(&answer(rows, bound)) {
         Verdict::Right => "right",
         Verdict::Unlucky => "unlucky",
-        Verdict::Wrong(_) | Verdict::Failed(_) | Verdict::Unchecked => "wrong",
+        Verdict::Wrong(_) | Verdict::Refused | Verdict::Failed(_) | Verdict::Unchecked => "wrong",
     }
 }
 

@@ -6,12 +6,12 @@ mod usage;
 
 use std::collections::BTreeMap;
 
+use client::Stats;
 use serde::{Deserialize, Serialize};
 
 pub use health::{Health, Spell, degraded_spells};
 pub use usage::{Most, Usage};
 
-use crate::client::Stats;
 use crate::mix::Span;
 use crate::oracle::Verdict;
 use crate::run::Settings;
@@ -21,6 +21,7 @@ pub struct Report {
     #[serde(flatten)]
     facts: Facts,
     all: Summary,
+    throughput: Throughput,
     by_class: BTreeMap<String, Summary>,
     by_query: BTreeMap<String, Summary>,
     /// By the set of routes that a query took.
@@ -43,6 +44,7 @@ impl Report {
             degraded: degraded_spells(&facts.health),
             facts,
             all: Summary::of(&queries.iter().collect::<Vec<_>>()),
+            throughput: Throughput::of(&queries),
             by_class: by(|outcome| outcome.class.into()),
             by_query: by(|outcome| outcome.name.into()),
             by_routes: by(|outcome| match &outcome.stats.routes[..] {
@@ -59,7 +61,7 @@ impl Report {
         let fine = |outcome: &Outcome| match outcome.verdict {
             Verdict::Right | Verdict::Unlucky => true,
             Verdict::Unchecked => self.facts.settings.no_check,
-            Verdict::Wrong(_) | Verdict::Failed(_) => false,
+            Verdict::Wrong(_) | Verdict::Refused | Verdict::Failed(_) => false,
         };
         self.facts.mishaps.is_empty() && self.outcomes().all(fine)
     }
@@ -104,12 +106,45 @@ pub struct Outcome {
     pub span: Span,
     pub sql: String,
     pub due_seconds: f64,
+    /// For an answer, so without end if none came.
     pub wait_ms: f64,
+    /// For whatever came: an answer, a refusal or an error.
+    pub ended_ms: f64,
     pub attempts: u32,
+    pub refused_attempts: u32,
     pub snapshot: Option<u64>,
     pub stats: Stats,
     pub rows_in_range: u64,
     pub verdict: Verdict,
+}
+
+/// How many of the timed queries were answered, and how soon the others were turned away.
+#[derive(Debug, Serialize)]
+pub struct Throughput {
+    /// From when the first query was due until the last had ended.
+    answered_a_second: f64,
+    answered: Waits,
+    refused: Waits,
+    attempts: u64,
+    refused_attempts: u64,
+}
+
+impl Throughput {
+    pub fn of(queries: &[Outcome]) -> Throughput {
+        let waits =
+            |of: fn(&&Outcome) -> bool| Waits::of(queries.iter().filter(of).map(|query| query.ended_ms));
+        let answered = waits(|query| query.snapshot.is_some());
+        let began = queries.iter().map(|query| query.due_seconds).fold(f64::NAN, f64::min);
+        let ended =
+            queries.iter().map(|query| query.due_seconds + query.ended_ms / 1e3).fold(f64::NAN, f64::max);
+        Throughput {
+            answered_a_second: answered.count as f64 / (ended - began),
+            answered,
+            refused: waits(|query| query.verdict == Verdict::Refused),
+            attempts: queries.iter().map(|query| u64::from(query.attempts)).sum(),
+            refused_attempts: queries.iter().map(|query| u64::from(query.refused_attempts)).sum(),
+        }
+    }
 }
 
 #[derive(Debug, Serialize)]

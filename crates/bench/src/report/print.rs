@@ -5,7 +5,7 @@ use std::fmt::{Display, Formatter, Result};
 
 use indicatif::HumanCount;
 
-use super::{Appends, FaultKind, Loading, Report, Spell, Storage, Summary, Waits};
+use super::{Appends, FaultKind, Loading, Report, Spell, Storage, Summary, Throughput, Waits};
 use crate::oracle::Verdict;
 
 const PROBLEMS_SHOWN: usize = 10;
@@ -22,6 +22,9 @@ impl Display for Report {
         writeln!(out)?;
         facts.loading.iter().try_for_each(|loading| writeln!(out, "{loading}"))?;
         facts.idle.iter().try_for_each(|idle| writeln!(out, "idle: {idle}"))?;
+        if !self.queries.is_empty() {
+            writeln!(out, "{}", self.throughput)?;
+        }
         facts.appends.iter().try_for_each(|appends| writeln!(out, "{appends}"))?;
         writeln!(out, "timed part: {}\n  at its end {}", facts.usage, facts.storage)?;
         self.faults(out)?;
@@ -38,12 +41,16 @@ impl Display for Report {
             0 => String::new(),
             unchecked => format!(", {unchecked} UNCHECKED"),
         };
+        let refused = match count(|verdict| *verdict == Verdict::Refused) {
+            0 => String::new(),
+            refused => format!(", {refused} REFUSED"),
+        };
         let machines =
             if facts.machines > 1 { format!(" on {} machines", facts.machines) } else { String::new() };
         writeln!(out, "the check took {:.0} s", facts.check_seconds)?;
         write!(
             out,
-            "p99 {:.1} ms (p50 {:.1} ms) of {} queries, {} wrong, {} failed{unchecked}; {}, {} peers{machines}, {} rows, seed {}",
+            "p99 {:.1} ms (p50 {:.1} ms) of {} queries, {} wrong, {} failed{refused}{unchecked}; {}, {} peers{machines}, {} rows, seed {}",
             self.all.waits.p99,
             self.all.waits.p50,
             self.queries.len(),
@@ -157,7 +164,7 @@ impl Display for Loading {
 
 impl Display for Appends {
     fn fmt(&self, out: &mut Formatter) -> Result {
-        let Waits { count, p50, p99, max, .. } = self.waits;
+        let count = self.waits.count;
         let (count, rate) = (HumanCount(count as u64), HumanCount((self.rows as f64 / self.seconds) as u64));
         let (attempts, refused) =
             (HumanCount(self.attempts), 100.0 * self.refused as f64 / self.attempts as f64);
@@ -165,10 +172,26 @@ impl Display for Appends {
             out,
             "appends meanwhile: {count}, {rate} rows a second; {refused:.3}% of {attempts} attempts refused"
         )?;
-        write!(
-            out,
-            "  acknowledged in {p50:.1} ms at the median, {p99:.1} at the 99th percentile, {max:.1} at worst"
-        )
+        write!(out, "  acknowledged in {}", self.waits)
+    }
+}
+
+impl Display for Throughput {
+    fn fmt(&self, out: &mut Formatter) -> Result {
+        let Throughput { answered_a_second, answered, refused, attempts, refused_attempts } = self;
+        write!(out, "queries: {} answered, {answered_a_second:.2} a second; ", answered.count)?;
+        let share = 100.0 * *refused_attempts as f64 / *attempts as f64;
+        write!(out, "{} refused as overloaded; {share:.3}% of {attempts} attempts refused", refused.count)?;
+        let kinds = [("answered", answered), ("refused", refused)];
+        let mut seen = kinds.into_iter().filter(|(_, waits)| waits.count > 0);
+        seen.try_for_each(|(kind, waits)| write!(out, "\n  {kind} in {waits}"))
+    }
+}
+
+impl Display for Waits {
+    fn fmt(&self, out: &mut Formatter) -> Result {
+        let Waits { p50, p99, max, .. } = self;
+        write!(out, "{p50:.1} ms at the median, {p99:.1} at the 99th percentile, {max:.1} at worst")
     }
 }
 

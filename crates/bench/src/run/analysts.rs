@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use client::{Answer, Attempts, Client, Failure, Overload, Policy};
 use rand::RngExt;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
@@ -11,7 +12,6 @@ use tokio_util::sync::CancellationToken;
 
 use super::Settings;
 use super::timed::Stage;
-use crate::client::{Answer, Attempts, Client, Failure};
 use crate::logs::{DAY, HOUR, Millis, Random, World};
 use crate::mix::{Query, Question, Span, deal};
 use crate::progress::Progress;
@@ -54,7 +54,7 @@ pub struct Asked {
 }
 
 impl Asked {
-    /// A failed query waits forever.
+    /// A failed or refused query waits forever.
     pub fn wait_ms(&self) -> f64 {
         if self.answer.is_ok() { self.wait.as_secs_f64() * 1e3 } else { f64::INFINITY }
     }
@@ -116,7 +116,7 @@ impl Analysts {
                 break;
             }
             let (analysts, home) = (self.clone(), homes[random.random_range(0..CLIENTS)]);
-            asking.spawn(async move { analysts.ask(home, question, due).await });
+            asking.spawn(async move { analysts.ask(home, question, due, Overload::GiveUp).await });
         }
         self.all_asked.cancel();
         asked.extend(asking.join_all().await);
@@ -138,7 +138,8 @@ impl Analysts {
                 break;
             }
             let question = self.draw(query, Span::Week, Instant::now(), random);
-            asked.push(self.ask(random.random_range(0..self.client.peers()), question, Instant::now()).await);
+            let peer = random.random_range(0..self.client.peers());
+            asked.push(self.ask(peer, question, Instant::now(), Overload::GiveUp).await);
         }
         asked
     }
@@ -148,7 +149,7 @@ impl Analysts {
         self.all_asked.cancel();
         let count = |name| {
             let question = Question::whole(name, self.world.week().start - DAY..now + 1, &self.world);
-            self.ask(self.client.peers() / 2, question, Instant::now())
+            self.ask(self.client.peers() / 2, question, Instant::now(), Overload::Retry)
         };
         tokio::join!(count("totals"), count("errors_by_day")).into()
     }
@@ -162,10 +163,11 @@ impl Analysts {
         question
     }
 
-    async fn ask(&self, peer: usize, question: Question, due: Instant) -> Asked {
+    async fn ask(&self, peer: usize, question: Question, due: Instant, overload: Overload) -> Asked {
         let mut request = self.settings.query_options();
         request["sql"] = question.sql().into();
-        let (newest_before, client) = (self.progress.newest_snapshot(), self.client.at(peer));
+        let client = self.client.at(peer).with(Policy { overload, ..self.settings.policy() });
+        let newest_before = self.progress.newest_snapshot();
         self.progress.note(|activity| activity.queries.begun += 1);
         let reply = self.abandon.run_until_cancelled(client.ask::<Answer>(&request)).await;
         let wait = due.elapsed();

@@ -166,8 +166,9 @@ struct Share {
 
 fn outcome(asked: Asked, expected: Option<&Expected>) -> Outcome {
     let wait_ms = asked.wait_ms();
-    let Asked { question, due, newest_before, answer, attempts, .. } = asked;
+    let Asked { question, due, newest_before, wait, answer, attempts } = asked;
     let verdict = match &answer {
+        Err(failure) if failure.is_overload() => Verdict::Refused,
         Err(failure) => Verdict::Failed(failure.to_string()),
         Ok(answer) if answer.snapshot < newest_before => {
             Verdict::Wrong(format!("it is stale: snapshot {newest_before} had been given out before"))
@@ -181,7 +182,9 @@ fn outcome(asked: Asked, expected: Option<&Expected>) -> Outcome {
         sql: question.sql(),
         due_seconds: due.as_secs_f64(),
         wait_ms,
+        ended_ms: wait.as_secs_f64() * 1e3,
         attempts: attempts.made,
+        refused_attempts: attempts.refused,
         snapshot: answer.as_ref().ok().map(|answer| answer.snapshot),
         stats: answer.map(|answer| answer.stats).unwrap_or_default(),
         rows_in_range: expected.map_or(0, |expected| expected.rows_in_range),
@@ -191,9 +194,11 @@ fn outcome(asked: Asked, expected: Option<&Expected>) -> Outcome {
 
 #[cfg(test)]
 mod tests {
+    use client::{Attempts, Failure};
+
     use super::*;
-    use crate::client::{Attempts, Failure};
     use crate::logs::World;
+    use crate::report::Throughput;
 
     #[test]
     fn a_stale_answer_is_wrong_and_a_failed_one_waits_forever() {
@@ -216,5 +221,33 @@ mod tests {
         assert!(matches!(outcomes[1].verdict, Verdict::Wrong(_)));
         assert_eq!(outcomes[2].wait_ms, f64::INFINITY);
         assert_eq!(outcome(asked(at(8)), None).verdict, Verdict::Unchecked);
+    }
+
+    #[test]
+    fn an_overloaded_query_is_counted_and_timed_as_a_refusal() {
+        let world = World::new(1);
+        let asked = |due, wait, refused, answer| Asked {
+            question: Question::whole("top_networks", world.week(), &world),
+            due: Duration::from_millis(due),
+            wait: Duration::from_millis(wait),
+            newest_before: 0,
+            answer,
+            attempts: Attempts { made: 2, refused },
+        };
+        let answer = || Ok(serde_json::from_value(serde_json::json!({ "snapshot": 1 })).unwrap());
+        let refusal = Failure::Refused { status: 429, code: "overloaded".into(), message: String::new() };
+        let all = [
+            asked(5_000, 100, 0, answer()),
+            asked(5_100, 30, 2, Err(refusal)),
+            asked(5_200, 300, 1, answer()),
+        ];
+        let outcomes = all.map(|asked| outcome(asked, None));
+        assert_eq!((&outcomes[1].verdict, outcomes[1].wait_ms), (&Verdict::Refused, f64::INFINITY));
+        assert_eq!(
+            Throughput::of(&outcomes).to_string(),
+            "queries: 2 answered, 4.00 a second; 1 refused as overloaded; 50.000% of 6 attempts refused\n  \
+             answered in 100.0 ms at the median, 300.0 at the 99th percentile, 300.0 at worst\n  \
+             refused in 30.0 ms at the median, 30.0 at the 99th percentile, 30.0 at worst"
+        );
     }
 }

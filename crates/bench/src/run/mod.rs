@@ -25,13 +25,13 @@ mod watch;
 use std::sync::Arc;
 use std::time::Duration;
 
+use client::Client;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 pub use settings::{Settings, Slow};
 
-use crate::client::Client;
 use crate::cluster::{Cluster, interruption};
 use crate::crew::{Crew, Machine, Meeting};
 use crate::error::{At, Error};

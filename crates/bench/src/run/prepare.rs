@@ -88,7 +88,7 @@ impl Run {
         let limit = Duration::from_secs(self.settings.load_limit);
         let creating = timeout(limit, load::create_tables(&self.client, &schema));
         let created = self.interrupted.run_until_cancelled(creating).await.ok_or(Error::Interrupted)?;
-        created.unwrap_or(Err(Error::Schema(crate::client::Failure::TimedOut(limit))))
+        created.unwrap_or(Err(Error::Schema(client::Failure::TimedOut(limit))))
     }
 
     /// Sends the appends again that were never acknowledged, and says whether any still are not.

@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use client::Policy;
 use serde::Serialize;
 use serde_json::Value;
 
-use crate::client::Patience;
 use crate::error::Error;
 use crate::mix::{QUERIES, Query};
 
@@ -189,8 +189,8 @@ impl Settings {
         unknown.map_or(Ok(()), |name| Err(Error::UnknownQuery(name.clone())))
     }
 
-    pub(super) fn patience(&self) -> Patience {
-        Patience { silence: Duration::from_millis(self.silence_ms), ..Patience::EAGER }
+    pub(super) fn policy(&self) -> Policy {
+        Policy { silence: Duration::from_millis(self.silence_ms), ..Policy::EAGER }
     }
 
     /// What all machines of a run must have been told alike.

@@ -80,7 +80,7 @@ impl Run {
         let start = began + if rate > 0 { period } else { Duration::ZERO };
         let stage = Arc::new(Stage { began, start, logs_began: now, stop: self.interrupted.child_token() });
         let (analysts, loader) = (self.analysts(&stage), self.loader(stage.stop.clone()));
-        let loader = Loader { client: self.client.with(self.settings.patience()), ..loader };
+        let loader = Loader { client: self.client.with(self.settings.policy()), ..loader };
         let (me, own_peers) = (self.crew.me(), self.roster.peers_of(self.crew.me()));
         let own_switches = (0..SWITCHES).filter(|&id| self.roster.sender_of(Switches::only(id)) == me);
         self.progress.begin("asking", 0);
@@ -143,7 +143,7 @@ impl Run {
             stage: stage.clone(),
             world: self.world.clone(),
             // With connections of their own, as analysts do not wait for a switch's.
-            client: self.cluster.client_of(self.roster.addresses()).with(self.settings.patience()),
+            client: self.cluster.client_of(self.roster.addresses()),
             progress: self.progress.clone(),
             abandon: self.abandon_after(&all_asked),
             all_asked,

@@ -5,12 +5,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use client::{Client, Policy};
 use parking_lot::Mutex;
 use serde_json::Value;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
-use crate::client::{Client, Patience};
 use crate::report::Health;
 
 const LIMIT: Duration = Duration::from_secs(10);
@@ -47,7 +47,7 @@ impl Watch {
         // Neither one of the first, which are the catalog's voters, nor of the last, which may be lost.
         let (mut peer, mut pace) = (client.peers() / 2, self.pace.subscribe());
         // It takes as long as the slowest peer, which is no reason to have another peer ask them all again.
-        let client = client.with(Patience { silence: LIMIT, ..Patience::RELAXED });
+        let client = client.with(Policy { silence: LIMIT, ..Policy::RELAXED });
         loop {
             let asked = Instant::now();
             if *pace.borrow_and_update() != Pace::Never {

@@ -11,13 +11,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use bench::client::{Answer, Client};
 use bench::cluster::{Cluster, interruption};
 use bench::ledger::{Entry, Receipts};
 use bench::load::{Loader, usual_window};
 use bench::logs::{DAY, World};
 use bench::mix::{Question, SCHEMA};
 use bench::oracle::{self, Verdict};
+use client::{Answer, Client};
 use console::style;
 use indicatif::{HumanBytes, HumanCount};
 use layout::{PARITY, WIDTH};

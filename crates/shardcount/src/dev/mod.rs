@@ -6,7 +6,7 @@ use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use bench::client::{Client, Failure, Trust};
+use client::{Client, Failure, Trust};
 use serde_json::Value;
 
 use self::ports::Claim;

@@ -10,7 +10,7 @@ use std::cell::Cell;
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
-use bench::client::{Batch, Client, Failure};
+use client::{Batch, Client, Failure};
 use futures::future::try_join_all;
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::sync::mpsc;

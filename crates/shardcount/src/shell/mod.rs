@@ -8,7 +8,7 @@ pub mod render;
 use std::io::{IsTerminal, Write};
 use std::time::Duration;
 
-use bench::client::{Client, Patience, Script};
+use client::{Client, Policy, Script};
 use serde_json::json;
 use serde_json::value::RawValue;
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -44,7 +44,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // Long enough to get past a few dead peers, and short enough not to keep a person from an error.
     let retry_for = Duration::from_secs(1);
     let limit = Duration::from_secs(u64::from(args.timeout) + 5);
-    let client = args.connect.client()?.with(Patience { retry_for, limit, ..Patience::RELAXED });
+    let client = args.connect.client()?.with(Policy { retry_for, limit, ..Policy::RELAXED });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let text = match &args.sql {
         Some(sql) => sql.clone(),

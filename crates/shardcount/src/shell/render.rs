@@ -1,6 +1,6 @@
 //! An answer as text.
 
-use bench::client::Answer;
+use client::Answer;
 use indicatif::HumanBytes;
 use serde_json::value::RawValue;
 

@@ -56,7 +56,12 @@ pub enum Failure {
     #[error("{code}: {message}")]
     Refused { status: u16, code: String, message: String },
     #[error("cannot reach {address}: {cause}")]
-    Unreachable { address: String, cause: String },
+    Unreachable {
+        address: String,
+        cause: String,
+        /// If not, the peer cannot have seen the request.
+        connected: bool,
+    },
     #[error("no peer answered within {0:?}")]
     TimedOut(Duration),
     #[error("the address or the token cannot be sent over HTTP: {0}")]
@@ -66,17 +71,36 @@ pub enum Failure {
 }
 
 impl Failure {
-    pub(super) fn refused(status: u16, body: &[u8]) -> Failure {
+    pub(crate) fn refused(status: u16, body: &[u8]) -> Failure {
         let error = serde_json::from_slice::<Value>(body).unwrap_or_default()["error"].take();
         let field = |name: &str| error[name].as_str().map(str::to_owned);
         let message = field("message").unwrap_or_else(|| String::from_utf8_lossy(body).into_owned());
-        let ranges = error["ranges"].as_array().into_iter().flatten().map(|range| format!("\n  {range}"));
-        let message = ranges.fold(message, |message, range| message + &range);
+        let ranges = error["ranges"].as_array().into_iter().flatten().map(describe_range);
+        let message = ranges.fold(message, |message, range| message + "\n  " + &range);
         Failure::Refused { status, code: field("code").unwrap_or_else(|| format!("HTTP {status}")), message }
     }
 
+    /// The cluster's own word for what went wrong, if it gave one.
+    pub fn code(&self) -> Option<&str> {
+        if let Failure::Refused { code, .. } = self { Some(code) } else { None }
+    }
+
+    pub fn is_overload(&self) -> bool {
+        self.code() == Some("overloaded")
+    }
+
     /// Whether another attempt could end differently.
-    pub(super) fn may_pass(&self) -> bool {
+    pub(crate) fn may_pass(&self) -> bool {
         matches!(self, Failure::Unreachable { .. } | Failure::Refused { status: 429 | 500.., .. })
     }
+}
+
+/// One of the `ranges` of `range_unavailable`.
+fn describe_range(range: &Value) -> String {
+    let times = match (range["from"].as_str(), range["to"].as_str()) {
+        (Some(from), Some(to)) => format!("from {from} to {to}"),
+        _ => "rows with no time".into(),
+    };
+    let table = range["table"].as_str().unwrap_or_default();
+    format!("{table}, {times}: {} fragments within reach", range["reachable"])
 }

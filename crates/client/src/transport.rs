@@ -16,8 +16,8 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::Failure;
-use super::trust::{Trust, tls_config};
+use crate::Failure;
+use crate::trust::{Trust, tls_config};
 
 const LARGEST_REPLY: usize = 1 << 30;
 /// To all peers together.
@@ -101,10 +101,10 @@ impl Transport {
         request: &Request,
     ) -> Result<Bytes, Failure> {
         let peer = &self.peers[peer];
-        let unreachable = |error: &dyn Error| {
+        let unreachable = |error: &dyn Error, connected| {
             let causes = std::iter::successors(Some(error), |&error| error.source());
             let cause = causes.last().unwrap_or(error).to_string();
-            Failure::Unreachable { address: peer.address.clone(), cause }
+            Failure::Unreachable { address: peer.address.clone(), cause, connected }
         };
         let request = hyper::Request::builder()
             .method(&request.method)
@@ -113,11 +113,11 @@ impl Transport {
             .header(CONTENT_TYPE, request.content_type)
             .body(Full::new(request.body.clone()))
             .map_err(|error| Failure::Unsendable(error.to_string()))?;
-        let reply = pool.request(request).await.map_err(|error| unreachable(&error))?;
+        let reply = pool.request(request).await.map_err(|error| unreachable(&error, !error.is_connect()))?;
         peer.heard.send_replace(Instant::now());
         let status = reply.status();
         let body = Limited::new(reply.into_body(), LARGEST_REPLY).collect().await;
-        let body = body.map_err(|error| unreachable(&*error))?.to_bytes();
+        let body = body.map_err(|error| unreachable(&*error, true))?.to_bytes();
         if status.is_success() { Ok(body) } else { Err(Failure::refused(status.as_u16(), &body)) }
     }
 

@@ -28,7 +28,7 @@ impl TryFrom<String> for Trust {
     }
 }
 
-pub(super) fn tls_config(trust: Option<Trust>) -> ClientConfig {
+pub(crate) fn tls_config(trust: Option<Trust>) -> ClientConfig {
     #[expect(deprecated, reason = "it lacks only post-quantum key exchange")]
     let provider = rustls::crypto::ring::default_provider();
     // The library would offer P-384 first, which costs milliseconds for each connection.

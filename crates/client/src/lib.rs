@@ -1,0 +1,141 @@
+//! A client of the HTTP interface that carries on when a peer does not.
+//!
+//! A request goes to one peer, and then to another if the first fails or shows no sign of life. That is safe
+//! for queries, which change nothing, and for appends, which always carry a producer and a sequence.
+//!
+//! It knows only the public interface. The commands and the benchmark both use it.
+
+#![allow(clippy::disallowed_methods, reason = "a client, which no simulation replays")]
+
+mod race;
+mod replies;
+mod retry;
+mod script;
+mod transport;
+mod trust;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::Method;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+pub use race::Attempts;
+use race::Race;
+pub use replies::{Ack, Answer, Bound, Column, Failure, Stats};
+use retry::Budget;
+pub use retry::{Overload, Policy};
+pub use script::Script;
+use transport::{Request, Transport};
+pub use trust::Trust;
+
+/// One append, named so that sending it twice stores it once.
+pub struct Batch<'a> {
+    pub table: &'a str,
+    pub content_type: &'static str,
+    pub body: Bytes,
+    pub producer: &'a str,
+    pub sequence: u64,
+}
+
+/// Cheap to clone; clones share their connections and their budget of retries.
+#[derive(Clone)]
+pub struct Client {
+    transport: Arc<Transport>,
+    budget: Arc<Budget>,
+    policy: Policy,
+    /// The peer that is asked first.
+    home: usize,
+}
+
+impl Client {
+    /// `addresses` are the peers' HTTP addresses, at least one.
+    pub fn new(addresses: Vec<String>, token: &str) -> Client {
+        Client::trusting(None, addresses, token)
+    }
+
+    /// With an authority it speaks TLS.
+    pub fn trusting(authority: Option<Trust>, addresses: Vec<String>, token: &str) -> Client {
+        assert!(!addresses.is_empty(), "a client needs a peer");
+        Client {
+            transport: Arc::new(Transport::new(addresses, token, authority)),
+            budget: Arc::new(Budget::full()),
+            policy: Policy::RELAXED,
+            home: 0,
+        }
+    }
+
+    pub fn peers(&self) -> usize {
+        self.transport.peers()
+    }
+
+    /// A client that asks this peer first. Numbers wrap around.
+    pub fn at(&self, peer: usize) -> Client {
+        Client { home: peer % self.peers(), ..self.clone() }
+    }
+
+    pub fn with(&self, policy: Policy) -> Client {
+        Client { policy, ..self.clone() }
+    }
+
+    pub async fn status(&self) -> Result<Value, Failure> {
+        self.get("/v1/status").await
+    }
+
+    pub async fn get(&self, path: &str) -> Result<Value, Failure> {
+        self.send(&Request::get(path)).await.0
+    }
+
+    /// For what needs no body, and may be done twice.
+    pub async fn post(&self, path: &str) -> Result<Value, Failure> {
+        self.send(&Request { method: Method::POST, ..Request::get(path) }).await.0
+    }
+
+    /// For what must not be done twice: it is sent once, to the first peer that takes a connection.
+    pub async fn post_once(&self, path: &str, body: &Value) -> Result<Value, Failure> {
+        let once = Policy { silence: self.policy.limit, retry_for: Duration::ZERO, ..self.policy };
+        let (path, body) = (path.to_owned(), body.to_string().into());
+        self.with(once)
+            .send(&Request { method: Method::POST, path, content_type: "application/json", body })
+            .await
+            .0
+    }
+
+    pub async fn sql(&self, sql: &str) -> Result<Answer, Failure> {
+        self.ask(&json!({ "sql": sql })).await.0
+    }
+
+    /// Posts `question` to `/v1/sql`.
+    pub async fn ask<T: DeserializeOwned>(&self, question: &Value) -> (Result<T, Failure>, Attempts) {
+        let (path, body) = ("/v1/sql".to_owned(), question.to_string().into());
+        self.send(&Request { method: Method::POST, path, content_type: "application/json", body }).await
+    }
+
+    pub async fn append(&self, batch: Batch<'_>) -> (Result<Ack, Failure>, Attempts) {
+        let Batch { table, content_type, body, producer, sequence } = batch;
+        let (table, producer) = (escape(table), escape(producer));
+        let path = format!("/v1/tables/{table}/rows?producer={producer}&sequence={sequence}");
+        self.send(&Request { method: Method::POST, path, content_type, body }).await
+    }
+
+    async fn send<T: DeserializeOwned>(&self, request: &Request) -> (Result<T, Failure>, Attempts) {
+        let mut race = Race::new(self, request);
+        let reply = tokio::time::timeout(self.policy.limit, race.run()).await;
+        let body = reply.unwrap_or(Err(Failure::TimedOut(self.policy.limit)));
+        let parse = |body: Bytes| serde_json::from_slice(&body).map_err(|e| Failure::Garbled(e.to_string()));
+        (body.and_then(parse), race.attempts)
+    }
+}
+
+/// Percent-encodes a name for a URL.
+fn escape(name: &str) -> String {
+    let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    name.bytes()
+        .map(|byte| if plain(byte) { char::from(byte).into() } else { format!("%{byte:02X}") })
+        .collect()
+}
+
+#[cfg(test)]
+mod tests;
