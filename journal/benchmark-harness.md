@@ -61,3 +61,10 @@ open stripes were sealed and shrank meanwhile. The figure is now cumulative, and
 `bytes` is the measure of most questions, so it sits with as many of their keys and filters as half the table allows. `dst_asn`
 would gain from joining it (`top_networks` reads every row of both), but a network says nearly as much about the far end as its
 address does, so it stays apart from `subscriber_id`. This was reasoned, not measured.
+
+## A budget of retries
+
+The client used to retry every refusal for two minutes, so an overloaded cluster got each query dozens of times, and no query was ever
+reported as refused. Now ten requests earn one retry. Making a request wait until a retry has been earned was rejected: in an outage no new
+requests start, so nothing is earned, and 9,000 producers would stay stuck after it. An unpaid retry waits a second instead. Dead peers
+and a first silence are free, since with 4 of 14 peers out over a quarter of all requests need them.

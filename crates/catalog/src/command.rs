@@ -67,6 +67,11 @@ pub enum Command {
 
     /// Gives [`Outcome::Committed`], or says why this attempt can never commit.
     Commit(Commit),
+    /// Gives [`Outcome::Forgot`].
+    ForgetProducers {
+        table: TableId,
+        prefix: String,
+    },
     CloseStripe {
         stripe: StripeId,
     },
@@ -146,6 +151,8 @@ pub enum Outcome {
         rows: u64,
     },
     Refused(Refusal),
+    /// How many producers.
+    Forgot(u64),
 }
 
 /// A refused commit is refused for good: no later delivery of it can succeed.

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 const DIRECTORY: &str = "catalog";
 /// The log holds commands, not their effects. So this must also rise whenever a command comes to be decided otherwise, or
 /// an older log would be replayed into a state that never was. Version 2 stopped crowding failure domains.
-pub(crate) const VERSION: u32 = 2;
+pub(crate) const VERSION: u32 = 3;
 /// Far above the state of 9,000 peers and 300,000 stripes.
 pub(crate) const MOST_BYTES: u64 = 1 << 31;
 

@@ -30,6 +30,8 @@ pub struct Settings {
     /// The least time between entries of the log, each of which reaches every peer. It is up to ten times as
     /// long in a cluster of many cells, and three more are added while proposals crowd in.
     pub pace_ms: u64,
+    /// The memory that each voter may spend on remembering producers.
+    pub producer_bytes: u64,
 }
 
 impl Default for Settings {
@@ -42,6 +44,7 @@ impl Default for Settings {
             voter_grace_ms: 10_000,
             rewrite_ms: 600_000,
             pace_ms: 5,
+            producer_bytes: 64 << 20,
         }
     }
 }

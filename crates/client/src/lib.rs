@@ -24,7 +24,7 @@ use serde_json::{Value, json};
 
 pub use race::Attempts;
 use race::Race;
-pub use replies::{Ack, Answer, Bound, Column, Failure, Stats};
+pub use replies::{Ack, Answer, Bound, Column, Failure, Stats, TableColumn};
 use retry::Budget;
 pub use retry::{Overload, Policy};
 pub use script::Script;
@@ -76,6 +76,11 @@ impl Client {
         Client { home: peer % self.peers(), ..self.clone() }
     }
 
+    /// A client whose first peer is chosen at random.
+    pub fn anywhere(&self) -> Client {
+        self.at(rand::random_range(0..self.peers()))
+    }
+
     pub fn with(&self, policy: Policy) -> Client {
         Client { policy, ..self.clone() }
     }
@@ -120,6 +125,16 @@ impl Client {
         self.send(&Request { method: Method::POST, path, content_type, body }).await
     }
 
+    pub async fn columns(&self, table: &str) -> Result<Vec<TableColumn>, Failure> {
+        field(self.get(&format!("/v1/tables/{}", escape(table))).await?, "columns")
+    }
+
+    /// Returns how many were forgotten.
+    pub async fn forget_producers(&self, table: &str, prefix: &str) -> Result<u64, Failure> {
+        let path = format!("/v1/tables/{}/producers/forget", escape(table));
+        field(self.post_once(&path, &json!({ "prefix": prefix })).await?, "forgotten")
+    }
+
     async fn send<T: DeserializeOwned>(&self, request: &Request) -> (Result<T, Failure>, Attempts) {
         let mut race = Race::new(self, request);
         let reply = tokio::time::timeout(self.policy.limit, race.run()).await;
@@ -127,6 +142,10 @@ impl Client {
         let parse = |body: Bytes| serde_json::from_slice(&body).map_err(|e| Failure::Garbled(e.to_string()));
         (body.and_then(parse), race.attempts)
     }
+}
+
+fn field<T: DeserializeOwned>(reply: Value, key: &str) -> Result<T, Failure> {
+    T::deserialize(&reply[key]).map_err(|error| Failure::Garbled(error.to_string()))
 }
 
 /// Percent-encodes a name for a URL.

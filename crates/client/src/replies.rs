@@ -34,6 +34,14 @@ pub struct Column {
 }
 
 #[derive(Clone, Debug, Deserialize)]
+pub struct TableColumn {
+    pub name: String,
+    #[serde(rename = "type")]
+    pub ty: String,
+    pub nullable: bool,
+}
+
+#[derive(Clone, Debug, Deserialize)]
 pub struct Bound {
     /// `relative` or `absolute`.
     pub kind: String,
@@ -54,7 +62,13 @@ pub struct Stats {
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Failure {
     #[error("{code}: {message}")]
-    Refused { status: u16, code: String, message: String },
+    Refused {
+        status: u16,
+        code: String,
+        message: String,
+        /// With `stale_sequence`, the producer's latest.
+        latest: Option<u64>,
+    },
     #[error("cannot reach {address}: {cause}")]
     Unreachable {
         address: String,
@@ -77,7 +91,8 @@ impl Failure {
         let message = field("message").unwrap_or_else(|| String::from_utf8_lossy(body).into_owned());
         let ranges = error["ranges"].as_array().into_iter().flatten().map(describe_range);
         let message = ranges.fold(message, |message, range| message + "\n  " + &range);
-        Failure::Refused { status, code: field("code").unwrap_or_else(|| format!("HTTP {status}")), message }
+        let code = field("code").unwrap_or_else(|| format!("HTTP {status}"));
+        Failure::Refused { status, code, message, latest: error["latest"].as_u64() }
     }
 
     /// The cluster's own word for what went wrong, if it gave one.

@@ -26,6 +26,18 @@ pub enum Type {
 }
 
 impl Type {
+    /// The type that is displayed as `name`.
+    pub fn named(name: &str) -> Option<Type> {
+        use Type::*;
+        if let Some(digits) = name.strip_prefix("DECIMAL(") {
+            let (precision, scale) = digits.strip_suffix(')')?.split_once(',')?;
+            return Some(Decimal { precision: precision.parse().ok()?, scale: scale.parse().ok()? });
+        }
+        [Boolean, SmallInt, Int, BigInt, Double, Varchar, Date, Timestamp]
+            .into_iter()
+            .find(|ty| ty.to_string() == name)
+    }
+
     pub fn arrow(self) -> DataType {
         match self {
             Type::Boolean => DataType::Boolean,

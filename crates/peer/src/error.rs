@@ -27,6 +27,10 @@ pub enum Error {
     UnknownSnapshot { asked: u64, latest: u64 },
     #[error("this producer has committed sequence {latest}; go on from there")]
     StaleSequence { latest: u64 },
+    #[error(
+        "there is no room for another producer and nothing was stored; use a known one, or have an administrator run forget-producers"
+    )]
+    TooManyProducers,
     #[error("{0}")]
     TooLarge(String),
     #[error("the cluster is too busy and nothing was stored; try again in a moment")]
@@ -60,6 +64,7 @@ impl Error {
             Self::UnknownTable(_) => "unknown_table",
             Self::UnknownSnapshot { .. } => "unknown_snapshot",
             Self::StaleSequence { .. } => "stale_sequence",
+            Self::TooManyProducers => "too_many_producers",
             Self::TooLarge(_) => "too_large",
             Self::Overloaded => "overloaded",
             Self::TooFewPeers | Self::NoMeetingPlace => "too_few_peers",

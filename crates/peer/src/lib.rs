@@ -8,6 +8,7 @@ mod define;
 mod error;
 mod membership;
 mod metrics;
+mod producers;
 mod statement;
 mod status;
 mod upkeep;

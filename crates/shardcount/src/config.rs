@@ -167,6 +167,9 @@ pub struct Tuning {
     /// Rows at which a stripe is sealed; fixed at founding [default: 250000]
     #[arg(long, value_name = "N")]
     stripe_rows: Option<NonZero<u64>>,
+    /// The catalog's memory for producers, half of which one table may take; fixed at founding [default: 65536]
+    #[arg(long, value_name = "KIB")]
+    producers_kib: Option<NonZero<u32>>,
     /// How long a peer may be away before its fragments are rebuilt on others [default: 900; 15 under dev]
     #[arg(long, value_name = "SECONDS")]
     grace_seconds: Option<u32>,
@@ -210,6 +213,8 @@ impl Tuning {
         catalog.cell_size = self.cell_size.unwrap_or(catalog.cell_size);
         catalog.groups_per_peer = self.groups_per_peer.map_or(catalog.groups_per_peer, NonZero::get);
         catalog.stripe_rows = self.stripe_rows.map_or(catalog.stripe_rows, NonZero::get);
+        catalog.producer_bytes =
+            self.producers_kib.map_or(catalog.producer_bytes, |kib| u64::from(kib.get()) << 10);
         for (millis, seconds) in [
             (grace_ms, self.grace_seconds),
             (slow_ms, self.slow_seconds.map(NonZero::get)),

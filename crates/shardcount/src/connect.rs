@@ -54,7 +54,6 @@ impl Connect {
         let (Some(token), false) = (token, peers.is_empty()) else {
             bail!("say where the cluster is: --cluster DIR/cluster.json, or --peer HOST:PORT and --token");
         };
-        let first = rand::random_range(0..peers.len());
-        Ok(Client::trusting(authority, peers, &token).at(first))
+        Ok(Client::trusting(authority, peers, &token).anywhere())
     }
 }

@@ -15,6 +15,7 @@ mod demo;
 mod dev;
 mod drag;
 mod drain;
+mod forget;
 mod init;
 mod invitation;
 mod load;
@@ -66,6 +67,8 @@ enum Command {
     Sql(shell::Args),
     /// Append the rows of CSV, NDJSON, Arrow or Parquet files to a table
     Load(load::Args),
+    /// Free the room of a table's producers that will never send again
+    ForgetProducers(forget::Args),
     /// Load generated logs, time queries while appends run, and check every answer
     Bench(Box<benchmark::Args>),
     #[command(name = front::body::parquet::SUBCOMMAND, hide = true)]
@@ -90,6 +93,7 @@ fn main() -> anyhow::Result<()> {
         Command::Revoke(args) => access::revoke(args),
         Command::Sql(args) => shell::run(args),
         Command::Load(args) => load::run(args),
+        Command::ForgetProducers(args) => forget::run(args),
         Command::Bench(args) => benchmark::run(*args),
     }
 }

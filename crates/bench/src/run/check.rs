@@ -235,7 +235,8 @@ mod tests {
             attempts: Attempts { made: 2, refused },
         };
         let answer = || Ok(serde_json::from_value(serde_json::json!({ "snapshot": 1 })).unwrap());
-        let refusal = Failure::Refused { status: 429, code: "overloaded".into(), message: String::new() };
+        let refusal =
+            Failure::Refused { status: 429, code: "overloaded".into(), message: String::new(), latest: None };
         let all = [
             asked(5_000, 100, 0, answer()),
             asked(5_100, 30, 2, Err(refusal)),

@@ -2,8 +2,8 @@
 
 use layout::{Entry, GroupId, Snapshot, StripeId, TableId};
 use net::PeerId;
-use serde::{Deserialize, Serialize};
 
+use super::producers::Producer;
 use super::{Decision, State};
 use crate::change::CellChange;
 use crate::command::Verdict;
@@ -14,19 +14,6 @@ const MOST_APPENDS: u32 = 4096;
 /// Repair and stand-ins send a lane whole, so long strings close a stripe early: at 7 MiB of them in a slice.
 /// An append that is heavier by itself is a stripe by itself.
 pub(super) const MOST_WEIGHT: u64 = 1 << 17;
-
-/// A producer's latest committed sequence and its first reply, kept for ever.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Producer {
-    sequence: u64,
-    snapshot: Snapshot,
-    rows: u64,
-}
-
-/// Sequences are counted for each table: a name may be used with several, and again after a drop.
-fn producer_key(table: TableId, name: &str) -> String {
-    format!("{}/{name}", table.0)
-}
 
 impl State {
     pub(super) fn stripe(&self, id: StripeId) -> Result<&Stripe, Refusal> {
@@ -41,7 +28,7 @@ impl State {
     /// is, until they are sealed.
     pub(super) fn recall_overtaken(&self, commit: &Commit) -> Option<Verdict> {
         let (name, sequence) = commit.producer.as_ref()?;
-        let latest = self.producers.get(producer_key(commit.table, name).as_str())?;
+        let latest = self.producers.get(commit.table, name)?;
         if latest.sequence <= *sequence || latest.snapshot <= commit.born {
             return None;
         }
@@ -66,14 +53,19 @@ impl State {
     pub(super) fn commit(&mut self, commit: Commit) -> Decision {
         let Commit { table, group, append, born, summary, producer } = commit;
         self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
-        let producer = producer.map(|(name, sequence)| (producer_key(table, &name), sequence));
-        if let Some((name, sequence)) = &producer
-            && let Some(latest) = self.producers.get(name.as_str()).filter(|it| it.sequence >= *sequence)
-        {
-            return match latest.sequence == *sequence {
-                true => Ok(Outcome::Committed { snapshot: latest.snapshot, rows: latest.rows }),
-                false => Err(Refusal::StaleSequence { latest: latest.sequence }),
-            };
+        if let Some((name, sequence)) = &producer {
+            match self.producers.get(table, name) {
+                Some(Producer { sequence: latest, snapshot, rows }) if latest == *sequence => {
+                    return Ok(Outcome::Committed { snapshot, rows });
+                }
+                Some(Producer { sequence: latest, .. }) if latest > *sequence => {
+                    return Err(Refusal::StaleSequence { latest });
+                }
+                None if !self.producers.has_room(table, name, self.settings.producer_bytes) => {
+                    return Err(Refusal::TooMany);
+                }
+                _ => {}
+            }
         }
         let (snapshot, rows) = (self.snapshot, summary.rows);
         if rows > 0 {
@@ -102,9 +94,14 @@ impl State {
             }
         }
         if let Some((name, sequence)) = producer {
-            self.producers.insert(name.into(), Producer { sequence, snapshot, rows });
+            self.producers.record(table, &name, Producer { sequence, snapshot, rows });
         }
         Ok(Outcome::Committed { snapshot, rows })
+    }
+
+    pub(super) fn forget_producers(&mut self, table: TableId, prefix: &str) -> Decision {
+        self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
+        Ok(Outcome::Forgot(self.producers.forget(table, prefix, self.snapshot)))
     }
 
     pub(super) fn close_stripe(&mut self, id: StripeId) -> Decision {

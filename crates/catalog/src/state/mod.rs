@@ -6,6 +6,7 @@
 mod appends;
 mod cells;
 mod groups;
+mod producers;
 mod recent;
 mod rollups;
 #[cfg(test)]
@@ -18,8 +19,8 @@ use layout::{ColumnId, GroupId, Labels, Schema, Snapshot, StripeId, Table, Table
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
-use self::appends::Producer;
 use self::cells::Applicant;
+use self::producers::Producers;
 use self::recent::Recent;
 use crate::change::{CellChange, Change, CommonChange};
 use crate::command::{Proposal, Verdict};
@@ -40,7 +41,7 @@ pub(crate) struct State {
     pub waiting: OrdMap<PeerId, Applicant>,
     /// The open stripes.
     filling: OrdMap<(GroupId, TableId), StripeId>,
-    producers: OrdMap<Arc<str>, Producer>,
+    producers: Producers,
     recent: Recent,
     /// The last serial number given to a table, group or stripe.
     serial: u64,
@@ -75,8 +76,8 @@ impl State {
         let stripes: usize = self.holdings.values().map(|holdings| holdings.stripes.len()).sum();
         let open = self.filling.values().filter_map(|&stripe| self.stripe(stripe).ok());
         let entries: usize = open.map(|stripe| stripe.appends as usize).sum();
-        let records = self.common.peers.len() + self.producers.len() + self.recent.len();
-        stripes * STRIPE + entries * ENTRY + records * RECORD
+        let records = self.common.peers.len() + self.recent.len();
+        stripes * STRIPE + entries * ENTRY + records * RECORD + self.producers.bytes() as usize
     }
 
     /// Applies the proposals of one log entry, which all take effect at `snapshot`.
@@ -97,12 +98,19 @@ impl State {
                 | Command::CreateTable { .. }
                 | Command::CreateRollup { .. }
                 | Command::DropTable { .. }
+                | Command::ForgetProducers { .. }
                 | Command::Access(_)
         );
         // A producer's own record tells a second delivery, until a later sequence replaces it.
         let sequenced = matches!(&command, Command::Commit(commit) if commit.producer.is_some());
         if remembered && let Some(verdict) = self.recent.recall(id, born) {
             return verdict;
+        }
+        if sequenced
+            && let Command::Commit(commit) = &command
+            && self.producers.may_have_forgotten(commit.table, born)
+        {
+            return None;
         }
         if again
             && let Command::Commit(commit) = &command
@@ -137,6 +145,7 @@ impl State {
             Command::SetSlow { peer, slow } => self.update_peer(peer, |peer| peer.set(Condition::Slow, slow)),
             Command::Remove { peer } => self.remove_peer(peer),
             Command::Commit(commit) => self.commit(commit),
+            Command::ForgetProducers { table, prefix } => self.forget_producers(table, &prefix),
             Command::CloseStripe { stripe } => self.close_stripe(stripe),
             Command::RaiseFloor { group, floor } => self.raise_floor(group, floor),
             Command::Holds { stripe, group, peer, moves } => self.holds(stripe, group, peer, moves),
@@ -188,6 +197,7 @@ impl State {
         self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
         self.drop_rollups(|rollup| rollup.table == table)?;
         self.change_common(CommonChange::TableDropped(table));
+        self.producers.drop_table(table);
         self.filling = self.filling.clone().into_iter().filter(|((_, of), _)| *of != table).collect();
         for (cell, holdings) in self.holdings.clone() {
             self.change_cell(cell, CellChange::TableDropped(table));

@@ -8,6 +8,7 @@ use crate::{Commit, Group, Stripe, seats};
 
 mod churn;
 mod domains;
+mod producers;
 
 /// A state machine, and the view of cell 0 as a peer would have it from the changes alone.
 struct Script {

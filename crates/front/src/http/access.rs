@@ -21,7 +21,7 @@ const MAX_BODY_BYTES: usize = 512 << 10;
 const MAX_JOIN_BYTES: usize = 256;
 const JOIN_LIMIT: Duration = Duration::from_secs(5);
 
-type Reply = Result<Json<Value>, Refusal>;
+pub type Reply = Result<Json<Value>, Refusal>;
 
 pub fn routes() -> Router<Arc<Front>> {
     Router::new()
@@ -34,7 +34,7 @@ fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Refusal> {
     serde_json::from_slice(bytes).map_err(|error| Refusal::bad_request(format!("mend the body: {error}")))
 }
 
-async fn read<T: DeserializeOwned>(front: &Front, body: Body) -> Result<T, Refusal> {
+pub async fn read<T: DeserializeOwned>(front: &Front, body: Body) -> Result<T, Refusal> {
     parse(&front.intake.receive(body, MAX_BODY_BYTES, 1).await?.0)
 }
 

@@ -25,7 +25,7 @@ use crate::body::{self, BodyError, Format, parquet};
 const INLINE_BYTES: usize = 32 << 10;
 /// Larchmont's logs take about this much more room as CSV than as Parquet.
 const PARQUET_GROWTH: usize = 5;
-/// The catalog keeps a producer's name for good.
+/// The catalog keeps every producer's name.
 const MAX_PRODUCER_BYTES: usize = 200;
 
 /// A misspelt key would make retries unsafe without a word, so it is refused.

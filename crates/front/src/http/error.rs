@@ -35,6 +35,9 @@ impl IntoResponse for Refusal {
         if let Error::RangeUnavailable(ranges) = &error {
             body["ranges"] = ranges.iter().map(describe).collect();
         }
+        if let Error::StaleSequence { latest } = error {
+            body["latest"] = latest.into();
+        }
         let mut response = (status(&error), Json(json!({"error": body}))).into_response();
         let headers = response.headers_mut();
         match error {
@@ -66,7 +69,7 @@ fn status(error: &Error) -> StatusCode {
         Error::Unauthorized => StatusCode::UNAUTHORIZED,
         Error::Forbidden => StatusCode::FORBIDDEN,
         Error::UnknownTable(_) | Error::UnknownSnapshot { .. } => StatusCode::NOT_FOUND,
-        Error::StaleSequence { .. } => StatusCode::CONFLICT,
+        Error::StaleSequence { .. } | Error::TooManyProducers => StatusCode::CONFLICT,
         Error::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
         Error::Overloaded => StatusCode::TOO_MANY_REQUESTS,
         Error::TooFewPeers | Error::NoMeetingPlace | Error::RangeUnavailable(_) | Error::NoQuorum => {

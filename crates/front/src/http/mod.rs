@@ -9,6 +9,7 @@ mod ask;
 mod error;
 mod intake;
 mod members;
+mod tables;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,6 +55,8 @@ pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
     let private = tokenless
         .merge(access::routes())
         .route("/v1/tables/{table}/rows", post(append::append))
+        .route("/v1/tables/{table}", get(tables::describe))
+        .route("/v1/tables/{table}/producers/forget", post(tables::forget_producers))
         .route("/v1/sql", post(ask::ask))
         .route("/v1/status", get(status))
         .route("/v1/peers/{peer}/{action}", post(members::change))

@@ -53,7 +53,7 @@ pub fn refusal(error: &Error) -> Backend {
         Error::Unauthorized => "28P01",
         Error::Forbidden => "42501",
         Error::UnknownTable(_) => "42P01",
-        Error::TooLarge(_) => "54000",
+        Error::TooLarge(_) | Error::TooManyProducers => "54000",
         Error::Overloaded => "53000",
         Error::RangeUnavailable(_) => "58030",
         Error::TooFewPeers | Error::NoMeetingPlace | Error::NoQuorum => "57P03",

@@ -187,6 +187,7 @@ impl Peer {
         match self.0.catalog.propose(Command::Commit(commit)).await? {
             (_, Outcome::Committed { snapshot, rows }) => Ok(Ok(Ack { snapshot, rows })),
             (_, Outcome::Refused(Refusal::StaleSequence { latest })) => Err(Error::StaleSequence { latest }),
+            (_, Outcome::Refused(Refusal::TooMany)) => Err(Error::TooManyProducers),
             (_, Outcome::Refused(Refusal::UnknownTable)) => Err(Error::UnknownTable(table.name.clone())),
             (snapshot, Outcome::Refused(_)) => Ok(Err(snapshot)),
             (_, other) => unreachable!("a commit gave {other:?}"),

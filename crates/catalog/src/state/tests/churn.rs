@@ -193,5 +193,5 @@ fn commands_are_decided_as_they_were_when_the_files_got_their_version() {
         churn.live(2, 1);
         digest = xxh3_64_with_seed(&crate::files::encode(&churn.script.state), digest);
     }
-    assert_eq!((crate::files::VERSION, digest), (2, 8_939_905_605_753_701_454));
+    assert_eq!((crate::files::VERSION, digest), (3, 10_721_098_715_490_390_532));
 }

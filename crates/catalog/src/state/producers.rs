@@ -1,0 +1,81 @@
+//! Each producer's latest committed sequence, and the reply that it got.
+//!
+//! A retry may come at any later time, so a producer is never forgotten to make room: a new one is refused instead.
+//! Room is freed only by dropping the table, or by an administrator who knows that no retry will come.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use layout::{Snapshot, TableId};
+use serde::{Deserialize, Serialize};
+
+/// About what a producer takes in memory, besides its name.
+const RECORD_BYTES: u64 = 128;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Producer {
+    pub sequence: u64,
+    pub snapshot: Snapshot,
+    pub rows: u64,
+}
+
+/// Sequences are counted for each table: a name may be used with several, and again after a drop.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Producers(OrdMap<TableId, OfTable>);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct OfTable {
+    by_name: OrdMap<Arc<str>, Producer>,
+    bytes: u64,
+    /// When some were last forgotten.
+    forgot_at: Snapshot,
+}
+
+fn bytes_of(name: &str) -> u64 {
+    RECORD_BYTES + name.len() as u64
+}
+
+impl Producers {
+    pub fn get(&self, table: TableId, name: &str) -> Option<Producer> {
+        self.0.get(&table)?.by_name.get(name).copied()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.0.values().map(|of_table| of_table.bytes).sum()
+    }
+
+    /// A table may take half of `limit`, so that one runaway client does not shut out the other tables' new producers.
+    pub fn has_room(&self, table: TableId, name: &str, limit: u64) -> bool {
+        let of_table = self.0.get(&table).map_or(0, |of_table| of_table.bytes);
+        of_table + bytes_of(name) <= limit / 2 && self.bytes() + bytes_of(name) <= limit
+    }
+
+    pub fn record(&mut self, table: TableId, name: &str, producer: Producer) {
+        let of_table = self.0.entry(table).or_default();
+        if of_table.by_name.insert(name.into(), producer).is_none() {
+            of_table.bytes += bytes_of(name);
+        }
+    }
+
+    /// Returns how many names began with `prefix`.
+    pub fn forget(&mut self, table: TableId, prefix: &str, now: Snapshot) -> u64 {
+        let Some(of_table) = self.0.get_mut(&table) else { return 0 };
+        let from_prefix = of_table.by_name.range(Arc::<str>::from(prefix)..).map(|(name, _)| name.clone());
+        let names: Vec<_> = from_prefix.take_while(|name| name.starts_with(prefix)).collect();
+        for name in &names {
+            of_table.by_name.remove(name);
+            of_table.bytes -= bytes_of(name);
+            of_table.forgot_at = now;
+        }
+        names.len() as u64
+    }
+
+    /// Whether the record of a commit that was proposed at `born` may have been made, and forgotten again.
+    pub fn may_have_forgotten(&self, table: TableId, born: Snapshot) -> bool {
+        self.0.get(&table).is_some_and(|of_table| born < of_table.forgot_at)
+    }
+
+    pub fn drop_table(&mut self, table: TableId) {
+        self.0.remove(&table);
+    }
+}

@@ -1,0 +1,89 @@
+use super::*;
+
+/// With room for 8 producers of short names, 4 to a table.
+fn tight() -> Script {
+    Script::new(14, 14, Settings { producer_bytes: 1_100, ..Settings::default() })
+}
+
+impl Script {
+    fn commit_as(&self, name: &str, sequence: u64) -> Command {
+        let Command::Commit(commit) = self.commit(self.home().id, 1, None) else { unreachable!() };
+        Command::Commit(Commit { producer: Some((name.into(), sequence)), ..commit })
+    }
+
+    fn produce(&mut self, name: &str, sequence: u64) -> Outcome {
+        self.run(self.commit_as(name, sequence))
+    }
+
+    /// How many of these new producers are taken.
+    fn admitted(&mut self, prefix: &str, count: usize) -> usize {
+        let outcomes = (0..count).map(|number| self.produce(&format!("{prefix}{number}"), 1));
+        outcomes.filter(|outcome| *outcome != Outcome::Refused(Refusal::TooMany)).count()
+    }
+
+    fn use_new_table(&mut self, name: &str) {
+        let schema = Box::new(self.followed.table("t").unwrap().schema.clone());
+        let Outcome::Table(table) = self.run(Command::CreateTable { name: name.into(), schema }) else {
+            panic!()
+        };
+        self.table = table;
+    }
+}
+
+#[test]
+fn new_producers_are_refused_when_there_is_no_room_and_known_ones_go_on() {
+    let mut script = tight();
+    let first = script.produce("a", 1);
+    assert_eq!((script.admitted("b", 100), script.rows()), (3, 4));
+    assert_eq!(script.produce("a", 1), first);
+    assert!(matches!(script.produce("a", 2), Outcome::Committed { .. }));
+    assert_eq!(script.rows(), 5);
+}
+
+#[test]
+fn all_tables_share_one_limit_and_a_dropped_one_gives_its_room_back() {
+    let mut script = tight();
+    assert_eq!(script.admitted("a", 9), 4);
+    script.use_new_table("second");
+    assert_eq!(script.admitted("a", 9), 4);
+    let second = script.table;
+    script.use_new_table("third");
+    assert_eq!(script.admitted("a", 9), 0);
+    script.run(Command::DropTable { table: second });
+    assert_eq!(script.admitted("a", 9), 4);
+}
+
+#[test]
+fn forgetting_frees_the_room_of_the_named_producers_and_happens_once() {
+    let mut script = tight();
+    let kept = ["a", "c"].map(|name| script.produce(name, 1));
+    assert_eq!(script.admitted("b", 9), 2);
+    let forget = script.proposal(Command::ForgetProducers { table: script.table, prefix: "b".into() });
+    assert_eq!(script.deliver(forget.clone()), Some(Outcome::Forgot(2)));
+    assert_eq!(script.admitted("bb", 9), 2);
+    script.deliver(forget);
+    assert_eq!(script.admitted("d", 9), 0);
+    assert_eq!(["a", "c"].map(|name| script.produce(name, 1)), kept);
+}
+
+#[test]
+fn a_commit_delivered_again_after_its_producer_was_forgotten_adds_nothing() {
+    let mut script = tight();
+    let commit = script.proposal(script.commit_as("a", 1));
+    script.deliver(commit.clone());
+    script.run(Command::ForgetProducers { table: script.table, prefix: String::new() });
+    assert_eq!(script.deliver(Proposal { again: true, ..commit }), None);
+    assert_eq!(script.rows(), 1);
+}
+
+#[test]
+fn two_tables_have_room_for_ten_times_larchmont_with_the_longest_names() {
+    let (mut producers, limit) = (Producers::default(), Settings::default().producer_bytes);
+    let record = crate::state::producers::Producer { sequence: 1, snapshot: Snapshot(1), rows: 1 };
+    for table in [TableId(1), TableId(2)] {
+        for name in (0..90_000).map(|switch| format!("{switch:0200}")) {
+            assert!(producers.has_room(table, &name, limit));
+            producers.record(table, &name, record);
+        }
+    }
+}

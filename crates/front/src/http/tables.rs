@@ -1,0 +1,42 @@
+//! What a client may learn of a table before it appends, and freeing the room of the table's producers.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use axum::response::Json;
+use layout::Column;
+use peer::Role;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::access::{Reply, read};
+use super::error::Refusal;
+use super::{Bearer, Front};
+
+type Name = Result<Path<String>, PathRejection>;
+
+pub async fn describe(State(front): State<Arc<Front>>, Bearer(permit): Bearer, name: Name) -> Reply {
+    permit.require(Role::Append).or(permit.require(Role::Read))?;
+    let table = front.peer.table_now(&name.map_err(Refusal::bad_request)?).await?;
+    front.peer.confirm(permit)?;
+    let column = |it: &Column| json!({"name": it.name, "type": it.ty.to_string(), "nullable": it.nullable});
+    Ok(Json(json!({"columns": table.schema.columns().iter().map(column).collect::<Value>()})))
+}
+
+pub async fn forget_producers(
+    State(front): State<Arc<Front>>,
+    Bearer(permit): Bearer,
+    name: Name,
+    body: Body,
+) -> Reply {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Which {
+        prefix: String,
+    }
+    permit.require(Role::Admin)?;
+    let (table, Which { prefix }) = (name.map_err(Refusal::bad_request)?, read(&front, body).await?);
+    Ok(Json(json!({"forgotten": front.peer.forget_producers(permit, &table, prefix).await?})))
+}

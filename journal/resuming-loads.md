@@ -1,0 +1,32 @@
+# Resuming a load, and the room for producers
+
+## Loads
+
+A load had 8 appends in flight and knew chunks only by their numbers. At a bad line it dropped the other 7, and reported 200,000 rows
+stored where 500,000 were. Deleting that line shifted every later chunk by one row, and `--resume` then lost one row and stored another twice.
+
+| option | |
+| --- | --- |
+| One append in flight | What is stored is always a prefix, but a load waits for every round trip |
+| A digest of the chunk in its own sequence | A late commit from a killed loader and an edited chunk have different sequences, so both are stored |
+| A file of digests beside the input | Needs a writable place and the same machine, and does not know that the table was dropped or its producers forgotten |
+| Find the stored chunks again in an edited file | Needs a search by content, and is needless if nothing after the bad row is stored |
+| **Check before sending, and keep one mark in the catalog** | Chosen. Rows are parsed twice, and each chunk costs one more commit |
+
+The mark is the sequence of a ninth producer that appends no rows: a count of chunks, and 40 bits of a digest of them all. It is saved before
+the chunk is sent. `crates/shardcount/src/load/send.rs` has the two rules. A resumed load sends at most 8 chunks again, where it used to send all.
+
+The price, for 3 million rows of 4 columns on 18 peers of one busy machine, twice each: 255 and 274 ms before, 348 and 337 ms after.
+
+The cutter also took any quote to open a field, though a peer takes `5"` as plain text. It could then cut inside a quoted newline.
+
+## Producers
+
+A producer's latest sequence must get its first reply at any later time, so expiry by age or by disuse is out. New producers are refused instead.
+
+- **The limit counts bytes,** since names have 1 to 200. Half of 64 MiB holds 90,000 of the longest names, which is ten times Larchmont.
+- **A share for each table,** not each token. Larchmont may have one token for all switches, so a token's share would have to be as large, and
+  every commit would have to carry its token. The price: one token can shut out others' *new* producers until an administrator steps in.
+- **A finished load does not forget its own producers.** A frozen peer may still hold a copy of one of its appends, and would store it on waking.
+- **Forgetting fences older proposals.** The catalog tells a commit's second delivery by its producer's record. Without the record it cannot, so
+  a commit that was proposed before the forgetting is neither applied nor refused, and its client sends it again.
