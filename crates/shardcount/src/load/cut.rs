@@ -1,13 +1,16 @@
-//! Cuts a file into the bodies of appends. Values are not looked at: the peers check them.
+//! Cuts a file into the bodies of appends. Values are not looked at here.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use arrow::datatypes::Schema;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use arrow::record_batch::RecordBatchReader;
+use bytes::Bytes;
+use front::body;
 use indicatif::ProgressBar;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
@@ -19,6 +22,7 @@ const LONGEST_RECORD: usize = 32 << 20;
 const ROWS_IN_A_STEP: usize = 4_096;
 /// An Arrow file is a stream with these bytes before it, and an index after it.
 const ARROW_FILE: &[u8] = b"ARROW1\0\0";
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Format {
@@ -41,11 +45,29 @@ impl Format {
 }
 
 pub struct Chunk {
-    pub content_type: &'static str,
-    pub body: Vec<u8>,
-    pub rows: usize,
-    /// Where in the file it is from, to explain a peer's complaint about it.
-    pub place: String,
+    pub format: body::Format,
+    pub body: Bytes,
+    pub file: String,
+    /// The body begins with so many lines of the file's header.
+    pub header_lines: usize,
+    /// The file's lines, or its rows if it has no lines, between the header and the rest of the body.
+    pub skipped: usize,
+}
+
+impl Chunk {
+    pub fn content_type(&self) -> &'static str {
+        match self.format {
+            body::Format::Csv => "text/csv",
+            body::Format::Ndjson => "application/x-ndjson",
+            body::Format::Arrow => "application/vnd.apache.arrow.stream",
+        }
+    }
+
+    /// Explains a complaint about the whole of it.
+    pub fn start(&self) -> String {
+        let unit = if self.format == body::Format::Arrow { "row" } else { "line" };
+        format!("the append that begins at {unit} {} of {}", self.header_lines + self.skipped + 1, self.file)
+    }
 }
 
 type Sink<'a> = &'a mut dyn FnMut(Chunk) -> Result<()>;
@@ -59,8 +81,12 @@ pub fn cut(path: &Path, format: Format, most_rows: usize, bar: &ProgressBar, sin
         let size = file.metadata()?.len();
         let reader = ParquetRecordBatchReaderBuilder::try_new(file)?;
         let bytes_a_row = size as f64 / reader.metadata().file_metadata().num_rows() as f64;
+        let mut rows_shown = 0;
         return batches(&name, reader.with_batch_size(ROWS_IN_A_STEP).build()?, most_rows, &mut |chunk| {
-            bar.inc((chunk.rows as f64 * bytes_a_row) as u64);
+            bar.inc(
+                ((chunk.skipped - std::mem::replace(&mut rows_shown, chunk.skipped)) as f64 * bytes_a_row)
+                    as u64,
+            );
             sink(chunk)
         });
     }
@@ -78,14 +104,18 @@ pub fn cut(path: &Path, format: Format, most_rows: usize, bar: &ProgressBar, sin
 }
 
 fn lines(name: &str, mut input: impl BufRead, csv: bool, most_rows: usize, sink: Sink) -> Result<()> {
-    let content_type = if csv { "text/csv" } else { "application/x-ndjson" };
+    let format = if csv { body::Format::Csv } else { body::Format::Ndjson };
+    if input.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
+        input.consume(BYTE_ORDER_MARK.len());
+    }
     let mut header = Vec::new();
-    let header_lines = if csv { record(&mut input, csv, &mut header)? } else { 0 };
+    let header_lines = if csv { record(&mut input, csv, &mut header).context("line 1")? } else { 0 };
     let mut lines_read = header_lines;
     loop {
-        let (mut body, mut rows, offset) = (header.clone(), 0, lines_read - header_lines);
+        let (mut body, mut rows, skipped) = (header.clone(), 0, lines_read - header_lines);
         while rows < most_rows && body.len() < FULL_BODY {
-            let lines = record(&mut input, csv, &mut body)?;
+            let lines =
+                record(&mut input, csv, &mut body).with_context(|| format!("line {}", lines_read + 1))?;
             if lines == 0 {
                 break;
             }
@@ -94,12 +124,7 @@ fn lines(name: &str, mut input: impl BufRead, csv: bool, most_rows: usize, sink:
         if rows == 0 {
             return Ok(());
         }
-        let place = if offset == 0 {
-            format!("in {name}")
-        } else {
-            format!("in {name} (add {offset} to line numbers)")
-        };
-        sink(Chunk { content_type, body, rows, place })?;
+        sink(Chunk { format, body: body.into(), file: name.into(), header_lines, skipped })?;
     }
 }
 
@@ -110,26 +135,35 @@ fn record(input: &mut impl BufRead, csv: bool, out: &mut Vec<u8>) -> Result<usiz
         let read = input.take(LONGEST_RECORD as u64).read_until(b'\n', out)?;
         ensure!(out.len() - start < LONGEST_RECORD, "a record is over 32 MiB long; is a quote left open?");
         lines += usize::from(read > 0);
-        quoted ^= csv && memchr::memchr_iter(b'"', &out[out.len() - read..]).count() % 2 == 1;
+        quoted = csv && ends_quoted(&out[out.len() - read..], quoted);
         if !quoted || read == 0 {
             return Ok(lines);
         }
     }
 }
 
+/// As for a peer, a quote opens a field only at its start, or again just after closing it. One in `5"` does not.
+fn ends_quoted(line: &[u8], mut quoted: bool) -> bool {
+    let mut after_closing = 0;
+    for at in memchr::memchr_iter(b'"', line) {
+        if quoted {
+            (quoted, after_closing) = (false, at + 1);
+        } else {
+            quoted = at == after_closing || line[at - 1] == b',';
+        }
+    }
+    quoted
+}
+
 fn batches(name: &str, reader: impl RecordBatchReader, most_rows: usize, sink: Sink) -> Result<()> {
-    let schema = reader.schema();
+    // Without the file's metadata, which may count its rows: deleting a late row must leave the early chunks as they were.
+    let schema = Schema::new(reader.schema().fields().clone());
     let start = || StreamWriter::try_new(Vec::new(), &schema);
     let mut rows_before = 0;
     let mut finish = |writer: StreamWriter<Vec<u8>>, rows: usize| {
-        let place = format!("in {name}, among rows {} to {}", rows_before + 1, rows_before + rows);
+        let (format, body, skipped) = (body::Format::Arrow, writer.into_inner()?.into(), rows_before);
         rows_before += rows;
-        sink(Chunk {
-            content_type: "application/vnd.apache.arrow.stream",
-            body: writer.into_inner()?,
-            rows,
-            place,
-        })
+        sink(Chunk { format, body, file: name.into(), header_lines: 0, skipped })
     };
     let (mut writer, mut rows) = (start()?, 0);
     for batch in reader {
@@ -154,11 +188,11 @@ mod tests {
     fn csv_is_cut_between_records_and_keeps_its_header() {
         let mut chunks = Vec::new();
         let mut sink = |chunk: Chunk| {
-            chunks.push((String::from_utf8(chunk.body)?, chunk.place));
+            chunks.push((String::from_utf8(chunk.body.into())?, chunk.skipped));
             Ok(())
         };
         lines("f", "a,b\n1,x\n2,\"y\n\"\"z\"\n3,w".as_bytes(), true, 2, &mut sink).unwrap();
-        let expected = [("a,b\n1,x\n2,\"y\n\"\"z\"\n", "in f"), ("a,b\n3,w", "in f (add 3 to line numbers)")];
-        assert_eq!(chunks, expected.map(|(body, place)| (body.to_owned(), place.to_owned())));
+        let expected = [("a,b\n1,x\n2,\"y\n\"\"z\"\n", 0), ("a,b\n3,w", 3)];
+        assert_eq!(chunks, expected.map(|(body, skipped)| (body.to_owned(), skipped)));
     }
 }

@@ -1,0 +1,50 @@
+//! How far a load has got, in one number that the cluster keeps: the sequence of a producer that appends no rows.
+//!
+//! Being in the catalog, it outlives the loader and its machine. It goes when the table goes, and is lost only
+//! together with the appends that came after it.
+
+use anyhow::{Context, ensure};
+use client::{Batch, Client, Failure};
+use ring::digest::{Digest, SHA256, digest};
+
+/// The rest of a sequence counts chunks. A change goes unnoticed once in 2^40.
+const DIGEST_BITS: u32 = 40;
+
+/// A number of chunks, above a digest of all their bytes. So each mark is greater than the last, and none is 0.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Mark(u64);
+
+impl Mark {
+    pub const START: Mark = Mark(1);
+
+    pub fn chunks(self) -> u64 {
+        self.0 >> DIGEST_BITS
+    }
+
+    /// The mark after one more chunk.
+    pub fn after(self, chunk: Digest) -> anyhow::Result<Mark> {
+        let chunks = self.chunks() + 1;
+        ensure!(chunks < 1 << (64 - DIGEST_BITS), "a load has under 2^24 appends; raise --batch-rows");
+        let all = digest(&SHA256, &[&self.0.to_le_bytes(), chunk.as_ref()].concat());
+        let all = u64::from_le_bytes(*all.as_ref().first_chunk().expect("SHA-256 has 32 bytes"));
+        Ok(Mark(chunks << DIGEST_BITS | all >> (64 - DIGEST_BITS)))
+    }
+
+    pub async fn save(self, client: &Client, table: &str, load: &str) -> Result<(), Failure> {
+        let (producer, body) = (&format!("load-{load}-mark"), Default::default());
+        let batch = Batch { table, content_type: "application/x-ndjson", body, producer, sequence: self.0 };
+        client.anywhere().append(batch).await.0.map(drop)
+    }
+
+    /// The refusal of a sequence that is lower than any mark names the latest.
+    pub async fn fetch(client: &Client, table: &str, load: &str) -> anyhow::Result<Mark> {
+        let latest = match Mark(0).save(client, table, load).await {
+            Ok(()) => None,
+            Err(Failure::Refused { latest: Some(latest), .. }) => Some(Mark(latest)),
+            Err(failure) => return Err(failure.into()),
+        };
+        latest.with_context(|| {
+            format!("{table} knows of no load {load}; check the name, the table and the cluster")
+        })
+    }
+}

@@ -1,0 +1,129 @@
+//! Sends a load's chunks, several at a time, and knows which are stored.
+//!
+//! Two rules make it safe to resume, however the load stopped:
+//!
+//! 1. A chunk is sent only once the saved [`Mark`] covers it. So what lies beyond the mark is not stored, and may be
+//!    edited. What it covers must be the same bytes again, and nothing is sent until that is known.
+//! 2. A chunk is marked only once the chunk [`PRODUCERS`] before it is acknowledged. So only the last so many may be
+//!    missing. They are sent again under their first producers and sequences, which stores each once.
+
+use std::collections::VecDeque;
+
+use anyhow::{Context, ensure};
+use client::{Ack, Batch, Client};
+use tokio::task::JoinHandle;
+
+use super::Chunks;
+use super::check::Checked;
+use super::mark::Mark;
+
+/// Appends in flight. Which producer sends which chunk depends on it, so it is not a setting.
+const PRODUCERS: u64 = 8;
+
+pub struct Sender {
+    client: Client,
+    table: String,
+    name: String,
+    /// Covers the chunks that have been read, and found fit to send.
+    mark: Mark,
+    /// Oldest first, each with its number of rows.
+    in_flight: VecDeque<(JoinHandle<anyhow::Result<Ack>>, u64)>,
+    pub tally: Tally,
+}
+
+#[derive(Default)]
+pub struct Tally {
+    /// By this run or an earlier one.
+    pub stored: u64,
+    /// Sent, and not acknowledged.
+    pub in_doubt: u64,
+    pub snapshot: u64,
+}
+
+impl Sender {
+    pub async fn start(client: Client, table: String, name: String) -> anyhow::Result<Sender> {
+        Mark::START.save(&client, &table, &name).await?;
+        Ok(Sender::new(client, table, name))
+    }
+
+    /// Reads as many chunks as the load had got to, and refuses to go on if they have changed.
+    pub async fn resume(
+        client: Client,
+        table: String,
+        name: String,
+        chunks: &mut Chunks,
+    ) -> anyhow::Result<Sender> {
+        let saved = Mark::fetch(&client, &table, &name).await?;
+        let refusal = format!(
+            "nothing was added, since the input has changed within the {} appends that load {name} has made; \
+             give the same files and --batch-rows as then, edited only after those rows",
+            saved.chunks()
+        );
+        let (mut sender, mut unsure) = (Sender::new(client, table, name), Vec::new());
+        for number in 0..saved.chunks() {
+            let Some(checked) = chunks.next().await.context(refusal.clone())? else { break };
+            sender.mark = sender.mark.after(checked.digest)?;
+            if number + PRODUCERS < saved.chunks() {
+                sender.tally.stored += checked.rows;
+            } else {
+                unsure.push((number, checked));
+            }
+        }
+        ensure!(sender.mark == saved, refusal);
+        unsure.into_iter().for_each(|(number, checked)| sender.send(number, checked));
+        Ok(sender)
+    }
+
+    fn new(client: Client, table: String, name: String) -> Sender {
+        Sender { client, table, name, mark: Mark::START, in_flight: VecDeque::new(), tally: Tally::default() }
+    }
+
+    /// After a failure it still waits for what is in flight, so that the tally is complete.
+    pub async fn send_all(&mut self, chunks: &mut Chunks) -> anyhow::Result<()> {
+        let mut outcome = self.send_until_failure(chunks).await;
+        while !self.in_flight.is_empty() {
+            outcome = outcome.and(self.await_oldest().await);
+        }
+        outcome
+    }
+
+    async fn send_until_failure(&mut self, chunks: &mut Chunks) -> anyhow::Result<()> {
+        while let Some(checked) = chunks.next().await? {
+            if self.in_flight.len() as u64 == PRODUCERS {
+                self.await_oldest().await?;
+            }
+            let number = self.mark.chunks();
+            self.mark = self.mark.after(checked.digest)?;
+            self.mark.save(&self.client, &self.table, &self.name).await?;
+            self.send(number, checked);
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, number: u64, Checked { chunk, rows, .. }: Checked) {
+        let client = self.client.anywhere();
+        let (table, producer) = (self.table.clone(), format!("load-{}-{}", self.name, number % PRODUCERS));
+        let (start, content_type) = (chunk.start(), chunk.content_type());
+        let append = tokio::spawn(async move {
+            let batch = Batch {
+                table: &table,
+                content_type,
+                body: chunk.body,
+                producer: &producer,
+                sequence: number,
+            };
+            client.append(batch).await.0.context(start)
+        });
+        self.in_flight.push_back((append, rows));
+        self.tally.in_doubt += rows;
+    }
+
+    async fn await_oldest(&mut self) -> anyhow::Result<()> {
+        let (append, rows) = self.in_flight.pop_front().expect("an append is in flight");
+        let ack = append.await??;
+        self.tally.in_doubt -= rows;
+        self.tally.stored += ack.rows;
+        self.tally.snapshot = self.tally.snapshot.max(ack.snapshot);
+        Ok(())
+    }
+}
