@@ -6,9 +6,11 @@
 
 pub mod body;
 mod cells;
+mod connections;
 mod door;
 mod http;
 mod listen;
+mod pace;
 mod postgres;
 
 pub use door::{Door, Plaintext};
@@ -18,3 +20,5 @@ pub use postgres::serve as serve_postgres;
 
 /// The longest statement, over either protocol.
 const MAX_SQL_BYTES: usize = 1 << 20;
+/// Any connection may have this much of a request in memory, so a short one never waits for another client.
+const FREE_BYTES: usize = 16 << 10;

@@ -2,14 +2,13 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
+use host::Memory;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
 
-/// For each port. Further clients wait in the kernel's backlog.
-const MAX_CONNECTIONS: usize = 2048;
+use crate::connections::{Connection, Connections};
+
 #[cfg(target_os = "linux")]
 const UNREAD: Duration = Duration::from_secs(60);
 const BACKLOG: u32 = 1024;
@@ -30,19 +29,16 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Serves each connection in a task of its own. Never returns.
-pub async fn accept<F>(listener: TcpListener, serve: impl Fn(TcpStream) -> F)
+pub async fn accept<F>(listener: TcpListener, memory: Memory, serve: impl Fn(TcpStream, Connection) -> F)
 where
     F: Future<Output = ()> + Send + 'static,
 {
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(place) = places.clone().acquire_owned().await {
+    let connections = Connections::new(memory);
+    loop {
         match listener.accept().await {
             Ok((stream, _)) => {
-                let connection = serve(stream);
-                tokio::spawn(async move {
-                    connection.await;
-                    drop(place);
-                });
+                let connection = connections.open();
+                tokio::spawn(connection.clone().serve(serve(stream, connection)));
             }
             // Mostly a lack of descriptors, which passes.
             Err(error) => {

@@ -27,7 +27,7 @@ pub fn fingerprint(secret: &str) -> Fingerprint {
 }
 
 /// A client's token and what it allowed when it was checked.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Permit {
     token: Fingerprint,
     role: Role,

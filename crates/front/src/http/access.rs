@@ -8,7 +8,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::response::Json;
 use axum::routing::{get, post};
-use peer::{Fingerprint, Role};
+use peer::{Fingerprint, Permit, Role};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -34,8 +34,9 @@ fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Refusal> {
     serde_json::from_slice(bytes).map_err(|error| Refusal::bad_request(format!("mend the body: {error}")))
 }
 
-pub async fn read<T: DeserializeOwned>(front: &Front, body: Body) -> Result<T, Refusal> {
-    parse(&front.intake.receive(body, MAX_BODY_BYTES, 1).await?.0)
+pub async fn read<T: DeserializeOwned>(front: &Front, permit: Permit, body: Body) -> Result<T, Refusal> {
+    permit.require(Role::Admin)?;
+    parse(&front.intake.question(permit, body, MAX_BODY_BYTES).await?.0)
 }
 
 async fn tokens(State(front): State<Arc<Front>>, Bearer(permit): Bearer) -> Reply {
@@ -50,7 +51,7 @@ async fn create_token(State(front): State<Arc<Front>>, Bearer(permit): Bearer, b
         name: String,
         role: Role,
     }
-    let Wanted { name, role } = read(&front, body).await?;
+    let Wanted { name, role } = read(&front, permit, body).await?;
     Ok(Json(json!({"token": front.peer.create_token(permit, name, role).await?})))
 }
 
@@ -59,7 +60,7 @@ async fn revoke_token(State(front): State<Arc<Front>>, Bearer(permit): Bearer, b
     struct Named {
         name: String,
     }
-    front.peer.revoke_token(permit, read::<Named>(&front, body).await?.name).await?;
+    front.peer.revoke_token(permit, read::<Named>(&front, permit, body).await?.name).await?;
     Ok(Json(json!({})))
 }
 
@@ -70,7 +71,7 @@ async fn invite(State(front): State<Arc<Front>>, Bearer(permit): Bearer, body: B
         sealed: String,
         seconds: u64,
     }
-    let Offer { ticket, sealed, seconds } = read(&front, body).await?;
+    let Offer { ticket, sealed, seconds } = read(&front, permit, body).await?;
     front.peer.invite(permit, ticket, &sealed, Duration::from_secs(seconds)).await?;
     Ok(Json(json!({})))
 }

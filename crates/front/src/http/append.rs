@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
-use axum::extract::{Path, Query, State};
+use axum::extract::{Extension, Path, Query, State};
 use axum::http::HeaderMap;
 use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use axum::response::Json;
@@ -17,9 +17,10 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::error::Refusal;
-use super::intake::{MAX_BODY_BYTES, SMALL_BODY_BYTES};
+use super::intake::SMALL_BODY_BYTES;
 use super::{Bearer, Front};
 use crate::body::{self, BodyError, Format, parquet};
+use crate::connections::{Connection, Stage};
 
 /// Text this short is read in about the time that handing it to another thread would take.
 const INLINE_BYTES: usize = 32 << 10;
@@ -46,6 +47,7 @@ pub async fn append(
     Bearer(permit): Bearer,
     table: Result<Path<String>, PathRejection>,
     parameters: Result<Query<Parameters>, QueryRejection>,
+    Extension(connection): Extension<Connection>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Value>, Refusal> {
@@ -57,7 +59,8 @@ pub async fn append(
     front.peer.confirm(permit)?;
 
     let growth = if matches!(content, Content::Parquet) { PARQUET_GROWTH } else { 1 };
-    let (bytes, share) = front.intake.receive(body, MAX_BODY_BYTES, growth).await?;
+    let (bytes, share) = front.intake.rows(permit, body, growth).await?;
+    connection.enter(Stage::Working);
     let (format, bytes) = match content {
         Content::Direct(format) => (format, bytes),
         Content::Parquet => {

@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::{Extension, State};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use host::{Memory, Priority};
 use layout::Snapshot;
-use peer::{Answer, Error, Options};
+use peer::{Answer, Error, Options, Role};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use sql::{BoundKind, OutputColumn};
@@ -23,6 +23,7 @@ use super::error::Refusal;
 use super::{Bearer, Front};
 use crate::MAX_SQL_BYTES;
 use crate::cells::Cell;
+use crate::connections::{Connection, Stage};
 
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 const MAX_ANSWER_BYTES: usize = 128 << 20;
@@ -45,9 +46,12 @@ struct Question {
 pub async fn ask(
     State(front): State<Arc<Front>>,
     Bearer(permit): Bearer,
+    Extension(connection): Extension<Connection>,
     body: Body,
 ) -> Result<Response, Refusal> {
-    let (bytes, _share) = front.intake.receive(body, MAX_SQL_BYTES, 1).await?;
+    permit.require(Role::Read)?;
+    let (bytes, _share) = front.intake.question(permit, body, MAX_SQL_BYTES).await?;
+    connection.enter(Stage::Working);
     let question = Question::parse(&bytes).map_err(|error| {
         Refusal::bad_request(format!(r#"send a JSON object such as {{"sql": "SELECT ..."}}: {error}"#))
     })?;

@@ -18,11 +18,14 @@ use axum::Router;
 use axum::extract::{FromRequestParts, State};
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
 use axum::http::request::Parts;
-use axum::http::{Method, Uri};
+use axum::http::{Method, Request, Uri};
 use axum::response::{IntoResponse, Json, Response};
 use axum::routing::{get, post};
+use futures::FutureExt;
 use host::Host;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use peer::{Error, Peer, Permit};
@@ -31,6 +34,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use self::error::Refusal;
 use self::intake::Intake;
+use crate::connections::{Connection, Stage};
 use crate::door::{Door, USE_TLS};
 
 const MAX_HEAD_BYTES: usize = 128 << 10;
@@ -46,7 +50,8 @@ struct Front {
 
 /// Never returns.
 pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
-    let front = Arc::new(Front { peer, intake: Intake::new(host.memory().clone()), host });
+    let memory = host.memory().clone();
+    let front = Arc::new(Front { peer, intake: Intake::new(memory.clone()), host });
     let tokenless = Router::new()
         .route("/v1/ping", get(async || Json(serde_json::json!({}))))
         .route("/v1/ready", get(ready))
@@ -66,26 +71,35 @@ pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
         .method_not_allowed_fallback(unknown)
         .layer(axum::middleware::from_fn(error::contain_panic))
         .with_state(front);
-    crate::listen::accept(listener, |stream| converse(stream, door.clone(), private.clone(), public.clone()))
-        .await;
+    let serve =
+        |stream, connection| converse(stream, connection, door.clone(), private.clone(), public.clone());
+    crate::listen::accept(listener, memory, serve).await;
 }
 
-async fn converse(stream: TcpStream, door: Door, private: Router, public: Router) {
+async fn converse(stream: TcpStream, connection: Connection, door: Door, private: Router, public: Router) {
     let (router, mut stream) = match door.admit_http(stream).await {
-        Ok(visitor) => (if visitor.private { private } else { public }, visitor.stream),
+        Ok(visitor) => (if visitor.private { private } else { public }, connection.watch(visitor.stream)),
         Err(error) => return tracing::debug!(%error, "an HTTP client did not get in"),
     };
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|mut request: Request<Incoming>| {
+        connection.enter(Stage::Receiving);
+        connection.keeps(0);
+        request.extensions_mut().insert(connection.clone());
+        router.call(request).inspect(|_| connection.enter(Stage::Waiting))
+    });
     let outcome = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE)
         .max_buf_size(MAX_HEAD_BYTES)
-        .serve_connection(TokioIo::new(&mut stream), TowerToHyperService::new(router))
+        .serve_connection(TokioIo::new(&mut stream), service)
         .await;
     if let Err(error) = outcome {
         tracing::debug!(%error, "an HTTP connection ended badly");
     }
     // Closing with bytes unread resets the connection, and a client that is still sending a refused body
     // would never see why it was refused.
+    connection.enter(Stage::Receiving);
     if stream.shutdown().await.is_ok() {
         _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut stream, &mut tokio::io::sink())).await;
     }
@@ -102,7 +116,9 @@ impl FromRequestParts<Arc<Front>> for Bearer {
         let token = header
             .and_then(|value| value.split_once(' '))
             .and_then(|(scheme, token)| scheme.eq_ignore_ascii_case("Bearer").then_some(token.trim()));
-        Ok(Self(front.peer.authorize(token.ok_or(Error::Unauthorized)?).await?))
+        let permit = front.peer.authorize(token.ok_or(Error::Unauthorized)?).await?;
+        parts.extensions.get().into_iter().for_each(Connection::showed_token);
+        Ok(Self(permit))
     }
 }
 

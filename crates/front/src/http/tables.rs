@@ -37,6 +37,6 @@ pub async fn forget_producers(
         prefix: String,
     }
     permit.require(Role::Admin)?;
-    let (table, Which { prefix }) = (name.map_err(Refusal::bad_request)?, read(&front, body).await?);
+    let (table, Which { prefix }) = (name.map_err(Refusal::bad_request)?, read(&front, permit, body).await?);
     Ok(Json(json!({"forgotten": front.peer.forget_producers(permit, &table, prefix).await?})))
 }

@@ -8,6 +8,7 @@ mod reply;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::BytesMut;
 use futures::{SinkExt, StreamExt};
 use host::{Host, Stream};
 use peer::Peer;
@@ -30,6 +31,7 @@ use tokio_util::codec::Framed;
 
 use self::reply::{complaint, refusal};
 use crate::MAX_SQL_BYTES;
+use crate::connections::{Connection, Stage};
 use crate::door::{Door, USE_TLS, Visitor};
 
 const DATABASE: &str = "shardcount";
@@ -42,6 +44,7 @@ type Socket =
 
 struct Session {
     socket: Socket,
+    connection: Connection,
     /// Whether a password may be asked for.
     private: bool,
     peer: Peer,
@@ -54,16 +57,17 @@ struct Session {
 /// Never returns.
 pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
     let sessions = Arc::new(ConnectionManager::new());
-    let converse = async |stream: TcpStream, door: Door, peer, host, sessions| {
+    let converse = async |stream: TcpStream, connection: Connection, door: Door, peer, host, sessions| {
         let client = DefaultClient::new(stream.peer_addr()?, false);
         let Visitor { stream, private } = door.admit_postgres(stream).await?;
-        let (reader, writer) = tokio::io::split(stream);
+        let (reader, writer) = tokio::io::split(connection.watch(stream));
         let stream = tokio::io::join(reader.take(MAX_LOGIN_BYTES), writer);
         let socket = Framed::new(stream, PgWireMessageServerCodec::new(client));
-        Session { socket, private, peer, host, sessions, early: None }.run().await
+        Session { socket, connection, private, peer, host, sessions, early: None }.run().await
     };
-    crate::listen::accept(listener, |stream| {
-        let session = converse(stream, door.clone(), peer.clone(), host.clone(), sessions.clone());
+    crate::listen::accept(listener, host.memory().clone(), |stream, connection| {
+        let session =
+            converse(stream, connection, door.clone(), peer.clone(), host.clone(), sessions.clone());
         async move {
             if let Err(error) = session.await {
                 tracing::debug!(%error, "a PostgreSQL connection ended badly");
@@ -78,6 +82,7 @@ impl Session {
         let Ok(login) = tokio::time::timeout(LOGIN_TIMEOUT, self.log_in()).await else { return Ok(()) };
         let Some(token) = login? else { return Ok(()) };
 
+        self.connection.showed_token();
         let key = self.host.random();
         let (pid, secret) = ((key >> 33) as i32, SecretKey::I32(key as i32));
         let (handle, _registered) = self.sessions.register(pid, secret.clone());
@@ -148,12 +153,21 @@ impl Session {
         let request = match self.early.take() {
             Some(request) => request,
             None => {
+                self.free_buffers();
                 self.allow_one_request();
                 receive(&mut self.socket).await?
             }
         };
         self.allow_one_request();
         Ok(request)
+    }
+
+    /// An idle session would otherwise keep room for its longest message each way.
+    fn free_buffers(&mut self) {
+        let shrink = |buffer: &mut BytesMut| *buffer = BytesMut::from(&buffer[..]);
+        shrink(self.socket.read_buffer_mut());
+        shrink(self.socket.write_buffer_mut());
+        self.connection.keeps(self.socket.read_buffer().len());
     }
 
     fn allow_one_request(&mut self) {
@@ -164,6 +178,7 @@ impl Session {
         if text.chars().all(|c| c == ';' || c.is_whitespace()) {
             return Ok(self.socket.feed(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await?);
         }
+        self.connection.enter(Stage::Working);
         let cancelled = handle.start_query().await;
         let answering = async {
             // Again each time, since a token may be revoked while its session lasts.
@@ -179,6 +194,7 @@ impl Session {
             _ = cancelled => Err(complaint("ERROR", "57014", "the statement was cancelled")),
             ended = hung_up => return ended,
         };
+        self.connection.enter(Stage::Waiting);
         match outcome {
             Ok(answer) => reply::send(&mut self.socket, answer).await,
             Err(error) => Ok(self.socket.feed(error).await?),

@@ -1,0 +1,257 @@
+//! The open connections of one port, and which of them is closed when there are too many.
+//!
+//! A limit that makes newcomers wait lets whoever came first, and then does nothing, shut everyone else out. So a
+//! newcomer is always let in, and the connection that has kept the peer waiting longest is closed instead. Likewise
+//! when unfinished requests fill too many buffers, or unread answers too much memory. A slow client is left alone
+//! for as long as nobody needs what it holds.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use host::{Memory, Stream};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Instant, Sleep, sleep};
+use tokio_util::sync::CancellationToken;
+
+use crate::FREE_BYTES;
+use crate::pace::Pace;
+
+const MAX_CONNECTIONS: usize = 2048;
+/// While more than this many have shown no token, it is one of them that is closed.
+const MAX_STRANGERS: usize = MAX_CONNECTIONS / 4;
+/// For HTTP heads and PostgreSQL messages, beyond what each connection has free.
+const MAX_BUFFERED_BYTES: usize = 16 << 20;
+/// How fast a client must read while memory is short.
+const ANSWER_BYTES_PER_SECOND: usize = 4 << 20;
+const RECHECK: Duration = Duration::from_millis(500);
+
+#[derive(Clone)]
+pub struct Connections {
+    table: Arc<Mutex<Table>>,
+    memory: Memory,
+}
+
+#[derive(Default)]
+struct Table {
+    open: BTreeMap<u64, Entry>,
+    opened: u64,
+}
+
+struct Entry {
+    stage: Stage,
+    since: Instant,
+    has_token: bool,
+    buffered: usize,
+    close: CancellationToken,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    /// Until a request has been read.
+    Waiting,
+    /// What arrives is a body, which has a budget of its own.
+    Receiving,
+    /// The client waits for the peer. Queries and appends are admitted under limits, which leave places over.
+    Working,
+}
+
+impl Connections {
+    pub fn new(memory: Memory) -> Self {
+        Self { table: Arc::default(), memory }
+    }
+
+    pub fn open(&self) -> Connection {
+        let (mut table, close) = (self.table.lock(), CancellationToken::new());
+        let (id, since) = (table.opened, Instant::now());
+        let entry =
+            Entry { stage: Stage::Waiting, since, has_token: false, buffered: 0, close: close.clone() };
+        table.opened += 1;
+        table.open.insert(id, entry);
+        if table.open.len() > MAX_CONNECTIONS {
+            table.close_stalest();
+        }
+        Connection(Arc::new(Registration { id, close, all: self.clone() }))
+    }
+}
+
+impl Table {
+    fn close_stalest(&mut self) {
+        let spare_tokens = self.open.values().filter(|entry| !entry.has_token).count() > MAX_STRANGERS;
+        self.close_first_by(|entry| {
+            (entry.stage == Stage::Working, spare_tokens && entry.has_token, entry.since)
+        });
+    }
+
+    fn trim_buffers(&mut self) {
+        let excess = |entry: &Entry| entry.buffered.saturating_sub(FREE_BYTES);
+        while self.open.values().map(excess).sum::<usize>() > MAX_BUFFERED_BYTES {
+            self.close_first_by(|entry| {
+                (excess(entry) == 0, entry.stage == Stage::Working, Reverse(excess(entry)))
+            });
+        }
+    }
+
+    fn close_first_by<K: Ord>(&mut self, order: impl Fn(&Entry) -> K) {
+        let first = self.open.iter().min_by_key(|(_, entry)| order(entry)).map(|(&id, _)| id);
+        if let Some(entry) = first.and_then(|id| self.open.remove(&id)) {
+            entry.close.cancel();
+        }
+    }
+}
+
+/// One client's place. It is given up when the last clone is dropped.
+#[derive(Clone)]
+pub struct Connection(Arc<Registration>);
+
+struct Registration {
+    id: u64,
+    close: CancellationToken,
+    all: Connections,
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.all.table.lock().open.remove(&self.id);
+    }
+}
+
+impl Connection {
+    /// Runs `work` until it ends, or the connection has to make way.
+    pub async fn serve(self, work: impl Future<Output = ()>) {
+        if self.0.close.run_until_cancelled(work).await.is_none() {
+            tracing::debug!("a client's connection was closed to make way for others");
+        }
+    }
+
+    pub fn enter(&self, stage: Stage) {
+        self.update(|entry| (entry.stage, entry.since) = (stage, Instant::now()));
+    }
+
+    /// What has been read so far takes no more room than this.
+    pub fn keeps(&self, bytes: usize) {
+        self.update(|entry| entry.buffered = bytes);
+    }
+
+    pub fn showed_token(&self) {
+        self.update(|entry| entry.has_token = true);
+    }
+
+    /// The same stream, with what passes through it counted.
+    pub fn watch(&self, stream: Box<dyn Stream>) -> Box<dyn Stream> {
+        let pace = Pace::new(ANSWER_BYTES_PER_SECOND);
+        Box::new(Watched { stream, connection: self.clone(), pace, blocked: None })
+    }
+
+    fn update<T>(&self, change: impl FnOnce(&mut Entry) -> T) -> Option<T> {
+        self.0.all.table.lock().open.get_mut(&self.0.id).map(change)
+    }
+
+    fn note_read(&self, bytes: usize) {
+        let buffered = self.update(|entry| {
+            entry.buffered += if entry.stage == Stage::Receiving { 0 } else { bytes };
+            entry.buffered
+        });
+        if buffered > Some(FREE_BYTES) {
+            self.0.all.table.lock().trim_buffers();
+        }
+    }
+
+    /// Whether a large append or query might find no room.
+    fn is_memory_short(&self) -> bool {
+        let usage = self.0.all.memory.usage();
+        usage.in_use.saturating_sub(usage.cached) > usage.budget / 3
+    }
+}
+
+struct Watched {
+    stream: Box<dyn Stream>,
+    connection: Connection,
+    pace: Pace,
+    /// Since when the client has taken nothing, and when to look at it again.
+    blocked: Option<(Instant, Pin<Box<Sleep>>)>,
+}
+
+impl Watched {
+    fn pace_write(&mut self, cx: &mut Context, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
+        if let Poll::Ready(written) = written {
+            let waited = self.blocked.take().map_or(Duration::ZERO, |(since, _)| since.elapsed());
+            return Poll::Ready(written.inspect(|&bytes| self.pace.record(waited, bytes)));
+        }
+        let (_, timer) =
+            self.blocked.get_or_insert_with(|| (Instant::now(), Box::pin(sleep(self.pace.slack()))));
+        loop {
+            ready!(timer.as_mut().poll(cx));
+            if self.connection.is_memory_short() {
+                return Poll::Ready(Err(io::Error::other(
+                    "the client reads too slowly, and memory is short",
+                )));
+            }
+            timer.as_mut().reset(Instant::now() + RECHECK);
+        }
+    }
+}
+
+impl AsyncRead for Watched {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
+        self.connection.note_read(buffer.filled().len() - before);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Watched {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.stream).poll_write(cx, bytes);
+        self.pace_write(cx, written)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.stream).poll_write_vectored(cx, slices);
+        self.pace_write(cx, written)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        let flushed = Pin::new(&mut self.stream).poll_flush(cx).map_ok(|()| 0);
+        self.pace_write(cx, flushed).map_ok(drop)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_closed(connection: &Connection) -> bool {
+        connection.0.close.is_cancelled()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn strangers_make_way_first_then_the_idle_and_never_one_that_is_worked_for() {
+        let all = Connections::new(Memory::unlimited());
+        let with_token = || Some(all.open()).inspect(Connection::showed_token).unwrap();
+        let (working, idle) = (with_token(), with_token());
+        working.enter(Stage::Working);
+        let strangers: Vec<_> = (0..MAX_CONNECTIONS).map(|_| all.open()).collect();
+        assert!(is_closed(&strangers[0]) && !is_closed(&idle));
+        let _others: Vec<_> = (0..MAX_CONNECTIONS).map(|_| with_token()).collect();
+        assert!(is_closed(&idle) && !is_closed(&working));
+    }
+}
