@@ -1,8 +1,6 @@
 # Placement: cells, homes, detours and successors
 
-The code is `crates/catalog/src/placement.rs` and `state/{cells,groups}.rs`. It is pure, and runs inside the catalog's
-state machine. A peer says only "a group without these peers", so a hundred writers that meet one slow member at once
-make one detour, not a hundred.
+The code is `crates/catalog/src/placement/`. It is pure, and runs on the peer that proposes: see [logged-effects.md](logged-effects.md).
 
 ## Groups never change
 

@@ -36,8 +36,7 @@ class Log:
 
 
 def test_with_four_of_fourteen_frozen_a_sum_is_decoded_from_parity_in_constant_bytes(start_cluster):
-    # The bytes do grow with the groups that hold rows, and each append draws its group by lot.
-    cluster = start_cluster(flags=["--groups-per-peer", 1])
+    cluster = start_cluster()
     log, sent = Log(cluster), []
     for rows in (2_000, 198_000):
         log.append(rows)

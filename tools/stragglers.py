@@ -29,7 +29,7 @@ def run(args):
     bench = [args.binary, "bench", "--dir", args.dir, "--peers", args.peers, "--seed", seed, "--json", report]
 
     def measure(*flags):
-        command = [*bench, *flags, "--", "--grace-seconds", 86_400, "--groups-per-peer", 1, "--threads", 1]
+        command = [*bench, *flags, "--", "--grace-seconds", 86_400, "--threads", 1]
         subprocess.run(list(map(str, command)), stdout=sys.stderr, check=True)
         return json.loads(report.read_text())["all"]
 

@@ -1,13 +1,16 @@
 //! What peers may ask of the catalog, and what it answers.
 //!
+//! A command names its effect in full. Applying it checks a few preconditions and stores it, and never chooses among
+//! peers or groups: see `placement`.
+//!
 //! A command may be delivered twice. Commits and DDL are remembered, and get their first reply again; for
 //! the others a second delivery changes nothing, or nothing that matters.
 
-use layout::{AppendId, ColumnId, GroupId, Schema, Slot, Snapshot, StripeId, Summary, TableId};
+use layout::{AppendId, ColumnId, GroupId, Schema, Snapshot, StripeId, Summary, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Rechain, RollupId};
+use crate::{CellId, Members, Rechain, RollupId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -40,14 +43,14 @@ pub enum Command {
     },
     Rechain(Rechain),
 
-    /// Every peer's catalog sends this by itself. The peer waits for the next `Arrange`.
+    /// Every peer's catalog sends this by itself. The peer then waits to be admitted.
     Join {
         peer: PeerId,
         address: String,
         domain: String,
     },
-    /// Deals the waiting peers into cells, and forms groups. The leader sends this by itself.
-    Arrange,
+    /// Puts each of these peers, if it is still waiting, into its cell. The leader sends this by itself.
+    Admit(Vec<(PeerId, CellId)>),
     SetUp {
         peer: PeerId,
         up: bool,
@@ -91,28 +94,25 @@ pub enum Command {
         moves: u32,
     },
 
-    /// Gives [`Outcome::Group`]: an open group, as like `group` as may be, whose members are all up and not
-    /// in `without`. Nobody in `held`, who got pieces of the same rows before, has another slot in it.
-    Detour {
-        group: GroupId,
-        without: Vec<PeerId>,
-        held: Vec<(PeerId, Slot)>,
+    /// Opens a group of 14 distinct peers of one cell, and gives [`Outcome::Group`].
+    FormGroup {
+        members: Members,
+        purpose: Purpose,
+        /// The cell's newest group that the proposer knew. If a newer one is open, this is refused: so a hundred
+        /// writers that meet one slow member make one detour.
+        newest: Option<GroupId>,
     },
     /// Closes a detour and its stripes.
     CloseGroup {
         group: GroupId,
     },
-    /// Replaces the home of `group` by a successor, if it has members in `without`, or a member that some of its
-    /// stripes may not have and another that all may. Gives the home.
-    Succeed {
-        group: GroupId,
-        without: Vec<PeerId>,
-    },
-    /// Closes the stripe and starts it towards a group with as few of `without` as may be: its home if it can,
-    /// after a `Succeed`. With nobody to leave out, this folds a detour. Gives the group where it will end up.
+    /// Closes the stripe and starts it towards a group, which it gives. Its own group calls a move off. This is refused
+    /// if any peer would get a second slot of it.
     Move {
         stripe: StripeId,
-        without: Vec<PeerId>,
+        /// The stripe's count of moves, as the proposer knew it.
+        moves: u32,
+        to: Target,
     },
 
     Access(crate::AccessChange),
@@ -120,11 +120,24 @@ pub enum Command {
         peer: PeerId,
         slow: bool,
     },
-    /// Gives one home the successor that [`View::relief`](crate::View::relief) names, if it names one.
-    Relieve {
-        cell: crate::CellId,
-        without: Vec<PeerId>,
-    },
+}
+
+/// What a new group is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    Home,
+    /// To take appends for this home, for a while.
+    Detour(GroupId),
+    /// To take this home's place for good.
+    Successor(GroupId),
+}
+
+/// Where a stripe should go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Target {
+    Existing(GroupId),
+    /// A group under the stripe's home that takes no appends. Stripes that ask for the same members share it.
+    New(Members),
 }
 
 /// An append whose 14 pieces are synced.
@@ -168,8 +181,8 @@ pub enum Refusal {
     StaleSequence { latest: u64 },
     #[error("the group is closed or gone, or its floor has passed the append")]
     GroupClosed,
-    #[error("too few peers are up to form such a group")]
-    TooFewPeers,
+    #[error("the members are not 14 peers of one cell, or one would get a second slot of some rows")]
+    UnsafeMembers,
     #[error("the peer is still a member of a group")]
     StillMember,
     #[error("the command no longer applies")]

@@ -12,9 +12,8 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 const DIRECTORY: &str = "catalog";
-/// The log holds commands, not their effects. So this must also rise whenever a command comes to be decided otherwise, or
-/// an older log would be replayed into a state that never was. Version 2 stopped crowding failure domains.
-pub(crate) const VERSION: u32 = 3;
+/// It rises when a command's shape changes, or the way in which it is applied. Placement policy is no part of that.
+pub(crate) const VERSION: u32 = 4;
 /// Far above the state of 9,000 peers and 300,000 stripes.
 pub(crate) const MOST_BYTES: u64 = 1 << 31;
 

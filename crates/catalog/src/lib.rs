@@ -1,6 +1,7 @@
 //! The catalog: the cluster's replicated record of tables, peers, groups and stripes.
 //!
-//! - `state` decides commands, purely, and says what changed. `placement` chooses who gets which slot.
+//! - `placement` chooses who gets which slot, on the peer that proposes. The log holds only what it chose.
+//! - `state` checks and applies commands, purely, and says what changed.
 //! - `voter` runs that state machine under Raft on 9 of the peers, and brings back those who restart.
 //! - `feed` carries the changes to every peer, which keeps a [`View`] of its own cell.
 //! - `feeders` stand between a cell and the voters in a large cluster.
@@ -11,19 +12,16 @@
 mod access;
 mod change;
 mod command;
-mod crowding;
 mod feed;
 mod feeders;
 mod files;
 mod handle;
 mod join;
 mod latest;
-mod lineage;
 mod node;
 mod placement;
 mod propose;
 mod records;
-mod relief;
 mod rollups;
 mod roster;
 mod settings;
@@ -32,7 +30,7 @@ mod view;
 mod voter;
 
 pub use access::{Access, AccessChange, Fingerprint, Invitation, ROOT_TOKEN, Role};
-pub use command::{Command, Commit, Outcome, Refusal};
+pub use command::{Command, Commit, Outcome, Purpose, Refusal, Target};
 pub use feeders::seniority;
 pub use handle::{Catalog, CatalogError};
 pub use records::{CellId, Condition, Group, Members, PeerInfo, Stripe, seats};

@@ -92,6 +92,11 @@ pub fn seats(members: &Members) -> impl Iterator<Item = (PeerId, Slot)> + '_ {
     members.iter().copied().zip(Slot::all())
 }
 
+/// Whether a seat would be a second slot for one of those who have `held` some rows.
+pub(crate) fn clashes(held: &[(PeerId, Slot)], (peer, slot): (PeerId, Slot)) -> bool {
+    held.iter().any(|&(holder, other)| holder == peer && other != slot)
+}
+
 /// Fourteen slots on fourteen peers. The members never change: stripes move to another group instead.
 ///
 /// Ids are never reused. So a piece can never commit if its group is closed in some view, or is absent
@@ -116,6 +121,11 @@ impl Group {
 
     pub fn home(&self) -> GroupId {
         self.parent.unwrap_or(self.id)
+    }
+
+    /// Whether it has none of `without`, and gives nobody in `held` another slot.
+    pub fn fits(&self, without: &[PeerId], held: &[(PeerId, Slot)]) -> bool {
+        seats(&self.members).all(|seat| !without.contains(&seat.0) && !clashes(held, seat))
     }
 }
 

@@ -18,7 +18,6 @@ pub struct Config {
 #[serde(default)]
 pub struct Settings {
     pub cell_size: u32,
-    pub groups_per_peer: u32,
     /// A stripe closes once it has this many rows.
     pub stripe_rows: u64,
     /// The first cells are formed once this many peers have joined, or none more has for a minute.
@@ -38,7 +37,6 @@ impl Default for Settings {
     fn default() -> Settings {
         Settings {
             cell_size: 140,
-            groups_per_peer: 1,
             stripe_rows: 250_000,
             expected_peers: 0,
             voter_grace_ms: 10_000,

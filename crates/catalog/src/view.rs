@@ -4,11 +4,11 @@
 use std::sync::{Arc, OnceLock};
 
 use imbl::{OrdMap, OrdSet};
-use layout::{GroupId, Snapshot, StripeId, Table, TableId};
+use layout::{GroupId, Slot, Snapshot, StripeId, Table, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Build, CellId, Group, PeerInfo, Rollup, RollupId, Stripe};
+use crate::{Build, CellId, Group, PeerInfo, Rollup, RollupId, Stripe, seats};
 
 /// The part that every peer follows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -92,6 +92,10 @@ impl View {
         self.holdings.groups.values()
     }
 
+    pub fn homes(&self) -> impl Iterator<Item = &Group> {
+        self.groups().filter(|group| group.parent.is_none())
+    }
+
     pub fn group(&self, id: GroupId) -> Option<&Group> {
         self.holdings.groups.get(&id)
     }
@@ -108,6 +112,21 @@ impl View {
 
     pub fn stripe(&self, id: StripeId) -> Option<&Stripe> {
         self.holdings.stripes.get(&id).map(Arc::as_ref)
+    }
+
+    /// All who have been given a slot of the stripe.
+    pub(crate) fn holders(&self, stripe: &Stripe) -> Vec<(PeerId, Slot)> {
+        seats(&self.holdings.groups[&stripe.group].members).chain(stripe.past.iter().copied()).collect()
+    }
+
+    /// Whether its move waits for nobody. It does not wait for a member that is down and keeps its slot, since that one
+    /// owes the stripe the same fragment in either group.
+    pub(crate) fn has_arrived(&self, stripe: &Stripe) -> bool {
+        stripe.moving_to.is_some_and(|target| {
+            let [from, to] = [stripe.group, target].map(|id| &self.holdings.groups[&id].members);
+            let excused = |old, new| old == new && !self.is_up(old);
+            seats(from).zip(to).all(|((old, slot), &new)| stripe.arrived.contains(slot) || excused(old, new))
+        })
     }
 
     /// The stripes that are new, different or gone since an earlier view. The cost follows the changes.

@@ -121,7 +121,7 @@ async fn a_commit_on_five_disks_survives_four_of_them_going_back() {
     // Eight of nine agree that nothing happened, and must not act on it.
     cluster.launch(forgetful.into_iter().chain(laggards));
     assert_eq!(cluster.bystander().count().await, Err(CatalogError::NoQuorum));
-    assert_eq!(cluster.bystander().propose(Command::Arrange).await, Err(CatalogError::NoQuorum));
+    assert_eq!(cluster.bystander().propose(Command::Admit(Vec::new())).await, Err(CatalogError::NoQuorum));
 
     cluster.revive([witness]).await;
     assert_eq!(rows(&cluster).await, 1);
@@ -193,8 +193,8 @@ async fn a_voter_that_slept_through_checkpoints_gets_one() {
     cluster.freeze([sleeper]);
     let peer = cluster.bystander();
     for _ in 0..700 {
-        let without = vec![net::PeerId(u32::MAX); 1000];
-        let _ = peer.propose(Command::Succeed { group: layout::GroupId(0), without }).await;
+        let nobody = vec![(net::PeerId(u32::MAX), Default::default()); 1000];
+        let _ = peer.propose(Command::Admit(nobody)).await;
     }
     append(&cluster).await;
     cluster.thaw();

@@ -5,7 +5,7 @@ mod rig;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::{Command, Outcome};
+use catalog::Outcome;
 use layout::{Slice, Slot, SlotSet};
 use net::{Meter, Request};
 use parking_lot::Mutex;
@@ -159,9 +159,9 @@ async fn a_newcomer_gets_its_fragment_by_copy_or_by_rebuilding() {
             let scan = shardcount_rebuild::Scan { stripes: vec![name], ..rig.scan };
             assert_eq!(node.reader.rebuild_fragment(&scan, slot).await.err(), Some(ReadError::Blind));
         }
-        let Outcome::Group(target) = rig.commit(Command::Move { stripe: name.id, without }).await else {
-            panic!()
-        };
+        let view = rig.nodes[0].catalog.view();
+        let relocate = view.relocate(view.stripe(name.id).unwrap(), &without).unwrap();
+        let Outcome::Group(target) = rig.commit(relocate).await else { panic!() };
         let newcomer = &rig.nodes
             [rig.nodes[0].catalog.view().group(target).unwrap().members[usize::from(slot.0)].0 as usize];
         let scan = shardcount_rebuild::Scan { stripes: vec![name], ..rig.scan };

@@ -158,9 +158,6 @@ pub struct Tuning {
     /// Peers in a cell, which shares groups and a relay; fixed at founding [default: 140]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(layout::WIDTH as i64..))]
     cell_size: Option<u32>,
-    /// Groups that a peer is in; fixed at founding [default: 1]
-    #[arg(long, value_name = "N")]
-    groups_per_peer: Option<NonZero<u32>>,
     /// Groups of a cell that share one day's rows; 1 suits many peers to a core [default: all]
     #[arg(long, value_name = "N")]
     groups_per_day: Option<NonZero<u32>>,
@@ -211,7 +208,6 @@ impl Tuning {
         let peer::Settings { catalog, grace_ms, slow_ms, stripe_age_ms, scrub_ms, stash_mib, .. } =
             &mut file.peer.settings;
         catalog.cell_size = self.cell_size.unwrap_or(catalog.cell_size);
-        catalog.groups_per_peer = self.groups_per_peer.map_or(catalog.groups_per_peer, NonZero::get);
         catalog.stripe_rows = self.stripe_rows.map_or(catalog.stripe_rows, NonZero::get);
         catalog.producer_bytes =
             self.producers_kib.map_or(catalog.producer_bytes, |kib| u64::from(kib.get()) << 10);

@@ -52,7 +52,6 @@ fn settings(dice: &Dice, peers: u32) -> Settings {
     let catalog = catalog::Settings {
         expected_peers: peers,
         cell_size: 15,
-        groups_per_peer: dice.pick(&[1, 1, 2]),
         stripe_rows: dice.pick(&[150, 600, 3000]),
         voter_grace_ms: dice.pick(&[1500, 4000, 10_000]),
         rewrite_ms: dice.pick(&[3000, SCRUB]),

@@ -1,19 +1,14 @@
 //! Homes, detours and successors, and moving stripes among them.
 //!
-//! Groups stay few because one that fits is always reused, a detour's stripes are folded back to their home,
-//! and a closed group is dropped when its last stripe has left. A home that some of its stripes may not enter gets
-//! a successor that they may, as soon as there are the peers for one.
+//! The proposer has chosen the members. What is checked here is what safety rests on, whatever the policy: a group is
+//! 14 distinct peers of one cell, and no move gives a peer a second slot of a stripe.
 
-use layout::{GroupId, Slot, Snapshot, StripeId};
-use net::PeerId;
+use layout::{GroupId, Snapshot, StripeId};
 
 use super::{Decision, State};
 use crate::change::CellChange;
-use crate::placement::Target;
-use crate::{CellId, Group, Members, Outcome, Refusal, View, WIDTH};
-
-/// Beyond this many open detours in a cell, a new one closes the oldest.
-const MOST_DETOURS: usize = 32;
+use crate::records::clashes;
+use crate::{CellId, Group, Members, Outcome, Purpose, Refusal, Stripe, Target, seats};
 
 impl State {
     pub(super) fn group(&self, id: GroupId) -> Result<&Group, Refusal> {
@@ -43,31 +38,29 @@ impl State {
         id
     }
 
-    /// Forms homes until the cell's peers have as many slots as the settings ask.
-    pub(super) fn form_homes(&mut self, cell: CellId) {
-        loop {
-            let view = self.view(cell);
-            let slots = view.peers_of(cell).count() * self.settings.groups_per_peer.max(1) as usize;
-            let homes = view.groups().filter(|group| group.parent.is_none()).count();
-            match (homes * WIDTH < slots).then(|| view.new_home(self.serial)).flatten() {
-                Some(members) => self.create_group(cell, members, None, true),
-                None => return,
-            };
-        }
+    /// The cell of these peers, if they can be a group.
+    fn cell_of(&self, members: &Members) -> Result<CellId, Refusal> {
+        let cell = |peer| self.common.peers.get(peer).map(|peer| peer.cell);
+        let fits = |(place, peer)| cell(peer) == cell(&members[0]) && !members[..place].contains(peer);
+        cell(&members[0]).filter(|_| members.iter().enumerate().all(fits)).ok_or(Refusal::UnsafeMembers)
     }
 
-    pub(super) fn detour(&mut self, id: GroupId, without: &[PeerId], held: &[(PeerId, Slot)]) -> Decision {
-        let view = self.view(CellId::of_group(id));
-        let home = self.group(self.group(id)?.home())?.clone();
-        if let Some(group) = view.writable(without, held).min_by_key(|group| group.home() != home.id) {
-            return Ok(Outcome::Group(group.id));
+    pub(super) fn form_group(
+        &mut self,
+        members: Members,
+        purpose: Purpose,
+        newest: Option<GroupId>,
+    ) -> Decision {
+        let view = self.view(self.cell_of(&members)?);
+        if view.groups().any(|group| group.open && Some(group.id) > newest) {
+            return Err(Refusal::Outdated);
         }
-        let members = view.detour(&home, without, held).ok_or(Refusal::TooFewPeers)?;
-        let detours: Vec<_> = view.groups().filter(|group| group.open && group.parent.is_some()).collect();
-        if detours.len() >= MOST_DETOURS {
-            self.close_detour(detours[0].id)?;
-        }
-        Ok(Outcome::Group(self.create_group(view.cell, members, Some(home.id), true)))
+        let home = |id| view.homes().find(|home| home.id == id).map(|home| home.id).ok_or(Refusal::Outdated);
+        Ok(Outcome::Group(match purpose {
+            Purpose::Home => self.create_group(view.cell, members, None, true),
+            Purpose::Detour(id) => self.create_group(view.cell, members, Some(home(id)?), true),
+            Purpose::Successor(id) => self.replace_home(home(id)?, members)?,
+        }))
     }
 
     pub(super) fn close_detour(&mut self, id: GroupId) -> Decision {
@@ -82,56 +75,51 @@ impl State {
         Ok(Outcome::Done)
     }
 
-    pub(super) fn succeed(&mut self, id: GroupId, without: &[PeerId]) -> Decision {
-        let view = self.view(CellId::of_group(id));
-        let home = self.group(self.group(id)?.home())?.clone();
-        let Some(members) = view.successor(&home, without) else {
-            return home.fits(without, &[]).then_some(Outcome::Group(home.id)).ok_or(Refusal::TooFewPeers);
-        };
-        self.replace_home(&view, &home, members)
-    }
-
-    pub(super) fn relieve(&mut self, cell: CellId, without: &[PeerId]) -> Decision {
-        self.holdings.get(&cell).ok_or(Refusal::Outdated)?;
-        let view = self.view(cell);
-        let (home, members) = view.relief(without).ok_or(Refusal::Outdated)?;
-        self.replace_home(&view, home, members)
-    }
-
-    fn replace_home(&mut self, view: &View, home: &Group, members: Members) -> Decision {
+    fn replace_home(&mut self, home: GroupId, members: Members) -> Result<GroupId, Refusal> {
+        let view = self.view(CellId::of_group(home));
         let successor = self.create_group(view.cell, members, None, true);
-        for group in view.groups().filter(|group| group.home() == home.id) {
+        for group in view.groups().filter(|group| group.home() == home) {
             self.update_group(group.id, |group| group.parent = Some(successor))?;
         }
-        self.change_cell(view.cell, CellChange::ChainsInherited { from: home.id, by: successor });
-        self.close_detour(home.id)?;
-        Ok(Outcome::Group(successor))
+        self.change_cell(view.cell, CellChange::ChainsInherited { from: home, by: successor });
+        self.close_detour(home)?;
+        Ok(successor)
     }
 
-    pub(super) fn start_move(&mut self, id: StripeId, without: &[PeerId]) -> Decision {
+    pub(super) fn start_move(&mut self, id: StripeId, moves: u32, to: Target) -> Decision {
         let stripe = self.stripe(id)?.clone();
-        // Even if there are too few peers for a successor, there may be a group for this one stripe.
-        if !self.group(self.group(stripe.group)?.home())?.fits(without, &[]) {
-            let _ = self.succeed(stripe.group, without);
+        if stripe.moves != moves {
+            return Err(Refusal::Outdated);
         }
-        let view = self.view(CellId::of_stripe(id));
-        let target = match view.best_target(&stripe, without) {
-            (Target::Existing(group), _) => group,
-            (Target::New(members), left_out) => {
-                let better = view.side_group(&stripe, &left_out);
-                let members = better.filter(|it| view.is_as_spread(it, &members)).unwrap_or(members);
-                let home = self.group(stripe.group)?.home();
-                self.create_group(view.cell, members, Some(home), false)
-            }
-        };
+        let target = self.resolve(&stripe, to)?;
         let moving_to = (target != stripe.group).then_some(target);
         if moving_to != stripe.moving_to {
             self.close_stripe(id)?;
-            self.change_cell(view.cell, CellChange::Moving(id, moving_to));
+            self.change_cell(CellId::of_stripe(id), CellChange::Moving(id, moving_to));
             stripe.moving_to.into_iter().for_each(|abandoned| self.drop_if_spent(abandoned));
         }
         self.end_move(id)?;
         Ok(Outcome::Group(target))
+    }
+
+    /// The group that `to` stands for, if the stripe may go there.
+    fn resolve(&mut self, stripe: &Stripe, to: Target) -> Result<GroupId, Refusal> {
+        let members = match to {
+            Target::Existing(group) => self.group(group)?.members,
+            Target::New(members) => members,
+        };
+        let view = self.view(CellId::of_stripe(stripe.id));
+        let holders = view.holders(stripe);
+        if self.cell_of(&members)? != view.cell || seats(&members).any(|seat| clashes(&holders, seat)) {
+            return Err(Refusal::UnsafeMembers);
+        }
+        let home = view.home_of(stripe);
+        let same = view.groups().find(|group| group.members == members && group.home() == home);
+        Ok(match (to, same) {
+            (Target::Existing(group), _) => group,
+            (_, Some(group)) => group.id,
+            (_, None) => self.create_group(view.cell, members, Some(home), false),
+        })
     }
 
     /// Switches the stripe to the group that it is moving to, if it waits for nobody.

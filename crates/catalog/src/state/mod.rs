@@ -1,6 +1,6 @@
 //! The state machine: commands in, changes and outcomes out.
 //!
-//! It knows nothing of Raft, the network or the time, and every map in it is ordered and persistent. So all
+//! It knows nothing of placement policy, Raft, the network or the time, and every map in it is ordered and persistent. So all
 //! voters come to the same state, and a copy for a view or a checkpoint costs a few pointers.
 
 mod appends;
@@ -136,7 +136,7 @@ impl State {
             Command::Rechain(change) => self.rechain(change),
             Command::Join { peer, address, domain } => self.join(peer, Applicant { address, domain }),
             Command::Access(change) => self.change_access(change),
-            Command::Arrange => self.arrange(),
+            Command::Admit(peers) => self.admit(peers),
             Command::SetUp { peer, up } => self.update_peer(peer, |peer| peer.up = up),
             Command::SetDraining { peer, draining } => {
                 self.update_peer(peer, |peer| peer.draining = draining)
@@ -149,11 +149,9 @@ impl State {
             Command::CloseStripe { stripe } => self.close_stripe(stripe),
             Command::RaiseFloor { group, floor } => self.raise_floor(group, floor),
             Command::Holds { stripe, group, peer, moves } => self.holds(stripe, group, peer, moves),
-            Command::Detour { group, without, held } => self.detour(group, &without, &held),
+            Command::FormGroup { members, purpose, newest } => self.form_group(members, purpose, newest),
             Command::CloseGroup { group } => self.close_detour(group),
-            Command::Relieve { cell, without } => self.relieve(cell, &without),
-            Command::Succeed { group, without } => self.succeed(group, &without),
-            Command::Move { stripe, without } => self.start_move(stripe, &without),
+            Command::Move { stripe, moves, to } => self.start_move(stripe, moves, to),
         }
     }
 

@@ -1,13 +1,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use layout::{AppendId, Digest, Summary, Type};
+use layout::{AppendId, Digest, Slot, Summary, Type};
 use proptest::prelude::*;
 
 use super::*;
-use crate::{Commit, Group, Stripe, seats};
+use crate::{Commit, Group, Stripe, Target, seats};
 
 mod churn;
 mod domains;
+mod log;
 mod producers;
 
 /// A state machine, and the view of cell 0 as a peer would have it from the changes alone.
@@ -16,12 +17,21 @@ struct Script {
     followed: View,
     table: TableId,
     ids: u64,
+    /// Every entry so far.
+    log: Vec<Vec<Proposal>>,
+}
+
+impl View {
+    fn wants_move(&self, stripe: &Stripe, without: &[PeerId]) -> bool {
+        self.relocate(stripe, without).is_some()
+    }
 }
 
 impl Script {
     fn new(peers: u32, domains: u32, settings: Settings) -> Script {
         let state = State::new(ClusterId(1), settings);
-        let mut script = Script { state, followed: View::default(), table: TableId(0), ids: 0 };
+        let mut script =
+            Script { state, followed: View::default(), table: TableId(0), ids: 0, log: Vec::new() };
         script.join(0..peers, |peer| peer * domains / peers);
         let columns = ["a", "b"].map(|name| (name.to_owned(), Type::Int, true));
         let schema = Box::new(Schema::new(columns.to_vec(), None, Vec::new()).unwrap());
@@ -43,18 +53,61 @@ impl Script {
                 domain: domain(peer).to_string(),
             });
         }
-        self.run(Command::Arrange);
+        self.write(self.state.welcome());
+    }
+
+    /// As a writer does: it takes a group that fits, or else has one formed.
+    fn detour(&mut self, group: GroupId, without: &[PeerId], held: &[(PeerId, Slot)]) -> Option<GroupId> {
+        let view = self.followed.clone();
+        let home = view.group(view.group(group)?.home())?;
+        match view.writable(without, held).min_by_key(|group| group.home() != home.id) {
+            Some(group) => Some(group.id),
+            None => Some(self.run_for_group(view.detour(home, without, held)?)),
+        }
+    }
+
+    fn regroup(&mut self, without: &[PeerId]) {
+        while let Some(command) = self.followed.regroup(without) {
+            self.run_for_group(command);
+        }
+    }
+
+    /// Gives the stripe's home a successor if it has any of `without`, and then moves the stripe. Returns where it will
+    /// end up.
+    fn relocate(&mut self, id: StripeId, without: &[PeerId]) -> GroupId {
+        let view = &self.followed;
+        let home = view.group(view.home_of(view.stripe(id).unwrap())).unwrap();
+        if let Some(command) = view.succeed(home, without).filter(|_| !home.fits(without, &[])) {
+            self.run_for_group(command);
+        }
+        let stripe = self.followed.stripe(id).unwrap();
+        match self.followed.relocate(stripe, without) {
+            Some(command) => self.run_for_group(command),
+            None => stripe.moving_to.unwrap_or(stripe.group),
+        }
+    }
+
+    fn run_for_group(&mut self, command: Command) -> GroupId {
+        match self.run(command.clone()) {
+            Outcome::Group(group) => group,
+            other => panic!("{command:?} gave {other:?}"),
+        }
     }
 
     fn deliver(&mut self, proposal: Proposal) -> Verdict {
-        let verdict = self.state.apply(Snapshot(self.state.snapshot.0 + 1), vec![proposal])[0];
+        self.write(vec![proposal])[0]
+    }
+
+    fn write(&mut self, entry: Vec<Proposal>) -> Vec<Verdict> {
+        self.log.push(entry.clone());
+        let verdicts = self.state.apply(Snapshot(self.state.snapshot.0 + 1), entry);
         let changes = self.state.take_changes();
         changes
             .iter()
             .filter(|change| change.concerns(CellId(0)))
             .for_each(|change| self.followed.apply(change));
         self.followed.snapshot = self.state.snapshot;
-        verdict
+        verdicts
     }
 
     fn proposal(&mut self, command: Command) -> Proposal {
@@ -102,8 +155,8 @@ impl Script {
 #[test]
 fn a_fleet_is_dealt_into_even_cells_and_groups_across_machines() {
     // A cell's last group needs 14 machines, and may pass over peers that share one.
-    for (groups_per_peer, most_passed_over) in [(1, 1), (2, 20)] {
-        let mut script = Script::new(1400, 40, Settings { groups_per_peer, ..Settings::default() });
+    for (groups_per_peer, most_passed_over) in [(1, 1)] {
+        let mut script = Script::new(1400, 40, Settings::default());
         script.join(1400..1700, |peer| 100 + peer % 20);
         assert_eq!(script.followed.cells().len(), 12);
         let mut load = BTreeMap::<PeerId, u32>::new();
@@ -140,8 +193,8 @@ fn long_strings_close_a_stripe_before_its_lanes_outgrow_a_message() {
 
 #[test]
 fn no_cell_is_too_small_for_a_group() {
-    for (peers, groups_per_peer) in (14..70).flat_map(|peers| [(peers, 1), (peers, 2)]) {
-        let settings = Settings { cell_size: 14, groups_per_peer, ..Settings::default() };
+    for (peers, groups_per_peer) in (14..70).flat_map(|peers| [(peers, 1)]) {
+        let settings = Settings { cell_size: 14, ..Settings::default() };
         let mut script = Script::new(peers, peers, settings);
         script.join(peers..peers + 15, |peer| peer);
         for cell in script.followed.cells() {
@@ -226,7 +279,7 @@ fn a_stripe_is_named_exactly_at_every_snapshot_until_it_is_sealed() {
         let commits = (0..2).map(|_| script.proposal(script.commit(group, 25, None))).collect();
         script.state.apply(Snapshot(script.state.snapshot.0 + 2), commits);
     }
-    script.run(Command::Arrange);
+    script.write(Vec::new());
     let stripe = script.stripe();
     let two = stripe.entries(0).unwrap().take(2).fold(Digest::EMPTY, Digest::then);
     let name_at =
@@ -246,9 +299,10 @@ fn a_detour_is_reused_then_folded_back_and_dropped() {
     let (home, groups) = (script.home(), script.followed.groups().len());
     let everywhere = |peer: &&PeerId| script.followed.groups().all(|group| group.members.contains(peer));
     let slow = *home.members.iter().find(everywhere).unwrap();
-    let ask = Command::Detour { group: home.id, without: vec![slow], held: seats(&home.members).collect() };
-    let Outcome::Group(detour) = script.run(ask.clone()) else { panic!() };
-    assert_eq!(script.run(ask), Outcome::Group(detour));
+    let ask = script.followed.detour(&home, &[slow], &Vec::from_iter(seats(&home.members))).unwrap();
+    let detour = script.run_for_group(ask.clone());
+    assert_eq!(script.run(ask), Outcome::Refused(Refusal::Outdated), "two writers made two detours");
+    assert_eq!(script.detour(home.id, &[slow], &[]), Some(detour));
     let members = script.followed.group(detour).unwrap().members;
     assert!(home.members.iter().zip(members).all(|(&old, new)| (old == new) != (old == slow)));
 
@@ -256,7 +310,7 @@ fn a_detour_is_reused_then_folded_back_and_dropped() {
     script.run(Command::CloseGroup { group: detour });
     let stripe = script.stripe();
     assert!(stripe.closed && script.followed.wants_move(&stripe, &[]));
-    assert_eq!(script.run(Command::Move { stripe: stripe.id, without: Vec::new() }), Outcome::Group(home.id));
+    assert_eq!(script.relocate(stripe.id, &[]), home.id);
     script.report(stripe.id, home.id, 0..13);
     assert_eq!(script.stripe().group, detour);
     script.report(stripe.id, home.id, 13..14);
@@ -278,9 +332,8 @@ fn the_one_spare_peer_replaces_one_of_two_lost_members() {
         if !lost_late {
             fall(&mut script);
         }
-        let ask = Command::Move { stripe: id, without: lost.clone() };
         assert!(script.followed.wants_move(&script.stripe(), &lost));
-        let Outcome::Group(side) = script.run(ask.clone()) else { panic!() };
+        let side = script.relocate(id, &lost);
         let members = script.followed.group(side).unwrap().members;
         assert_eq!(Vec::from_iter((0..14).filter(|&slot| members[slot] != home.members[slot])), [12]);
         assert!(!script.followed.wants_move(&script.stripe(), &lost));
@@ -292,7 +345,7 @@ fn the_one_spare_peer_replaces_one_of_two_lost_members() {
             assert_eq!(script.stripe().group, home.id);
             fall(&mut script);
             assert!(script.followed.wants_move(&script.stripe(), &lost));
-            script.run(ask);
+            script.relocate(id, &lost);
         }
         let stripe = script.stripe();
         assert_eq!((stripe.group, stripe.is_sealed()), (side, sealed == 14));
@@ -308,9 +361,7 @@ fn a_move_waits_for_a_newcomer_that_is_down() {
     let home = script.home();
     script.append(home.id, 100, None);
     let stripe = script.stripe().id;
-    let Outcome::Group(next) = script.run(Command::Move { stripe, without: vec![home.members[13]] }) else {
-        panic!()
-    };
+    let next = script.relocate(stripe, &[home.members[13]]);
     let peer = script.followed.group(next).unwrap().members[13];
     script.run(Command::SetUp { peer, up: false });
     script.report(stripe, next, 0..13);
@@ -333,7 +384,7 @@ proptest! {
             let (view, without) = (script.followed.clone(), vec![PeerId(peer % peers)]);
             let group = view.groups().nth(pick % view.groups().len()).unwrap().id;
             match (kind, view.all_stripes().nth(pick % view.all_stripes().len().max(1))) {
-                (0, _) => if let Outcome::Group(group) = script.run(Command::Detour { group, without, held: Vec::new() }) {
+                (0, _) => if let Some(group) = script.detour(group, &without, &[]) {
                     script.append(group, 60, None);
                     // A new stripe's rows may have been sent to the home first.
                     let (view, stripe) = (&script.followed, script.stripe());
@@ -344,8 +395,8 @@ proptest! {
                     }
                 },
                 (1, _) => _ = script.run(Command::CloseGroup { group }),
-                (2, Some(stripe)) => _ = script.run(Command::Move { stripe: stripe.id, without }),
-                (3, Some(stripe)) => _ = script.run(Command::Move { stripe: stripe.id, without: Vec::new() }),
+                (2, Some(stripe)) => _ = script.relocate(stripe.id, &without),
+                (3, Some(stripe)) => _ = script.relocate(stripe.id, &[]),
                 (_, Some(&Stripe { id, moving_to: Some(target), .. })) => script.report(id, target, 0..14),
                 _ => {}
             }

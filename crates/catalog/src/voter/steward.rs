@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use layout::Snapshot;
 use net::PeerId;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{BasicNode, ChangeMembers, Instant as _};
@@ -13,9 +12,9 @@ use tokio::time::{Instant, sleep};
 
 use super::Voter;
 use super::choice::{Member, PRESENT, Situation, Step};
-use crate::command::Proposal;
+use crate::WIDTH;
 use crate::node::Node;
-use crate::{Command, WIDTH};
+use crate::state::State;
 
 const TICK: Duration = Duration::from_millis(200);
 /// A checkpoint is due once the log has grown by this, and by a quarter of the last checkpoint.
@@ -87,7 +86,7 @@ impl Voter {
             return;
         }
         if due {
-            self.write(node, &[Proposal::new(0, Snapshot(0), Command::Arrange)]).await;
+            self.write(node, &self.replica.read(State::clone).welcome()).await;
         } else {
             term.waiting = Some((waiting, first, last));
         }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use catalog::{Command, Group, Members, Outcome, View, seats};
+use catalog::{Command, Group, Members, View, seats};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -135,7 +135,8 @@ impl<'a> Delivery<'a> {
                         break;
                     }
                     Event::Detour(found) => {
-                        self.next_detour = Some(Instant::now() + BETWEEN_DETOURS);
+                        self.next_detour =
+                            Some(Instant::now() + if found { Duration::ZERO } else { BETWEEN_DETOURS });
                         self.detour_refused = !found;
                         break;
                     }
@@ -220,7 +221,7 @@ impl<'a> Delivery<'a> {
         }
         let due = certain || now >= self.untroubled + (net.patience() * 5).min(MOST_BEFORE_DETOUR);
         if possible && due && self.next_detour.take_if(|next| now >= *next).is_some() {
-            self.propose_detour(home.id, without);
+            self.propose_detour(view.detour(home, &without, &self.held));
         }
     }
 
@@ -274,16 +275,13 @@ impl<'a> Delivery<'a> {
         });
     }
 
-    fn propose_detour(&mut self, group: GroupId, without: Vec<PeerId>) {
-        let (catalog, held) = (&self.peer.0.catalog, self.held.clone());
+    fn propose_detour(&mut self, detour: Option<Command>) {
+        let catalog = &self.peer.0.catalog;
         let event = async move {
-            let Ok((snapshot, outcome)) = catalog.propose(Command::Detour { group, without, held }).await
-            else {
-                return Event::Detour(false);
-            };
-            Event::Detour(
-                catalog.view_at(snapshot, None).await.is_ok() && matches!(outcome, Outcome::Group(_)),
-            )
+            let Some(detour) = detour else { return Event::Detour(false) };
+            let Ok((snapshot, _)) = catalog.propose(detour).await else { return Event::Detour(false) };
+            // If it was refused, another writer's came first, and may do.
+            Event::Detour(catalog.view_at(snapshot, None).await.is_ok())
         };
         self.events.push(event.boxed());
     }

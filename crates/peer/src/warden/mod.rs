@@ -35,6 +35,9 @@ const FIRST_CALL: Duration = Duration::from_millis(10);
 /// A warden gives up after so many rounds in a row in which most were silent.
 const UNHEARD_ROUNDS: u32 = 5;
 
+/// In one round.
+const MOST_REGROUPINGS: usize = 16;
+
 /// In how many rounds a peer that answers is called once. On a machine of many peers, the calls' packets would otherwise
 /// be most of what they cost at rest.
 fn spacing(net: &Net) -> u32 {
@@ -126,14 +129,24 @@ impl Peer {
                 let mut leaving = attendance.leaving(&view);
                 commands.extend(stragglers.judge(&view, &mut leaving));
                 commands.extend(planner.plan(&view, &leaving, Instant::now()));
-                let without = attendance.unsteady();
-                if view.relief(&without).is_some() {
-                    commands.push(Command::Relieve { cell: view.cell(), without });
-                }
-                let peer = self.clone();
-                proposing = Some(tokio::spawn(async move { peer.propose_all(commands).await }));
+                proposing =
+                    Some(tokio::spawn(self.clone().carry_out(commands, leaving, attendance.unsteady())));
             }
             sleep_until(next).await;
         }
+    }
+
+    /// Proposes `commands`, and then what placement makes of the views that follow. Returns whether all were decided.
+    async fn carry_out(self, commands: Vec<Command>, leaving: Vec<PeerId>, unsteady: Vec<PeerId>) -> bool {
+        let view = || self.0.catalog.view();
+        let mut decided = self.propose_all(commands).await;
+        // One at a time, since each changes who is the least loaded.
+        for _ in 0..MOST_REGROUPINGS {
+            let Some(command) = view().regroup(&leaving).filter(|_| decided) else { break };
+            decided = self.propose_all(vec![command]).await;
+        }
+        let mut moves = plan::moves(&view(), &leaving);
+        moves.extend(view().relief(&unsteady));
+        decided && self.propose_all(moves).await
     }
 }

@@ -15,6 +15,8 @@ const IDLE: Duration = Duration::from_secs(10);
 const FAIR_ROWS: u64 = 10_000;
 /// A detour is kept for this long after its home is whole, as whoever was slow may soon be so again.
 const FOLD_AFTER: Duration = Duration::from_secs(20);
+/// Open in a cell at once.
+const MOST_DETOURS: usize = 32;
 /// In one round, so that commits are not kept waiting behind a whole peer's stripes.
 const MOST_MOVES: usize = 128;
 
@@ -40,7 +42,6 @@ impl Planner {
     pub fn plan(&mut self, view: &View, leaving: &[PeerId], now: Instant) -> Vec<Command> {
         let mut commands = self.retire_groups(view, leaving, now);
         commands.extend(self.close_stripes(view, now));
-        commands.extend(moves(view, leaving));
         commands
     }
 
@@ -68,9 +69,6 @@ impl Planner {
             let home = view.group(group.home()).unwrap_or(group);
             let is_spread = view.is_as_spread(&group.members, &home.members);
             match (group.parent, group.fits(leaving, &[]) && is_spread) {
-                (None, _) if view.wants_successor(group, leaving) => {
-                    commands.push(Command::Succeed { group: group.id, without: leaving.to_vec() });
-                }
                 (Some(_), false) => commands.push(Command::CloseGroup { group: group.id }),
                 (Some(home), true) if whole.contains(&home) => {
                     let since = earlier.get(&group.id).copied().unwrap_or(now);
@@ -82,12 +80,16 @@ impl Planner {
                 _ => {}
             }
         }
+        // The oldest come first.
+        let detours = || view.groups().filter(|group| group.open && group.parent.is_some());
+        let surplus = detours().count().saturating_sub(MOST_DETOURS);
+        commands.extend(detours().take(surplus).map(|group| Command::CloseGroup { group: group.id }));
         commands
     }
 }
 
 /// Moves stripes off those who are leaving, the most endangered first, and folds closed groups into their homes.
-fn moves(view: &View, leaving: &[PeerId]) -> Vec<Command> {
+pub(super) fn moves(view: &View, leaving: &[PeerId]) -> Vec<Command> {
     let unsettled = view.groups().filter(|group| !group.open || !group.fits(leaving, &[]));
     let down: BTreeMap<GroupId, usize> = unsettled
         .map(|group| (group.id, group.members.iter().filter(|&&peer| !view.is_up(peer)).count()))
@@ -95,6 +97,5 @@ fn moves(view: &View, leaving: &[PeerId]) -> Vec<Command> {
     let restless = |stripe: &&Stripe| down.contains_key(&stripe.group) || stripe.moving_to.is_some();
     let mut stripes: Vec<&Stripe> = view.all_stripes().filter(restless).collect();
     stripes.sort_by_key(|stripe| std::cmp::Reverse(down.get(&stripe.group)));
-    let wanted = stripes.into_iter().filter(|stripe| view.wants_move(stripe, leaving)).take(MOST_MOVES);
-    wanted.map(|stripe| Command::Move { stripe: stripe.id, without: leaving.to_vec() }).collect()
+    stripes.into_iter().filter_map(|stripe| view.relocate(stripe, leaving)).take(MOST_MOVES).collect()
 }

@@ -2,7 +2,6 @@
 
 use super::churn::Churn;
 use super::*;
-use crate::Refusal;
 
 fn machines(peers: u32, domains: u32) -> Script {
     Script::new(peers, domains, Settings { stripe_rows: 100, ..Settings::default() })
@@ -27,16 +26,13 @@ fn a_detour_is_crowded_only_if_the_catalog_has_too_few_domains_up() {
     let home = script.home();
     let machine = machine_of(home.members[0]);
     let is_crowded = |script: &mut Script, without: &[PeerId]| {
-        let (without, held) = (without.to_vec(), seats(&home.members).collect());
-        match script.run(Command::Detour { group: home.id, without, held }) {
-            Outcome::Group(id) => Ok(script.followed.is_crowded(script.followed.group(id).unwrap())),
-            refused => Err(refused),
-        }
+        let detour = script.detour(home.id, without, &Vec::from_iter(seats(&home.members)))?;
+        Some(script.followed.is_crowded(script.followed.group(detour).unwrap()))
     };
-    assert_eq!(is_crowded(&mut script, &machine), Err(Outcome::Refused(Refusal::TooFewPeers)));
-    assert_eq!(is_crowded(&mut script, &machine[..1]), Ok(false));
+    assert_eq!(is_crowded(&mut script, &machine), None);
+    assert_eq!(is_crowded(&mut script, &machine[..1]), Some(false));
     set_up(&mut script, machine, false);
-    assert_eq!(is_crowded(&mut script, &[]), Ok(true));
+    assert_eq!(is_crowded(&mut script, &[]), Some(true));
 }
 
 #[test]
@@ -60,16 +56,14 @@ fn no_number_of_late_peers_crowds_a_stripe() {
         let without: Vec<_> = (0..round % 16).map(|_| churn.draw(&peers)).collect();
         let group = churn.draw(&churn.homes());
         let script = &mut churn.script;
-        let held = seats(&script.followed.group(group).unwrap().members).collect();
-        let detour = Command::Detour { group, without: without.clone(), held };
-        if let Outcome::Group(detour) = script.run(detour) {
+        let held = Vec::from_iter(seats(&script.followed.group(group).unwrap().members));
+        if let Some(detour) = script.detour(group, &without, &held) {
             script.append(detour, 10, None);
             detours += 1;
         }
         let stripe = script.stripe().id;
-        if let Outcome::Group(target) = script.run(Command::Move { stripe, without }) {
-            script.report(stripe, target, 0..14);
-        }
+        let target = script.relocate(stripe, &without);
+        script.report(stripe, target, 0..14);
         assert!(!script.followed.groups().any(|group| script.followed.is_crowded(group)), "round {round}");
         churn.settle();
     }

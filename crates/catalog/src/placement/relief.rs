@@ -9,13 +9,13 @@ use std::cmp::Reverse;
 use layout::{PARITY, Slot};
 use net::PeerId;
 
-use crate::lineage::{Fit, Lineage};
-use crate::{Group, Members, PeerInfo, View, seats};
+use super::lineage::{Fit, Lineage};
+use crate::{Command, PeerInfo, Purpose, View, seats};
 
 impl View {
-    /// The home whose successor would best even out the cell's load, and that successor's members. Nobody in `without`
+    /// The successor that would best even out the cell's load. Nobody in `without`
     /// is given a slot.
-    pub fn relief(&self, without: &[PeerId]) -> Option<(&Group, Members)> {
+    pub fn relief(&self, without: &[PeerId]) -> Option<Command> {
         if self.groups().any(|group| !group.open) {
             return None;
         }
@@ -47,6 +47,6 @@ impl View {
         let (_, home, slot, taker) = offers.into_iter().min_by_key(|offer| offer.0)?;
         let mut members = home.members;
         members[usize::from(slot.0)] = taker;
-        Some((home, members))
+        Some(self.form(members, Purpose::Successor(home.id)))
     }
 }

@@ -1,40 +1,24 @@
-//! Who gets which slot. Pure functions of a view, so that a peer can see what the catalog would decide.
+//! Who gets which slot.
 //!
 //! Invariant 1 rests on one rule here: a peer that was given one slot of some rows is never given another.
 //! Among the peers that the rule allows, a slot goes to the emptiest failure domain, then to whoever
 //! does its [`Lineage`] the least harm, then to the least load. Nothing but the repair of a lost fragment may make a group
 //! more crowded than it need be, and such a group is thinned out when it can be.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use layout::{GroupId, Slot};
+use layout::Slot;
 use net::PeerId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::lineage::{Fit, Lineage};
-use crate::{Group, Members, PeerInfo, Stripe, View, WIDTH, seats};
-
-/// Where a stripe should go.
-#[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Target {
-    Existing(GroupId),
-    New(Members),
-}
-
-fn clashes(held: &[(PeerId, Slot)], (peer, slot): (PeerId, Slot)) -> bool {
-    held.iter().any(|&(holder, other)| holder == peer && other != slot)
-}
-
-impl Group {
-    /// Whether it has none of `without`, and gives nobody in `held` another slot.
-    pub fn fits(&self, without: &[PeerId], held: &[(PeerId, Slot)]) -> bool {
-        seats(&self.members).all(|seat| !without.contains(&seat.0) && !clashes(held, seat))
-    }
-}
+use super::lineage::{Fit, Lineage};
+use crate::records::clashes;
+use crate::{Group, Members, PeerInfo, Stripe, Target, View, WIDTH, seats};
 
 impl View {
     /// The groups that can take an append now: open, all up, and fitting as in [`Group::fits`]. If there is
-    /// none, propose [`Command::Detour`](crate::Command::Detour).
+    /// none, propose a [`View::detour`].
     pub fn writable<'a>(
         &'a self,
         without: &'a [PeerId],
@@ -44,33 +28,9 @@ impl View {
         self.groups().filter(move |group| group.open && group.fits(without, held) && whole(group))
     }
 
-    /// Whether [`Command::Move`](crate::Command::Move) would send the stripe somewhere new, or end its move.
-    pub fn wants_move(&self, stripe: &Stripe, without: &[PeerId]) -> bool {
-        let heading = Target::Existing(stripe.moving_to.unwrap_or(stripe.group));
-        self.best_target(stripe, without).0 != heading || self.has_arrived(stripe)
-    }
-
-    /// Whether its move waits for nobody. It does not wait for a member that is down and keeps its slot, since that one
-    /// owes the stripe the same fragment in either group.
-    pub(crate) fn has_arrived(&self, stripe: &Stripe) -> bool {
-        stripe.moving_to.is_some_and(|target| {
-            let [from, to] = [stripe.group, target].map(|id| &self.holdings.groups[&id].members);
-            let excused = |old, new| old == new && !self.is_up(old);
-            seats(from).zip(to).all(|((old, slot), &new)| stripe.arrived.contains(slot) || excused(old, new))
-        })
-    }
-
     /// Whether the stripe cannot do without all of these peers, because all who could take some slot have held others.
     pub fn is_stranded(&self, stripe: &Stripe, without: &[PeerId]) -> bool {
         !self.holdings.groups[&stripe.group].fits(without, &[]) && self.target(stripe, without).is_none()
-    }
-
-    /// Whether [`Command::Succeed`](crate::Command::Succeed) would replace `home`: to do without these peers,
-    /// to take in stripes that it has left behind, or to span more failure domains.
-    pub fn wants_successor(&self, home: &Group, without: &[PeerId]) -> bool {
-        let left_behind = self.groups().any(|group| group.parent == Some(home.id) && !group.open);
-        (left_behind || !home.fits(without, &[]) || self.excess(&home.members) > 0)
-            && self.successor(home, without).is_some()
     }
 
     fn is_eligible(&self, peer: PeerId) -> bool {
@@ -83,7 +43,7 @@ impl View {
     }
 
     /// The members of a detour that differs from `home` only where it must.
-    pub(crate) fn detour(
+    pub(super) fn detour_members(
         &self,
         home: &Group,
         without: &[PeerId],
@@ -181,8 +141,7 @@ impl View {
 
     /// A stripe's group, and all who have had a slot of it.
     fn history(&self, stripe: &Stripe) -> (&Group, Vec<(PeerId, Slot)>) {
-        let current = &self.holdings.groups[&stripe.group];
-        (current, seats(&current.members).chain(stripe.past.iter().copied()).collect())
+        (&self.holdings.groups[&stripe.group], self.holders(stripe))
     }
 
     /// `group` with others in the slots of those who are left out, who hold another slot, or who crowd it needlessly.
@@ -241,8 +200,12 @@ impl View {
             })
             .map(|peer| (peer, crowds.get(peer.domain.as_str()).copied().unwrap_or(0)))
             .collect();
+        // Large domains go first, or their peers would be left over at the end, with too few others to make a group.
+        let mut alike = BTreeMap::<_, u32>::new();
+        let kind = |peer: &PeerInfo| (load.get(&peer.id).copied(), self.domain(peer.id));
+        candidates.iter().for_each(|(peer, _)| *alike.entry(kind(peer)).or_default() += 1);
         candidates.sort_by_cached_key(|(peer, _)| {
-            (load.get(&peer.id).copied(), xxh3_64_with_seed(&peer.id.0.to_le_bytes(), salt))
+            (kind(peer).0, Reverse(alike[&kind(peer)]), xxh3_64_with_seed(&peer.id.0.to_le_bytes(), salt))
         });
         for (member, slot) in members.iter_mut().zip(Slot::all()).filter(|(member, _)| member.is_none()) {
             let allowed =

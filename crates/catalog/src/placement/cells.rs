@@ -1,0 +1,65 @@
+//! Dealing newcomers into cells.
+//!
+//! A peer never changes its cell. So newcomers wait and are dealt together: placed one by one as they came,
+//! a cell would be the peers of a few machines, and its groups could not span 14 failure domains.
+
+use std::collections::BTreeSet;
+
+use crate::command::Proposal;
+use crate::state::State;
+use crate::{CellId, Command, WIDTH};
+
+impl State {
+    /// One entry of the log, which admits the waiting peers and forms the homes that their cells then need.
+    pub fn welcome(&self) -> Vec<Proposal> {
+        let (mut draft, mut entry) = (self.clone(), Vec::new());
+        let mut add = |draft: &mut State, command| {
+            let proposal = Proposal::new(0, self.snapshot, command);
+            draft.apply(self.snapshot, vec![proposal.clone()]);
+            entry.push(proposal);
+        };
+        add(&mut draft, self.deal());
+        for cell in draft.view(CellId(0)).cells() {
+            while let Some(command) = draft.view(cell).add_home() {
+                add(&mut draft, command);
+            }
+        }
+        entry
+    }
+
+    fn deal(&self) -> Command {
+        let mut waiting: Vec<_> = self.waiting.iter().collect();
+        waiting.sort_by_key(|(_, applicant)| &applicant.domain);
+        // Each cell's turns come at even intervals, so it gets its share of every domain.
+        let mut turns: Vec<(u64, u64, CellId)> = (0..)
+            .zip(self.quotas())
+            .flat_map(|(cell, quota)| (0..quota).map(move |turn| (2 * turn + 1, quota, CellId(cell))))
+            .collect();
+        turns.sort_by(|a, b| (a.0 * b.1).cmp(&(b.0 * a.1)));
+        Command::Admit(
+            waiting.into_iter().zip(turns).map(|((&peer, _), (_, _, cell))| (peer, cell)).collect(),
+        )
+    }
+
+    /// How many of the waiting peers each cell gets, new cells included.
+    fn quotas(&self) -> Vec<u64> {
+        let mut sizes: Vec<usize> = self.common.cells.values().map(|peers| peers.len()).collect();
+        let (waiting, cell_size) = (self.waiting.len(), (self.settings.cell_size as usize).max(WIDTH));
+        let wanted = (self.common.peers.len() + waiting + cell_size / 2) / cell_size;
+        let domains: BTreeSet<_> = self.waiting.values().map(|applicant| &applicant.domain).collect();
+        // Newcomers from a few machines would make a poor cell, unless they are the first.
+        let possible = if domains.len() >= WIDTH || sizes.is_empty() { waiting / WIDTH } else { 0 };
+        let old = sizes.len();
+        sizes.resize(wanted.clamp(old, old + possible).max(1), 0);
+
+        let mut quotas = vec![0; sizes.len()];
+        for _ in 0..waiting {
+            let neediest =
+                (0..sizes.len()).min_by_key(|&cell| (cell < old || sizes[cell] >= WIDTH, sizes[cell]));
+            let cell = neediest.expect("there is a cell");
+            sizes[cell] += 1;
+            quotas[cell] += 1;
+        }
+        quotas
+    }
+}

@@ -1,0 +1,73 @@
+//! Placement policy: which cell a peer joins, who is in which group, and where a stripe goes.
+//!
+//! Everything here is a pure function of a view, run by whoever proposes, and ends in a [`Command`] that names the
+//! outcome in full. Voters never run it. So the policy may change from one build to the next, and a poor or stale
+//! decision costs only time: `state` refuses any that would be unsafe.
+
+mod cells;
+mod domains;
+mod lineage;
+mod members;
+mod relief;
+
+use layout::{GroupId, Slot};
+use net::PeerId;
+
+use crate::{Command, Group, Members, Purpose, Stripe, Target, View, WIDTH};
+
+impl View {
+    /// The next change to the cell's homes, if any is due. Propose it, and ask the view that follows.
+    pub fn regroup(&self, leaving: &[PeerId]) -> Option<Command> {
+        self.homes().find_map(|home| self.succeed(home, leaving)).or_else(|| self.add_home())
+    }
+
+    /// Replaces `home`: to do without these peers, to take in stripes that it has left behind, or to span more failure
+    /// domains.
+    pub fn succeed(&self, home: &Group, without: &[PeerId]) -> Option<Command> {
+        let left_behind = self.groups().any(|group| group.parent == Some(home.id) && !group.open);
+        let is_due = left_behind || !home.fits(without, &[]) || self.excess(&home.members) > 0;
+        let members = is_due.then(|| self.successor(home, without))??;
+        Some(self.form(members, Purpose::Successor(home.id)))
+    }
+
+    fn add_home(&self) -> Option<Command> {
+        let slots = self.peers_of(self.cell).count();
+        let salt = self.newest_group().map_or(0, |group| group.0);
+        let members = (self.homes().count() * WIDTH < slots).then(|| self.new_home(salt))??;
+        Some(self.form(members, Purpose::Home))
+    }
+
+    /// Forms a group that is as like `home` as may be, and whose members are all up and not in `without`. Nobody in
+    /// `held`, who got pieces of the same rows before, has another slot in it.
+    pub fn detour(&self, home: &Group, without: &[PeerId], held: &[(PeerId, Slot)]) -> Option<Command> {
+        Some(self.form(self.detour_members(home, without, held)?, Purpose::Detour(home.id)))
+    }
+
+    /// Sends the stripe to a group with as few of `without` as may be, its home if it can, or ends its move. With
+    /// nobody to leave out, this folds a detour. `None` if it is where it should be, or on its way there.
+    pub fn relocate(&self, stripe: &Stripe, without: &[PeerId]) -> Option<Command> {
+        let to = match self.best_target(stripe, without) {
+            (Target::New(members), left_out) => {
+                let better = self.side_group(stripe, &left_out);
+                Target::New(better.filter(|it| self.is_as_spread(it, &members)).unwrap_or(members))
+            }
+            (existing, _) => existing,
+        };
+        let heading = Target::Existing(stripe.moving_to.unwrap_or(stripe.group));
+        (to != heading || self.has_arrived(stripe)).then(|| stripe.move_to(to))
+    }
+
+    fn form(&self, members: Members, purpose: Purpose) -> Command {
+        Command::FormGroup { members, purpose, newest: self.newest_group() }
+    }
+
+    fn newest_group(&self) -> Option<GroupId> {
+        self.groups().map(|group| group.id).max()
+    }
+}
+
+impl Stripe {
+    pub fn move_to(&self, to: Target) -> Command {
+        Command::Move { stripe: self.id, moves: self.moves, to }
+    }
+}
