@@ -14,7 +14,7 @@ Neither alternative was built; reading the sources settled it.
 | --- | --- |
 | Send SQL text, and plan on each peer | a parser and a session on every peer for every query, and peers of two versions could disagree |
 | Send our own tree, compile it to DataFusion's physical expressions | arithmetic, casts and comparisons of doubles would each need replacing, and labels would become strings |
-| **Send our own tree, and walk it** | nothing to compile. Arrow's kernels and DataFusion's functions still do the work |
+| **Send our own tree, and walk it** | nothing to compile. Arrow's kernels still do the work; the functions have [their own story](scalar-functions.md) |
 
 ## Doing less for each row
 
@@ -39,5 +39,4 @@ In ns a row, with `examples/kernels.rs` on a busy machine (see grouping.md). The
 
 ## Left out
 
-Intervals as keys or extremes keep only their length, so `1 month` comes back as `30 days`. `round` and `extract` are
-DataFusion's. Strings computed for one batch may take 48 MiB, and more is `too_large`.
+Strings computed for one batch may take 48 MiB, and more is `too_large`.

@@ -28,9 +28,9 @@ class Postgres:
     def __init__(self, directory):
         self.directory = directory
 
-    def connect(self):
+    def connect(self, database="postgres"):
         """A new connection, on which each statement commits by itself."""
-        return psycopg.connect(host=str(self.directory), user="oracle", dbname="postgres", autocommit=True, prepare_threshold=None)
+        return psycopg.connect(host=str(self.directory), user="oracle", dbname=database, autocommit=True, prepare_threshold=None)
 
     def is_up(self):
         try:

@@ -27,6 +27,12 @@ pub enum Error {
     Aborted,
 }
 
+impl Error {
+    pub(crate) fn misspelled(text: &str, what: &str) -> Self {
+        Self::Invalid(format!("'{text:.60}' is not {what}"))
+    }
+}
+
 impl From<layout::Error> for Error {
     fn from(error: layout::Error) -> Self {
         if error == layout::Error::TooLarge { Self::TooLarge } else { Self::Mismatch }

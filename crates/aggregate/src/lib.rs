@@ -25,7 +25,10 @@ mod words;
 pub use aggregation::{Aggregate, Aggregation, Bound, BoundKind, Finished, Fraction, Function, Sort, Top};
 pub use batch::{Batch, Input, Predicate};
 pub use error::{Error, Result};
-pub use expr::{Arithmetic, Comparison, Expr, Literal, Node, Op, ValueType, functions};
+pub use expr::{
+    Arithmetic, Comparison, Expr, Interval, Literal, Node, Op, ValueType, comparable, distinguishable,
+    functions, signatures,
+};
 pub use group::{Grouper, Keys};
 pub use job::{Between, Job, Kind, Measure};
 pub use partial::Partial;

@@ -9,7 +9,7 @@ use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Float64Type, Time64MicrosecondType, TimestampMicrosecondType,
 };
 
-use crate::expr::comparable;
+use crate::expr::{comparable, distinguishable};
 use crate::group::{Heap, Namer};
 use crate::{Error, Result, ValueType, text};
 
@@ -130,6 +130,7 @@ pub(crate) fn flip(word: i64) -> i64 {
 
 /// Wide decimals as they are, and intervals as their lengths.
 pub(crate) fn wides(array: &ArrayRef) -> Result<Decimal128Array> {
+    distinguishable(array)?;
     comparable(array)?.as_primitive_opt().cloned().ok_or(Error::Mismatch)
 }
 

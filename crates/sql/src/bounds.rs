@@ -80,6 +80,11 @@ impl Scope<'_> {
                     _ => Some(NO_PROMISE),
                 }
             }
+            Expr::ScalarFunction(call)
+                if call.name() == "/" && self.is_double(expr) && self.of_expr(&call.args[1]).is_none() =>
+            {
+                self.of_expr(&call.args[0]).map(scaled)
+            }
             _ => {
                 let mut approximate = false;
                 let _ = expr.apply_children(|operand| {

@@ -11,12 +11,12 @@ use datafusion::logical_expr::planner::{
     ContextProvider, ExprPlanner, PlannerResult, RawBinaryExpr, TypePlanner,
 };
 use datafusion::logical_expr::{
-    AggregateUDF, Expr, ExprSchemable, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF, cast, lit,
+    AggregateUDF, Expr, ExprSchemable, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF,
 };
 use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo};
 use layout::Table;
 
-use crate::typing::{HUGEINT, TIMESTAMP, built_in, decimal};
+use crate::typing::{HUGEINT, TIMESTAMP, built_in, decimal, read_literal};
 use crate::{SqlError, Tables};
 
 /// A table that can be named and typed, but not scanned.
@@ -105,29 +105,54 @@ fn sorted<'a>(names: impl Iterator<Item = &'a String>) -> Vec<String> {
     names
 }
 
-/// The operators that the binder would refuse, before typing could see them.
+/// The operators that the binder would refuse, and the syntax for which it would call DataFusion's functions.
 #[derive(Debug)]
 pub(crate) struct Operators;
 
+fn planned<T>(name: &str, arguments: Vec<Expr>) -> Result<PlannerResult<T>> {
+    Ok(PlannerResult::Planned(built_in(name).call(arguments)))
+}
+
 impl ExprPlanner for Operators {
-    fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
-        use ast::BinaryOperator::{Divide, Multiply};
-        let is_interval =
-            |expr: &Expr| matches!(expr.get_type(schema), Ok(DataType::Interval(_) | DataType::Duration(_)));
-        let double = |number| cast(number, DataType::Float64);
-        let (span, factor) = match raw.op {
-            Multiply if is_interval(&raw.left) => (raw.left, double(raw.right)),
-            Multiply if is_interval(&raw.right) => (raw.right, double(raw.left)),
-            Divide if is_interval(&raw.left) => (raw.left, lit(1.0) / double(raw.right)),
-            _ => return Ok(PlannerResult::Original(raw)),
-        };
-        Ok(PlannerResult::Planned(
-            built_in("interval_mul").call(vec![cast(span, ValueType::Interval.arrow()), factor]),
-        ))
+    fn plan_binary_op(
+        &self,
+        mut raw: RawBinaryExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawBinaryExpr>> {
+        use ast::BinaryOperator::{Divide, Minus, Multiply, Plus, StringConcat};
+        let is_arithmetic = matches!(raw.op, Plus | Minus | Multiply | Divide);
+        let is_quoted = |side: &Expr| side.as_literal().is_some_and(|value| value.data_type().is_string());
+        if !is_arithmetic && (raw.op == StringConcat || !is_quoted(&raw.left) && !is_quoted(&raw.right)) {
+            return Ok(PlannerResult::Original(raw));
+        }
+        let [left, right] =
+            [&raw.left, &raw.right].map(|side| side.get_type(schema).unwrap_or(DataType::Null));
+        if is_arithmetic && (left.is_temporal() || right.is_temporal()) {
+            return planned(&raw.op.to_string(), vec![raw.left, raw.right]);
+        }
+        read_literal(&mut raw.left, &right)?;
+        read_literal(&mut raw.right, &left)?;
+        Ok(PlannerResult::Original(raw))
+    }
+
+    fn plan_extract(&self, arguments: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
+        planned("date_part", arguments)
+    }
+
+    fn plan_overlay(&self, arguments: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
+        planned("overlay", arguments)
+    }
+
+    fn plan_position(&self, arguments: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
+        planned("strpos", arguments)
+    }
+
+    fn plan_substring(&self, arguments: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
+        planned("substr", arguments)
     }
 }
 
-/// The types that a cast may name, where they differ from DataFusion's.
+/// The types that a cast may name.
 #[derive(Debug)]
 struct Types;
 
@@ -136,14 +161,39 @@ impl TypePlanner for Types {
         use ast::DataType::*;
         let ty = match written {
             HugeInt => HUGEINT,
-            Timestamp(..) => TIMESTAMP,
-            Real | Float(_) | Float4 => DataType::Float64,
+            Timestamp(None | Some(6), _) => TIMESTAMP,
+            Time(None | Some(6), ast::TimezoneInfo::None | ast::TimezoneInfo::WithoutTimeZone) => {
+                ValueType::Time.arrow()
+            }
+            Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..=53)) => DataType::Float64,
             Decimal(ExactNumberInfo::Precision(38) | ExactNumberInfo::PrecisionAndScale(38, 0))
             | Numeric(ExactNumberInfo::Precision(38) | ExactNumberInfo::PrecisionAndScale(38, 0)) => {
                 decimal(38, 0)
             }
-            CharacterVarying(_) => DataType::Utf8,
-            _ => return Ok(None),
+            Decimal(digits) | Numeric(digits)
+                if matches!(
+                    digits,
+                    ExactNumberInfo::Precision(1..=38) | ExactNumberInfo::PrecisionAndScale(1..=38, 0..)
+                ) =>
+            {
+                return Ok(None);
+            }
+            Varchar(None) | CharacterVarying(None) | Text => DataType::Utf8,
+            Bool
+            | Boolean
+            | SmallInt(None)
+            | Int2(None)
+            | Int(None)
+            | Integer(None)
+            | Int4(None)
+            | BigInt(None)
+            | Int8(None)
+            | Double(ExactNumberInfo::None)
+            | DoublePrecision
+            | Float8
+            | Date
+            | Interval { fields: None, precision: None } => return Ok(None),
+            _ => return Err(SqlError::unsupported(format!("a cast to {written}")).into()),
         };
         Ok(Some(Arc::new(Field::new("", ty, true))))
     }

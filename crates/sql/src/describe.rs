@@ -113,6 +113,8 @@ fn sql(expr: &Expr, table: &Table) -> String {
         (_, Some(symbol)) => parts.join(&format!(" {symbol} ")),
         (Op::Cast { .. }, _) if operands[0].ty.is_integer() && expr.ty == ValueType::BigInt => parts.concat(),
         (Op::Cast { .. }, _) => format!("CAST({} AS {})", parts[0], expr.ty),
+        (Op::Extreme(Comparison::Less), _) => format!("least({})", parts.join(", ")),
+        (Op::Extreme(_), _) => format!("greatest({})", parts.join(", ")),
         (Op::IsNull, _) => format!("{} IS NULL", parts[0]),
         (Op::In, _) => format!("{} IN ({})", parts[0], parts[1..].join(", ")),
         (Op::Floor { width, .. }, _) => format!("date_bin('{} s', {})", *width as f64 / 1e6, parts[0]),
@@ -121,7 +123,7 @@ fn sql(expr: &Expr, table: &Table) -> String {
     }
 }
 
-fn infix(op: &Op) -> Option<&'static str> {
+fn infix(op: &Op) -> Option<&str> {
     Some(match op {
         Op::Compare(how) => match how {
             Comparison::Equal => "=",
@@ -155,13 +157,7 @@ fn infix(op: &Op) -> Option<&'static str> {
                 "LIKE"
             }
         }
-        Op::Matches { ignore_case } => {
-            if *ignore_case {
-                "~*"
-            } else {
-                "~"
-            }
-        }
+        Op::Call(name) if !name.starts_with(char::is_alphabetic) => name,
         _ => return None,
     })
 }

@@ -83,6 +83,9 @@ impl From<DataFusionError> for SqlError {
     fn from(error: DataFusionError) -> Self {
         let root = error.find_root();
         match root {
+            DataFusionError::External(cause) if let Some(ours) = cause.downcast_ref::<aggregate::Error>() => {
+                ours.clone().into()
+            }
             DataFusionError::External(cause) => cause
                 .downcast_ref::<Self>()
                 .cloned()

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use aggregate::Bound;
+use aggregate::{Bound, Expr, Node, ValueType};
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::DFSchema;
+use layout::ColumnId;
 
 use crate::SqlError;
 use crate::syntax::shown_name;
@@ -49,12 +50,20 @@ impl Output {
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         let strict = CastOptions { safe: false, ..CastOptions::default() };
         let convert = |batch: &RecordBatch| {
-            let arrays = (batch.columns().iter().zip(schema.fields()))
-                .map(|(array, field)| cast_with_options(array, field.data_type(), &strict));
-            RecordBatch::try_new(schema.clone(), arrays.collect::<Result<_, _>>()?)
+            let arrays =
+                (batch.columns().iter().zip(schema.fields())).map(|(array, field)| match array.data_type() {
+                    DataType::Interval(_) | DataType::Time64(_) => as_text(array),
+                    _ => Ok(cast_with_options(array, field.data_type(), &strict)?),
+                });
+            Ok(RecordBatch::try_new(schema.clone(), arrays.collect::<Result<_, SqlError>>()?)?)
         };
-        Ok(Self { columns, batches: batches.iter().map(convert).collect::<Result<_, _>>()? })
+        Ok(Self { columns, batches: batches.iter().map(convert).collect::<Result<_, SqlError>>()? })
     }
+}
+
+fn as_text(array: &ArrayRef) -> Result<ArrayRef, SqlError> {
+    let value = Expr { ty: ValueType::from_arrow(array.data_type())?, node: Node::Column(ColumnId(0)) };
+    Ok(value.cast(ValueType::Varchar).evaluate(std::slice::from_ref(array), array.len())?)
 }
 
 pub(crate) fn columns(schema: &DFSchema, bounds: Vec<Option<Bound>>) -> Vec<OutputColumn> {

@@ -61,11 +61,12 @@ fn source(expr: &Expr, input: &DFSchema, may_round: bool) -> Option<usize> {
             left
         }
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::Multiply, right }) if is_positive(left) => right,
-        Expr::ScalarFunction(call)
-            if matches!(call.name(), "round" | "div") && call.args[1..].iter().all(is_positive) =>
-        {
-            &call.args[0]
-        }
+        Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
+            ("round", [rounded]) => rounded,
+            ("round", [rounded, Expr::Literal(places, _)]) if !places.is_null() => rounded,
+            ("div" | "/", [dividend, divisor]) if is_number(expr) && is_positive(divisor) => dividend,
+            _ => return None,
+        },
         _ => return None,
     };
     source(inner, input, may_round)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, Int64Array};
 use arrow::compute::kernels::{arity, numeric};
-use arrow::datatypes::{DataType, Float64Type, Int64Type, TimestampMicrosecondType};
+use arrow::datatypes::{Float64Type, Int64Type, TimestampMicrosecondType};
 
 use super::evaluate::Value;
 use super::{Arithmetic, ValueType, cast};
@@ -20,14 +20,8 @@ pub(super) fn binary(
     right: &Value,
     rows: usize,
 ) -> Result<ArrayRef> {
-    let is_date = |value: &Value| *value.array.data_type() == DataType::Date32;
     if ty == ValueType::Double {
         return doubles(how, &left.spread(rows)?, &right.spread(rows)?);
-    }
-    if is_date(left) && is_date(right) {
-        let days = |value: &Value| value.map(|array| Ok(arrow::compute::cast(array, &DataType::Int64)?));
-        let days = binary(how, ValueType::Int, &days(left)?, &days(right)?, rows)?;
-        return cast::conform(&days, ty);
     }
     let is_safe = cannot_wrap(how, left, right) == Some(true);
     let kernel = match how {
@@ -86,14 +80,16 @@ fn doubles(how: Arithmetic, left: &ArrayRef, right: &ArrayRef) -> Result<ArrayRe
 fn bits(how: Arithmetic, ty: ValueType, left: &ArrayRef, right: &ArrayRef) -> Result<ArrayRef> {
     let [left, right] =
         [left, right].map(|array| array.as_primitive_opt::<Int64Type>().ok_or(Error::Mismatch));
-    let overflow = || arrow::error::ArrowError::ArithmeticOverflow(String::new());
-    let result: Int64Array = arity::try_binary(left?, right?, |a, b| match how {
-        Arithmetic::BitAnd => Ok(a & b),
-        Arithmetic::BitOr => Ok(a | b),
-        Arithmetic::BitXor => Ok(a ^ b),
-        _ if !(0..64).contains(&b) => Err(overflow()),
-        Arithmetic::ShiftLeft => i64::try_from(i128::from(a) << b).map_err(|_| overflow()),
-        _ => Ok(a >> b),
+    // As in PostgreSQL, a shift loses the bits that leave its type, and counts modulo 32 or 64.
+    let count = |b: i64| (b & if ty == ValueType::BigInt { 63 } else { 31 }) as u32;
+    let result: Int64Array = arity::binary(left?, right?, |a, b| match (how, ty) {
+        (Arithmetic::BitAnd, _) => a & b,
+        (Arithmetic::BitOr, _) => a | b,
+        (Arithmetic::BitXor, _) => a ^ b,
+        (Arithmetic::ShiftLeft, ValueType::SmallInt) => ((a << count(b)) as i16).into(),
+        (Arithmetic::ShiftLeft, ValueType::Int) => ((a << count(b)) as i32).into(),
+        (Arithmetic::ShiftLeft, _) => a << count(b),
+        _ => a >> count(b),
     })?;
     cast::conform(&(Arc::new(result) as ArrayRef), ty)
 }

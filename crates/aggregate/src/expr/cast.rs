@@ -1,23 +1,22 @@
 //! Casts as PostgreSQL does them: to fewer digits they round, and out of range they fail.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Int64Array, StringArray};
+use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Int64Array, new_null_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNanoType, IntervalUnit,
-    TimestampMicrosecondType,
+    Time64MicrosecondType, TimestampMicrosecondType,
 };
-use arrow::util::display::FormatOptions;
 
-use super::{DAY, ValueType};
+use super::calendar::{Date, Time, Timestamp};
+use super::numeric::Numeric;
+use super::{DAY, Interval, ValueType, spelling};
 use crate::words::{canonical, span};
 use crate::{Error, Result};
 
 fn by_arrow(array: &dyn Array, to: &DataType, or_null: bool) -> Result<ArrayRef> {
-    let format_options = FormatOptions::new().with_timestamp_format(Some("%Y-%m-%d %H:%M:%S%.6f"));
-    Ok(cast_with_options(array, to, &CastOptions { safe: or_null, format_options })?)
+    Ok(cast_with_options(array, to, &CastOptions { safe: or_null, ..CastOptions::default() })?)
 }
 
 /// Brings an array from outside, or a kernel's result, to the physical form of `ty` and its limits.
@@ -35,46 +34,53 @@ pub(super) fn cast(array: &ArrayRef, from: ValueType, to: ValueType, or_null: bo
     if *array.data_type() != from.physical() {
         return Err(Error::Mismatch);
     }
-    let prepared: ArrayRef = match (from, to) {
+    let times = || array.as_primitive::<TimestampMicrosecondType>();
+    let doubles = || array.as_primitive::<Float64Type>();
+    let decimals = || array.as_primitive::<Decimal128Type>();
+    let number = |digits| Numeric { digits, scale: from.scale().unwrap_or(0).into() };
+    let scale = to.scale().unwrap_or(0).into();
+    // What does not fit becomes NULL here, and an error below.
+    let cast: ArrayRef = match (from, to) {
+        _ if array.null_count() == array.len() => return Ok(new_null_array(&to.physical(), array.len())),
         _ if from.widens_to(to) => return by_arrow(array, &to.physical(), or_null),
-        (T::Double, _) if to.is_integer() => {
-            Arc::new(array.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even))
+        (_, T::Varchar) => return spelling::write(array),
+        (T::Varchar, _) => {
+            return within_limits(spelling::read(array.as_string(), to, or_null)?, to, or_null);
         }
-        // By way of its shortest digits, so that 1.005 rounds up as written.
-        (T::Double, T::Decimal { .. }) => doubles_as_text(array),
-        (T::Double, T::Varchar) => return Ok(doubles_as_text(array)),
-        (T::Decimal { .. }, _) if to.is_integer() => by_arrow(array, &T::HUGEINT.arrow(), or_null)?,
-        (T::Timestamp, T::Date) => {
-            let times = array.as_primitive::<TimestampMicrosecondType>();
-            Arc::new(times.unary::<_, Date32Type>(|time| time.div_euclid(DAY) as i32))
+        (T::Double, T::Decimal { .. }) => {
+            let digits = |x| Numeric::from_double(x)?.digits_at(scale);
+            if !or_null && let Some(odd) = doubles().iter().flatten().find(|x| !x.is_finite()) {
+                digits(odd)?;
+            }
+            Arc::new(doubles().unary_opt::<_, Decimal128Type>(|x| digits(x).ok()).with_data_type(to.arrow()))
+        }
+        (T::Double, _) if to.is_integer() => {
+            by_arrow(&doubles().unary::<_, Float64Type>(f64::round_ties_even), &DataType::Int64, true)?
+        }
+        (T::Decimal { .. }, T::Double) => {
+            Arc::new(decimals().unary::<_, Float64Type>(|x| number(x).to_double()))
+        }
+        (T::Decimal { .. }, T::Decimal { .. }) => {
+            let digits = decimals().unary_opt::<_, Decimal128Type>(|x| number(x).digits_at(scale).ok());
+            Arc::new(digits.with_data_type(to.arrow()))
+        }
+        (T::Decimal { .. }, _) if to.is_integer() => {
+            Arc::new(decimals().unary_opt::<_, Int64Type>(|x| number(x).digits_at(0).ok()?.try_into().ok()))
+        }
+        (_, T::Boolean | T::Double) if from.is_integer() => by_arrow(array, &to.physical(), true)?,
+        _ if from.is_integer() && to.scale().is_some() => by_arrow(array, &to.physical(), true)?,
+        (T::Boolean, _) if to.is_integer() => by_arrow(array, &to.physical(), true)?,
+        (T::Timestamp, T::Date) => Arc::new(times().unary::<_, Date32Type>(|time| Timestamp(time).date().0)),
+        (T::Timestamp, T::Time) => {
+            Arc::new(times().unary::<_, Time64MicrosecondType>(|time| time.rem_euclid(DAY)))
         }
         (T::Date, T::Timestamp) => {
-            let days = array.as_primitive::<Date32Type>();
-            let times = days.unary_opt::<_, TimestampMicrosecondType>(|day| i64::from(day).checked_mul(DAY));
-            return no_new_nulls(Arc::new(times), array, or_null);
+            let midnight = |day| Some(Date(day).at(Time(0)).ok()?.0);
+            Arc::new(array.as_primitive::<Date32Type>().unary_opt::<_, TimestampMicrosecondType>(midnight))
         }
-        (T::Timestamp, T::Varchar) => {
-            let long = by_arrow(array, &DataType::Utf8, or_null)?;
-            return Ok(map_texts(&long, |text| text.trim_end_matches('0').trim_end_matches('.')));
-        }
-        (T::Varchar, T::Timestamp) => Arc::new(
-            array
-                .as_string::<i32>()
-                .iter()
-                .map(|text| text.map(|text| with_seconds(text.trim())))
-                .collect::<StringArray>(),
-        ),
-        (T::Varchar, _) => map_texts(array, str::trim),
-        _ => array.clone(),
+        _ => return Err(Error::Unsupported(format!("a cast from {from} to {to}"))),
     };
-    if from.scale().is_some() && to.scale().is_some() {
-        return no_new_nulls(
-            within_limits(by_arrow(&prepared, &to.physical(), true)?, to, true)?,
-            array,
-            or_null,
-        );
-    }
-    within_limits(by_arrow(&prepared, &to.physical(), or_null)?, to, or_null)
+    no_new_nulls(within_limits(cast, to, true)?, array, or_null)
 }
 
 fn no_new_nulls(result: ArrayRef, input: &ArrayRef, or_null: bool) -> Result<ArrayRef> {
@@ -101,41 +107,32 @@ fn within_limits(array: ArrayRef, ty: ValueType, or_null: bool) -> Result<ArrayR
     no_new_nulls(checked, &array, or_null)
 }
 
-fn map_texts(array: &ArrayRef, f: impl Fn(&str) -> &str) -> ArrayRef {
-    Arc::new(array.as_string::<i32>().iter().map(|text| text.map(&f)).collect::<StringArray>())
-}
-
-/// Arrow does not read a time that ends at its minutes, as in `2027-01-04 09:15` or `2027-01-04T09:15Z`.
-fn with_seconds(text: &str) -> Cow<'_, str> {
-    match text.split_at_checked(16) {
-        Some((minutes, zone)) if minutes.as_bytes()[13] == b':' && !zone.starts_with(':') => {
-            format!("{minutes}:00{zone}").into()
-        }
-        _ => text.into(),
-    }
-}
-
-fn doubles_as_text(array: &ArrayRef) -> ArrayRef {
-    let print = |value: f64| match value {
-        f64::INFINITY => "Infinity".to_owned(),
-        f64::NEG_INFINITY => "-Infinity".to_owned(),
-        _ => value.to_string(),
-    };
-    Arc::new(
-        array.as_primitive::<Float64Type>().iter().map(|value| value.map(print)).collect::<StringArray>(),
-    )
-}
-
 /// A form in which Arrow's order is SQL's: one zero and one NaN, and intervals by their length.
-pub(crate) fn comparable(array: &ArrayRef) -> Result<ArrayRef> {
+pub fn comparable(array: &ArrayRef) -> Result<ArrayRef> {
     Ok(match array.data_type() {
         DataType::Float64 => Arc::new(array.as_primitive::<Float64Type>().unary::<_, Float64Type>(canonical)),
         DataType::Interval(IntervalUnit::MonthDayNano) => {
-            Arc::new(array.as_primitive::<IntervalMonthDayNanoType>().unary::<_, Decimal128Type>(|span| {
-                let days = i128::from(span.months) * 30 + i128::from(span.days);
-                days * i128::from(DAY) * 1000 + i128::from(span.nanoseconds)
-            }))
+            let spans = array.as_primitive::<IntervalMonthDayNanoType>();
+            let lengths = spans.unary::<_, Decimal128Type>(|span| Interval::from(span).length());
+            Arc::new(lengths.with_data_type(ValueType::HUGEINT.arrow()))
         }
         _ => array.clone(),
     })
+}
+
+/// Checks that each value can be had back from its [`comparable`] form, as a key or an extreme must. An interval
+/// can if it is whole days and less than one more, as every difference of two timestamps is.
+pub fn distinguishable(array: &ArrayRef) -> Result<()> {
+    let Some(spans) = array.as_primitive_opt::<IntervalMonthDayNanoType>() else { return Ok(()) };
+    match spans
+        .iter()
+        .flatten()
+        .map(Interval::from)
+        .find(|span| Interval::of_length(span.length()) != Ok(*span))
+    {
+        Some(span) => Err(Error::Unsupported(format!(
+            "grouping or ranking the interval '{span}', unless justify_hours or extract(epoch ...) is applied first,"
+        ))),
+        None => Ok(()),
+    }
 }

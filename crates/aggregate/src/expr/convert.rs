@@ -3,10 +3,10 @@
 use arrow::array::AsArray;
 use arrow::datatypes::{Decimal128Type, IntervalMonthDayNanoType};
 use datafusion::common::{Column, DFSchema, ScalarValue};
-use datafusion::logical_expr::{self as logical, ExprSchemable, Operator, Volatility};
+use datafusion::logical_expr::{self as logical, ExprSchemable, Operator};
 use layout::ColumnId;
 
-use super::{Arithmetic, Comparison, DAY, Expr, HOUR, Literal, Node, Op, ValueType, cast, functions};
+use super::{Arithmetic, Comparison, Expr, Interval, Literal, Node, Op, ValueType, cast, functions};
 use crate::words::Words;
 use crate::{Error, Result};
 
@@ -41,7 +41,7 @@ impl Expr {
     }
 
     /// A constant that fails is left as it is, since no row may ever reach it.
-    fn folded(self) -> Self {
+    pub(super) fn folded(self) -> Self {
         let is_literal = |each: &Self| matches!(each.node, Node::Literal(_));
         if !matches!(&self.node, Node::Apply(_, operands) if operands.iter().all(is_literal)) {
             return self;
@@ -121,9 +121,11 @@ impl Converter<'_> {
     /// Operands that must share a type, which an untyped NULL takes from the others.
     fn alike<'e>(self, operands: impl IntoIterator<Item = &'e logical::Expr>) -> Result<Vec<Expr>> {
         let operands = operands.into_iter().map(|each| self.convert(each)).collect::<Result<Vec<_>>>()?;
-        let is_null = |each: &Expr| *each == Expr::literal(ValueType::Boolean, Literal::Null);
-        let ty = operands.iter().find(|each| !is_null(each)).unwrap_or(&operands[0]).ty;
-        Ok(operands.into_iter().map(|each| if is_null(&each) { each.cast(ty) } else { each }).collect())
+        let ty = operands.iter().find(|each| !each.is_untyped_null()).unwrap_or(&operands[0]).ty;
+        Ok(operands
+            .into_iter()
+            .map(|each| if each.is_untyped_null() { each.cast(ty) } else { each })
+            .collect())
     }
 
     fn binary(self, expr: &logical::Expr, binary: &logical::BinaryExpr) -> Result<Expr> {
@@ -152,14 +154,23 @@ impl Converter<'_> {
             O::StringConcat => Op::Concat,
             O::LikeMatch | O::NotLikeMatch => Op::Like { ignore_case: false },
             O::ILikeMatch | O::NotILikeMatch => Op::Like { ignore_case: true },
-            O::RegexMatch | O::RegexNotMatch => Op::Matches { ignore_case: false },
-            O::RegexIMatch | O::RegexNotIMatch => Op::Matches { ignore_case: true },
+            O::RegexMatch | O::RegexNotMatch => Op::Call("~".into()),
+            O::RegexIMatch | O::RegexNotIMatch => Op::Call("~*".into()),
             other => return Err(Error::Unsupported(format!("the operator {other}"))),
         };
         let negated =
             matches!(binary.op, O::NotLikeMatch | O::NotILikeMatch | O::RegexNotMatch | O::RegexNotIMatch);
         let ty = ValueType::from_arrow(&expr.get_type(self.schema)?)?;
-        Ok(Expr::apply(ty, op, self.alike([&*binary.left, &binary.right])?).negated_if(negated))
+        let is_time = |each: &Expr| each.ty.arrow().is_temporal();
+        let operands = self.alike([&*binary.left, &binary.right])?;
+        let applied = match op {
+            Op::Call(name) => functions::bind(&name, operands)?,
+            Op::Arithmetic(_) if operands.iter().any(is_time) => {
+                functions::bind(&binary.op.to_string(), operands)?.cast(ty)
+            }
+            _ => Expr::apply(ty, op, operands),
+        };
+        Ok(applied.negated_if(negated))
     }
 
     /// Flattens `a OR b OR c`, which tools generate hundreds long.
@@ -193,54 +204,31 @@ impl Converter<'_> {
     }
 
     fn call(self, call: &logical::expr::ScalarFunction, ty: ValueType) -> Result<Expr> {
-        let name = call.name();
-        let mut operands = call.args.iter().map(|each| self.convert(each)).collect::<Result<Vec<_>>>()?;
-        if matches!(name, "coalesce" | "nvl") {
-            return Ok(Expr::apply(
-                ty,
-                Op::Coalesce,
-                operands.into_iter().map(|each| each.cast(ty)).collect(),
-            ));
+        let operand = |each: &logical::Expr| match each.get_type(self.schema)?.is_null() {
+            true => Ok(Expr::literal(ValueType::Boolean, Literal::Null)),
+            false => self.convert(each),
+        };
+        let operands = call.args.iter().map(operand).collect::<Result<Vec<_>>>()?;
+        // A task may be computed twice, and must come out the same.
+        if call.name() == "random" {
+            return Err(Error::Unsupported("the volatile function random".into()));
         }
-        // A task may be computed twice, or by peers whose clocks differ, and must come out the same.
-        if functions::find(name)?.signature().volatility == Volatility::Volatile {
-            return Err(Error::Unsupported(format!("the volatile function {name}")));
-        }
-        Ok(match floor(name, &operands) {
-            Some(floor) if ty == ValueType::Timestamp => {
-                Expr::apply(ty, floor, vec![operands.swap_remove(1).cast(ty)])
-            }
-            _ => Expr::apply(ty, Op::Call(name.to_owned()), operands),
-        })
+        let bound = functions::bind(call.name(), operands)?;
+        Ok(floor(call.name(), &bound).unwrap_or(bound).folded().cast(ty))
     }
 }
 
 /// `date_trunc` and `date_bin` by a fixed length of time, which is plain arithmetic.
-fn floor(name: &str, operands: &[Expr]) -> Option<Op> {
-    const FIRST_MONDAY: i64 = 4 * DAY;
-    let (width, origin) = match (name, operands) {
-        ("date_trunc", [unit, _]) => match &*unit.as_text()?.to_ascii_lowercase() {
-            "millisecond" => (1_000, 0),
-            "second" => (1_000_000, 0),
-            "minute" => (60_000_000, 0),
-            "hour" => (HOUR, 0),
-            "day" => (DAY, 0),
-            "week" => (7 * DAY, FIRST_MONDAY),
-            _ => return None,
-        },
-        ("date_bin", [stride, _, origin @ ..]) => {
-            let Node::Literal(Literal::Interval { months: 0, days, nanos }) = stride.node else {
-                return None;
-            };
-            let width = i64::from(days).checked_mul(DAY)?.checked_add(nanos / 1000)?;
-            let origin = match origin {
-                [] => 0,
-                [origin] if origin.ty == ValueType::Timestamp => origin.as_number()?.try_into().ok()?,
-                _ => return None,
-            };
-            (width, origin)
+fn floor(name: &str, call: &Expr) -> Option<Expr> {
+    let (time, (width, origin)) = match (name, call.operands()) {
+        ("date_trunc", [unit, time]) => (time, functions::fixed_width(unit.as_text()?.parse().ok()?)?),
+        ("date_bin", [stride, time, origin @ ..]) => {
+            let Node::Literal(Literal::Interval { months, days, nanos }) = stride.node else { return None };
+            let width = functions::stride_micros(Interval { months, days, micros: nanos / 1000 }).ok()?;
+            (time, (width, origin.first().map_or(Some(0), |origin| origin.as_number()?.try_into().ok())?))
         }
         _ => return None,
     };
-    (width > 0).then(|| Op::Floor { width, origin: origin.rem_euclid(width) })
+    let floor = Op::Floor { width, origin: origin.rem_euclid(width) };
+    (time.ty == ValueType::Timestamp).then(|| Expr::apply(time.ty, floor, vec![time.clone()]))
 }

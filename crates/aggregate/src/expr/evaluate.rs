@@ -11,7 +11,7 @@ use arrow::array::{
     IntervalMonthDayNanoArray, PrimitiveArray, StringArray, UInt32Array, new_null_array,
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::compute::kernels::{boolean, cmp, comparison, concat_elements, regexp, zip};
+use arrow::compute::kernels::{boolean, cmp, comparison, concat_elements, zip};
 use arrow::compute::{filter, take};
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNano};
 use arrow::row::{RowConverter, SortField};
@@ -312,14 +312,17 @@ fn apply(ty: ValueType, op: &Op, operands: &[Expr], values: &[Value], rows: usiz
         (Op::Cast { or_null }, [value]) => cast::cast(&value.array, operands[0].ty, ty, *or_null)?,
         (Op::In, [subject, list @ ..]) => Arc::new(is_in(subject, list, rows)?),
         (Op::Like { ignore_case: false }, [text, pattern]) => Arc::new(comparison::like(text, pattern)?),
-        (Op::Like { ignore_case: true }, [text, pattern]) => Arc::new(comparison::ilike(text, pattern)?),
-        (Op::Matches { ignore_case }, [text, _]) if let Some(pattern) = operands[1].as_text() => {
-            Arc::new(regexp::regexp_is_match_scalar(&strings(text)?, pattern, ignore_case.then_some("i"))?)
+        (Op::Like { ignore_case: true }, [text, pattern]) => {
+            // Arrow's ILIKE folds case by other rules than `lower`.
+            let [text, pattern] = [text, pattern].map(|value| value.map(functions::lower_case));
+            Arc::new(comparison::like(&text?, &pattern?)?)
         }
-        (Op::Matches { ignore_case }, [text, pattern]) => {
-            let flags = ignore_case.then(|| StringArray::from(vec!["i"; rows]));
-            Arc::new(regexp::regexp_is_match(&strings(text)?, &strings(pattern)?, flags.as_ref())?)
+        (Op::NullIf, [value, other]) => {
+            let equal =
+                Value { array: Arc::new(compare(Comparison::Equal, value, other)?), constant: rows == 1 };
+            arrow::compute::nullif(&value.spread(rows)?, &equal.truths(rows)?)?
         }
+        (Op::Extreme(how), [first, others @ ..]) => extreme(*how, first, others, rows)?,
         (Op::Concat, [left, right]) => {
             check_size(left.text_bytes(rows) + right.text_bytes(rows))?;
             Arc::new(concat_elements::concat_elements_utf8(&strings(left)?, &strings(right)?)?)
@@ -342,6 +345,14 @@ fn compare(how: Comparison, left: &Value, right: &Value) -> Result<BooleanArray>
         Comparison::NotDistinct => cmp::not_distinct,
     };
     Ok(kernel(&left.map(cast::comparable)?, &right.map(cast::comparable)?)?)
+}
+
+fn extreme(how: Comparison, first: &Value, others: &[Value], rows: usize) -> Result<ArrayRef> {
+    others.iter().try_fold(first.spread(rows)?, |best, next| {
+        let missing = boolean::is_null(&best)?;
+        let best = Value { array: best, constant: false };
+        Ok(choose(&(&holds(&compare(how, next, &best)?) | missing.values()), next, &best)?.array)
+    })
 }
 
 fn is_in(subject: &Value, list: &[Value], rows: usize) -> Result<BooleanArray> {

@@ -5,25 +5,31 @@
 //! there are no typing rules here.
 
 mod arithmetic;
+mod calendar;
 mod cast;
 mod convert;
-mod div;
 mod evaluate;
 mod functions;
 mod interval;
+mod numeric;
+mod spelling;
 mod subnet;
 mod types;
-mod width_bucket;
+mod unit;
 
 use layout::{ColumnId, HOUR, Table};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::cast::{comparable, conform, logical};
+pub use self::cast::{comparable, distinguishable};
+pub(crate) use self::cast::{conform, logical};
 pub(crate) use self::evaluate::{Frame, Source, holds};
-pub use self::functions::functions;
+pub use self::functions::{functions, signatures};
+pub use self::interval::Interval;
 pub(crate) use self::subnet::Subnet;
 pub use self::types::ValueType;
 
+const SECOND: i64 = 1_000_000;
+const MINUTE: i64 = 60 * SECOND;
 pub(crate) const DAY: i64 = 24 * HOUR;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -68,12 +74,13 @@ pub enum Op {
     /// Pairs of a condition and its result, then the result if no condition holds.
     Case,
     Coalesce,
+    /// The first operand, or NULL if it equals the second.
+    NullIf,
+    /// The operand that is not NULL and is [`Comparison::Greater`], or `Less`, than the others.
+    Extreme(Comparison),
     /// Whether the first operand equals one of the others.
     In,
     Like {
-        ignore_case: bool,
-    },
-    Matches {
         ignore_case: bool,
     },
     Concat,
@@ -169,8 +176,8 @@ impl Expr {
                 let lossy_but_total = self.ty == ValueType::Double && from.ty.scale().is_some();
                 !(*or_null || lossy_but_total || from.ty.widens_to(self.ty))
             }
-            (Op::Arithmetic(_) | Op::Negate | Op::Matches { .. } | Op::Floor { .. }, _) => true,
-            (Op::Call(name), _) => !matches!(&**name, "lower" | "upper" | "starts_with" | "nullif"),
+            (Op::Arithmetic(_) | Op::Negate | Op::Floor { .. }, _) => true,
+            (Op::Call(name), _) => !matches!(&**name, "lower" | "upper" | "starts_with"),
             _ => false,
         };
         itself || operands.iter().any(Self::can_fail)
@@ -188,10 +195,8 @@ impl Expr {
                 is_time(t) && edge.as_number().is_some_and(|edge| edge % i128::from(HOUR) == 0)
             }
             (Op::Call(name), [unit, t]) if matches!(&**name, "date_trunc" | "date_part") => {
-                const UNITS: [&str; 10] =
-                    ["hour", "day", "dow", "isodow", "doy", "week", "month", "quarter", "year", "isoyear"];
-                let is_coarse = |unit: &str| UNITS.iter().any(|known| known.eq_ignore_ascii_case(unit));
-                is_time(t) && unit.as_text().is_some_and(is_coarse)
+                is_time(t)
+                    && unit.as_text().is_some_and(|unit| unit.parse().is_ok_and(unit::Unit::is_whole_hours))
             }
             _ => false,
         };
@@ -200,6 +205,11 @@ impl Expr {
 
     pub(crate) fn operands(&self) -> &[Self] {
         if let Node::Apply(_, operands) = &self.node { operands } else { &[] }
+    }
+
+    /// A bare `NULL`, which takes the type that its place asks for.
+    pub(crate) fn is_untyped_null(&self) -> bool {
+        self.ty == ValueType::Boolean && self.node == Node::Literal(Literal::Null)
     }
 
     pub(crate) fn as_number(&self) -> Option<i128> {

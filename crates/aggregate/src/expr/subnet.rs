@@ -3,11 +3,6 @@
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
-use std::sync::Arc;
-
-use arrow::array::{AsArray, BooleanArray};
-use arrow::datatypes::DataType;
-use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDFImpl, Signature, Volatility};
 
 use crate::{Error, Result};
 
@@ -51,40 +46,5 @@ impl FromStr for Subnet {
                 IpAddr::V6((v6.to_bits() & !hosts).into())..=IpAddr::V6((v6.to_bits() | hosts).into())
             }
         }))
-    }
-}
-
-#[derive(Debug, PartialEq, Eq, Hash)]
-pub(super) struct InSubnet(Signature);
-
-impl InSubnet {
-    pub fn new() -> Self {
-        Self(Signature::exact(vec![DataType::Utf8; 2], Volatility::Immutable))
-    }
-}
-
-impl ScalarUDFImpl for InSubnet {
-    fn name(&self) -> &str {
-        Subnet::FUNCTION
-    }
-
-    fn signature(&self) -> &Signature {
-        &self.0
-    }
-
-    fn return_type(&self, _: &[DataType]) -> datafusion::error::Result<DataType> {
-        Ok(DataType::Boolean)
-    }
-
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> datafusion::error::Result<ColumnarValue> {
-        let arrays = ColumnarValue::values_to_arrays(&call.args)?;
-        let pairs = arrays[0].as_string::<i32>().iter().zip(arrays[1].as_string::<i32>());
-        let tests = pairs.map(|(address, subnet)| {
-            address
-                .zip(subnet)
-                .map(|(address, subnet)| Ok(subnet.parse::<Subnet>()?.contains_text(address)))
-                .transpose()
-        });
-        Ok(ColumnarValue::Array(Arc::new(tests.collect::<Result<BooleanArray>>()?)))
     }
 }

@@ -30,6 +30,11 @@ impl ValueType {
     /// The type of a sum of integers.
     pub const HUGEINT: Self = Self::Decimal { precision: 38, scale: 0 };
 
+    /// With all the digits that a decimal can have and not be taken for [`Self::HUGEINT`].
+    pub(crate) fn widest_decimal(scale: u8) -> Self {
+        Self::Decimal { precision: if scale == 0 { 37 } else { 38 }, scale }
+    }
+
     pub fn arrow(self) -> DataType {
         match self {
             Self::Boolean => DataType::Boolean,
@@ -111,6 +116,28 @@ impl ValueType {
                 (-most, most)
             }
             _ => return None,
+        })
+    }
+
+    /// The type in which values of two types meet. A string is read as a value of the other.
+    pub(crate) fn meet(self, other: Self) -> Option<Self> {
+        let whole_digits = |ty: Self| Some((ty.limits()?.1.ilog10() as u8 + 1).saturating_sub(ty.scale()?));
+        Some(match (self, other) {
+            (narrow, wide) | (wide, narrow)
+                if narrow.widens_to(wide) && wide.is_integer() == narrow.is_integer() =>
+            {
+                wide
+            }
+            (Self::Varchar, ty) | (ty, Self::Varchar) => ty,
+            (Self::Date, Self::Timestamp) | (Self::Timestamp, Self::Date) => Self::Timestamp,
+            (Self::Double, exact) | (exact, Self::Double) => exact.scale().map(|_| Self::Double)?,
+            _ => {
+                let scale = self.scale()?.max(other.scale()?);
+                Self::Decimal {
+                    precision: (whole_digits(self)?.max(whole_digits(other)?) + scale).min(38),
+                    scale,
+                }
+            }
         })
     }
 

@@ -6,12 +6,11 @@ use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, Decimal128Array, IntervalMonthDayNanoArray, StringBuilder};
 use arrow::buffer::NullBuffer;
-use arrow::datatypes::IntervalMonthDayNano;
 use serde::{Deserialize, Serialize};
 
 use super::heap::{Hasher, Heap, Interner};
 use super::numberer::Numberer;
-use crate::expr::{DAY, conform, logical};
+use crate::expr::{Interval, conform, logical};
 use crate::words::{Words, flip, indices, mix, wide};
 use crate::{Error, Expr, Result, ValueType, text};
 
@@ -100,11 +99,9 @@ impl Column {
                 Arc::new(texts.finish())
             }
             ValueType::Interval => {
-                let day = i128::from(DAY) * 1000;
-                let span =
-                    |nanos: i128| IntervalMonthDayNano::new(0, (nanos / day) as i32, (nanos % day) as i64);
+                let spans = wides()?.into_iter().map(|micros| Interval::of_length(micros)?.arrow());
                 Arc::new(IntervalMonthDayNanoArray::new(
-                    wides()?.into_iter().map(span).collect(),
+                    spans.collect::<Result<Vec<_>>>()?.into(),
                     words.nulls,
                 ))
             }

@@ -31,7 +31,7 @@ CAST(n AS DECIMAL(38, 0)) * 60000000000000000000000000000 => overflow
 CAST(n AS SMALLINT)                            => overflow
 CAST(n AS DECIMAL(5, 2))                       => overflow
 TRY_CAST(n AS SMALLINT)                        => -7 0 NULL NULL
-1 << 63                                        => overflow
+1 << 63                                        => -9223372036854775808
 CASE WHEN n = 0 THEN 0 ELSE 14 / n END         => -2 0 0 NULL
 CASE n WHEN 0 THEN 5 WHEN 7 / (n / 7) THEN 1 END => 1 5 NULL NULL
 CASE WHEN n = 1 THEN 1 / 0 END                 => NULL
@@ -49,8 +49,8 @@ CAST(CAST(2.5 AS DOUBLE) AS INT)               => 2
 CAST(CAST(2.6 AS DOUBLE) AS INT)               => 3
 CAST(CAST('1.005' AS DOUBLE) AS DECIMAL(5, 2)) => 1.01
 CAST(CAST('1e-30' AS DOUBLE) AS DECIMAL(5, 2)) => 0.00
-CAST(CAST('1e40' AS DOUBLE) AS DECIMAL(38, 0)) => invalid
-CAST(CAST('NaN' AS DOUBLE) AS INT)             => invalid
+CAST(CAST('1e40' AS DOUBLE) AS DECIMAL(38, 0)) => overflow
+CAST(CAST('NaN' AS DOUBLE) AS INT)             => overflow
 CAST(' 12 ' AS INT)                            => 12
 -CAST(0 AS DOUBLE) = 0                         => true
 -CAST('NaN' AS DOUBLE) > CAST('Infinity' AS DOUBLE) => true

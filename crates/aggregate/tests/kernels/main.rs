@@ -2,6 +2,7 @@
 //! against a plain computation.
 
 mod expressions;
+mod functions;
 mod fuzz;
 mod hostile;
 mod plain;

@@ -16,6 +16,7 @@ use datafusion::logical_expr::{
 };
 use layout::ColumnId;
 
+use super::keys::{canonical, settle_keys};
 use crate::SqlError;
 use crate::gather::subquery;
 
@@ -34,6 +35,10 @@ pub(crate) fn is_scalar_operation(expr: &Expr) -> bool {
 }
 
 pub(super) fn check_operator(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    check_expressions(plan)?.transform_data(settle_keys)
+}
+
+fn check_expressions(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let mut computes = false;
     plan.apply_expressions(|expr| {
         if expr.exists(|node| Ok(subquery(node).is_some() && !matches!(node, Expr::ScalarSubquery(_))))? {
@@ -114,6 +119,6 @@ impl ScalarUDFImpl for Checked {
         let leaves = call.args.into_iter().map(|leaf| leaf.into_array(rows)).collect::<Result<Vec<_>>>()?;
         let values = self.expr.evaluate(&leaves, rows).map_err(SqlError::from)?;
         let strict = CastOptions { safe: false, ..CastOptions::default() };
-        Ok(ColumnarValue::Array(cast_with_options(&values, &self.ty, &strict)?))
+        Ok(ColumnarValue::Array(canonical(cast_with_options(&values, &self.ty, &strict)?)?))
     }
 }

@@ -1,6 +1,7 @@
 //! Everything above the aggregates, run by DataFusion on one partition, in bounded memory, with no disk.
 
 mod checked;
+mod keys;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -65,7 +66,7 @@ impl Above {
             .with_config(config)
             .with_runtime_env(runtime)
             .with_expr_planners(
-                [SessionStateDefaults::default_expr_planners(), vec![Arc::new(Operators)]].concat(),
+                [vec![Arc::new(Operators) as _], SessionStateDefaults::default_expr_planners()].concat(),
             )
             .with_scalar_functions([aggregate::functions(), &[Arc::new(Label::new().into())]].concat())
             .with_aggregate_functions(crate::functions::aggregate_functions())
@@ -190,7 +191,7 @@ impl ExtensionPlanner for Gathered {
         let columns = columns
             .iter()
             .zip(schema.fields())
-            .map(|(array, field)| cast_with_options(array, field.data_type(), &strict));
+            .map(|(array, field)| keys::canonical(cast_with_options(array, field.data_type(), &strict)?));
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
         let all =
             RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &options)?;

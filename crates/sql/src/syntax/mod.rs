@@ -8,6 +8,7 @@ mod depth;
 mod dialect;
 mod names;
 mod respell;
+mod scalars;
 mod tidy;
 
 use datafusion::sql::sqlparser::ast;

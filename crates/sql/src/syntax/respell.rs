@@ -17,11 +17,11 @@ pub(super) fn number(digits: &str) -> Expr {
     Expr::value(Value::Number(digits.into(), false))
 }
 
-fn text(text: String) -> Expr {
+pub(super) fn text(text: String) -> Expr {
     Expr::value(Value::SingleQuotedString(text))
 }
 
-fn take(expr: &mut Expr) -> Expr {
+pub(super) fn take(expr: &mut Expr) -> Expr {
     replace(expr, Expr::value(Value::Null))
 }
 
@@ -136,7 +136,6 @@ fn respell_call(call: &mut Function) -> Option<Expr> {
             list.args.insert(0, Unnamed(Argument::Expr(call.within_group.remove(0).expr)));
             call.name = Ident::new("quantile_disc").into();
         }
-        ("sign", ..) => call.name = Ident::new("signum").into(),
         ("mod", [Unnamed(Argument::Expr(a)), Unnamed(Argument::Expr(b))], []) => {
             return Some(Expr::BinaryOp {
                 left: Box::new(take(a)),
@@ -149,7 +148,7 @@ fn respell_call(call: &mut Function) -> Option<Expr> {
     None
 }
 
-fn call(name: &str, arguments: [Expr; 2]) -> Expr {
+pub(super) fn call<const N: usize>(name: &str, arguments: [Expr; N]) -> Expr {
     let args = arguments.map(|argument| FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))).into();
     Expr::Function(Function {
         name: Ident::new(name).into(),

@@ -123,6 +123,9 @@ impl VisitorMut for Tidy {
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<SqlError> {
         self.depth -= 1;
         self.case_depth -= usize::from(matches!(expr, Expr::Case { .. }));
+        if let Err(refusal) = super::scalars::respell(expr) {
+            return ControlFlow::Break(refusal);
+        }
         respell(expr);
         ControlFlow::Continue(())
     }

@@ -6,7 +6,7 @@
 
 mod fold;
 mod label;
-mod pattern;
+mod numeric;
 mod rules;
 
 use std::cell::Cell;
@@ -25,6 +25,7 @@ use itertools::Itertools;
 use crate::SqlError;
 pub(crate) use fold::fold_all;
 pub(crate) use label::{LABEL, Label};
+pub(crate) use rules::read_literal;
 
 /// An integer of 38 digits. A decimal with no fraction has at most 37, so the type tells the two apart.
 pub(crate) const HUGEINT: DataType = DataType::Decimal128(38, 0);
@@ -100,9 +101,13 @@ fn type_operator(mut plan: LogicalPlan, now: i64, budget: &Budget) -> Result<Log
     let typer = rules::Typer { schema: &schema, now, budget };
     let names = NamePreserver::new(&plan);
     let is_filter = matches!(plan, LogicalPlan::Filter(_));
+    // A shallow copy, which keeps the inputs at hand while the expressions are taken out of the operator.
+    let inputs: Vec<_> = plan.inputs().into_iter().cloned().collect();
+    let inputs: Vec<_> = inputs.iter().collect();
     let plan = plan.map_expressions(|expr| {
         let name = names.save(&expr);
-        let mut typed = expr
+        let mut typed = numeric::Tracer::new(&inputs, budget)
+            .keep_numeric(expr, &schema)?
             .transform_up(|node| budget.spend(1).and_then(|()| typer.node(node)).map(Transformed::yes))?
             .data;
         if is_filter {

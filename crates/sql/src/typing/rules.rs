@@ -6,13 +6,10 @@ use arrow::datatypes::{DataType, IntervalUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRewriter};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::{
-    Between, BinaryExpr, Case, Expr, ExprSchemable, Operator, binary_expr, cast, lit,
-};
+use datafusion::logical_expr::{Between, BinaryExpr, Case, Expr, ExprSchemable, Operator, binary_expr, lit};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use super::fold::fold;
-use super::pattern::strftime;
 use super::{Budget, HUGEINT, LABEL, TIMESTAMP, built_in, cast_columns, decimal};
 use crate::SqlError;
 
@@ -39,8 +36,34 @@ pub(super) fn common_type(types: &[DataType]) -> Option<DataType> {
     {
         Some(TIMESTAMP)
     } else {
-        None
+        let spelled = |ty: &&DataType| matches!(**ty, INTERVAL | DataType::Boolean | DataType::Time64(_));
+        let wanted = types.iter().find(spelled)?;
+        types.iter().all(|ty| ty == wanted || ty.is_null() || ty.is_string()).then(|| wanted.clone())
     }
+}
+
+/// Gives a literal in quotes the type of what it meets. A decimal keeps all the digits written.
+pub(crate) fn read_literal(expr: &mut Expr, beside: &DataType) -> Result<()> {
+    let Expr::Literal(ScalarValue::Utf8(Some(text)), _) = expr else { return Ok(()) };
+    let ty = match beside {
+        DataType::Decimal128(..) => {
+            let (mantissa, exponent) = text.trim().split_once(['e', 'E']).unwrap_or((text.trim(), "0"));
+            let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+            let exponent = exponent.parse::<i8>().map_or(0, i64::from);
+            let scale = (fraction.len() as i64 - exponent).clamp(0, 38);
+            match scale {
+                0 if *beside == HUGEINT => HUGEINT,
+                _ => {
+                    decimal((scale + (whole.len() as i64 + exponent).max(0)).clamp(1, 38) as u8, scale as i8)
+                }
+            }
+        }
+        _ if beside.is_integer() => DataType::Int64,
+        DataType::Float64 | DataType::Boolean | DataType::Interval(_) | DataType::Time64(_) => beside.clone(),
+        _ => return Ok(()),
+    };
+    *expr = fold(datafusion::logical_expr::cast(take(expr), ty))?;
+    Ok(())
 }
 
 impl Typer<'_> {
@@ -85,7 +108,7 @@ impl Typer<'_> {
         fold(expr.cast_to(ty, self.schema)?)
     }
 
-    fn unify(&self, operands: Vec<&mut Expr>) -> Result<()> {
+    fn unify(&self, mut operands: Vec<&mut Expr>) -> Result<()> {
         let types = operands.iter().map(|operand| self.type_of(operand)).collect::<Result<Vec<_>>>()?;
         // Only a literal in quotes may stand for a number.
         let is_text =
@@ -99,6 +122,10 @@ impl Typer<'_> {
             for operand in operands {
                 *operand = self.cast(take(operand), &ty)?;
             }
+        } else if let Some(number) =
+            types.iter().filter(|ty| ty.is_numeric()).max_by_key(|ty| ty.is_decimal())
+        {
+            operands.iter_mut().try_for_each(|operand| read_literal(operand, number))?;
         }
         Ok(())
     }
@@ -146,6 +173,9 @@ impl Typer<'_> {
             StringConcat => {
                 (left, right) = (self.cast(left, &DataType::Utf8)?, self.cast(right, &DataType::Utf8)?)
             }
+            BitwiseShiftLeft | BitwiseShiftRight if self.type_of(&left)?.is_integer() => {
+                right = self.cast(right, &self.type_of(&left)?)?
+            }
             And | Or => {}
             _ => self.unify(vec![&mut left, &mut right])?,
         }
@@ -155,41 +185,20 @@ impl Typer<'_> {
     fn arithmetic(&self, mut left: Expr, op: Operator, mut right: Expr) -> Result<Expr> {
         let types = [self.type_of(&left)?, self.type_of(&right)?];
         let integers = types.iter().all(|ty| is_integer(ty) || ty.is_null());
-        let is_date = |side: usize| types[side] == DataType::Date32;
         if op == Operator::Divide && integers && types.contains(&HUGEINT) {
             return self.coerce(built_in("div").call(vec![left, right]));
         }
-        if op == Operator::Divide && !integers && types.iter().any(DataType::is_decimal) {
+        if op == Operator::Divide && !integers && !types.contains(&DataType::Float64) {
             // A decimal quotient would have a fixed, and often too small, number of digits.
-            (left, right) = (self.cast(left, &DataType::Float64)?, self.cast(right, &DataType::Float64)?);
-        } else if is_date(0) && types[1] == INTERVAL {
-            left = self.cast(left, &TIMESTAMP)?;
-        } else if is_date(1) && types[0] == INTERVAL {
-            right = self.cast(right, &TIMESTAMP)?;
-        } else if is_date(0) && types[1].is_integer() || is_date(1) && types[0].is_integer() {
-            return self.add_days(left, op, right, is_date(0));
-        } else {
-            self.unify(vec![&mut left, &mut right])?;
+            return self.coerce(built_in("/").call(vec![left, right]));
         }
+        self.unify(vec![&mut left, &mut right])?;
         let result = self.coerce(binary_expr(left, op, right))?;
         match self.type_of(&result)? {
             DataType::Decimal128(_, 0) if integers => self.cast(result, &HUGEINT),
             HUGEINT => self.cast(result, &decimal(38, 0)),
             _ => self.standardise(result),
         }
-    }
-
-    /// A date is a count of days, so it is moved as one.
-    fn add_days(&self, left: Expr, op: Operator, right: Expr, date_first: bool) -> Result<Expr> {
-        if !(op == Operator::Plus || op == Operator::Minus && date_first) {
-            return Err(SqlError::BadSql(format!("there is no operator {op} for a date and a number")).into());
-        }
-        let days = self.coerce(binary_expr(
-            self.cast(left, &DataType::Int32)?,
-            op,
-            self.cast(right, &DataType::Int32)?,
-        ))?;
-        fold(cast(days, DataType::Date32))
     }
 
     fn call(&self, mut call: ScalarFunction) -> Result<Expr> {
@@ -199,33 +208,14 @@ impl Typer<'_> {
             (LABEL, [cast, _]) => return Ok(take(cast)),
             ("now", []) => return Ok(now()),
             ("current_date", []) => return self.cast(now(), &DataType::Date32),
-            ("current_time", _) => return Err(SqlError::unsupported("current_time").into()),
-            ("coalesce" | "nvl" | "greatest" | "least" | "nullif", all) => {
-                self.unify(all.iter_mut().collect())?
-            }
-            ("date_trunc" | "date_bin", [_, times @ ..]) => {
-                for time in times {
-                    if matches!(self.type_of(time)?, DataType::Date32 | DataType::Utf8) {
-                        *time = self.cast(take(time), &TIMESTAMP)?;
-                    }
-                }
-            }
-            ("to_char", [_, Expr::Literal(ScalarValue::Utf8(Some(pattern)), _)]) => {
-                *pattern = strftime(pattern)
-                    .ok_or_else(|| SqlError::unsupported(format!("the pattern '{pattern}'")))?;
-            }
-            ("to_char", _) => return Err(SqlError::unsupported("to_char with no constant pattern").into()),
-            // These two fields include their fraction.
-            ("date_part", [Expr::Literal(ScalarValue::Utf8(Some(field)), _), _]) => {
-                let per_unit = match field.to_ascii_lowercase().trim_end_matches('s') {
-                    "second" => Some(1e6),
-                    "millisecond" => Some(1e3),
-                    _ => None,
-                };
-                if let Some(per_unit) = per_unit {
-                    *field = "microsecond".into();
-                    return self.arithmetic(self.call(call)?, Operator::Divide, lit(per_unit));
-                }
+            ("nullif", [date, _]) if self.type_of(date)? == DataType::Date32 => {}
+            ("coalesce" | "greatest" | "least" | "nullif", all) => self.unify(all.iter_mut().collect())?,
+            // A double that is cast to NUMERIC has no scale until it is rounded.
+            (
+                "round",
+                [Expr::ScalarFunction(inner), Expr::Literal(ScalarValue::Int64(Some(places @ 0..=18)), _)],
+            ) if inner.name() == "numeric" => {
+                return self.cast(take(&mut inner.args[0]), &decimal(38, *places as i8));
             }
             _ => {}
         }

@@ -1,0 +1,86 @@
+//! The functions as DataFusion's binder sees them: names and result types, with nothing to run.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::common::{Result, ScalarValue, internal_err};
+use datafusion::functions::{datetime, math};
+use datafusion::logical_expr::{
+    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature,
+    Volatility,
+};
+use layout::ColumnId;
+
+use super::{ALIASES, CHOICES, OVERLOADS, bind};
+use crate::{Expr, Literal, Node, ValueType};
+
+static FUNCTIONS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
+    let any = vec![TypeSignature::Nullary, TypeSignature::VariadicAny];
+    let signature = Signature::one_of(any, Volatility::Immutable);
+    let ours = OVERLOADS.keys().copied().chain(CHOICES.map(|(name, _)| name)).map(|name| {
+        let aliases = ALIASES.iter().filter(|(_, of)| *of == name).map(|(alias, _)| *alias);
+        Arc::new(ScalarUDF::from(Declared { name, signature: signature.clone() }).with_aliases(aliases))
+    });
+    ours.chain(borrowed()).collect()
+});
+
+/// The planner replaces the clock's by constants, and `random` is run only above the aggregates.
+fn borrowed() -> [Arc<ScalarUDF>; 3] {
+    [datetime::now(&Default::default()), datetime::current_date(), math::random()]
+}
+
+/// Every function that a query may call.
+pub fn functions() -> &'static [Arc<ScalarUDF>] {
+    &FUNCTIONS
+}
+
+/// The same for people, an overload to a line, as in `round(DECIMAL, INTEGER)`.
+pub fn signatures() -> Vec<String> {
+    let names = OVERLOADS.keys().map(|&name| (name, name)).chain(ALIASES);
+    let ours = names.flat_map(|(name, of)| {
+        OVERLOADS[of].iter().map(move |overload| {
+            let parameters: Vec<_> = overload.parameters.iter().map(ToString::to_string).collect();
+            format!("{name}({})", parameters.join(", "))
+        })
+    });
+    let choices = CHOICES.map(|(name, _)| format!("{name}(ALIKE...)"));
+    let borrowed = borrowed().map(|function| format!("{}()", function.name()));
+    let mut all: Vec<_> = ours.chain(choices).chain(borrowed).collect();
+    all.sort();
+    all
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Declared {
+    name: &'static str,
+    signature: Signature,
+}
+
+impl ScalarUDFImpl for Declared {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
+        let operand = |(field, constant): (&FieldRef, &Option<&ScalarValue>)| match constant {
+            _ if field.data_type().is_null() => Ok(Expr::literal(ValueType::Boolean, Literal::Null)),
+            Some(value) if let Ok(constant) = Expr::from_scalar(value) => Ok(constant),
+            _ => Ok(Expr { ty: ValueType::from_arrow(field.data_type())?, node: Node::Column(ColumnId(0)) }),
+        };
+        let operands = call.arg_fields.iter().zip(call.scalar_arguments).map(operand);
+        let bound = bind(self.name, operands.collect::<crate::Result<_>>()?)?;
+        Ok(Arc::new(Field::new(self.name, bound.ty.arrow(), true)))
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        internal_err!("the type of {} depends on its constant arguments", self.name)
+    }
+
+    fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        internal_err!("{} was left for DataFusion to run", self.name)
+    }
+}

@@ -1,0 +1,147 @@
+//! The scalar functions, and the operators on times: the one list of what a query may call.
+//!
+//! Each is written here to PostgreSQL's meaning, and `tests/test_scalars.py` compares every overload with a real
+//! PostgreSQL. DataFusion's functions of the same names differ in too many corners, so none of them is ever run.
+
+mod binder;
+mod fields;
+mod kernel;
+mod numbers;
+mod regex;
+mod strings;
+mod times;
+mod to_char;
+mod width_bucket;
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+use arrow::array::ArrayRef;
+
+pub use self::binder::{functions, signatures};
+pub(super) use self::fields::fixed_width;
+use self::kernel::{Call, Overload, Parameter};
+pub(super) use self::strings::lower_case;
+pub(super) use self::times::stride_micros;
+use super::evaluate::Value;
+use super::{Comparison, Expr, Op, ValueType};
+use crate::{Error, Result};
+
+/// The overloads of each name. The first that fits is taken, so those that lose least come first.
+static OVERLOADS: LazyLock<BTreeMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
+    let lists = [
+        numbers::ALL,
+        width_bucket::ALL,
+        strings::ALL,
+        strings::JOINING,
+        regex::ALL,
+        times::ALL,
+        fields::EXTRACT,
+        fields::TRUNCATE,
+        to_char::ALL,
+    ];
+    let mut by_name = BTreeMap::<_, Vec<_>>::new();
+    for overload in lists.into_iter().flatten() {
+        by_name.entry(overload.name).or_default().push(overload);
+    }
+    by_name
+});
+
+/// Other names of a function, each beside its own.
+const ALIASES: [(&str, &str); 5] = [
+    ("ceiling", "ceil"),
+    ("char_length", "length"),
+    ("character_length", "length"),
+    ("pow", "power"),
+    ("trim", "btrim"),
+];
+
+/// These give one of their operands, of whatever type. They are operations of the evaluator.
+const CHOICES: [(&str, Op); 4] = [
+    ("coalesce", Op::Coalesce),
+    ("greatest", Op::Extreme(Comparison::Greater)),
+    ("least", Op::Extreme(Comparison::Less)),
+    ("nullif", Op::NullIf),
+];
+
+/// A call of the overload that fits the operands, which are cast to its parameters.
+pub(super) fn bind(name: &str, operands: Vec<Expr>) -> Result<Expr> {
+    if let Some((_, op)) = CHOICES.into_iter().find(|(choice, _)| *choice == name) {
+        return choice(name, op, operands);
+    }
+    let (overload, types) = resolve(name, &operands)?;
+    let operands: Vec<_> =
+        operands.into_iter().zip(types).map(|(operand, ty)| operand.cast(ty).folded()).collect();
+    Ok(Expr::apply((overload.result)(&operands), Op::Call(name.to_owned()), operands))
+}
+
+fn choice(name: &str, op: Op, operands: Vec<Expr>) -> Result<Expr> {
+    if operands.is_empty() || op == Op::NullIf && operands.len() != 2 {
+        return Err(Error::Invalid(format!("{name} cannot take {} arguments", operands.len())));
+    }
+    let mut types = operands.iter().filter(|operand| !operand.is_untyped_null()).map(|operand| operand.ty);
+    let first = types.next().unwrap_or(ValueType::Boolean);
+    let mismatch = || Error::Invalid(format!("the arguments of {name} must have matching types"));
+    let ty = types.try_fold(first, ValueType::meet).ok_or_else(mismatch)?;
+    let is_date = op == Op::NullIf && operands[0].ty == ValueType::Date;
+    let chosen = Expr::apply(ty, op, operands.into_iter().map(|operand| operand.cast(ty).folded()).collect());
+    Ok(if is_date { chosen.folded().cast(first) } else { chosen })
+}
+
+fn resolve(name: &str, operands: &[Expr]) -> Result<(&'static Overload, Vec<ValueType>)> {
+    let overloads = OVERLOADS.get(name).ok_or_else(|| Error::Unsupported(format!("the function {name}")))?;
+    // A string stands for a value of another type only if no overload takes it as it is.
+    let fitting = |read_strings| {
+        overloads.iter().find_map(|&overload| Some((overload, overload.takes(operands, read_strings)?)))
+    };
+    fitting(false).or_else(|| fitting(true)).ok_or_else(|| {
+        let types: Vec<_> = operands.iter().map(|operand| operand.ty.to_string()).collect();
+        Error::Unsupported(match &types[..] {
+            [left, right] if !name.starts_with(char::is_alphabetic) => format!("{left} {name} {right}"),
+            _ => format!("the function {name}({})", types.join(", ")),
+        })
+    })
+}
+
+impl Overload {
+    /// The types in which it takes these operands, if it does.
+    fn takes(&self, operands: &[Expr], read_strings: bool) -> Option<Vec<ValueType>> {
+        let rest = self.parameters.last().filter(|&&last| last == Parameter::Rest);
+        let fixed = self.parameters.len();
+        if operands.len() < fixed || operands.len() > fixed && rest.is_none() {
+            return None;
+        }
+        let parameters = self.parameters.iter().chain(rest.into_iter().cycle());
+        parameters.zip(operands).map(|(parameter, operand)| parameter.takes(operand, read_strings)).collect()
+    }
+}
+
+impl Parameter {
+    fn takes(self, operand: &Expr, read_strings: bool) -> Option<ValueType> {
+        use ValueType as T;
+        let is_open = operand.is_untyped_null() || read_strings && operand.ty == T::Varchar;
+        match (self, operand.ty) {
+            (Self::Rest, ty) => Some(ty),
+            (Self::Integer, ty) if ty.is_integer() => Some(ty),
+            (Self::Integer, ty) if ty == T::HUGEINT || is_open => Some(T::BigInt),
+            (Self::Numeric, ty @ T::Decimal { .. }) => Some(ty),
+            (Self::Numeric, ty) if ty.is_integer() || operand.is_untyped_null() => Some(T::HUGEINT),
+            (Self::Of(T::Double), ty) if ty.scale().is_some() => Some(T::Double),
+            (Self::Of(T::Timestamp), T::Date) => Some(T::Timestamp),
+            (Self::Of(wanted), ty) if ty == wanted || is_open => Some(wanted),
+            _ => None,
+        }
+    }
+}
+
+/// Runs a call that [`bind`] made. It may have come from another peer, so its types are checked again.
+pub(super) fn call(
+    name: &str,
+    ty: ValueType,
+    operands: &[Expr],
+    values: &[Value],
+    rows: usize,
+) -> Result<ArrayRef> {
+    let (overload, _) = resolve(name, operands)?;
+    (overload.kernel)(&Call { operands, values, rows, ty })
+}

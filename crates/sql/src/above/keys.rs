@@ -1,0 +1,138 @@
+//! Makes values that SQL takes for equal look equal to DataFusion, which sorts, groups and joins by their bits.
+//!
+//! A double is given its one form, with one NaN and no -0, wherever it is made. An interval cannot be, since
+//! `1 day` and `24 hours` are equal but have different fields. So it is measured or checked where it is a key.
+
+use aggregate::{ValueType, comparable, distinguishable};
+use arrow::array::ArrayRef;
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ExprSchemable, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    Volatility, lit,
+};
+
+pub(super) fn canonical(array: ArrayRef) -> Result<ArrayRef> {
+    Ok(if *array.data_type() == DataType::Float64 { comparable(&array)? } else { array })
+}
+
+/// Runs after `checked`, which leaves only the literals that stand alone.
+pub(super) fn settle_keys(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let mut concerned = false;
+    plan.apply_expressions(|expr| {
+        concerned = concerned || expr.exists(|node| Ok(is_odd_double(node) || makes_interval(node)))?;
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let has_interval =
+        |input: &&LogicalPlan| input.schema().fields().iter().any(|field| is_interval(field.data_type()));
+    if !concerned && !plan.inputs().iter().any(has_interval) {
+        return Ok(Transformed::no(plan));
+    }
+    let schema = merge_schema(&plan.inputs());
+    let names = NamePreserver::new(&plan);
+    let keyed = match plan {
+        LogicalPlan::Sort(_) | LogicalPlan::Join(_) => Some(Key::Length),
+        LogicalPlan::Aggregate(_) => Some(Key::Itself),
+        _ => None,
+    };
+    plan.map_expressions(|expr| {
+        let name = names.save(&expr);
+        let settled = expr.transform_up(|node| settle(node, &schema).map(Transformed::yes))?.data;
+        let is_call = matches!(settled.clone().unalias(), Expr::AggregateFunction(_) | Expr::GroupingSet(_));
+        let settled = match keyed {
+            Some(key) if !is_call => key.of(settled, &schema)?,
+            _ => settled,
+        };
+        Ok(Transformed::yes(name.restore(settled)))
+    })
+}
+
+fn is_interval(ty: &DataType) -> bool {
+    matches!(ty, DataType::Interval(_))
+}
+
+fn makes_interval(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if call.func.return_type(&[]).is_ok_and(|ty| is_interval(&ty)))
+}
+
+fn is_odd_double(expr: &Expr) -> bool {
+    matches!(expr, Expr::Literal(ScalarValue::Float64(Some(x)), _) if x.is_nan() || *x == 0.0)
+}
+
+fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    let keys: Vec<&mut Expr> = match &mut expr {
+        Expr::Literal(double @ ScalarValue::Float64(_), _) => {
+            return Ok(lit(ScalarValue::try_from_array(&canonical(double.to_array()?)?, 0)?));
+        }
+        Expr::GroupingSet(_) => {
+            return Ok(expr.map_children(|key| Key::Itself.of(key, schema).map(Transformed::yes))?.data);
+        }
+        Expr::AggregateFunction(call) => {
+            let compares = call.params.distinct || compares(call.func.name());
+            let arguments = call.params.args.iter_mut().filter(|_| compares);
+            arguments.chain(call.params.order_by.iter_mut().map(|key| &mut key.expr)).collect()
+        }
+        Expr::WindowFunction(call) => {
+            let compares = call.params.distinct || compares(call.fun.name());
+            let arguments = call.params.args.iter_mut().filter(|_| compares);
+            let order = call.params.order_by.iter_mut().map(|key| &mut key.expr);
+            arguments.chain(&mut call.params.partition_by).chain(order).collect()
+        }
+        _ => Vec::new(),
+    };
+    for key in keys {
+        *key = Key::Itself.of(std::mem::take(key), schema)?;
+    }
+    Ok(expr)
+}
+
+/// Whether an aggregate or a window function compares its arguments, and does not just count or pass them on.
+fn compares(name: &str) -> bool {
+    !matches!(name, "count" | "lag" | "lead" | "first_value" | "last_value" | "nth_value")
+}
+
+/// What stands for an interval that is a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Key {
+    /// Where the key is only compared.
+    Length,
+    /// Where it is also part of the answer. Only those are let through whose fields order as their lengths do.
+    Itself,
+}
+
+impl Key {
+    fn of(self, expr: Expr, schema: &DFSchema) -> Result<Expr> {
+        if !is_interval(&expr.get_type(schema)?) {
+            return Ok(expr);
+        }
+        Ok(ScalarUDF::from(KeyFunction(self, Signature::any(1, Volatility::Immutable))).call(vec![expr]))
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct KeyFunction(Key, Signature);
+
+impl ScalarUDFImpl for KeyFunction {
+    fn name(&self) -> &str {
+        "key"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.1
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(if self.0 == Key::Length { ValueType::HUGEINT } else { ValueType::Interval }.arrow())
+    }
+
+    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let spans = call.args.swap_remove(0).into_array(call.number_rows)?;
+        Ok(ColumnarValue::Array(match self.0 {
+            Key::Length => comparable(&spans)?,
+            Key::Itself => distinguishable(&spans).map(|()| spans)?,
+        }))
+    }
+}

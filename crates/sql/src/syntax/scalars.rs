@@ -1,0 +1,93 @@
+//! Rewrites the literals and casts that DataFusion would read differently from PostgreSQL.
+
+use aggregate::Interval;
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, UnaryOperator, Value,
+};
+
+use super::respell::{call, number, take, text};
+use crate::SqlError;
+
+pub(super) fn respell(expr: &mut Expr) -> Result<(), SqlError> {
+    if let Expr::TypedString(typed) = expr {
+        *expr = cast(Expr::Value(typed.value.clone()), typed.data_type.clone());
+    }
+    match expr {
+        Expr::Interval(written) => *written = interval(written)?,
+        // DataFusion would negate only the first part.
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr: span } if matches!(**span, Expr::Interval(_)) => {
+            **span = Expr::Nested(Box::new(take(span)));
+        }
+        // Only as an operator can it give a literal in quotes the type of the other side.
+        Expr::IsDistinctFrom(left, right) | Expr::IsNotDistinctFrom(left, right)
+            if string(left).or(string(right)).is_some() =>
+        {
+            let (left, right) = (Box::new(take(left)), Box::new(take(right)));
+            let same = Expr::BinaryOp { left, op: BinaryOperator::Spaceship, right };
+            *expr = match expr {
+                Expr::IsDistinctFrom(..) => Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(same) },
+                _ => same,
+            };
+        }
+        Expr::AtTimeZone { timestamp, time_zone } => match string(time_zone) {
+            Some(zone) if zone.eq_ignore_ascii_case("UTC") => {
+                *expr = cast(take(timestamp), DataType::Timestamp(None, ast::TimezoneInfo::None));
+            }
+            _ => return Err(SqlError::unsupported("a time zone other than 'UTC'")),
+        },
+        Expr::Cast {
+            expr: value,
+            data_type: DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None),
+            ..
+        } => {
+            let is_number = |digits: &&str| digits.parse::<f64>().is_ok_and(f64::is_finite);
+            let written = string(value).map(str::trim).filter(is_number).map(signed_number);
+            *expr = call("numeric", [written.unwrap_or_else(|| take(value))]);
+        }
+        Expr::Cast { data_type: DataType::Varchar(limit) | DataType::CharacterVarying(limit), .. } => {
+            if let Some(CharacterLength::IntegerLength { length, .. }) = limit.take() {
+                super::respell::respell(expr);
+                *expr = call("left", [take(expr), number(&length.to_string())]);
+            }
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+fn cast(value: Expr, data_type: DataType) -> Expr {
+    Expr::Cast { kind: CastKind::Cast, expr: Box::new(value), data_type, array: false, format: None }
+}
+
+fn string(expr: &Expr) -> Option<&str> {
+    let Expr::Value(value) = expr else { return None };
+    if let Value::SingleQuotedString(text) = &value.value { Some(text) } else { None }
+}
+
+fn signed_number(digits: &str) -> Expr {
+    let op = if digits.starts_with('-') { UnaryOperator::Minus } else { UnaryOperator::Plus };
+    let mut size = number(digits.trim_start_matches(['+', '-']));
+    super::respell::respell(&mut size);
+    Expr::UnaryOp { op, expr: Box::new(size) }
+}
+
+/// Reads the literal, and writes it again in a form that DataFusion cannot misread.
+fn interval(written: &ast::Interval) -> Result<ast::Interval, SqlError> {
+    let unsupported = || SqlError::unsupported(written);
+    let amount = match &*written.value {
+        Expr::Value(value) if let Value::Number(digits, _) = &value.value => digits,
+        other => string(other).ok_or_else(unsupported)?,
+    };
+    let is_plain = written.last_field.is_none()
+        && written.leading_precision.is_none()
+        && written.fractional_seconds_precision.is_none();
+    // A unit after the quotes cuts off all that is smaller, so only whole numbers of it are taken.
+    let Interval { months, days, micros } = match &written.leading_field {
+        None => amount.parse()?,
+        Some(unit) if is_plain && amount.parse::<i64>().is_ok() => format!("{amount} {unit}").parse()?,
+        Some(_) => return Err(unsupported()),
+    };
+    micros.checked_mul(1000).ok_or_else(unsupported)?;
+    let value = Box::new(text(format!("{months} months {days} days {micros} microseconds")));
+    Ok(ast::Interval { value, leading_field: None, ..written.clone() })
+}
