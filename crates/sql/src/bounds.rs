@@ -7,7 +7,7 @@ use aggregate::{Bound, BoundKind};
 use arrow::datatypes::DataType;
 use datafusion::common::Column;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{BinaryExpr, Distinct, Expr, LogicalPlan, Operator};
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator};
 
 use crate::gather::{Gather, Leaf};
 
@@ -26,14 +26,7 @@ pub(crate) fn of_plan(plan: &LogicalPlan, gathered: &dyn Fn(&Gather) -> Bounds) 
     let width = plan.schema().fields().len();
     let mut bounds = match (plan, &scope.inputs[..]) {
         (LogicalPlan::Projection(projection), _) => of(&projection.expr),
-        (LogicalPlan::Distinct(Distinct::On(distinct)), _) => of(&distinct.select_expr),
-        (LogicalPlan::Aggregate(node), _) if width == node.group_expr.len() + node.aggr_expr.len() => {
-            [of(&node.group_expr), of(&node.aggr_expr)].concat()
-        }
-        (LogicalPlan::Aggregate(node), _) => {
-            let any = of(&node.group_expr).into_iter().chain(of(&node.aggr_expr)).flatten().next();
-            vec![any.map(|_| NO_PROMISE); width]
-        }
+        (LogicalPlan::Aggregate(node), _) => [of(&node.group_expr), of(&node.aggr_expr)].concat(),
         (LogicalPlan::Window(window), [(_, input)]) => [input.clone(), of(&window.window_expr)].concat(),
         (LogicalPlan::Union(_), inputs) => (0..width)
             .map(|column| inputs.iter().filter_map(|(_, input)| input[column]).reduce(looser))

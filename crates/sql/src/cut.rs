@@ -11,6 +11,7 @@ use datafusion::common::{DFSchemaRef, Result};
 use datafusion::logical_expr::{Distinct, Expr, Extension, LogicalPlan};
 use layout::Table;
 
+use crate::algebra::outer_columns;
 use crate::context::Source;
 use crate::gather::{Gather, Leaf, Parts};
 use crate::typing::{Budget, check_depth};
@@ -36,13 +37,12 @@ struct Cutter<'a> {
 }
 
 /// Whether a plan only projects, filters or sorts the rows of one table.
-fn reads_rows(plan: &LogicalPlan) -> bool {
+pub(crate) fn reads_rows(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::TableScan(_) => true,
-        LogicalPlan::Projection(_)
-        | LogicalPlan::Filter(_)
-        | LogicalPlan::SubqueryAlias(_)
-        | LogicalPlan::Sort(_) => reads_rows(plan.inputs()[0]),
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Sort(_) => {
+            reads_rows(plan.inputs()[0])
+        }
         _ => false,
     }
 }
@@ -101,9 +101,6 @@ impl Cutter<'_> {
         output: &DFSchemaRef,
         top: Option<Top>,
     ) -> Result<LogicalPlan> {
-        if keys.iter().any(|key| matches!(key, Expr::GroupingSet(_))) {
-            return Err(SqlError::unsupported("ROLLUP, CUBE or GROUPING SETS over a table's rows").into());
-        }
         assert_eq!(keys.len() + aggregates.len(), output.fields().len(), "columns are matched by position");
         let rows = self.rows(input)?;
         let (keys, aggregates) = (self.restate_all(keys, &rows)?, self.restate_all(aggregates, &rows)?);
@@ -130,14 +127,7 @@ impl Cutter<'_> {
         let cut = expr.transform_up(|mut node| {
             let subquery = match &mut node {
                 Expr::ScalarSubquery(subquery) => subquery,
-                Expr::InSubquery(test) => {
-                    // `IN` does not care how often a value occurs, so its subquery is as good as aggregated.
-                    let values = &mut test.subquery.subquery;
-                    if reads_rows(values) {
-                        *values = Arc::new(LogicalPlan::Distinct(Distinct::All(values.clone())));
-                    }
-                    &mut test.subquery
-                }
+                Expr::InSubquery(test) => &mut test.subquery,
                 Expr::Exists(test) => &mut test.subquery,
                 Expr::SetComparison(_) => {
                     return Err(SqlError::unsupported("ANY or ALL over a table's rows").into());
@@ -145,7 +135,7 @@ impl Cutter<'_> {
                 Expr::OuterReferenceColumn(..) => return Err(correlated()),
                 _ => return Ok(Transformed::no(node)),
             };
-            if !subquery.outer_ref_columns.is_empty() {
+            if !outer_columns(&subquery.subquery).is_empty() {
                 return Err(correlated());
             }
             subquery.subquery = Arc::new(self.cut((*subquery.subquery).clone(), None, false)?);
@@ -171,9 +161,6 @@ impl Cutter<'_> {
             LogicalPlan::Filter(filter) => rows.filter.push(self.restate(&filter.predicate, &rows)?),
             LogicalPlan::Projection(projection) => {
                 rows.columns = Some(self.restate_all(&projection.expr, &rows)?)
-            }
-            LogicalPlan::SubqueryAlias(_) if rows.columns.is_none() => {
-                rows.columns = Some(rows.input.columns().into_iter().map(Expr::Column).collect());
             }
             _ => {}
         }

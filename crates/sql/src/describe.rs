@@ -27,7 +27,7 @@ fn operator(plan: &LogicalPlan, depth: usize, text: &mut String) {
         return self::gather(gather, depth, text);
     }
     let title = match plan {
-        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Subquery(_) => None,
+        LogicalPlan::Projection(_) | LogicalPlan::Subquery(_) => None,
         LogicalPlan::Filter(_) => Some("Filter".into()),
         LogicalPlan::Window(_) => Some("Window".into()),
         LogicalPlan::Aggregate(_) => Some("Aggregate at the root".into()),

@@ -30,6 +30,10 @@ impl SqlError {
         Self::Unsupported(brief(&format!("{what} is not supported")))
     }
 
+    pub(crate) fn many_rows() -> Self {
+        Self::BadSql("a subquery used as a value gave more than one row".into())
+    }
+
     pub(crate) fn too_complex() -> Self {
         Self::TooLarge("the statement is too deeply nested or too complex; simplify it".into())
     }

@@ -4,9 +4,11 @@
 //! A table here is only a schema. No plan that still reads one can run, so raw rows never reach this crate. It
 //! knows nothing of peers, stripes or snapshots either: those are behind [`aggregate::Scatter`].
 //!
-//! A query passes through `syntax`, DataFusion's binder (`context`), `typing`, `cut`, `above` and `run`.
+//! A query passes through `syntax`, `bind` (with `context` and `typing`), `cut`, `above` and `run`.
 
 mod above;
+mod algebra;
+mod bind;
 mod bounds;
 mod context;
 mod cut;

@@ -10,7 +10,7 @@ use datafusion::common::DFSchema;
 use layout::ColumnId;
 
 use crate::SqlError;
-use crate::syntax::shown_name;
+use crate::algebra::shown_name;
 use crate::typing::{HUGEINT, TIMESTAMP};
 
 /// The arrays are only Boolean, Int16, Int32, Int64, Decimal128, Float64, Utf8, Date32 and

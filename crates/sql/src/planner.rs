@@ -4,14 +4,15 @@ use std::sync::{Arc, LazyLock};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use aggregate::Job;
-use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast;
 use layout::{Schema, Table};
 
 use crate::above::Above;
+use crate::algebra::Names;
+use crate::bind::Binder;
 use crate::context::Context;
 use crate::syntax::{Parsed, parse};
-use crate::typing::{Budget, assign_types};
+use crate::typing::Budget;
 use crate::{Query, SqlError, cut};
 
 /// The tables that a statement may name.
@@ -84,9 +85,9 @@ impl Planner {
 
     fn query(&self, query: Box<ast::Query>, tables: &dyn Tables, now: SystemTime) -> Result<Query, SqlError> {
         let context = Context { state: &self.above.state, tables };
-        let bound = SqlToRel::new(&context).sql_statement_to_plan(ast::Statement::Query(query))?;
         let now = now.duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64);
-        let budget = Budget::new();
-        Query::new(cut::cut(assign_types(bound, now, &budget)?, &budget)?)
+        let (budget, names) = (&Budget::new(), &Names::for_binding());
+        let plan = Binder { context, now, budget, names }.statement(*query)?;
+        Query::new(cut::cut(plan, budget)?)
     }
 }

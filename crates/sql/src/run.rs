@@ -24,8 +24,8 @@ const MAX_INLINED_VALUES: usize = 100_000;
 pub struct Query {
     /// As written, with a leaf for each gather.
     written: Arc<LogicalPlan>,
-    /// The same, as DataFusion will run it.
-    runnable: Arc<LogicalPlan>,
+    /// The same, in the stages in which DataFusion will run it.
+    runnable: Arc<Vec<LogicalPlan>>,
 }
 
 impl Query {
@@ -142,11 +142,7 @@ fn inline(expr: Expr, answers: &[(Arc<LogicalPlan>, Vec<RecordBatch>)]) -> Resul
                 return Err(SqlError::TooLarge(why).into());
             }
             Expr::InSubquery(test) => test.expr.in_list(values.collect::<Result<_>>()?, test.negated),
-            _ if rows > 1 => {
-                return Err(
-                    SqlError::BadSql("a subquery used as a value gave more than one row".into()).into()
-                );
-            }
+            _ if rows > 1 => return Err(SqlError::many_rows().into()),
             _ => values
                 .next()
                 .unwrap_or_else(|| ScalarValue::try_from(plan.schema().field(0).data_type()).map(lit))?,

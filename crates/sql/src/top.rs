@@ -28,7 +28,6 @@ pub(crate) fn below(plan: &LogicalPlan, needed: Option<Top>) -> Option<Top> {
         LogicalPlan::Projection(projection) => {
             through(needed?, |column| &projection.expr[column], projection.input.schema())
         }
-        LogicalPlan::SubqueryAlias(_) => needed,
         _ => None,
     }
 }

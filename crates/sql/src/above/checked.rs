@@ -41,11 +41,6 @@ pub(super) fn check_operator(plan: LogicalPlan) -> Result<Transformed<LogicalPla
 fn check_expressions(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let mut computes = false;
     plan.apply_expressions(|expr| {
-        if expr.exists(|node| Ok(subquery(node).is_some() && !matches!(node, Expr::ScalarSubquery(_))))? {
-            return Err(
-                SqlError::unsupported("IN or EXISTS with a subquery, outside WHERE and HAVING,").into()
-            );
-        }
         computes = computes || expr.exists(|node| Ok(is_scalar_operation(node)))?;
         Ok(TreeNodeRecursion::Continue)
     })?;

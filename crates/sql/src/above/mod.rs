@@ -1,14 +1,19 @@
 //! Everything above the aggregates, run by DataFusion on one partition, in bounded memory, with no disk.
 
 mod checked;
+mod decorrelate;
+mod joins;
 mod keys;
+mod stage;
+mod unnest;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use aggregate::{Finished, Scatter};
-use arrow::array::{RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, UInt32Array};
 use arrow::compute::{CastOptions, cast_with_options, take_record_batch};
+use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use datafusion::catalog::Session;
 use datafusion::common::Result;
@@ -19,7 +24,6 @@ use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults, TaskContext};
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{LogicalPlan, UserDefinedLogicalNode};
-use datafusion::optimizer::{self as logical, Optimizer};
 use datafusion::physical_optimizer::{self as physical, PhysicalOptimizerRule};
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
@@ -32,6 +36,7 @@ use crate::context::Operators;
 use crate::gather::Leaf;
 use crate::typing::Label;
 pub(crate) use checked::is_scalar_operation;
+use stage::Stage;
 
 const MAX_ROWS: usize = 1_000_000;
 /// For the sorts, joins and groups of all the queries of which this peer is the root; and for each answer.
@@ -41,7 +46,6 @@ const BATCH_ROWS: u32 = 8192;
 pub(crate) struct Above {
     pub state: SessionState,
     task: Arc<TaskContext>,
-    logical_rules: Optimizer,
     physical_rules: Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>>,
 }
 
@@ -73,16 +77,7 @@ impl Above {
             .with_window_functions(SessionStateDefaults::default_window_functions())
             .with_physical_optimizer_rules(Vec::new())
             .build();
-        // Only the rules without which a plan could not run, or would join by nested loops.
-        let logical_rules = Optimizer::with_rules(vec![
-            Arc::new(logical::rewrite_set_comparison::RewriteSetComparison::new()),
-            Arc::new(logical::replace_distinct_aggregate::ReplaceDistinctWithAggregate::new()),
-            Arc::new(logical::decorrelate_predicate_subquery::DecorrelatePredicateSubquery::new()),
-            Arc::new(logical::scalar_subquery_to_join::ScalarSubqueryToJoin::new()),
-            Arc::new(logical::decorrelate_lateral_join::DecorrelateLateralJoin::new()),
-            Arc::new(logical::extract_equijoin_predicate::ExtractEquijoinPredicate::new()),
-            Arc::new(logical::eliminate_cross_join::EliminateCrossJoin::new()),
-        ]);
+        // Only the rules without which a plan could not run.
         let physical_rules: Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> = vec![
             Arc::new(physical::output_requirements::OutputRequirements::new_add_mode()),
             Arc::new(physical::join_selection::JoinSelection::new()),
@@ -90,34 +85,45 @@ impl Above {
             Arc::new(physical::output_requirements::OutputRequirements::new_remove_mode()),
             Arc::new(physical::sanity_checker::SanityCheckPlan::new()),
         ];
-        Self { task: state.task_ctx(), state, logical_rules, physical_rules }
+        Self { task: state.task_ctx(), state, physical_rules }
     }
 
-    /// Turns a plan whose tables have been cut out into one that [`Self::execute`] can run.
-    pub fn prepare(&self, mut plan: LogicalPlan) -> Result<LogicalPlan> {
-        if !is_pipeline(&plan) {
-            plan = self.logical_rules.optimize(plan, &self.state, |_, _| {})?;
-        }
-        plan.apply_with_subqueries(|node| match node {
-            LogicalPlan::Subquery(subquery) if !subquery.outer_ref_columns.is_empty() => Err(
-                SqlError::Unsupported("this correlated subquery is not supported; write it as a join".into())
-                    .into(),
-            ),
-            _ => Ok(TreeNodeRecursion::Continue),
-        })?;
-        Ok(plan.transform_up_with_subqueries(checked::check_operator)?.data)
+    /// Turns a plan whose tables have been cut out into stages that [`Self::execute`] can run.
+    pub fn prepare(&self, plan: LogicalPlan) -> Result<Vec<LogicalPlan>> {
+        let stages = match is_pipeline(&plan) {
+            true => vec![plan],
+            false => unnest::unnest(plan)?.into_iter().map(joins::plan_joins).collect::<Result<_>>()?,
+        };
+        stages.into_iter().map(|stage| Ok(stage.transform_up(checked::check_operator)?.data)).collect()
     }
 
+    /// The rows of the last stage.
     pub async fn execute(
         &self,
-        plan: &LogicalPlan,
+        stages: &[LogicalPlan],
         gathered: BTreeMap<usize, Finished>,
         scatter: &dyn Scatter,
     ) -> Result<Vec<RecordBatch>, SqlError> {
         // A copy in batches, and another for a sort or a join.
         let columns = gathered.values().flat_map(|finished| &finished.columns);
         scatter.make_room(2 * columns.map(|column| column.get_buffer_memory_size()).sum::<usize>())?;
-        let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(Gathered(gathered))]);
+        let (mut leaves, mut bytes) = (Leaves { gathered, stages: Vec::new() }, 0);
+        for stage in stages {
+            let rows = self.execute_stage(stage, leaves.clone(), &mut bytes, scatter).await?;
+            leaves.stages.push(rows);
+        }
+        Ok(leaves.stages.pop().unwrap_or_default())
+    }
+
+    /// `bytes` counts what all stages so far have given.
+    async fn execute_stage(
+        &self,
+        plan: &LogicalPlan,
+        leaves: Leaves,
+        bytes: &mut usize,
+        scatter: &dyn Scatter,
+    ) -> Result<Vec<RecordBatch>, SqlError> {
+        let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(leaves)]);
         let mut operators = planner.create_physical_plan(plan, &self.state).await?;
         if !is_pipeline(plan) {
             for rule in &self.physical_rules {
@@ -126,18 +132,18 @@ impl Above {
             operators = yield_after_joins(operators)?;
         }
         let mut stream = execute_stream(operators, self.task.clone())?;
-        let (mut batches, mut rows, mut bytes) = (Vec::new(), 0, 0);
+        let (mut batches, mut rows) = (Vec::new(), 0);
         while let Some(batch) = stream.try_next().await? {
             rows += batch.num_rows();
             for column in batch.columns() {
-                bytes += column.to_data().get_slice_memory_size()?;
+                *bytes += column.to_data().get_slice_memory_size()?;
             }
-            if rows > MAX_ROWS || bytes > MEMORY_BYTES {
+            if rows > MAX_ROWS || *bytes > MEMORY_BYTES {
                 return Err(SqlError::TooLarge(
                     "the answer has more than a million rows or 128 MiB; add a LIMIT".into(),
                 ));
             }
-            scatter.make_room(bytes / 4)?;
+            scatter.make_room(*bytes / 4)?;
             batches.push(batch);
         }
         Ok(batches)
@@ -161,20 +167,25 @@ fn yield_after_joins(operators: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn Execut
 
 /// Whether the plan is one straight line of operators that run as they are written, as most are.
 fn is_pipeline(plan: &LogicalPlan) -> bool {
-    use LogicalPlan::{EmptyRelation, Extension, Filter, Limit, Projection, Sort, SubqueryAlias};
+    use LogicalPlan::{EmptyRelation, Extension, Filter, Limit, Projection, Sort};
     let walk = plan.apply_with_subqueries(|node| match node {
-        Extension(_) | EmptyRelation(_) | Filter(_) | Limit(_) | Projection(_) | Sort(_)
-        | SubqueryAlias(_) => Ok(TreeNodeRecursion::Continue),
+        Extension(_) | EmptyRelation(_) | Filter(_) | Limit(_) | Projection(_) | Sort(_) => {
+            Ok(TreeNodeRecursion::Continue)
+        }
         _ => Ok(TreeNodeRecursion::Stop),
     });
     matches!(walk, Ok(TreeNodeRecursion::Continue))
 }
 
-/// Puts each gather's result where its leaf is.
-struct Gathered(BTreeMap<usize, Finished>);
+/// Puts the result of each gather, and of each earlier stage, where its leaf is.
+#[derive(Clone)]
+struct Leaves {
+    gathered: BTreeMap<usize, Finished>,
+    stages: Vec<Vec<RecordBatch>>,
+}
 
 #[async_trait]
-impl ExtensionPlanner for Gathered {
+impl ExtensionPlanner for Leaves {
     async fn plan_extension(
         &self,
         _: &dyn PhysicalPlanner,
@@ -184,19 +195,28 @@ impl ExtensionPlanner for Gathered {
         _: &dyn Session,
         _: &PhysicalPlanningContext,
     ) -> Result<Option<Arc<dyn ExecutionPlan>>> {
-        let Some(Leaf(gather)) = node.as_any().downcast_ref() else { return Ok(None) };
-        let Finished { rows, ref columns, .. } = self.0[&gather.number];
-        let schema = gather.output.inner();
-        let strict = CastOptions { safe: false, ..CastOptions::default() };
-        let columns = columns
-            .iter()
-            .zip(schema.fields())
-            .map(|(array, field)| keys::canonical(cast_with_options(array, field.data_type(), &strict)?));
-        let options = RecordBatchOptions::new().with_row_count(Some(rows));
-        let all =
-            RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &options)?;
-        Ok(Some(MemorySourceConfig::try_new_exec(&[split(all)?], schema.clone(), None)?))
+        let schema = node.schema().inner();
+        let batches = if let Some(Leaf(gather)) = node.as_any().downcast_ref() {
+            let Finished { rows, ref columns, .. } = self.gathered[&gather.number];
+            split(batch(schema, columns, rows)?)?
+        } else if let Some(stage) = node.as_any().downcast_ref::<Stage>() {
+            let batches = self.stages[stage.number].iter();
+            batches.map(|rows| batch(schema, rows.columns(), rows.num_rows())).collect::<Result<_>>()?
+        } else {
+            return Ok(None);
+        };
+        Ok(Some(MemorySourceConfig::try_new_exec(&[batches], schema.clone(), None)?))
     }
+}
+
+fn batch(schema: &SchemaRef, columns: &[ArrayRef], rows: usize) -> Result<RecordBatch> {
+    let strict = CastOptions { safe: false, ..CastOptions::default() };
+    let columns = columns
+        .iter()
+        .zip(schema.fields())
+        .map(|(array, field)| keys::canonical(cast_with_options(array, field.data_type(), &strict)?));
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    Ok(RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &options)?)
 }
 
 /// Copies, not slices: DataFusion charges an operator for the whole of every buffer that a slice points into.

@@ -4,9 +4,10 @@
 //! aggregates, and as window functions, they run here, and give the same types and the same exact answers.
 
 mod moments;
+mod only;
 mod quantile;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use aggregate::{Fraction, Function, ValueType};
 use arrow::datatypes::{DataType, Field, FieldRef};
@@ -14,20 +15,24 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_aggregate::{all_default_aggregate_functions, count, min_max};
 
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
-use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility};
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature, Volatility, lit,
+};
 use datafusion::physical_expr::expressions::Literal;
 
 use crate::SqlError;
 use crate::typing::decimal;
+pub(crate) use only::only_value;
 
 /// DataFusion's own, which we offer above the aggregates only. Its approximate ones state no bound.
-const BORROWED: [&str; 12] = [
+const BORROWED: [&str; 13] = [
     "bit_and",
     "bit_or",
     "corr",
     "covar_pop",
     "covar_samp",
     "first_value",
+    "grouping",
     "last_value",
     "percentile_cont",
     "regr_intercept",
@@ -64,6 +69,16 @@ pub(crate) fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
     let borrowed =
         all_default_aggregate_functions().into_iter().filter(|function| BORROWED.contains(&function.name()));
     borrowed.chain(ours).collect()
+}
+
+pub(crate) fn named(name: &str) -> Arc<AggregateUDF> {
+    static ALL: LazyLock<Vec<Arc<AggregateUDF>>> = LazyLock::new(aggregate_functions);
+    ALL.iter().find(|function| function.name() == name).expect("it is built in").clone()
+}
+
+/// `count(*)`.
+pub(crate) fn count_rows() -> Expr {
+    named("count").call(vec![lit(1i64)])
 }
 
 /// What a call computes, given the value of its second argument if that is a constant.

@@ -39,6 +39,18 @@ impl Dialect for Bounded {
         None
     }
 
+    /// The parser would take all that follows `IS DISTINCT FROM` for its operand, an `AND` included.
+    fn parse_infix(&self, parser: &mut Parser, left: &Expr, _: u8) -> Option<Result<Expr, ParserError>> {
+        use Keyword::{DISTINCT, FROM, IS, NOT};
+        let test = match () {
+            () if parser.parse_keywords(&[IS, DISTINCT, FROM]) => Expr::IsDistinctFrom,
+            () if parser.parse_keywords(&[IS, NOT, DISTINCT, FROM]) => Expr::IsNotDistinctFrom,
+            () => return None,
+        };
+        let right = parser.parse_subexpr(self.prec_value(Precedence::Is));
+        Some(right.map(|right| test(Box::new(left.clone()), Box::new(right))))
+    }
+
     as_postgres! {
         fn dialect() -> TypeId;
         fn is_identifier_start(ch: char) -> bool;

@@ -18,7 +18,7 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 
 use crate::{SqlError, Statement};
-pub(crate) use names::shown_name;
+pub(crate) use names::default_name;
 
 const MAX_TEXT_BYTES: usize = 1 << 20;
 
@@ -87,7 +87,7 @@ fn query(parser: &mut Parser) -> Result<Box<ast::Query>, SqlError> {
 }
 
 /// An identifier as the catalog knows it: folded to lower case unless it was quoted.
-fn folded(ident: &ast::Ident) -> String {
+pub(crate) fn folded(ident: &ast::Ident) -> String {
     match ident.quote_style {
         Some(_) => ident.value.clone(),
         None => ident.value.to_ascii_lowercase(),

@@ -4,7 +4,7 @@ use std::mem::replace;
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, CastKind, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, Ident, Select, SelectItem, Value,
+    FunctionArguments, Ident, Value,
 };
 
 use super::folded;
@@ -106,23 +106,6 @@ pub(super) fn respell(expr: &mut Expr) {
             }
         }
         _ => {}
-    }
-}
-
-/// DataFusion would take `SELECT 2 AS k ... GROUP BY k` to group by the second column.
-pub(super) fn protect_numbers(select: &mut Select) {
-    fn is_number(expr: &Expr) -> bool {
-        match expr {
-            Expr::Nested(inner) | Expr::UnaryOp { expr: inner, .. } => is_number(inner),
-            _ => matches!(expr, Expr::Value(value) if matches!(value.value, Value::Number(..))),
-        }
-    }
-    for item in &mut select.projection {
-        if let SelectItem::ExprWithAlias { expr, .. } = item
-            && is_number(expr)
-        {
-            *expr = call(LABEL, [take(expr), text(String::new())]);
-        }
     }
 }
 

@@ -1,15 +1,13 @@
-//! One pass over a query's syntax: bounds its size, refuses clauses that DataFusion would silently ignore, and
-//! applies `respell` and `names`.
+//! One pass over a query's syntax: bounds its size, refuses the clauses that the binder does not look at, and
+//! applies `respell`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{
-    Expr, LimitClause, Query, Select, SetExpr, TableFactor, VisitMut, VisitorMut,
-};
+use datafusion::sql::sqlparser::ast::{Expr, LimitClause, Query, Select, TableFactor, VisitMut, VisitorMut};
 
-use super::respell::{flatten, number, protect_numbers, respell};
-use super::{folded, names};
+use super::folded;
+use super::respell::{flatten, number, respell};
 use crate::SqlError;
 use crate::typing::MAX_CASE_DEPTH;
 
@@ -74,11 +72,7 @@ impl VisitorMut for Tidy {
         ControlFlow::Continue(())
     }
 
-    // Names come last, because finding them walks expressions whose depth must have been checked.
-    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<SqlError> {
-        if let (SetExpr::Select(select), Some(order)) = (&mut *query.body, &mut query.order_by) {
-            names::settle_order(select, order);
-        }
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<SqlError> {
         let relations = self.queries.pop().map_or(0, |query| query.relations);
         match self.queries.last_mut().and_then(|outer| outer.ctes.pop_front()) {
             Some(name) => {
@@ -92,9 +86,12 @@ impl VisitorMut for Tidy {
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<SqlError> {
         refuse_if(select.into.is_some(), "SELECT INTO")?;
-        names::name_columns(select);
-        protect_numbers(select);
-        ControlFlow::Continue(())
+        refuse_if(select.top.is_some(), "TOP")?;
+        refuse_if(select.qualify.is_some(), "QUALIFY")?;
+        refuse_if(!select.connect_by.is_empty(), "CONNECT BY")?;
+        refuse_if(!select.lateral_views.is_empty(), "LATERAL VIEW")?;
+        let arranged = select.cluster_by.len() + select.distribute_by.len() + select.sort_by.len();
+        refuse_if(arranged > 0, "CLUSTER BY, DISTRIBUTE BY or SORT BY")
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<SqlError> {

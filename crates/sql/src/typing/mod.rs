@@ -15,12 +15,11 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::binary::type_union_resolution;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection, ScalarUDF, Union};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
-
-use itertools::Itertools;
 
 use crate::SqlError;
 pub(crate) use fold::fold_all;
@@ -78,20 +77,35 @@ impl Budget {
         expr.apply(|_| self.spend(1).map(|()| TreeNodeRecursion::Continue))?;
         Ok(expr.clone())
     }
-}
 
-/// `now` is in microseconds since 1970.
-pub(crate) fn assign_types(plan: LogicalPlan, now: i64, budget: &Budget) -> Result<LogicalPlan> {
-    let enter = |plan| budget.spend(Budget::OPERATOR).map(|()| Transformed::no(plan));
-    let leave = |plan| type_operator(plan, now, budget).map(Transformed::yes);
-    Ok(plan.transform_down_up_with_subqueries(enter, leave)?.data)
-}
-
-fn type_operator(mut plan: LogicalPlan, now: i64, budget: &Budget) -> Result<LogicalPlan> {
-    if let LogicalPlan::Aggregate(aggregate) = &mut plan {
-        // A key that is written twice has only one output column.
-        aggregate.group_expr = aggregate.group_expr.drain(..).unique().collect();
+    pub fn copy_plan(&self, plan: &LogicalPlan) -> Result<LogicalPlan> {
+        plan.apply_with_subqueries(|node| {
+            self.spend(Self::OPERATOR)?;
+            node.apply_expressions(|expr| expr.apply(|_| self.spend(1).map(|()| TreeNodeRecursion::Continue)))
+        })?;
+        Ok(plan.clone())
     }
+}
+
+/// The values of a column of `VALUES`, in one type, if they are all constants.
+pub(crate) fn constants(column: Vec<Expr>, now: i64, budget: &Budget) -> Result<Option<Vec<Expr>>> {
+    let schema = DFSchema::empty_ref();
+    let typer = rules::Typer { schema, now, budget };
+    let typed = |value: Expr| Ok(value.transform_up(|node| typer.node(node).map(Transformed::yes))?.data);
+    let values = column.into_iter().map(typed).collect::<Result<Vec<_>>>()?;
+    let Some(types) =
+        values.iter().map(|value| Some(value.as_literal()?.data_type())).collect::<Option<Vec<_>>>()
+    else {
+        return Ok(None);
+    };
+    let ty = rules::common_type(&types).or_else(|| type_union_resolution(&types));
+    let ty = ty.ok_or_else(|| SqlError::BadSql("the rows of VALUES must have matching types".into()))?;
+    values.into_iter().map(|value| fold_all(value.cast_to(&ty, schema)?)).collect::<Result<_>>().map(Some)
+}
+
+/// Types an operator whose inputs and subqueries have been typed. `now` is in microseconds since 1970.
+pub(crate) fn type_operator(plan: LogicalPlan, now: i64, budget: &Budget) -> Result<LogicalPlan> {
+    budget.spend(Budget::OPERATOR)?;
     let schema = match (&plan, &plan.inputs()[..]) {
         (LogicalPlan::TableScan(_), _) => return Ok(plan),
         (LogicalPlan::Union(union), _) => return type_union(union),

@@ -86,6 +86,12 @@ impl Typer<'_> {
                 test.subquery.subquery = cast_columns(test.subquery.subquery, &[ty])?;
                 self.coerce(Expr::InSubquery(test))
             }
+            Expr::SetComparison(mut test) => {
+                let found = test.subquery.subquery.schema().field(0).data_type().clone();
+                let ty = common_type(&[self.type_of(&test.expr)?, found]);
+                test.subquery.subquery = cast_columns(test.subquery.subquery, &[ty])?;
+                self.coerce(Expr::SetComparison(test))
+            }
             // DataFusion would read the number as a count of microseconds.
             Expr::Cast(cast)
                 if cast.field.data_type().is_temporal() && self.type_of(&cast.expr)?.is_numeric() =>

@@ -1,0 +1,134 @@
+//! Finds the equalities by which joins can hash, and orders inner joins so that each has one where it can.
+//!
+//! No other test moves, so a guard stays in front of what it guards.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{NullEquality, Result};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
+use datafusion::logical_expr::{Expr, Join, JoinConstraint, JoinType, LogicalPlan, Operator};
+
+use crate::algebra;
+
+pub(super) fn plan_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
+    if is_inner_join(&plan) {
+        return inner_joins(plan);
+    }
+    match plan.map_children(|input| plan_joins(input).map(Transformed::yes))?.data {
+        LogicalPlan::Join(join) => outer_join(join),
+        other => Ok(other),
+    }
+}
+
+/// Or a filter of one.
+fn is_inner_join(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Filter(filter) => is_inner_join(&filter.input),
+        _ => matches!(plan, LogicalPlan::Join(join) if join.join_type == JoinType::Inner),
+    }
+}
+
+/// Takes a tree of inner joins and filters apart. The tests stay in the order in which they would have run.
+fn flatten(plan: LogicalPlan, inputs: &mut Vec<LogicalPlan>, tests: &mut Vec<Expr>) -> Result<()> {
+    match plan {
+        _ if !is_inner_join(&plan) => inputs.push(plan_joins(plan)?),
+        LogicalPlan::Filter(filter) => {
+            flatten(Arc::unwrap_or_clone(filter.input), inputs, tests)?;
+            tests.extend(split_conjunction_owned(filter.predicate));
+        }
+        LogicalPlan::Join(join) => {
+            flatten(Arc::unwrap_or_clone(join.left), inputs, tests)?;
+            flatten(Arc::unwrap_or_clone(join.right), inputs, tests)?;
+            tests.extend(join.filter.into_iter().flat_map(split_conjunction_owned));
+        }
+        _ => unreachable!("it is an inner join"),
+    }
+    Ok(())
+}
+
+#[inline(never)]
+fn inner_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let (columns, mut inputs, mut tests) = (algebra::columns(&plan), Vec::new(), Vec::new());
+    flatten(plan, &mut inputs, &mut tests)?;
+    let mut joined = inputs.remove(0);
+    while !inputs.is_empty() {
+        let has_key = |input: &LogicalPlan| tests.iter().any(|test| key(test, &joined, input).is_some());
+        let next = inputs.remove(inputs.iter().position(has_key).unwrap_or(0));
+        let (on, nulls) = take_keys(&mut tests, &joined, &next);
+        // A test runs as soon as it and all before it can, so that few rows reach the next join.
+        let ready = tests.iter().take_while(|test| reads_only(test, &[&joined, &next])).count();
+        joined = hash_join(joined, JoinType::Inner, next, (on, nulls), tests.drain(..ready).collect())?;
+    }
+    algebra::project(algebra::filter(joined, tests)?, columns)
+}
+
+#[inline(never)]
+fn outer_join(join: Join) -> Result<LogicalPlan> {
+    let mut tests = join.filter.map_or_else(Vec::new, split_conjunction_owned);
+    let keys = take_keys(&mut tests, &join.left, &join.right);
+    hash_join(Arc::unwrap_or_clone(join.left), join.join_type, Arc::unwrap_or_clone(join.right), keys, tests)
+}
+
+type Keys = (Vec<(Expr, Expr)>, NullEquality);
+
+/// With no keys, DataFusion joins by nested loops.
+fn hash_join(
+    left: LogicalPlan,
+    kind: JoinType,
+    right: LogicalPlan,
+    (on, nulls): Keys,
+    tests: Vec<Expr>,
+) -> Result<LogicalPlan> {
+    Join::try_new(
+        Arc::new(left),
+        Arc::new(right),
+        on,
+        conjunction(tests),
+        kind,
+        JoinConstraint::On,
+        nulls,
+        false,
+    )
+    .map(LogicalPlan::Join)
+}
+
+/// All keys of one join treat NULL alike. So it takes the tests with `=`, or else those with `IS NOT DISTINCT FROM`.
+fn take_keys(tests: &mut Vec<Expr>, left: &LogicalPlan, right: &LogicalPlan) -> Keys {
+    let (op, nulls) = match tests.iter().any(|test| matches!(key(test, left, right), Some((Operator::Eq, _))))
+    {
+        true => (Operator::Eq, NullEquality::NullEqualsNothing),
+        false => (Operator::IsNotDistinctFrom, NullEquality::NullEqualsNull),
+    };
+    let mut on = Vec::new();
+    tests.retain(|test| match key(test, left, right) {
+        Some((found, (ours, theirs))) if found == op => {
+            on.push((ours.clone(), theirs.clone()));
+            false
+        }
+        _ => true,
+    });
+    (on, nulls)
+}
+
+/// If the test equates something of the left with something of the right: how, and the two.
+fn key<'a>(
+    test: &'a Expr,
+    left: &LogicalPlan,
+    right: &LogicalPlan,
+) -> Option<(Operator, (&'a Expr, &'a Expr))> {
+    let Expr::BinaryExpr(test) = test else { return None };
+    if !matches!(test.op, Operator::Eq | Operator::IsNotDistinctFrom) {
+        return None;
+    }
+    let is_of = |expr: &Expr, side| expr.any_column_refs() && reads_only(expr, &[side]);
+    [(&*test.left, &*test.right), (&*test.right, &*test.left)]
+        .into_iter()
+        .find(|(ours, theirs)| is_of(ours, left) && is_of(theirs, right))
+        .map(|pair| (test.op, pair))
+}
+
+fn reads_only(expr: &Expr, inputs: &[&LogicalPlan]) -> bool {
+    let is_there = |column: &&_| inputs.iter().any(|input| input.schema().has_column(column));
+    !expr.is_volatile() && expr.column_refs().iter().all(is_there)
+}

@@ -1,0 +1,193 @@
+//! Scalar expressions. We bind their columns and subqueries, and DataFusion binds the operations between those.
+
+use std::collections::BTreeMap;
+use std::mem::replace;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, DataFusionError, Result, Spans};
+use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
+use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Subquery};
+use datafusion::sql::planner::{PlannerContext, SqlToRel};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Ident, VisitMut, VisitorMut};
+
+use super::scope::Scope;
+use super::{Binder, unsupported, window, wrong};
+use crate::cut::reads_rows;
+use crate::syntax::folded;
+
+impl Binder<'_> {
+    pub(super) fn expr(&self, mut written: ast::Expr, scope: &Scope) -> Result<Expr> {
+        let mut leaves = Leaves { binder: self, scope, found: BTreeMap::new() };
+        if let ControlFlow::Break(error) = written.visit(&mut leaves) {
+            return Err(error);
+        }
+        let fields = leaves.found.iter().map(|(name, (_, ty))| Field::new(name, ty.clone(), true));
+        let schema = DFSchema::try_from(Schema::new(fields.collect::<Vec<_>>()))?;
+        let operations =
+            SqlToRel::new(&self.context).sql_to_expr(written, &schema, &mut PlannerContext::new())?;
+        let whole = operations.transform_up(|node| match node {
+            Expr::Column(leaf) => self.budget.copy(&leaves.found[&leaf.name].0).map(Transformed::yes),
+            Expr::Alias(alias) => Ok(Transformed::yes(*alias.expr)),
+            // By the standard it belongs to the enclosing query, and would make that an aggregation.
+            Expr::AggregateFunction(_) if node.contains_outer() && !node.any_column_refs() => {
+                unsupported("an aggregate of nothing but an enclosing query's columns")
+            }
+            Expr::WindowFunction(call) => window::checked(*call).map(Transformed::yes),
+            other => Ok(Transformed::no(other)),
+        })?;
+        Ok(whole.data)
+    }
+
+    /// An expression in a clause that sees one row at a time.
+    pub(super) fn row_expr(&self, written: ast::Expr, scope: &Scope, clause: &str) -> Result<Expr> {
+        let expr = self.expr(written, scope)?;
+        refuse_calls(&expr, clause)?;
+        Ok(expr)
+    }
+}
+
+pub(super) fn refuse_calls(expr: &Expr, place: &str) -> Result<()> {
+    match expr.exists(|node| Ok(matches!(node, Expr::AggregateFunction(_) | Expr::WindowFunction(_))))? {
+        true => wrong(format!("{place} cannot hold an aggregate or a window function")),
+        false => Ok(()),
+    }
+}
+
+/// Binds each column and subquery, and leaves a plain name in its place.
+struct Leaves<'a> {
+    binder: &'a Binder<'a>,
+    scope: &'a Scope<'a>,
+    found: BTreeMap<String, (Expr, DataType)>,
+}
+
+impl VisitorMut for Leaves<'_> {
+    type Break = DataFusionError;
+
+    fn pre_visit_expr(&mut self, written: &mut ast::Expr) -> ControlFlow<DataFusionError> {
+        match self.bind(replace(written, ast::Expr::value(ast::Value::Null))) {
+            Ok(replacement) => *written = replacement,
+            Err(error) => return ControlFlow::Break(error),
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+impl Leaves<'_> {
+    fn bind(&mut self, written: ast::Expr) -> Result<ast::Expr> {
+        use ast::Expr as Sql;
+        let is_query = |operand: &Sql| matches!(operand, Sql::Subquery(_));
+        let test = match written {
+            Sql::Identifier(name) => return self.column(&[name]),
+            Sql::CompoundIdentifier(path) => return self.column(&path),
+            Sql::Function(mut call) => {
+                window::spell_out(&mut call, self.scope)?;
+                return Ok(Sql::Function(call));
+            }
+            Sql::Tuple(_) => return unsupported("a row value such as (a, b)"),
+            Sql::Subquery(query) => {
+                let value = self.one_column(*query)?;
+                let ty = value.subquery.schema().field(0).data_type().clone();
+                return Ok(self.subquery_leaf(Expr::ScalarSubquery(value), ty));
+            }
+            Sql::Exists { subquery, negated } => {
+                Expr::Exists(Exists::new(self.subquery(*subquery)?, negated))
+            }
+            Sql::InSubquery { expr, subquery, negated } => {
+                let value = Box::new(self.binder.expr(*expr, self.scope)?);
+                Expr::InSubquery(InSubquery::new(value, self.set(*subquery)?, negated))
+            }
+            Sql::AnyOp { left, compare_op, right, .. } if is_query(&right) => {
+                self.quantified(*left, &compare_op, SetQuantifier::Any, *right)?
+            }
+            Sql::AllOp { left, compare_op, right } if is_query(&right) => {
+                self.quantified(*left, &compare_op, SetQuantifier::All, *right)?
+            }
+            other => return Ok(other),
+        };
+        Ok(self.subquery_leaf(test, DataType::Boolean))
+    }
+
+    /// The name is one that DataFusion's messages can show.
+    fn leaf(&mut self, name: String, expr: Expr, ty: DataType) -> ast::Expr {
+        self.found.insert(name.clone(), (expr, ty));
+        ast::Expr::Identifier(Ident::with_quote('"', name))
+    }
+
+    fn subquery_leaf(&mut self, expr: Expr, ty: DataType) -> ast::Expr {
+        self.leaf(format!("(subquery {})", self.found.len() + 1), expr, ty)
+    }
+
+    fn column(&mut self, path: &[Ident]) -> Result<ast::Expr> {
+        let written = ast::ObjectName::from(path.to_vec()).to_string();
+        let mut parts = path.iter().rev().map(folded);
+        let (name, table) = (parts.next().unwrap_or_default(), parts.next());
+        if let Some((expr, field)) = self.scope.column(table.as_deref(), &name)? {
+            return Ok(self.leaf(written, expr, field.data_type().clone()));
+        }
+        if let (None, Some(expr)) = (&table, self.scope.alias(&name)?) {
+            let fields =
+                self.scope.attributes.iter().map(|at| (at.column.relation.clone(), at.field.clone()));
+            let ty = expr.get_type(&DFSchema::new_with_metadata(fields.collect(), Default::default())?)?;
+            return Ok(self.leaf(written, expr.clone(), ty));
+        }
+        match table {
+            Some(table) => wrong(format!("there is no column {table}.{name}")),
+            None if self.scope.sees_table(&name) => unsupported(format!("the whole row {name} as a value")),
+            None => wrong(format!("there is no column {name}")),
+        }
+    }
+
+    fn subquery(&self, query: ast::Query) -> Result<Subquery> {
+        let subquery = Arc::new(self.binder.query(query, self.scope)?);
+        // Nothing reads this list: `algebra::outer_columns` finds them, also after they have been redirected.
+        Ok(Subquery { subquery, outer_ref_columns: Vec::new(), spans: Spans::new() })
+    }
+
+    fn one_column(&self, query: ast::Query) -> Result<Subquery> {
+        let inner = self.subquery(query)?;
+        match inner.subquery.schema().fields().len() {
+            1 => Ok(inner),
+            _ => wrong("this subquery must give one column"),
+        }
+    }
+
+    /// `IN`, `ANY` and `ALL` do not care how often a value occurs, so their subquery is as good as aggregated.
+    fn set(&self, query: ast::Query) -> Result<Subquery> {
+        let mut values = self.one_column(query)?;
+        if reads_rows(&values.subquery) {
+            values.subquery = Arc::new(LogicalPlan::Distinct(Distinct::All(values.subquery)));
+        }
+        Ok(values)
+    }
+
+    fn quantified(
+        &self,
+        value: ast::Expr,
+        op: &BinaryOperator,
+        quantifier: SetQuantifier,
+        values: ast::Expr,
+    ) -> Result<Expr> {
+        let ast::Expr::Subquery(values) = values else { unreachable!("the caller has looked") };
+        let (value, values) = (Box::new(self.binder.expr(value, self.scope)?), self.set(*values)?);
+        let op = match (op, quantifier) {
+            (BinaryOperator::Eq, SetQuantifier::Any) | (BinaryOperator::NotEq, SetQuantifier::All) => {
+                return Ok(Expr::InSubquery(InSubquery::new(
+                    value,
+                    values,
+                    quantifier == SetQuantifier::All,
+                )));
+            }
+            (BinaryOperator::Eq, _) => Operator::Eq,
+            (BinaryOperator::NotEq, _) => Operator::NotEq,
+            (BinaryOperator::Lt, _) => Operator::Lt,
+            (BinaryOperator::LtEq, _) => Operator::LtEq,
+            (BinaryOperator::Gt, _) => Operator::Gt,
+            (BinaryOperator::GtEq, _) => Operator::GtEq,
+            _ => return unsupported(format!("{op} {quantifier}")),
+        };
+        Ok(Expr::SetComparison(SetComparison::new(value, values, op, quantifier)))
+    }
+}

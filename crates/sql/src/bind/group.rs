@@ -1,0 +1,230 @@
+//! `GROUP BY`, the aggregates, and `HAVING`.
+//!
+//! `ROLLUP`, `CUBE` and `GROUPING SETS` become what the standard defines them as: a union of plain aggregations.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchemaRef, Result, ScalarValue};
+use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use datafusion::sql::sqlparser::ast::{self, GroupByExpr};
+use itertools::Itertools;
+
+use super::expr::refuse_calls;
+use super::scope::{Scope, find};
+use super::select::{bare, numbered};
+use super::{Binder, unsupported, wrong};
+use crate::SqlError;
+use crate::algebra::{self, Names};
+use crate::functions::count_rows;
+use crate::syntax::folded;
+
+const MAX_SETS: usize = 64;
+
+/// The keys of one grouping, as places among all the keys.
+type Set = BTreeSet<usize>;
+
+/// Expressions that an aggregation computes, each once, and the names of their columns.
+#[derive(Default)]
+struct Computed(Vec<(Expr, String)>);
+
+impl Computed {
+    fn find(&self, expr: &Expr) -> Option<usize> {
+        self.0.iter().position(|(known, _)| known == expr)
+    }
+
+    fn add(&mut self, expr: Expr, names: &Names) -> usize {
+        self.find(&expr).unwrap_or_else(|| {
+            self.0.push((expr, names.fresh("")));
+            self.0.len() - 1
+        })
+    }
+
+    fn column(&self, place: usize) -> Column {
+        Column::new_unqualified(&self.0[place].1)
+    }
+}
+
+struct Grouping<'a> {
+    keys: Computed,
+    calls: Computed,
+    input: DFSchemaRef,
+    scope: &'a Scope<'a>,
+    names: &'a Names,
+}
+
+impl Binder<'_> {
+    /// Aggregates the rows, if the query does, and restates `outputs` in terms of the result.
+    pub(super) fn group(
+        &self,
+        input: LogicalPlan,
+        by: GroupByExpr,
+        having: Option<ast::Expr>,
+        outputs: &mut [&mut Expr],
+        scope: &Scope,
+    ) -> Result<LogicalPlan> {
+        let items = match by {
+            GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => items,
+            other => return unsupported(other),
+        };
+        let aggregates = |expr: &&mut Expr| {
+            expr.exists(|node| Ok(matches!(node, Expr::AggregateFunction(_)))).unwrap_or_default()
+        };
+        if items.is_empty() && having.is_none() && !outputs.iter().any(aggregates) {
+            return Ok(input);
+        }
+        let (keys, calls) = Default::default();
+        let mut grouping = Grouping { keys, calls, input: input.schema().clone(), scope, names: self.names };
+        let sets = self.sets(items, &mut grouping)?;
+        for output in outputs {
+            **output = grouping.restate(take(output))?;
+        }
+        let having = having.map(|test| grouping.restate(self.expr(test, scope)?)).transpose()?;
+        let plan = match &sets[..] {
+            [set] if !grouping.calls.0.iter().any(|(call, _)| grouping_arguments(call).is_some()) => {
+                self.aggregate(input, set, &grouping)?
+            }
+            sets => self.aggregate_each(&input, sets, &grouping)?,
+        };
+        match having {
+            Some(test) => self.filter(plan, test),
+            None => Ok(plan),
+        }
+    }
+
+    /// Every way to take one set from each item of the `GROUP BY`.
+    fn sets(&self, items: Vec<ast::Expr>, grouping: &mut Grouping) -> Result<Vec<Set>> {
+        items.into_iter().try_fold(vec![Set::new()], |sets, item| {
+            let choices = self.choices(item, grouping)?;
+            at_most_sets(sets.iter().cartesian_product(&choices).map(|(set, choice)| set | choice))
+        })
+    }
+
+    fn choices(&self, item: ast::Expr, grouping: &mut Grouping) -> Result<Vec<Set>> {
+        let mut bind = |lists: Vec<Vec<ast::Expr>>| -> Result<Vec<Set>> {
+            lists
+                .into_iter()
+                .map(|list| list.into_iter().map(|key| self.key(key, grouping)).collect())
+                .collect()
+        };
+        let merge = |sets: Vec<&Set>| sets.into_iter().flatten().copied().collect();
+        match item {
+            ast::Expr::GroupingSets(lists) => bind(lists),
+            ast::Expr::Rollup(lists) => {
+                let parts = bind(lists)?;
+                at_most_sets((0..=parts.len()).rev().map(|length| merge(parts[..length].iter().collect())))
+            }
+            ast::Expr::Cube(lists) => at_most_sets(bind(lists)?.iter().powerset().map(merge)),
+            ast::Expr::Tuple(list) => bind(vec![list]),
+            key => bind(vec![vec![key]]),
+        }
+    }
+
+    /// In `GROUP BY` a bare name means an input if there is one, and else an output.
+    fn key(&self, written: ast::Expr, grouping: &mut Grouping) -> Result<usize> {
+        let scope = grouping.scope;
+        let output = match bare(&written) {
+            ast::Expr::Identifier(name) if find(&scope.attributes, None, &folded(name))?.is_none() => {
+                scope.alias(&folded(name))?
+            }
+            other => numbered(other, scope)?,
+        };
+        let key = output.map_or_else(|| self.expr(written, scope), |expr| self.budget.copy(expr))?;
+        refuse_calls(&key, "GROUP BY")?;
+        Ok(grouping.keys.add(key, self.names))
+    }
+
+    fn aggregate(&self, input: LogicalPlan, set: &Set, grouping: &Grouping) -> Result<LogicalPlan> {
+        let named = |(expr, name): &(Expr, String)| Ok(self.budget.copy(expr)?.alias(name));
+        let keys = set.iter().map(|&place| named(&grouping.keys.0[place])).collect::<Result<Vec<_>>>()?;
+        let calls = grouping.calls.0.iter().filter(|(call, _)| grouping_arguments(call).is_none());
+        let mut calls = calls.map(named).collect::<Result<Vec<_>>>()?;
+        if keys.is_empty() && calls.is_empty() {
+            // There is still one group, and an operator must compute something to give its row.
+            calls.push(count_rows().alias(self.names.fresh("")));
+        }
+        self.typed(algebra::aggregate(input, keys, calls)?)
+    }
+
+    fn aggregate_each(&self, input: &LogicalPlan, sets: &[Set], grouping: &Grouping) -> Result<LogicalPlan> {
+        let one = |set| {
+            let groups = self.aggregate(self.budget.copy_plan(input)?, set, grouping)?;
+            self.typed(algebra::project(groups, grouping.all_columns(set)?)?)
+        };
+        match sets.iter().map(one).collect::<Result<Vec<_>>>()? {
+            mut only if only.len() == 1 => Ok(only.remove(0)),
+            several => self.typed(algebra::union_all(several)?),
+        }
+    }
+}
+
+fn at_most_sets(sets: impl Iterator<Item = Set>) -> Result<Vec<Set>> {
+    let sets: Vec<_> = sets.take(MAX_SETS + 1).collect();
+    if sets.len() > MAX_SETS { Err(SqlError::too_complex().into()) } else { Ok(sets) }
+}
+
+fn grouping_arguments(call: &Expr) -> Option<&[Expr]> {
+    match call {
+        Expr::AggregateFunction(call) if call.func.name() == "grouping" => Some(&call.params.args),
+        _ => None,
+    }
+}
+
+impl Grouping<'_> {
+    /// An expression over the input's rows, as one over the keys and the aggregates, to which it adds its own.
+    fn restate(&mut self, expr: Expr) -> Result<Expr> {
+        if let Some(key) = self.keys.find(&expr) {
+            return Ok(self.keys.column(key).into());
+        }
+        let plain_keys: BTreeMap<_, _> = (self.keys.0.iter().enumerate())
+            .filter_map(|(place, (key, _))| Some((key.try_as_col()?.clone(), self.keys.column(place))))
+            .collect();
+        let restated = expr.transform_down(|node| {
+            let column = match (self.keys.find(&node), &node) {
+                // A constant that is also a key stays a constant, as some functions require.
+                (_, Expr::Literal(..)) => return Ok(Transformed::no(node)),
+                (Some(key), _) => self.keys.column(key),
+                (None, Expr::AggregateFunction(_)) => {
+                    node.apply_children(|part| {
+                        refuse_calls(part, "an aggregate").map(|()| TreeNodeRecursion::Continue)
+                    })?;
+                    let place = self.calls.add(node, self.names);
+                    self.calls.column(place)
+                }
+                _ => return algebra::redirect_subquery(node, &plain_keys).map(Transformed::yes),
+            };
+            Ok(Transformed::new(column.into(), true, TreeNodeRecursion::Jump))
+        })?;
+        let read = algebra::columns_read(&restated.data);
+        let is_loose = |column: &Column| read.contains(column) && self.input.has_column(column);
+        match self.scope.attributes.iter().find(|attribute| is_loose(&attribute.column)) {
+            Some(loose) => {
+                wrong(format!("the column {} must be in GROUP BY, or in an aggregate", loose.name))
+            }
+            None => Ok(restated.data),
+        }
+    }
+
+    /// What the aggregation by one set gives to the union: NULL for each key that it lacks.
+    fn all_columns(&self, set: &Set) -> Result<Vec<Expr>> {
+        let keys = self.keys.0.iter().enumerate().map(|(place, (_, name))| match set.contains(&place) {
+            true => Ok(self.keys.column(place).into()),
+            false => Ok(lit(ScalarValue::Null).alias(name)),
+        });
+        let calls =
+            self.calls.0.iter().enumerate().map(|(place, (call, name))| match grouping_arguments(call) {
+                Some(keys) => Ok(lit(self.missing(keys, set)?).alias(name)),
+                None => Ok(self.calls.column(place).into()),
+            });
+        keys.chain(calls).collect()
+    }
+
+    /// `grouping(a, b, ...)`: a bit for each key that the set lacks.
+    fn missing(&self, keys: &[Expr], set: &Set) -> Result<i32> {
+        keys.iter().try_fold(0, |bits, key| match self.keys.find(key) {
+            Some(place) if keys.len() < 32 => Ok(bits << 1 | i32::from(!set.contains(&place))),
+            _ => wrong("grouping takes up to 31 of the keys in GROUP BY"),
+        })
+    }
+}

@@ -1,0 +1,133 @@
+//! From a query's syntax to a typed plan, by PostgreSQL's rules for what each name means.
+//!
+//! DataFusion binds only scalar expressions, and sees none of the user's names. Its binder of whole queries tells
+//! columns apart by how they print, and so confuses some that differ. Here each name is resolved once, to a column
+//! that is like no other (see [`crate::algebra`]), and each operator is typed before anything is built on it.
+
+mod expr;
+mod from;
+mod group;
+mod scope;
+mod select;
+mod sets;
+mod window;
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::logical_expr::{Expr, FetchType, Limit, LogicalPlan, SkipType};
+use datafusion::sql::sqlparser::ast::{self, LimitClause, SetExpr};
+
+use crate::SqlError;
+use crate::algebra::{self, Names, shown_name};
+use crate::context::Context;
+use crate::syntax::folded;
+use crate::typing::{Budget, type_operator};
+use scope::{Cte, Scope};
+
+pub(crate) struct Binder<'a> {
+    pub context: Context<'a>,
+    /// In microseconds since 1970.
+    pub now: i64,
+    pub budget: &'a Budget,
+    pub names: &'a Names,
+}
+
+fn wrong<T>(why: impl Into<String>) -> Result<T> {
+    Err(SqlError::BadSql(why.into()).into())
+}
+
+fn unsupported<T>(what: impl std::fmt::Display) -> Result<T> {
+    Err(SqlError::unsupported(what).into())
+}
+
+impl Binder<'_> {
+    pub fn statement(&self, query: ast::Query) -> Result<LogicalPlan> {
+        self.query(query, &Scope::default())
+    }
+
+    fn query(&self, query: ast::Query, outer: &Scope) -> Result<LogicalPlan> {
+        let mut scope = outer.inner(Vec::new());
+        for cte in query.with.into_iter().flat_map(|with| with.cte_tables) {
+            let plan = self.query(*cte.query, &scope)?;
+            let columns = from::renamed(shown_names(&plan), &cte.alias)?;
+            scope.define(folded(&cte.alias.name), Cte::new(plan, columns))?;
+        }
+        let order = match query.order_by.map(|order| order.kind) {
+            Some(ast::OrderByKind::Expressions(keys)) => keys,
+            Some(ast::OrderByKind::All(_)) => return unsupported("ORDER BY ALL"),
+            None => Vec::new(),
+        };
+        let plan = match *query.body {
+            SetExpr::Select(select) => self.select(*select, order, &scope)?,
+            body => self.order_all(self.body(body, &scope)?, order, &scope)?,
+        };
+        match query.limit_clause {
+            Some(limit) => self.limit(plan, limit, &scope),
+            None => Ok(plan),
+        }
+    }
+
+    fn body(&self, body: SetExpr, scope: &Scope) -> Result<LogicalPlan> {
+        match body {
+            SetExpr::Select(select) => self.select(*select, Vec::new(), scope),
+            SetExpr::Query(query) => self.query(*query, scope),
+            SetExpr::Values(values) => self.values(values, scope),
+            SetExpr::SetOperation { left, op, set_quantifier, right } => {
+                self.set_operation(self.body(*left, scope)?, op, set_quantifier, self.body(*right, scope)?)
+            }
+            other => unsupported(other),
+        }
+    }
+
+    fn limit(&self, input: LogicalPlan, clause: LimitClause, scope: &Scope) -> Result<LogicalPlan> {
+        let (fetch, skip) = match clause {
+            LimitClause::LimitOffset { limit, offset, limit_by } if limit_by.is_empty() => {
+                (limit, offset.map(|offset| offset.value))
+            }
+            _ => return unsupported("this form of LIMIT"),
+        };
+        let count = |count: Option<_>| count.map(|count| self.expr(count, scope).map(Box::new)).transpose();
+        let limit = Limit { skip: count(skip)?, fetch: count(fetch)?, input: Arc::new(input) };
+        let plan = self.typed(LogicalPlan::Limit(limit))?;
+        if let LogicalPlan::Limit(limit) = &plan
+            && let (SkipType::Literal(_), FetchType::Literal(_)) =
+                (limit.get_skip_type()?, limit.get_fetch_type()?)
+        {
+            return Ok(plan);
+        }
+        unsupported("a LIMIT or OFFSET that is not a constant")
+    }
+
+    fn typed(&self, operator: LogicalPlan) -> Result<LogicalPlan> {
+        type_operator(operator, self.now, self.budget)
+    }
+
+    fn filter(&self, input: LogicalPlan, test: Expr) -> Result<LogicalPlan> {
+        self.typed(algebra::filter(input, vec![test])?)
+    }
+
+    /// A projection that gives every column a fresh name.
+    fn project(&self, input: LogicalPlan, outputs: Vec<(String, Expr)>) -> Result<LogicalPlan> {
+        let exprs = outputs.into_iter().map(|(name, expr)| expr.alias(self.names.fresh(&name)));
+        self.typed(algebra::project(input, exprs.collect())?)
+    }
+
+    /// The first `width` columns.
+    fn narrow(&self, input: LogicalPlan, width: usize) -> Result<LogicalPlan> {
+        if input.schema().fields().len() == width {
+            return Ok(input);
+        }
+        let kept = outputs(&input).into_iter().take(width).collect();
+        self.project(input, kept)
+    }
+}
+
+fn shown_names(plan: &LogicalPlan) -> Vec<String> {
+    plan.schema().fields().iter().map(|field| shown_name(field.name()).into()).collect()
+}
+
+/// Each column of a query, with the name that the user knows it by.
+fn outputs(plan: &LogicalPlan) -> Vec<(String, Expr)> {
+    shown_names(plan).into_iter().zip(algebra::columns(plan)).collect()
+}

@@ -1,0 +1,192 @@
+//! One `SELECT`, clause by clause in the order in which they take effect.
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Sort, SortExpr, lit};
+use datafusion::sql::sqlparser::ast::{self, OrderByExpr, SelectItem, SelectItemQualifiedWildcardKind};
+
+use super::from::Relation;
+use super::scope::{Attribute, Scope};
+use super::{Binder, outputs, shown_names, unsupported, window, wrong};
+use crate::algebra;
+use crate::syntax::{default_name, folded};
+
+/// The select list, and after it whatever else the later clauses need to have computed.
+struct Outputs {
+    columns: Vec<(String, Expr)>,
+    /// How many of them the user asked for.
+    width: usize,
+}
+
+impl Outputs {
+    fn new(columns: Vec<(String, Expr)>) -> Self {
+        Self { width: columns.len(), columns }
+    }
+
+    fn place_of(&mut self, expr: Expr) -> usize {
+        self.columns.iter().position(|(_, known)| *known == expr).unwrap_or_else(|| {
+            self.columns.push((String::new(), expr));
+            self.columns.len() - 1
+        })
+    }
+}
+
+/// A key of `ORDER BY`, as a place among the outputs.
+struct Key {
+    place: usize,
+    ascending: bool,
+    nulls_first: bool,
+}
+
+impl Binder<'_> {
+    pub(super) fn select(
+        &self,
+        select: ast::Select,
+        order: Vec<OrderByExpr>,
+        outer: &Scope,
+    ) -> Result<LogicalPlan> {
+        let Relation { mut plan, attributes } = self.relations(select.from, outer)?;
+        let mut scope = outer.inner(attributes);
+        if let Some(test) = select.selection {
+            plan = self.filter(plan, self.row_expr(test, &scope, "WHERE")?)?;
+        }
+        window::define_all(select.named_window, &mut scope)?;
+        scope.aliases = self.select_list(select.projection, &scope)?;
+
+        let mut outputs = Outputs::new(scope.aliases.clone());
+        let order = self.order_keys(order, &mut outputs, &scope)?;
+        let distinct_on = match select.distinct.clone() {
+            Some(ast::Distinct::On(keys)) => self.places(keys, &mut outputs, &scope)?,
+            _ => Vec::new(),
+        };
+        let is_distinct = select.distinct == Some(ast::Distinct::Distinct);
+        if is_distinct && outputs.columns.len() > outputs.width {
+            return wrong("with DISTINCT, what is in ORDER BY must be in the select list");
+        }
+
+        let mut exprs: Vec<_> = outputs.columns.iter_mut().map(|(_, expr)| expr).collect();
+        plan = self.group(plan, select.group_by, select.having, &mut exprs, &scope)?;
+        plan = self.windows(plan, &mut exprs)?;
+        plan = self.project(plan, outputs.columns)?;
+        if is_distinct {
+            plan = self.typed(LogicalPlan::Distinct(Distinct::All(Arc::new(plan))))?;
+        } else if !distinct_on.is_empty() {
+            plan = self.first_of_each(plan, &distinct_on, &order)?;
+        }
+        self.narrow(self.sort(plan, &order)?, outputs.width)
+    }
+
+    /// Orders the result of a set operation, or of anything else that is not a plain `SELECT`.
+    pub(super) fn order_all(
+        &self,
+        plan: LogicalPlan,
+        order: Vec<OrderByExpr>,
+        outer: &Scope,
+    ) -> Result<LogicalPlan> {
+        if order.is_empty() {
+            return Ok(plan);
+        }
+        let mut scope = outer.inner(Attribute::all_of(&plan, None, shown_names(&plan)));
+        scope.aliases = outputs(&plan);
+        let mut outputs = Outputs::new(scope.aliases.clone());
+        let order = self.order_keys(order, &mut outputs, &scope)?;
+        for (_, expr) in &outputs.columns {
+            super::expr::refuse_calls(expr, "this ORDER BY")?;
+        }
+        self.narrow(self.sort(self.project(plan, outputs.columns)?, &order)?, outputs.width)
+    }
+
+    fn select_list(&self, items: Vec<SelectItem>, scope: &Scope) -> Result<Vec<(String, Expr)>> {
+        let mut list = Vec::new();
+        for item in items {
+            match item {
+                SelectItem::UnnamedExpr(expr) => list.push((default_name(&expr), self.expr(expr, scope)?)),
+                SelectItem::ExprWithAlias { expr, alias } => {
+                    list.push((folded(&alias), self.expr(expr, scope)?))
+                }
+                SelectItem::Wildcard(_) => list.extend(wildcard(None, scope)?),
+                SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(path), _) => {
+                    let table = path.0.last().and_then(|part| part.as_ident()).map(folded);
+                    list.extend(wildcard(table.as_deref(), scope)?);
+                }
+                other => return unsupported(other),
+            }
+        }
+        if list.is_empty() { unsupported("an empty select list") } else { Ok(list) }
+    }
+
+    fn order_keys(&self, order: Vec<OrderByExpr>, outputs: &mut Outputs, scope: &Scope) -> Result<Vec<Key>> {
+        let key = |key: OrderByExpr| {
+            let ascending = key.options.asc.unwrap_or(true);
+            let nulls_first = key.options.nulls_first.unwrap_or(!ascending);
+            Ok(Key { place: self.place(key.expr, outputs, scope)?, ascending, nulls_first })
+        };
+        order.into_iter().map(key).collect()
+    }
+
+    fn places(&self, keys: Vec<ast::Expr>, outputs: &mut Outputs, scope: &Scope) -> Result<Vec<usize>> {
+        keys.into_iter().map(|key| self.place(key, outputs, scope)).collect()
+    }
+
+    /// In `ORDER BY` and `DISTINCT ON` a bare name means an output, but a name inside an expression means an input.
+    fn place(&self, key: ast::Expr, outputs: &mut Outputs, scope: &Scope) -> Result<usize> {
+        let output = match bare(&key) {
+            ast::Expr::Identifier(name) => scope.alias(&folded(name))?,
+            other => numbered(other, scope)?,
+        };
+        let expr = output.map_or_else(|| self.expr(key, scope), |expr| self.budget.copy(expr))?;
+        Ok(outputs.place_of(expr))
+    }
+
+    fn sort(&self, input: LogicalPlan, order: &[Key]) -> Result<LogicalPlan> {
+        if order.is_empty() {
+            return Ok(input);
+        }
+        self.typed(LogicalPlan::Sort(Sort {
+            expr: sort_exprs(&input, order),
+            input: Arc::new(input),
+            fetch: None,
+        }))
+    }
+
+    /// `DISTINCT ON`: numbers the rows that have the same keys, and keeps the first.
+    fn first_of_each(&self, input: LogicalPlan, keys: &[usize], order: &[Key]) -> Result<LogicalPlan> {
+        let columns = algebra::columns(&input);
+        let partition = keys.iter().map(|&place| columns[place].clone()).collect();
+        let (call, number) = self.names.define("", algebra::row_number(partition, sort_exprs(&input, order)));
+        self.filter(self.typed(algebra::window(input, vec![call])?)?, number.eq(lit(1i64)))
+    }
+}
+
+fn sort_exprs(plan: &LogicalPlan, order: &[Key]) -> Vec<SortExpr> {
+    let columns = algebra::columns(plan);
+    order.iter().map(|key| columns[key.place].clone().sort(key.ascending, key.nulls_first)).collect()
+}
+
+fn wildcard(table: Option<&str>, scope: &Scope) -> Result<Vec<(String, Expr)>> {
+    let meant = scope.attributes.iter().filter(|attribute| attribute.is_of(table));
+    let columns: Vec<_> = meant.map(|attribute| (attribute.name.clone(), attribute.expr())).collect();
+    match table {
+        _ if !columns.is_empty() => Ok(columns),
+        Some(table) if scope.sees_table(table) => unsupported(format!("{table}.* of an enclosing query")),
+        Some(table) => wrong(format!("there is no table {table} in FROM")),
+        None => wrong("SELECT * needs a FROM"),
+    }
+}
+
+/// Without its parentheses.
+pub(super) fn bare(expr: &ast::Expr) -> &ast::Expr {
+    if let ast::Expr::Nested(inner) = expr { bare(inner) } else { expr }
+}
+
+/// The item of the select list that a key names by its position, if the key is a number.
+pub(super) fn numbered<'a>(key: &ast::Expr, scope: &'a Scope) -> Result<Option<&'a Expr>> {
+    let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) = key else {
+        return Ok(None);
+    };
+    match digits.parse().ok().and_then(|position: usize| scope.aliases.get(position.checked_sub(1)?)) {
+        Some((_, expr)) => Ok(Some(expr)),
+        None => wrong(format!("the select list has no column {digits}")),
+    }
+}

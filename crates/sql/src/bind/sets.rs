@@ -1,0 +1,98 @@
+//! `UNION`, `INTERSECT`, `EXCEPT` and `VALUES`.
+
+use std::sync::Arc;
+
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, LogicalPlanBuilder, lit};
+use datafusion::sql::sqlparser::ast::{self, SetOperator, SetQuantifier};
+use itertools::Itertools;
+
+use super::scope::Scope;
+use super::{Binder, outputs, unsupported, wrong};
+use crate::algebra;
+use crate::functions::named;
+
+impl Binder<'_> {
+    pub(super) fn set_operation(
+        &self,
+        left: LogicalPlan,
+        op: SetOperator,
+        quantifier: SetQuantifier,
+        right: LogicalPlan,
+    ) -> Result<LogicalPlan> {
+        let all = match quantifier {
+            SetQuantifier::All => true,
+            SetQuantifier::Distinct | SetQuantifier::None => false,
+            other => return unsupported(format!("{op} {other}")),
+        };
+        if left.schema().fields().len() != right.schema().fields().len() {
+            return wrong(format!("both sides of {op} must have the same number of columns"));
+        }
+        if op != SetOperator::Union {
+            return self.match_up(left, op == SetOperator::Intersect, all, right);
+        }
+        let union = self.typed(algebra::union_all(vec![left, right])?)?;
+        if all { Ok(union) } else { self.typed(LogicalPlan::Distinct(Distinct::All(Arc::new(union)))) }
+    }
+
+    /// The nth copy of a row on the left is *matched* if the right has at least n. `INTERSECT` keeps the copies that
+    /// are, and `EXCEPT` those that are not. Without `ALL`, only the first copy is looked at.
+    fn match_up(
+        &self,
+        left: LogicalPlan,
+        keep_matched: bool,
+        all: bool,
+        right: LogicalPlan,
+    ) -> Result<LogicalPlan> {
+        let width = left.schema().fields().len();
+        let mark = |side: LogicalPlan, mark| {
+            let marked = [outputs(&side), vec![(String::new(), lit(ScalarValue::Boolean(mark)))]].concat();
+            self.project(side, marked)
+        };
+        let both = self.typed(algebra::union_all(vec![mark(left, None)?, mark(right, Some(true))?])?)?;
+        let mut row = algebra::columns(&both);
+        let is_right = row.remove(width);
+        let left_first = vec![is_right.clone().sort(true, true)];
+        let counted = algebra::over(named("count"), vec![is_right.clone()], row.clone(), left_first.clone());
+        let (counted, on_right) = self.names.define("", counted);
+        let (numbered, copy) = self.names.define("", algebra::row_number(row, left_first));
+        let copies = self.typed(algebra::window(both, vec![counted, numbered])?)?;
+        let kept = if keep_matched { copy.clone().lt_eq(on_right) } else { copy.clone().gt(on_right) };
+        let kept = if all { kept } else { kept.and(copy.eq(lit(1i64))) };
+        self.narrow(self.filter(copies, is_right.is_null().and(kept))?, width)
+    }
+
+    pub(super) fn values(&self, values: ast::Values, scope: &Scope) -> Result<LogicalPlan> {
+        let row = |row: ast::Parens<Vec<_>>| -> Result<Vec<_>> {
+            row.content.into_iter().map(|value| self.row_expr(value, scope, "VALUES")).collect()
+        };
+        let rows = values.rows.into_iter().map(row).collect::<Result<Vec<_>>>()?;
+        if !rows.iter().map(Vec::len).all_equal() {
+            return wrong("all rows of VALUES must have the same length");
+        }
+        let named = |row: Vec<Expr>| (1..).map(|place| format!("column{place}")).zip(row).collect();
+        if let Some(constants) = self.constant_rows(&rows)? {
+            let columns = named(algebra::columns(&constants));
+            return self.project(constants, columns);
+        }
+        let select = |row| self.project(LogicalPlanBuilder::empty(true).build()?, named(row));
+        match rows.into_iter().map(select).collect::<Result<Vec<_>>>()? {
+            mut only if only.len() == 1 => Ok(only.remove(0)),
+            several => self.typed(algebra::union_all(several)?),
+        }
+    }
+
+    /// Rows of constants take one operator however many they are, and not one each.
+    fn constant_rows(&self, rows: &[Vec<Expr>]) -> Result<Option<LogicalPlan>> {
+        let mut columns = Vec::new();
+        for place in 0..rows[0].len() {
+            let column = rows.iter().map(|row| row[place].clone()).collect();
+            let Some(constants) = crate::typing::constants(column, self.now, self.budget)? else {
+                return Ok(None);
+            };
+            columns.push(constants);
+        }
+        let row = |place: usize| columns.iter().map(|column| column[place].clone()).collect();
+        LogicalPlanBuilder::values((0..rows.len()).map(row).collect())?.build().map(Some)
+    }
+}

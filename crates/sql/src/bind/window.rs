@@ -1,0 +1,89 @@
+//! Window functions, and the `WINDOW` clause.
+
+use std::mem::take;
+
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::expr::WindowFunction;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::sql::sqlparser::ast::{
+    Function, Ident, NamedWindowDefinition, NamedWindowExpr, WindowSpec, WindowType,
+};
+
+use super::scope::Scope;
+use super::{Binder, wrong};
+use crate::algebra;
+use crate::syntax::folded;
+
+pub(super) fn define_all(definitions: Vec<NamedWindowDefinition>, scope: &mut Scope) -> Result<()> {
+    for NamedWindowDefinition(name, definition) in definitions {
+        let window = match definition {
+            NamedWindowExpr::NamedWindow(other) => named(&other, scope)?,
+            NamedWindowExpr::WindowSpec(window) => inherit(window, scope)?,
+        };
+        if scope.windows.insert(folded(&name), window).is_some() {
+            return wrong(format!("WINDOW defines {name} twice"));
+        }
+    }
+    Ok(())
+}
+
+/// Writes the window that a call names into the call.
+pub(super) fn spell_out(call: &mut Function, scope: &Scope) -> Result<()> {
+    let window = match call.over.take() {
+        Some(WindowType::NamedWindow(name)) => named(&name, scope)?,
+        Some(WindowType::WindowSpec(window)) => inherit(window, scope)?,
+        None => return Ok(()),
+    };
+    call.over = Some(WindowType::WindowSpec(window));
+    Ok(())
+}
+
+fn named(name: &Ident, scope: &Scope) -> Result<WindowSpec> {
+    scope.windows.get(&folded(name)).cloned().map_or_else(|| wrong(format!("there is no window {name}")), Ok)
+}
+
+/// A window that starts with another's name may add an order, if that has none, and a frame.
+fn inherit(window: WindowSpec, scope: &Scope) -> Result<WindowSpec> {
+    let Some(name) = &window.window_name else { return Ok(window) };
+    let base = named(name, scope)?;
+    let two_orders = !base.order_by.is_empty() && !window.order_by.is_empty();
+    if two_orders || base.window_frame.is_some() || !window.partition_by.is_empty() {
+        return wrong(format!("a window may add to {name}, but change nothing of it"));
+    }
+    let order_by = [base.order_by, window.order_by].concat();
+    Ok(WindowSpec { window_name: None, partition_by: base.partition_by, order_by, ..window })
+}
+
+pub(super) fn checked(call: WindowFunction) -> Result<Expr> {
+    let call = Expr::from(call);
+    call.apply_children(|part| match part.exists(|node| Ok(matches!(node, Expr::WindowFunction(_))))? {
+        true => wrong("a window function cannot hold another"),
+        false => Ok(TreeNodeRecursion::Continue),
+    })?;
+    Ok(call)
+}
+
+impl Binder<'_> {
+    /// Computes the window functions in `outputs`, and restates those in terms of the result.
+    pub(super) fn windows(&self, mut plan: LogicalPlan, outputs: &mut [&mut Expr]) -> Result<LogicalPlan> {
+        let mut by_window: Vec<(_, Vec<Expr>)> = Vec::new();
+        for output in outputs {
+            let restated = take(*output).transform_up(|node| {
+                let Expr::WindowFunction(call) = &node else { return Ok(Transformed::no(node)) };
+                let window = (call.params.partition_by.clone(), call.params.order_by.clone());
+                let (call, column) = self.names.define("", node);
+                match by_window.iter_mut().find(|(known, _)| *known == window) {
+                    Some((_, calls)) => calls.push(call),
+                    None => by_window.push((window, vec![call])),
+                }
+                Ok(Transformed::yes(column))
+            })?;
+            **output = restated.data;
+        }
+        for (_, calls) in by_window {
+            plan = self.typed(algebra::window(plan, calls)?)?;
+        }
+        Ok(plan)
+    }
+}
