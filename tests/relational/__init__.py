@@ -1,0 +1,1 @@
+"""A seeded fuzzer of everything above the aggregate, against a real PostgreSQL."""
