@@ -131,7 +131,8 @@ class Expressions:
         return f"PARTITION BY {', '.join(keys)} " if keys else ""
 
     def frame(self, unit, distance):
-        before, after = [f"{distance()} PRECEDING" for _ in "ab"], [f"{distance()} FOLLOWING" for _ in "ab"]
+        before = [f"{each} PRECEDING" for each in sorted([distance(), distance()], reverse=True)]
+        after = [f"{each} FOLLOWING" for each in sorted([distance(), distance()])]
         edges = ["UNBOUNDED PRECEDING", *before, "CURRENT ROW", "CURRENT ROW", *after, "UNBOUNDED FOLLOWING"]
         start, end = sorted(self.rng.sample(range(len(edges)), 2))
         return f" {unit} BETWEEN {edges[start]} AND {edges[end]}"

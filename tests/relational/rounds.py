@@ -13,9 +13,16 @@ from .tables import COLUMNS, Twins, random_rows
 # Longer ones find little more, are hard to read, and reach the limit on subqueries.
 MAX_CHARACTERS = 2500
 
+# The documented refusals that the generator can meet. Any other counts as wrong.
+EXCUSES = {"too_large": "too complex"}
+
+
+def is_excused(error):
+    return isinstance(error, Refused) and error.code in EXCUSES and EXCUSES[error.code] in error.message
+
 
 def fuzz(cluster, postgres, seed, queries):
-    """Returns a description of each query that went wrong, and how many had each outcome. A refusal counts as wrong."""
+    """Returns a description of each query that went wrong, and how many had each outcome."""
     rng, tables = random.Random(seed), [f"r{seed}_{letter}" for letter in "abc"]
     failures, outcomes = [], Counter()
     with postgres.connect() as connection:
@@ -31,6 +38,9 @@ def fuzz(cluster, postgres, seed, queries):
             except psycopg.Error:
                 outcomes["refused by PostgreSQL"] += 1
             except (Refused, Mismatch) as error:
+                if is_excused(error):
+                    outcomes["refused by us"] += 1
+                    continue
                 outcomes["wrong"] += 1
                 failures.append(f"seed {seed}: {sql}\n{error}")
         for table in tables:

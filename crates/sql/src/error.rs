@@ -5,6 +5,13 @@ use datafusion::common::{DataFusionError, SchemaError};
 use datafusion::sql::sqlparser::parser::ParserError;
 
 const MAX_MESSAGE_CHARS: usize = 400;
+/// DataFusion reports these as mistakes, though PostgreSQL runs such statements.
+const LIMITATIONS: [&str; 4] = [
+    "cannot be larger than end bound",
+    "frame offsets",
+    "WITHIN GROUP is only supported",
+    "is not implemented",
+];
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SqlError {
@@ -100,11 +107,13 @@ impl From<DataFusionError> for SqlError {
             DataFusionError::Plan(why) if let Some(rest) = why.strip_prefix("Invalid function '") => {
                 Self::unsupported(format!("the function {}", rest.split('\'').next().unwrap_or(rest)))
             }
-            DataFusionError::Plan(why)
-                if let Some((_, rest)) = why.split_once("While expanding wildcard, ") =>
+            DataFusionError::Plan(why) | DataFusionError::Execution(why)
+                if LIMITATIONS.iter().any(|limitation| why.contains(limitation)) =>
             {
-                Self::BadSql(brief(rest))
+                Self::Unsupported(brief(&format!("not supported: {why}")))
             }
+            // It got as far as an assertion, so nothing that DataFusion checks is wrong with the statement.
+            DataFusionError::Internal(why) => Self::Unsupported(brief(&format!("not supported: {why}"))),
             DataFusionError::ResourcesExhausted(_) => Self::TooLarge(
                 "the work above the aggregates needs more memory than a query may use; ask for fewer groups"
                     .into(),

@@ -65,6 +65,12 @@ fn checked(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let ty = expr.get_type(schema)?;
     let (mut leaves, mut fields) = (Vec::new(), Vec::new());
     let body = expr.transform_down(|node| {
+        // A column that is NULL and has no type can be cast to any.
+        if let Expr::Cast(cast) = &node
+            && cast.expr.get_type(schema)?.is_null()
+        {
+            return Ok(Transformed::yes(Expr::Literal(cast.field.data_type().try_into()?, None)));
+        }
         let is_random = matches!(&node, Expr::ScalarFunction(call) if call.name() == "random");
         if !is_random && (is_scalar_operation(&node) || matches!(node, Expr::Literal(..) | Expr::Alias(_))) {
             return Ok(Transformed::no(node));

@@ -1,5 +1,7 @@
 //! Everything above the aggregates, run by DataFusion on one partition, in bounded memory, with no disk.
 
+mod arrange;
+mod calls;
 mod checked;
 mod decorrelate;
 mod joins;
@@ -32,6 +34,7 @@ use datafusion::prelude::SessionConfig;
 use futures::TryStreamExt;
 
 use crate::SqlError;
+use crate::algebra::Names;
 use crate::context::Operators;
 use crate::gather::Leaf;
 use crate::typing::Label;
@@ -78,21 +81,18 @@ impl Above {
             .with_physical_optimizer_rules(Vec::new())
             .build();
         // Only the rules without which a plan could not run.
-        let physical_rules: Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> = vec![
-            Arc::new(physical::output_requirements::OutputRequirements::new_add_mode()),
-            Arc::new(physical::join_selection::JoinSelection::new()),
-            Arc::new(physical::ensure_requirements::EnsureRequirements::new()),
-            Arc::new(physical::output_requirements::OutputRequirements::new_remove_mode()),
-            Arc::new(physical::sanity_checker::SanityCheckPlan::new()),
-        ];
+        let physical_rules: Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> =
+            vec![Arc::new(physical::join_selection::JoinSelection::new()), Arc::new(arrange::Arrange)];
         Self { task: state.task_ctx(), state, physical_rules }
     }
 
     /// Turns a plan whose tables have been cut out into stages that [`Self::execute`] can run.
     pub fn prepare(&self, plan: LogicalPlan) -> Result<Vec<LogicalPlan>> {
+        let names = Names::after_binding();
+        let settle = |stage| calls::settle_calls(joins::plan_joins(stage)?, &names);
         let stages = match is_pipeline(&plan) {
             true => vec![plan],
-            false => unnest::unnest(plan)?.into_iter().map(joins::plan_joins).collect::<Result<_>>()?,
+            false => unnest::unnest(plan, &names)?.into_iter().map(settle).collect::<Result<_>>()?,
         };
         stages.into_iter().map(|stage| Ok(stage.transform_up(checked::check_operator)?.data)).collect()
     }

@@ -25,14 +25,14 @@ use crate::functions::{count_rows, named, only_value};
 use crate::gather::subquery;
 
 /// The plan's stages, in the order in which they must run. The last gives its rows.
-pub(super) fn unnest(plan: LogicalPlan) -> Result<Vec<LogicalPlan>> {
-    let mut unnester = Unnester { names: Names::after_binding(), stages: Vec::new() };
+pub(super) fn unnest(plan: LogicalPlan, names: &Names) -> Result<Vec<LogicalPlan>> {
+    let mut unnester = Unnester { names, stages: Vec::new() };
     unnester.store(plan)?;
     Ok(unnester.stages)
 }
 
-struct Unnester {
-    names: Names,
+struct Unnester<'a> {
+    names: &'a Names,
     stages: Vec<LogicalPlan>,
 }
 
@@ -50,7 +50,7 @@ fn distinct(plan: LogicalPlan, keys: Vec<Expr>) -> Result<LogicalPlan> {
     algebra::aggregate(plan, keys, Vec::new())
 }
 
-impl Unnester {
+impl Unnester<'_> {
     fn store(&mut self, plan: LogicalPlan) -> Result<Stage> {
         let plan = plan.transform_down(|node| self.operator(node).map(Transformed::yes))?.data;
         let stage = Stage::new(self.stages.len(), plan.schema());
@@ -155,7 +155,7 @@ impl Unnester {
         }
         *outer = self.store(take(outer))?.read();
         let values = self.store(distinct(outer.clone(), read.clone())?)?;
-        Ok(Inner { rows: Domain { values, names: &self.names }.push_into(plan)?, outer: read })
+        Ok(Inner { rows: Domain { values, names: self.names }.push_into(plan)?, outer: read })
     }
 
     /// Puts beside each outer row these aggregates of its inner rows. If it has none, they may all be NULL.
@@ -178,7 +178,7 @@ impl Unnester {
         *outer = algebra::extend(take(outer), vec![computed])?;
         let keys = inner.rows.keys;
         let values = self.store(distinct(inner.rows.plan, [keys.clone(), vec![value.clone()]].concat())?)?;
-        let matches = values.renamed(&self.names)?.read();
+        let matches = values.renamed(self.names)?.read();
         let found = columns(&matches).remove(keys.len()).is_not_null();
         let tests = same_keys(&[inner.outer.clone(), vec![sought.clone()]].concat(), &columns(&matches));
         *outer = algebra::join(take(outer), JoinType::Left, matches, tests)?;

@@ -1,6 +1,6 @@
 //! From a query's syntax to a typed plan, by PostgreSQL's rules for what each name means.
 //!
-//! DataFusion binds only scalar expressions, and sees none of the user's names. Its binder of whole queries tells
+//! DataFusion binds only scalar expressions, and resolves none of the user's names. Its binder of whole queries tells
 //! columns apart by how they print, and so confuses some that differ. Here each name is resolved once, to a column
 //! that is like no other (see [`crate::algebra`]), and each operator is typed before anything is built on it.
 

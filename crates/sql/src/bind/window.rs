@@ -5,7 +5,7 @@ use std::mem::take;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr::WindowFunction;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Expr, LogicalPlan, lit, when};
 use datafusion::sql::sqlparser::ast::{
     Function, Ident, NamedWindowDefinition, NamedWindowExpr, WindowSpec, WindowType,
 };
@@ -61,7 +61,22 @@ pub(super) fn checked(call: WindowFunction) -> Result<Expr> {
         true => wrong("a window function cannot hold another"),
         false => Ok(TreeNodeRecursion::Continue),
     })?;
-    Ok(call)
+    match call {
+        Expr::WindowFunction(call)
+            if matches!(call.fun.name(), "lag" | "lead") && call.params.args.len() == 3 =>
+        {
+            or_default(*call)
+        }
+        other => Ok(other),
+    }
+}
+
+/// DataFusion's `lag` and `lead` take only a constant for where there is no row, and cut it to the value's type.
+fn or_default(mut call: WindowFunction) -> Result<Expr> {
+    let default = call.params.args.remove(2);
+    let mut has_row = call.clone();
+    has_row.params.args[0] = lit(true);
+    when(has_row.into(), call.into()).otherwise(default)
 }
 
 impl Binder<'_> {

@@ -5,6 +5,7 @@
 
 mod moments;
 mod only;
+mod percentile;
 mod quantile;
 
 use std::sync::{Arc, LazyLock};
@@ -25,7 +26,7 @@ use crate::typing::decimal;
 pub(crate) use only::only_value;
 
 /// DataFusion's own, which we offer above the aggregates only. Its approximate ones state no bound.
-const BORROWED: [&str; 13] = [
+const BORROWED: [&str; 12] = [
     "bit_and",
     "bit_or",
     "corr",
@@ -34,7 +35,6 @@ const BORROWED: [&str; 13] = [
     "first_value",
     "grouping",
     "last_value",
-    "percentile_cont",
     "regr_intercept",
     "regr_r2",
     "regr_slope",
@@ -68,7 +68,7 @@ pub(crate) fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
         ours.map(|(name, function)| Arc::new(Ours { name, function, signature: signature.clone() }.into()));
     let borrowed =
         all_default_aggregate_functions().into_iter().filter(|function| BORROWED.contains(&function.name()));
-    borrowed.chain(ours).collect()
+    borrowed.chain(ours).chain([percentile::percentile_cont()]).collect()
 }
 
 pub(crate) fn named(name: &str) -> Arc<AggregateUDF> {

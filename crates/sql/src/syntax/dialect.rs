@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast::Expr;
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::Token;
 
 const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
 
@@ -24,6 +25,22 @@ impl Bounded {
     }
 }
 
+/// Whether the parser is just inside `((SELECT ...) UNION ...)`, which it would take for a value in parentheses.
+fn starts_set_operation(parser: &Parser) -> bool {
+    if parser.get_current_token().token != Token::LParen || parser.peek_token_ref().token != Token::LParen {
+        return false;
+    }
+    let tokens = (parser.index()..).map(|index| &parser.token_at(index).token);
+    let mut tokens = tokens.filter(|token| !matches!(token, Token::Whitespace(_)));
+    let mut depth = 0;
+    tokens.find(|token| {
+        depth += i32::from(**token == Token::LParen) - i32::from(**token == Token::RParen);
+        depth == 0 || **token == Token::EOF
+    });
+    use Keyword::{EXCEPT, FETCH, INTERSECT, LIMIT, OFFSET, UNION};
+    matches!(tokens.next(), Some(Token::Word(word)) if matches!(word.keyword, UNION | INTERSECT | EXCEPT | LIMIT | OFFSET | FETCH))
+}
+
 macro_rules! as_postgres {
     ($(fn $name:ident($($argument:ident: $ty:ty),*) -> $result:ty;)*) => {
         $(fn $name(&self, $($argument: $ty),*) -> $result { POSTGRES.$name($($argument),*) })*
@@ -31,12 +48,12 @@ macro_rules! as_postgres {
 }
 
 impl Dialect for Bounded {
-    fn parse_prefix(&self, _: &mut Parser) -> Option<Result<Expr, ParserError>> {
+    fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
         let Some(left) = self.attempts.get().checked_sub(1) else {
             return Some(Err(ParserError::RecursionLimitExceeded));
         };
         self.attempts.set(left);
-        None
+        starts_set_operation(parser).then(|| parser.parse_query().map(Expr::Subquery))
     }
 
     /// The parser would take all that follows `IS DISTINCT FROM` for its operand, an `AND` included.

@@ -3,6 +3,7 @@
 //! Only queries, `EXPLAIN`, and creating and dropping tables and rollups get past this module, so no statement that reads
 //! a file or changes a setting ever reaches a planner.
 
+mod beyond;
 mod ddl;
 mod depth;
 mod dialect;
@@ -24,7 +25,7 @@ const MAX_TEXT_BYTES: usize = 1 << 20;
 
 /// Statements of PostgreSQL's and DataFusion's that we know to be SQL, and do not offer.
 const NOT_OFFERED: &str = "ALTER ANALYZE BEGIN CALL COMMENT COMMIT COPY DEALLOCATE DECLARE DELETE DESCRIBE \
-    EXECUTE GRANT INSERT MERGE PREPARE RESET REVOKE ROLLBACK SET SHOW START TRUNCATE UPDATE USE VACUUM";
+    EXECUTE GRANT INSERT MERGE PREPARE RESET REVOKE ROLLBACK SET SHOW START TABLE TRUNCATE UPDATE USE VACUUM";
 
 pub(crate) enum Parsed {
     Ddl(Statement),
@@ -43,7 +44,14 @@ pub(crate) fn parse(text: &str) -> Result<Parsed, SqlError> {
     depth::check(&tokens)?;
     let dialect = dialect::Bounded::for_tokens(tokens.len());
     let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens);
-    let parsed = statement(&mut parser)?;
+    whole_statement(&mut parser).map_err(|error| match error {
+        SqlError::BadSql(_) => beyond::construct(&parser.into_tokens()).map_or(error, SqlError::unsupported),
+        other => other,
+    })
+}
+
+fn whole_statement(parser: &mut Parser) -> Result<Parsed, SqlError> {
+    let parsed = statement(parser)?;
     let mut ended = false;
     while parser.consume_token(&Token::SemiColon) {
         ended = true;

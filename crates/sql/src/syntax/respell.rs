@@ -115,6 +115,14 @@ fn respell_call(call: &mut Function) -> Option<Expr> {
     let FunctionArguments::List(list) = &mut call.args else { return None };
     match (&*name, &mut list.args[..], &call.within_group[..]) {
         ("count", [Unnamed(star @ Argument::Wildcard)], []) => *star = Argument::Expr(number("1")),
+        ("percentile_cont", [_], [order]) => {
+            let descending = Expr::value(Value::Boolean(order.options.asc == Some(false)));
+            list.args.insert(0, Unnamed(Argument::Expr(call.within_group.remove(0).expr)));
+            list.args.push(Unnamed(Argument::Expr(descending)));
+        }
+        ("percentile_cont", [_, _], []) => {
+            list.args.push(Unnamed(Argument::Expr(Expr::value(Value::Boolean(false)))))
+        }
         ("percentile_disc", [_], [order]) if order.options.asc != Some(false) => {
             list.args.insert(0, Unnamed(Argument::Expr(call.within_group.remove(0).expr)));
             call.name = Ident::new("quantile_disc").into();

@@ -1,0 +1,111 @@
+//! Gives each operator its input in one partition, and sorted as it requires.
+//!
+//! DataFusion's rule for this reasons about which columns are equal or constant, to save sorts. On plans with windows
+//! and unions that reasoning contradicts itself. So an operator that cares about order is told nothing of its input,
+//! and gets a sort of its own.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{
+    ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties,
+    Partitioning, PlanProperties, ReplaceChildrenOptions,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+
+type Operator = Arc<dyn ExecutionPlan>;
+
+#[derive(Debug)]
+pub(super) struct Arrange;
+
+impl PhysicalOptimizerRule for Arrange {
+    fn optimize(&self, plan: Operator, _: &ConfigOptions) -> Result<Operator> {
+        Ok(plan.transform_up(|operator| arrange(operator).map(Transformed::yes))?.data)
+    }
+
+    fn name(&self) -> &str {
+        "arrange"
+    }
+
+    fn schema_check(&self) -> bool {
+        false
+    }
+}
+
+fn arrange(mut operator: Operator) -> Result<Operator> {
+    let is_window = operator.name().ends_with("WindowAggExec");
+    if is_window || operator.is::<SortExec>() || operator.is::<AggregateExec>() {
+        let recompute = || ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute);
+        let input = Plain::over(operator.children()[0].clone());
+        operator = operator.replace_children(vec![input.clone()], recompute())?;
+        if let Some(order) = operator.required_input_ordering().remove(0) {
+            let sorted = Arc::new(SortExec::new(order.into_single().into(), input));
+            operator = operator.replace_children(vec![sorted], recompute())?;
+        }
+    }
+    Ok(if operator.output_partitioning().partition_count() == 1 { operator } else { Plain::over(operator) })
+}
+
+/// Its input's partitions, one after the other, with nothing known of their rows.
+#[derive(Debug)]
+struct Plain {
+    input: Operator,
+    properties: Arc<PlanProperties>,
+}
+
+impl Plain {
+    fn over(input: Operator) -> Operator {
+        let (unknown, one) =
+            (EquivalenceProperties::new(input.schema()), Partitioning::UnknownPartitioning(1));
+        let properties =
+            Arc::new(PlanProperties::new(unknown, one, input.pipeline_behavior(), input.boundedness()));
+        Arc::new(Self { input, properties })
+    }
+}
+
+impl DisplayAs for Plain {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+impl ExecutionPlan for Plain {
+    fn name(&self) -> &str {
+        "Plain"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Operator> {
+        vec![&self.input]
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn with_new_children(self: Arc<Self>, mut children: Vec<Operator>) -> Result<Operator> {
+        Ok(Self::over(children.remove(0)))
+    }
+
+    fn execute(&self, _: usize, task: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let input = self.input.clone();
+        let partitions = stream::iter(0..input.output_partitioning().partition_count());
+        let batches = partitions.map(move |partition| input.execute(partition, task.clone())).try_flatten();
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+    }
+}

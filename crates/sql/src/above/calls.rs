@@ -1,0 +1,61 @@
+//! Puts the calls of aggregates and window functions into the forms that DataFusion runs rightly.
+
+use std::mem::take;
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::logical_expr::{Expr, LogicalPlan, Window, when};
+
+use super::is_scalar_operation;
+use crate::algebra::{self, Names};
+
+pub(super) fn settle_calls(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan> {
+    let settled = plan.transform_up(|operator| {
+        let guarded = operator.map_expressions(|expr| expr.transform_up(guard_argument))?;
+        match guarded.data {
+            LogicalPlan::Window(window) => compute_keys(window, names).map(Transformed::yes),
+            other => Ok(Transformed::yes(other)),
+        }
+    })?;
+    Ok(settled.data)
+}
+
+/// DataFusion computes the argument for all rows, and so would fail on one that `FILTER` leaves out.
+fn guard_argument(mut node: Expr) -> Result<Transformed<Expr>> {
+    let (arguments, filter) = match &mut node {
+        Expr::AggregateFunction(call) => (&mut call.params.args, &call.params.filter),
+        Expr::WindowFunction(call) => (&mut call.params.args, &call.params.filter),
+        _ => return Ok(Transformed::no(node)),
+    };
+    if let Some(test) = filter.as_deref().filter(|test| !test.is_volatile()) {
+        for argument in arguments.iter_mut().filter(|argument| is_scalar_operation(argument)) {
+            *argument = when(test.clone(), take(argument)).end()?;
+        }
+    }
+    Ok(Transformed::yes(node))
+}
+
+/// Makes each key of a window a column of its own. DataFusion loses count of keys that are constant or repeated.
+fn compute_keys(window: Window, names: &Names) -> Result<LogicalPlan> {
+    let kept = window.schema.columns().into_iter().map(Expr::Column).collect();
+    let mut keys: Vec<(Expr, Expr)> = Vec::new();
+    let mut restate = |mut node| {
+        if let Expr::WindowFunction(call) = &mut node {
+            let order = call.params.order_by.iter_mut().map(|key| &mut key.expr);
+            // All calls of one operator have the same keys.
+            for (place, key) in call.params.partition_by.iter_mut().chain(order).enumerate() {
+                if place == keys.len() {
+                    keys.push(names.define("", take(key)));
+                }
+                *key = keys[place].1.clone();
+            }
+        }
+        Ok(Transformed::yes(node))
+    };
+    let calls = window.window_expr.into_iter().map(|call| Ok(call.transform_up(&mut restate)?.data));
+    let calls = calls.collect::<Result<_>>()?;
+    let input =
+        algebra::extend(Arc::unwrap_or_clone(window.input), keys.into_iter().map(|(key, _)| key).collect())?;
+    algebra::project(algebra::window(input, calls)?, kept)
+}
