@@ -53,6 +53,8 @@ class Queries(Expressions):
     def query(self, kinds, scope, one_row=False):
         if one_row and self.chance(0.6):
             return self.grouped(kinds, scope, by_keys=False)
+        if self.chance(0.1):
+            return self.first_by_other_keys(kinds, scope, 1 if one_row else 3)
         sql = self.unordered(kinds, scope)
         if one_row:
             return f"{sql}{self.order(kinds)} LIMIT 1{self.rng.choice(['', '', ' OFFSET 1'])}"
@@ -111,6 +113,12 @@ class Queries(Expressions):
             order = self.order(kinds).replace(" ORDER BY ", f" ORDER BY {key}{self.direction()}, ")
             return f"SELECT * FROM (SELECT DISTINCT ON ({key}) {items}{source}{order}) AS firsts"
         return f"SELECT {'DISTINCT ' * self.chance(0.15)}{items}{source}"
+
+    def first_by_other_keys(self, kinds, scope, count):
+        """Orders by what it does not show."""
+        source, rows = self.source(scope)
+        keys = [sql + self.direction() for sql, _ in self.rng.sample(rows.own, len(rows.own)) if "." in sql]
+        return f"SELECT {self.listed(kinds, [self.value(kind, rows) for kind in kinds])}{source} ORDER BY {', '.join(keys)} LIMIT {count}"
 
     def windowed(self, kinds, scope):
         source, rows = self.source(scope)

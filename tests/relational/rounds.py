@@ -14,7 +14,7 @@ from .tables import COLUMNS, Twins, random_rows
 MAX_CHARACTERS = 2500
 
 # The documented refusals that the generator can meet. Any other counts as wrong.
-EXCUSES = {"too_large": "too complex"}
+EXCUSES = {"too_large": "too complex", "unsupported": "both sides of an outer join"}
 
 
 def is_excused(error):

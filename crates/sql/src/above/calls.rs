@@ -3,11 +3,13 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, Window, when};
 
 use super::is_scalar_operation;
+use crate::SqlError;
 use crate::algebra::{self, Names};
 
 pub(super) fn settle_calls(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan> {
@@ -25,6 +27,13 @@ pub(super) fn settle_calls(plan: LogicalPlan, names: &Names) -> Result<LogicalPl
 fn guard_argument(mut node: Expr) -> Result<Transformed<Expr>> {
     let (arguments, filter) = match &mut node {
         Expr::AggregateFunction(call) => (&mut call.params.args, &call.params.filter),
+        Expr::WindowFunction(call) if has_varying_count(call) => {
+            return Err(SqlError::unsupported(format!(
+                "{} by a number that is not constant",
+                call.fun.name()
+            ))
+            .into());
+        }
         Expr::WindowFunction(call) => (&mut call.params.args, &call.params.filter),
         _ => return Ok(Transformed::no(node)),
     };
@@ -34,6 +43,15 @@ fn guard_argument(mut node: Expr) -> Result<Transformed<Expr>> {
         }
     }
     Ok(Transformed::yes(node))
+}
+
+fn has_varying_count(call: &WindowFunction) -> bool {
+    let count = match call.fun.name() {
+        "ntile" => call.params.args.first(),
+        "lag" | "lead" | "nth_value" => call.params.args.get(1),
+        _ => None,
+    };
+    count.is_some_and(|count| count.as_literal().is_none_or(ScalarValue::is_null))
 }
 
 /// Makes each key of a window a column of its own. DataFusion loses count of keys that are constant or repeated.

@@ -48,6 +48,11 @@ impl Domain<'_> {
     pub fn push_into(&self, plan: &LogicalPlan) -> Result<Keyed> {
         match plan {
             _ if outer_columns(plan).is_empty() => self.beside(plan),
+            // The sort that a limit looks for may be under a projection, which drops its keys.
+            LogicalPlan::Limit(limit) if let LogicalPlan::Projection(shown) = &*limit.input => {
+                let limited = LogicalPlan::Limit(Limit { input: shown.input.clone(), ..limit.clone() });
+                self.unary(&limit.input, self.push_into(&limited)?)
+            }
             LogicalPlan::Join(join) => self.join(join),
             LogicalPlan::Union(union) => self.union(&union.inputs),
             _ => self.unary(plan, self.push_into(plan.inputs()[0])?),

@@ -9,14 +9,14 @@ use datafusion::common::{NullEquality, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{Expr, Join, JoinConstraint, JoinType, LogicalPlan, Operator};
 
-use crate::algebra;
+use crate::algebra::{self, Names};
 
-pub(super) fn plan_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub(super) fn plan_joins(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan> {
     if is_inner_join(&plan) {
-        return inner_joins(plan);
+        return inner_joins(plan, names);
     }
-    match plan.map_children(|input| plan_joins(input).map(Transformed::yes))?.data {
-        LogicalPlan::Join(join) => outer_join(join),
+    match plan.map_children(|input| plan_joins(input, names).map(Transformed::yes))?.data {
+        LogicalPlan::Join(join) => outer_join(join, names),
         other => Ok(other),
     }
 }
@@ -30,67 +30,66 @@ fn is_inner_join(plan: &LogicalPlan) -> bool {
 }
 
 /// Takes a tree of inner joins and filters apart. The tests stay in the order in which they would have run.
-fn flatten(plan: LogicalPlan, inputs: &mut Vec<LogicalPlan>, tests: &mut Vec<Expr>) -> Result<()> {
+fn flatten(plan: LogicalPlan, inputs: &mut Vec<LogicalPlan>, tests: &mut Vec<Expr>) {
     match plan {
-        _ if !is_inner_join(&plan) => inputs.push(plan_joins(plan)?),
-        LogicalPlan::Filter(filter) => {
-            flatten(Arc::unwrap_or_clone(filter.input), inputs, tests)?;
+        LogicalPlan::Filter(filter) if is_inner_join(&filter.input) => {
+            flatten(Arc::unwrap_or_clone(filter.input), inputs, tests);
             tests.extend(split_conjunction_owned(filter.predicate));
         }
-        LogicalPlan::Join(join) => {
-            flatten(Arc::unwrap_or_clone(join.left), inputs, tests)?;
-            flatten(Arc::unwrap_or_clone(join.right), inputs, tests)?;
+        LogicalPlan::Join(join) if join.join_type == JoinType::Inner => {
+            flatten(Arc::unwrap_or_clone(join.left), inputs, tests);
+            flatten(Arc::unwrap_or_clone(join.right), inputs, tests);
             tests.extend(join.filter.into_iter().flat_map(split_conjunction_owned));
         }
-        _ => unreachable!("it is an inner join"),
+        other => inputs.push(other),
     }
-    Ok(())
 }
 
 #[inline(never)]
-fn inner_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
+fn inner_joins(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan> {
     let (columns, mut inputs, mut tests) = (algebra::columns(&plan), Vec::new(), Vec::new());
-    flatten(plan, &mut inputs, &mut tests)?;
+    flatten(plan, &mut inputs, &mut tests);
+    let mut inputs = inputs.into_iter().map(|input| plan_joins(input, names)).collect::<Result<Vec<_>>>()?;
     let mut joined = inputs.remove(0);
     while !inputs.is_empty() {
         let has_key = |input: &LogicalPlan| tests.iter().any(|test| key(test, &joined, input).is_some());
         let next = inputs.remove(inputs.iter().position(has_key).unwrap_or(0));
-        let (on, nulls) = take_keys(&mut tests, &joined, &next);
+        let keys = take_keys(&mut tests, &joined, &next);
         // A test runs as soon as it and all before it can, so that few rows reach the next join.
         let ready = tests.iter().take_while(|test| reads_only(test, &[&joined, &next])).count();
-        joined = hash_join(joined, JoinType::Inner, next, (on, nulls), tests.drain(..ready).collect())?;
+        joined = hash_join([joined, next], JoinType::Inner, keys, tests.drain(..ready).collect(), names)?;
     }
     algebra::project(algebra::filter(joined, tests)?, columns)
 }
 
 #[inline(never)]
-fn outer_join(join: Join) -> Result<LogicalPlan> {
+fn outer_join(join: Join, names: &Names) -> Result<LogicalPlan> {
     let mut tests = join.filter.map_or_else(Vec::new, split_conjunction_owned);
     let keys = take_keys(&mut tests, &join.left, &join.right);
-    hash_join(Arc::unwrap_or_clone(join.left), join.join_type, Arc::unwrap_or_clone(join.right), keys, tests)
+    let sides = [join.left, join.right].map(Arc::unwrap_or_clone);
+    let joined = hash_join(sides, join.join_type, keys, tests, names)?;
+    algebra::project(joined, join.schema.columns().into_iter().map(Expr::Column).collect())
 }
 
 type Keys = (Vec<(Expr, Expr)>, NullEquality);
 
-/// With no keys, DataFusion joins by nested loops.
+/// Each key becomes a column first, since DataFusion would name it by how it prints. With no keys it joins by nested loops.
 fn hash_join(
-    left: LogicalPlan,
+    [left, right]: [LogicalPlan; 2],
     kind: JoinType,
-    right: LogicalPlan,
-    (on, nulls): Keys,
+    (keys, nulls): Keys,
     tests: Vec<Expr>,
+    names: &Names,
 ) -> Result<LogicalPlan> {
-    Join::try_new(
-        Arc::new(left),
-        Arc::new(right),
-        on,
-        conjunction(tests),
-        kind,
-        JoinConstraint::On,
-        nulls,
-        false,
-    )
-    .map(LogicalPlan::Join)
+    let compute = |side, keys: Vec<Expr>| -> Result<(Arc<LogicalPlan>, Vec<Expr>)> {
+        let (computed, columns): (Vec<_>, _) = keys.into_iter().map(|key| names.define("", key)).unzip();
+        Ok((Arc::new(if computed.is_empty() { side } else { algebra::extend(side, computed)? }), columns))
+    };
+    let (ours, theirs) = keys.into_iter().unzip();
+    let ((left, ours), (right, theirs)) = (compute(left, ours)?, compute(right, theirs)?);
+    let on = ours.into_iter().zip(theirs).collect();
+    Join::try_new(left, right, on, conjunction(tests), kind, JoinConstraint::On, nulls, false)
+        .map(LogicalPlan::Join)
 }
 
 /// All keys of one join treat NULL alike. So it takes the tests with `=`, or else those with `IS NOT DISTINCT FROM`.

@@ -89,7 +89,7 @@ impl Above {
     /// Turns a plan whose tables have been cut out into stages that [`Self::execute`] can run.
     pub fn prepare(&self, plan: LogicalPlan) -> Result<Vec<LogicalPlan>> {
         let names = Names::after_binding();
-        let settle = |stage| calls::settle_calls(joins::plan_joins(stage)?, &names);
+        let settle = |stage| calls::settle_calls(joins::plan_joins(stage, &names)?, &names);
         let stages = match is_pipeline(&plan) {
             true => vec![plan],
             false => unnest::unnest(plan, &names)?.into_iter().map(settle).collect::<Result<_>>()?,

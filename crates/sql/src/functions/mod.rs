@@ -5,6 +5,7 @@
 
 mod moments;
 mod only;
+mod pairs;
 mod percentile;
 mod quantile;
 
@@ -26,20 +27,7 @@ use crate::typing::decimal;
 pub(crate) use only::only_value;
 
 /// DataFusion's own, which we offer above the aggregates only. Its approximate ones state no bound.
-const BORROWED: [&str; 12] = [
-    "bit_and",
-    "bit_or",
-    "corr",
-    "covar_pop",
-    "covar_samp",
-    "first_value",
-    "grouping",
-    "last_value",
-    "regr_intercept",
-    "regr_r2",
-    "regr_slope",
-    "string_agg",
-];
+const BORROWED: [&str; 6] = ["bit_and", "bit_or", "first_value", "grouping", "last_value", "string_agg"];
 
 pub(crate) fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
     // The fraction is an argument. This one stands in for it until that has been read.
@@ -68,7 +56,7 @@ pub(crate) fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
         ours.map(|(name, function)| Arc::new(Ours { name, function, signature: signature.clone() }.into()));
     let borrowed =
         all_default_aggregate_functions().into_iter().filter(|function| BORROWED.contains(&function.name()));
-    borrowed.chain(ours).chain([percentile::percentile_cont()]).collect()
+    borrowed.chain(ours).chain(pairs::functions()).chain([percentile::percentile_cont()]).collect()
 }
 
 pub(crate) fn named(name: &str) -> Arc<AggregateUDF> {
@@ -103,6 +91,7 @@ fn fraction(value: Option<&ScalarValue>) -> Result<Fraction, SqlError> {
             let places = text.split_once('.').map_or(0, |(_, places)| places.len());
             (text.replace('.', "").parse().map_err(|_| wrong())?, places.try_into().map_err(|_| wrong())?)
         }
+        None => return Err(SqlError::unsupported("a quantile that is not a constant")),
         _ => return Err(wrong()),
     };
     Ok(Fraction::new(digits, scale)?)

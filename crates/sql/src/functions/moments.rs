@@ -14,7 +14,7 @@ use num_traits::{Float, ToPrimitive, Zero};
 use crate::SqlError;
 
 /// Every finite double is a whole multiple of 2^-1075.
-const DOUBLE_PLACES: i16 = 1075;
+pub(super) const DOUBLE_PLACES: i16 = 1075;
 
 const COUNT: usize = 0;
 const SUM: usize = 1;
@@ -54,8 +54,7 @@ impl Moments {
         }
         for value in cast(values, &DataType::Float64)?.as_primitive::<Float64Type>().iter().flatten() {
             if value.is_finite() {
-                let (mantissa, exponent, positive) = value.integer_decode();
-                self.add((BigInt::from(mantissa) * positive) << (exponent + DOUBLE_PLACES), sign);
+                self.add(whole(value), sign);
             } else {
                 self.add(BigInt::ZERO, sign);
                 self.totals[ABOVE] += sign * i8::from(value != f64::NEG_INFINITY);
@@ -102,8 +101,24 @@ impl Moments {
     }
 }
 
+/// A finite double, in units of 2^-[`DOUBLE_PLACES`].
+pub(super) fn whole(value: f64) -> BigInt {
+    let (mantissa, exponent, positive) = value.integer_decode();
+    (BigInt::from(mantissa) * positive) << (exponent + DOUBLE_PLACES)
+}
+
+pub(super) fn state_of(totals: &[BigInt]) -> Vec<ScalarValue> {
+    totals.iter().map(|total| ScalarValue::Binary(Some(total.to_signed_bytes_le()))).collect()
+}
+
+pub(super) fn merge_into(totals: &mut [BigInt], states: &[ArrayRef]) {
+    for (total, parts) in totals.iter_mut().zip(states) {
+        *total += parts.as_binary::<i32>().iter().flatten().map(BigInt::from_signed_bytes_le).sum::<BigInt>();
+    }
+}
+
 /// A quotient of two integers, either of which may be far beyond a double's range.
-fn ratio(numerator: &BigInt, denominator: &BigInt) -> f64 {
+pub(super) fn ratio(numerator: &BigInt, denominator: &BigInt) -> f64 {
     let shift = 80 - (numerator.bits() as i64 - denominator.bits() as i64);
     let quotient =
         if shift >= 0 { (numerator << shift) / denominator } else { numerator / (denominator << -shift) };
@@ -139,14 +154,11 @@ impl Accumulator for Moments {
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        Ok(self.totals.iter().map(|total| ScalarValue::Binary(Some(total.to_signed_bytes_le()))).collect())
+        Ok(state_of(&self.totals))
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
-        for (total, parts) in self.totals.iter_mut().zip(states) {
-            *total +=
-                parts.as_binary::<i32>().iter().flatten().map(BigInt::from_signed_bytes_le).sum::<BigInt>();
-        }
+        merge_into(&mut self.totals, states);
         Ok(())
     }
 }

@@ -78,6 +78,7 @@ impl Dialect for Bounded {
         fn allow_extract_single_quotes() -> bool;
         fn supports_bitwise_shift_operators() -> bool;
         fn supports_comma_separated_trim() -> bool;
+        fn supports_empty_projections() -> bool;
         fn supports_filter_during_aggregation() -> bool;
         fn supports_group_by_expr() -> bool;
         fn supports_notnull_operator() -> bool;

@@ -1,0 +1,149 @@
+"""Everything above the aggregate, compared with a real PostgreSQL: chosen cases, and a short run of the fuzzer.
+
+`python -m relational` makes long runs.
+"""
+from collections import Counter
+
+import psycopg
+import pytest
+
+from cluster import refused
+from postgres_oracle import postgres
+from relational.rounds import fuzz
+from relational.tables import Twins
+
+COLUMNS = {"g": "INT", "x": "INT", "s": "VARCHAR"}
+ROWS = {
+    "sold": [(1, 10, "a"), (1, 20, "b"), (2, 10, "a"), (3, 0, None), (4, 10, "c"), (None, 7, "a")],
+    "back": [(1, 10, "a"), (5, 10, "b"), (5, 3, "b"), (None, None, "c")],
+}
+WITH = """WITH a AS (SELECT g, sum(x) AS x, count(*) AS n FROM sold GROUP BY g),
+               b AS (SELECT g, sum(x) AS y, count(*) AS n FROM back GROUP BY g) """
+
+ANSWERED = [
+    # The key of USING is that of whichever side is there, and comes first.
+    "SELECT g, a.g, b.g FROM a FULL JOIN b USING (g)",
+    "SELECT * FROM b LEFT JOIN a USING (g)",
+    "SELECT * FROM a RIGHT JOIN b USING (n)",
+    "SELECT *, b.* FROM a NATURAL FULL JOIN b",
+    "SELECT g, count(*) FROM a FULL JOIN b USING (g) FULL JOIN a AS c USING (g) WHERE g > 1 GROUP BY g",
+    "SELECT j.g FROM (a FULL JOIN b USING (g)) AS j",
+    "SELECT a.g, b.g FROM a JOIN b ON a.g + 1 = b.n * 2 AND a.g - 1 = b.n - 1",
+    "SELECT * FROM a, b, a AS c WHERE a.g = c.g AND b.n = c.n",
+    # Copies count.
+    "SELECT n FROM a EXCEPT ALL SELECT n FROM b",
+    "SELECT n FROM a INTERSECT ALL SELECT n FROM b",
+    "SELECT g FROM a INTERSECT SELECT g FROM b",
+    "SELECT NULL UNION SELECT DATE '2027-01-04'",
+    "SELECT g FROM a WHERE g = ANY ((SELECT g FROM b) UNION (SELECT 2))",
+    # NULLs in subqueries, wherever those stand.
+    "SELECT g FROM a WHERE g NOT IN (SELECT g FROM b) OR x = 7",
+    "SELECT g FROM a WHERE 9 NOT IN (SELECT g FROM b)",
+    "SELECT g, g IN (SELECT g FROM b), g NOT IN (SELECT g FROM b WHERE g > 9), EXISTS (SELECT 1 FROM b WHERE b.g = a.g) FROM a",
+    "SELECT g, x > ALL (SELECT y FROM b), x > ANY (SELECT y FROM b), n = ALL (SELECT n FROM b WHERE g = a.g) FROM a",
+    "SELECT g FROM sold GROUP BY g HAVING g IN (SELECT g FROM back)",
+    # Correlated subqueries give a row for the outer rows that match nothing.
+    "SELECT g FROM a WHERE 0 IN (SELECT count(*) FROM b WHERE b.g = a.g)",
+    "SELECT g, (SELECT count(*) + 1 FROM b WHERE b.g < a.g HAVING count(*) = 0) FROM a",
+    "SELECT g, (SELECT y FROM b WHERE b.g >= a.g ORDER BY b.g LIMIT 1) FROM a",
+    "SELECT g, (SELECT y FROM b WHERE b.g = sold.g) FROM sold GROUP BY g",
+    "SELECT a.g, top.g FROM a LEFT JOIN LATERAL (SELECT g FROM b WHERE b.y >= a.x ORDER BY y DESC LIMIT 1) AS top ON true",
+    "SELECT g FROM a WHERE EXISTS (SELECT 1 FROM a AS c WHERE c.x = a.x AND c.g <> a.g)",
+    # Expressions that print alike are still different.
+    "SELECT sum((x + 1) * 2), sum(x + 1 * 2), sum(x), sum(x::DOUBLE PRECISION) FROM sold",
+    "SELECT g, g, x AS g FROM a",
+    "SELECT g % 2 AS x, sum(x) FROM sold GROUP BY 1 HAVING sum(x) > 10",
+    "SELECT count(*) FROM a WHERE g IS NOT DISTINCT FROM n AND x > 0 OR x IS DISTINCT FROM 10 AND false",
+    "SELECT g, s, grouping(g, s), sum(x) FROM sold GROUP BY ROLLUP (g, s)",
+    "SELECT 1 FROM a HAVING true",
+    "SELECT percentile_cont(0.123456789) WITHIN GROUP (ORDER BY x), percentile_cont(0.7) WITHIN GROUP (ORDER BY g DESC) FROM a",
+    "SELECT corr(x + 1e9, g), covar_pop(x + 1e9, g), regr_slope(x + 1e9, g) FROM a",
+    "SELECT sum(100 / x) FILTER (WHERE x <> 0) FROM a",
+    "SELECT g, sum(100 / x) FILTER (WHERE x <> 0) OVER (ORDER BY g) FROM a",
+    "SELECT g, lag(n, 1, 0.5) OVER w, sum(x) OVER (w ROWS 1 PRECEDING) FROM a WINDOW w AS (ORDER BY g)",
+    "SELECT g, count(*) OVER (PARTITION BY 1 + 1, n, n ORDER BY n) FROM a",
+    "SELECT * FROM (VALUES (1, 'a'), (2.5, NULL), (1e-3::DOUBLE PRECISION, 'c')) AS v",
+]
+ORDERED = [
+    "SELECT g FROM a ORDER BY g DESC",
+    "SELECT -x AS x FROM a ORDER BY x + 0, g",
+    "SELECT -x AS x FROM a ORDER BY x",
+    "SELECT DISTINCT ON (x) x, g FROM a ORDER BY x DESC, g DESC",
+    "SELECT g FROM a UNION SELECT g FROM b ORDER BY g NULLS FIRST OFFSET 1 LIMIT 3",
+    "SELECT * FROM (SELECT g FROM a ORDER BY x DESC, g) AS best LIMIT 2",
+    "SELECT g FROM a ORDER BY (SELECT y FROM b WHERE b.g = a.g), rank() OVER (ORDER BY g DESC) LIMIT NULL",
+]
+UNSUPPORTED = [
+    "SELECT sum(x) OVER (ORDER BY g ROWS 1 PRECEDING EXCLUDE CURRENT ROW) FROM a",
+    "SELECT sum(x) OVER (ORDER BY g ROWS BETWEEN 1 PRECEDING AND 2 PRECEDING) FROM a",
+    "SELECT sum(x) OVER (ORDER BY g ROWS 1 + 1 PRECEDING) FROM a",
+    "SELECT lag(x, n::INT) OVER (ORDER BY g) FROM a",
+    "SELECT ntile(n::INT) OVER (ORDER BY g) FROM a",
+    "SELECT nth_value(x, n::INT) OVER (ORDER BY g) FROM a",
+    "SELECT g FROM a ORDER BY g USING >",
+    "SELECT g FROM a LIMIT (SELECT 1)",
+    "SELECT g FROM a ORDER BY g FETCH FIRST 1 ROW WITH TIES",
+    "SELECT j.g FROM a JOIN b USING (g) AS j",
+    "SELECT g FROM a GROUP BY DISTINCT g",
+    "SELECT g FROM a GROUP BY GROUPING SETS (ROLLUP (g), x)",
+    "SELECT g FROM a WHERE (g, n) IN (SELECT g, n FROM b)",
+    "SELECT a FROM a",
+    "SELECT FROM a",
+    "SELECT (SELECT sum(a.x)) FROM a",
+    "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY x DESC) FROM a",
+    "SELECT quantile FROM (SELECT percentile_disc(n / 10.0) WITHIN GROUP (ORDER BY x) AS quantile FROM a GROUP BY n) AS q",
+    "SELECT mode() WITHIN GROUP (ORDER BY x) FROM a",
+    "SELECT rank(3) WITHIN GROUP (ORDER BY x) FROM a",
+    "SELECT * FROM a LEFT JOIN b ON a.x IN (SELECT b.y + 1)",
+    "SELECT * FROM (TABLE a) AS t",
+    ", r AS (SELECT random() AS v) SELECT r.v = again.v FROM r, r AS again",
+]
+WRONG = [
+    "SELECT g FROM a, b",
+    "SELECT x FROM a GROUP BY g",
+    "SELECT (SELECT a.x) FROM a GROUP BY g",
+    "SELECT g FROM a WHERE sum(x) > 0",
+    "SELECT sum(sum(x)) FROM a",
+    "SELECT DISTINCT g FROM a ORDER BY x",
+    "SELECT g FROM a ORDER BY 2",
+    "SELECT g FROM a JOIN b USING (x)",
+    "SELECT g, x FROM a EXCEPT SELECT g FROM b",
+    "SELECT (SELECT g FROM b WHERE b.n = a.n) FROM a",
+    "SELECT g FROM a LIMIT -1",
+]
+
+
+@pytest.fixture(scope="module")
+def twins(cluster, postgres):
+    with postgres.connect() as connection:
+        both = Twins(cluster, connection)
+        for table, rows in ROWS.items():
+            both.create(table, COLUMNS, rows)
+        yield both
+
+
+@pytest.mark.parametrize("sql", ANSWERED + ORDERED)
+def test_the_answer_is_postgresqls(twins, sql):
+    twins.check(WITH + sql, ordered=sql in ORDERED)
+
+
+@pytest.mark.parametrize("sql", UNSUPPORTED)
+def test_valid_sql_that_cannot_run_is_unsupported(twins, sql):
+    twins.postgres.execute(WITH + sql)
+    assert refused(twins.cluster.ask, WITH + sql).code == "unsupported"
+
+
+@pytest.mark.parametrize("sql", WRONG)
+def test_what_postgresql_refuses_is_bad_sql(twins, sql):
+    with pytest.raises(psycopg.Error):
+        twins.postgres.execute(WITH + sql)
+    assert refused(twins.cluster.ask, WITH + sql).code == "bad_sql"
+
+
+def test_random_queries_agree_with_postgresql(cluster, postgres):
+    total = Counter()
+    for seed in range(15):
+        failures, outcomes = fuzz(cluster, postgres, seed, queries=100)
+        assert not failures, "\n\n".join(failures)
+        total += outcomes
+    assert total["rows"] > total.total() * 0.4 and total["refused by us"] < total.total() * 0.01, total
