@@ -34,6 +34,8 @@ statement at a peer takes 3.5 ms, to build the function tables. No plan is cache
 Speed was the smaller reason. The stock simplifier folds constants with wrapping arithmetic, so it could not have been
 kept anyway. And with no rule moving filters, a guard stays in front of what it guards.
 
+Since then our own binder and rules have replaced the logical ones, and most of the physical: see [relational.md](relational.md).
+
 ## One evaluator
 
 Above the aggregates every scalar expression goes to DataFusion as one opaque function, behind which is the evaluator
