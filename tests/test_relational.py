@@ -41,6 +41,7 @@ ANSWERED = [
     "SELECT g FROM a WHERE 9 NOT IN (SELECT g FROM b)",
     "SELECT g, g IN (SELECT g FROM b), g NOT IN (SELECT g FROM b WHERE g > 9), EXISTS (SELECT 1 FROM b WHERE b.g = a.g) FROM a",
     "SELECT g, x > ALL (SELECT y FROM b), x > ANY (SELECT y FROM b), n = ALL (SELECT n FROM b WHERE g = a.g) FROM a",
+    "SELECT x + 0.5 IN (SELECT y * 1e300::DOUBLE PRECISION FROM b), x + 0.5 < ALL (SELECT y * 1e300::DOUBLE PRECISION FROM b) FROM a",
     "SELECT g FROM sold GROUP BY g HAVING g IN (SELECT g FROM back)",
     # Correlated subqueries give a row for the outer rows that match nothing.
     "SELECT g FROM a WHERE 0 IN (SELECT count(*) FROM b WHERE b.g = a.g)",

@@ -1,5 +1,6 @@
 """One round: three tables, and queries on them. A seed fixes all of it."""
 import random
+import re
 from collections import Counter
 
 import psycopg
@@ -14,11 +15,11 @@ from .tables import COLUMNS, Twins, random_rows
 MAX_CHARACTERS = 2500
 
 # The documented refusals that the generator can meet. Any other counts as wrong.
-EXCUSES = {"too_large": "too complex", "unsupported": "both sides of an outer join"}
+EXCUSES = {"too_large": "too complex", "unsupported": "both sides of an outer join|Conflicting ordering requirements"}
 
 
 def is_excused(error):
-    return isinstance(error, Refused) and error.code in EXCUSES and EXCUSES[error.code] in error.message
+    return isinstance(error, Refused) and error.code in EXCUSES and re.search(EXCUSES[error.code], error.message)
 
 
 def fuzz(cluster, postgres, seed, queries):

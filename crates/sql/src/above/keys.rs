@@ -41,7 +41,7 @@ pub(super) fn settle_keys(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>>
     plan.map_expressions(|expr| {
         let name = names.save(&expr);
         let settled = expr.transform_up(|node| settle(node, &schema).map(Transformed::yes))?.data;
-        let is_call = matches!(settled.clone().unalias(), Expr::AggregateFunction(_) | Expr::GroupingSet(_));
+        let is_call = matches!(settled.clone().unalias(), Expr::AggregateFunction(_));
         let settled = match keyed {
             Some(key) if !is_call => key.of(settled, &schema)?,
             _ => settled,
@@ -66,9 +66,6 @@ fn settle(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let keys: Vec<&mut Expr> = match &mut expr {
         Expr::Literal(double @ ScalarValue::Float64(_), _) => {
             return Ok(lit(ScalarValue::try_from_array(&canonical(double.to_array()?)?, 0)?));
-        }
-        Expr::GroupingSet(_) => {
-            return Ok(expr.map_children(|key| Key::Itself.of(key, schema).map(Transformed::yes))?.data);
         }
         Expr::AggregateFunction(call) => {
             let compares = call.params.distinct || compares(call.func.name());

@@ -160,11 +160,9 @@ impl<'a> Tracer<'a> {
             LogicalPlan::Window(node) if let Some(call) = last(&node.window_expr) => {
                 below.kind(&node.window_expr[call])?
             }
-            LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) => {
-                inputs.iter().try_fold(Kind::Other, |so_far, input| {
-                    below.of_column(input, place).map(|kind| kind.max(so_far))
-                })?
-            }
+            LogicalPlan::Union(_) => inputs.iter().try_fold(Kind::Other, |so_far, input| {
+                below.of_column(input, place).map(|kind| kind.max(so_far))
+            })?,
             _ => below.of_name(&Column::from(plan.schema().qualified_field(place)))?,
         };
         Ok(if traced == Kind::Numeric { traced } else { Kind::of(ty) })

@@ -6,7 +6,9 @@ use arrow::datatypes::{DataType, IntervalUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRewriter};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::{Between, BinaryExpr, Case, Expr, ExprSchemable, Operator, binary_expr, lit};
+use datafusion::logical_expr::{
+    Between, BinaryExpr, Case, Expr, ExprSchemable, Operator, Subquery, binary_expr, lit,
+};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use super::fold::fold;
@@ -81,15 +83,11 @@ impl Typer<'_> {
                 self.coerce(Expr::InList(test))
             }
             Expr::InSubquery(mut test) => {
-                let found = test.subquery.subquery.schema().field(0).data_type().clone();
-                let ty = common_type(&[self.type_of(&test.expr)?, found]);
-                test.subquery.subquery = cast_columns(test.subquery.subquery, &[ty])?;
+                self.unify_with_rows(&mut test.expr, &mut test.subquery)?;
                 self.coerce(Expr::InSubquery(test))
             }
             Expr::SetComparison(mut test) => {
-                let found = test.subquery.subquery.schema().field(0).data_type().clone();
-                let ty = common_type(&[self.type_of(&test.expr)?, found]);
-                test.subquery.subquery = cast_columns(test.subquery.subquery, &[ty])?;
+                self.unify_with_rows(&mut test.expr, &mut test.subquery)?;
                 self.coerce(Expr::SetComparison(test))
             }
             // DataFusion would read the number as a count of microseconds.
@@ -132,6 +130,15 @@ impl Typer<'_> {
             types.iter().filter(|ty| ty.is_numeric()).max_by_key(|ty| ty.is_decimal())
         {
             operands.iter_mut().try_for_each(|operand| read_literal(operand, number))?;
+        }
+        Ok(())
+    }
+
+    fn unify_with_rows(&self, value: &mut Expr, rows: &mut Subquery) -> Result<()> {
+        let found = rows.subquery.schema().field(0).data_type().clone();
+        if let Some(ty) = common_type(&[self.type_of(value)?, found]) {
+            *value = self.cast(take(value), &ty)?;
+            rows.subquery = cast_columns(rows.subquery.clone(), &[Some(ty)])?;
         }
         Ok(())
     }
