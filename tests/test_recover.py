@@ -1,7 +1,10 @@
 """Restarting a catalog that has lost its majority."""
+import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from cluster import PATIENCE, refused
+from cluster import PATIENCE, eventually, refused
 
 
 def operate(cluster, *words):
@@ -31,3 +34,33 @@ def test_only_an_operator_can_give_up_a_lost_majority(start_cluster):
     cluster.await_whole()
     cluster.deliver("t", "a,b\n1,2\n")
     assert cluster.rows("SELECT count(*) FROM t") == [[1401]]
+
+
+def lose_five_voters(cluster):
+    """Their catalog files are gone for good, and no fragment is. Returns the peers that never voted."""
+    voters = [int(voter[1:]) for voter in cluster.status()["catalog"]["voters"]]
+    cluster.kill(*voters[:5])
+    for peer in voters[:5]:
+        shutil.rmtree(Path(cluster.peers[peer]["dir"], "catalog"))
+    cluster.restart(*voters[:5], wait=False)
+    return [peer for peer in cluster.healthy() if peer not in voters]
+
+
+def recover_at(cluster, peer):
+    return operate(cluster, "recover", "--accept-loss", "--peer", cluster.peers[peer]["http"])
+
+
+def test_of_two_recoveries_at_once_exactly_one_succeeds(start_cluster):
+    cluster = start_cluster(peers=18)
+    cluster.ask("CREATE TABLE t (a INT, b INT)")
+    snapshot = cluster.deliver("t", "a,b\n1,2\n")["snapshot"]
+    with ThreadPoolExecutor() as pool:
+        outcomes = pool.map(lambda peer: recover_at(cluster, peer), lose_five_voters(cluster)[:2])
+        winner, loser = sorted(outcomes, key=lambda outcome: outcome.returncode)
+    assert winner.returncode == 0, winner.stderr
+    assert loser.returncode != 0 and "recover" in loser.stderr
+    for rows, peer in enumerate(cluster.healthy(), 2):
+        acknowledged = cluster.deliver("t", "a,b\n1,2\n", peer=peer)["snapshot"]
+        answer = eventually(lambda: cluster.ask("SELECT count(*) FROM t"), "an answer")
+        assert snapshot < acknowledged <= answer["snapshot"] and answer["rows"] == [[rows]]
+        snapshot = answer["snapshot"]

@@ -49,11 +49,15 @@ impl Node {
 
     /// Takes `roster` if it is news.
     pub fn hear(&self, roster: Arc<Roster>) {
+        self.hear_if(roster, |_| true);
+    }
+
+    /// Takes `roster` if it is news and the one that it would replace passes the test, in one step.
+    pub fn hear_if(&self, roster: Arc<Roster>, may_replace: impl Fn(&Roster) -> bool) {
         self.roster.send_if_modified(|known| {
-            if known
-                .as_ref()
-                .is_some_and(|known| known.cluster != roster.cluster || known.index >= roster.index)
-            {
+            if known.as_ref().is_some_and(|known| {
+                known.cluster != roster.cluster || known.index >= roster.index || !may_replace(known)
+            }) {
                 return false;
             }
             roster.members.iter().for_each(|(&peer, address)| self.net.learn(peer, address));

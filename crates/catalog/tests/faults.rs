@@ -225,6 +225,34 @@ async fn five_lost_voters_need_an_operator() {
     assert_eq!(eventually(async || cluster.peer(lost[0]).count().await.ok()).await.1, 2);
 }
 
+#[tokio::test]
+async fn of_recoveries_at_once_exactly_one_succeeds() {
+    let mut cluster = cluster().await;
+    let (acknowledged, voters) = (append(&cluster).await, cluster.voters().await);
+    cluster.kill(voters[4..].to_vec());
+    // At a voter, at others, twice at one peer, and late enough to hear of the winner on the way.
+    let recover = async |(id, delay)| {
+        sleep(Duration::from_millis(delay)).await;
+        cluster.peer(id).run(|catalog| async move { Ok(catalog.overrule().await) }).await.unwrap()
+    };
+    let outcomes =
+        join_all([(voters[1], 0), (15, 0), (15, 0), (14, 0), (13, 20), (12, 300)].map(recover)).await;
+    assert_eq!(outcomes.iter().flatten().count(), 1, "{outcomes:?}");
+    cluster.robust().await;
+    assert!(append(&cluster).await > acknowledged);
+    assert_eq!(rows(&cluster).await, 2);
+}
+
+#[tokio::test]
+async fn half_of_the_peers_cannot_recover_since_the_other_half_might() {
+    let mut cluster = cluster().await;
+    cluster.freeze(0..PEERS / 2);
+    let outcome = cluster.bystander().run(|catalog| async move { Ok(catalog.overrule().await) }).await;
+    assert_eq!(outcome.unwrap().unwrap_err(), OverruleError::TooFewPeers);
+    cluster.thaw();
+    cluster.robust().await;
+}
+
 /// What the clients have been told so far.
 #[derive(Default)]
 struct Told {

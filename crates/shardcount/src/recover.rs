@@ -23,7 +23,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
     block_on(async {
         let client = args.connect.client()?;
-        // Two peers that both did this would found two catalogs.
+        // Trying a second peer after a lost reply would report a refusal, though the first had succeeded.
         ensure!(client.peers() == 1, "name one living peer with --peer; the catalog will restart there");
         let reply = client.post_once("/v1/catalog/recover", &json!({})).await?;
         let given_up =

@@ -2,6 +2,7 @@
 //! and the rule that keeps a voter that has lost its memory from breaking Raft's assumptions (`rejoin`).
 
 mod choice;
+mod claim;
 mod image;
 mod log;
 #[cfg(test)]

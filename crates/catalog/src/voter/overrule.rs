@@ -1,7 +1,8 @@
 //! The operator's way out when the voters cannot know that they have every commit, and so refuse.
 //!
 //! The best log among those who answer becomes the catalog, with this peer as its only voter until the leader
-//! has enlisted others. Terms, snapshots and ids leap ahead, so none that was given out is used again.
+//! has enlisted others. Terms, snapshots and ids leap ahead, so none that was given out is used again. Of two
+//! peers that try this at once, `claim` lets one go on.
 
 use std::time::Duration;
 
@@ -11,14 +12,17 @@ use openraft::impls::leader_id_adv::LeaderId;
 use serde::Serialize;
 
 use super::LogId;
+use super::claim::Claim;
 use super::image::{Checkpoint, Image};
-use super::survey::best;
+use super::survey::{Heard, best};
 use crate::node::Node;
+use crate::state::State;
 
 /// More entries, terms and ids than a lost end of the log can have had: two months of the busiest log.
 const GAP: u64 = 1 << 30;
 /// Long enough for voters that can come back by themselves to have done so.
 const LAST_CHANCE: Duration = Duration::from_secs(5);
+const START_LIMIT: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Overruled {
@@ -36,19 +40,56 @@ pub enum OverruleError {
     NotNeeded,
     #[error("no peer that answers has a copy of the catalog; start more of the voters")]
     NoLog,
+    #[error(
+        "another recovery came first; check the status, and run this again only if the catalog stays down"
+    )]
+    Overtaken,
+    #[error(
+        "over half of the peers must answer, or the others could recover too; start more, with empty disks if need be"
+    )]
+    TooFewPeers,
+    #[error("the catalog did not start on this peer; see its log, and run this again at another")]
+    DidNotStart,
 }
 
 impl Node {
     pub async fn overrule(&self) -> Result<Overruled, OverruleError> {
+        let _alone = self.seat.recovering.try_lock().map_err(|_| OverruleError::Overtaken)?;
+        let mut heard = self.survey_for_logs().await?;
+        // Noted before the wait: a catalog that another recovery starts from now on must not be replaced.
+        let replaces = self.known_roster().await.index;
         if self.within(LAST_CHANCE, self.read_mark()).await.is_ok() {
             return Err(OverruleError::NotNeeded);
         }
-        self.survey(self.seeds()).await;
-        self.roster().ok_or(OverruleError::NoLog)?;
-        let heard = self.survey_members(self.seeds()).await;
+        let arbiters = self.arbiters(&self.best_state(&heard).await?);
+        heard = self.survey_members(self.seeds().chain(heard.into_keys()).chain(arbiters.clone())).await;
+        let mut state = self.best_state(&heard).await?;
         let (source, ledger, vote) = best(&heard).ok_or(OverruleError::NoLog)?;
         let silent =
             ledger.voters.iter().flatten().filter(|voter| !heard.contains_key(voter)).copied().collect();
+        let kept = state.snapshot;
+        // An earlier recovery may have been lost too, and its roster must not outrank this one. Rounding gives
+        // rivals the same index, so that the loser's roster does not outrank the winner's either.
+        let index = (kept.0.max(replaces) + GAP).next_multiple_of(GAP);
+        state.skip(index - kept.0);
+        let last = LogId::new(LeaderId { term: vote.leader_id.term + GAP, node_id: self.me().0 }, index);
+        let alone = [(self.me(), self.net.address().to_owned())].into();
+        let checkpoint = Checkpoint::first(last, alone, state);
+        self.claim(Claim { replaces, roster: checkpoint.roster() }, &arbiters, &heard).await?;
+        tracing::warn!(%source, %kept, ?silent, "restarting the catalog on the operator's word");
+        self.start_from(checkpoint).await?;
+        Ok(Overruled { source, kept, silent })
+    }
+
+    async fn survey_for_logs(&self) -> Result<Heard, OverruleError> {
+        self.survey(self.seeds()).await;
+        self.roster().ok_or(OverruleError::NoLog)?;
+        Ok(self.survey_members(self.seeds()).await)
+    }
+
+    /// The state at the end of the best log.
+    async fn best_state(&self, heard: &Heard) -> Result<State, OverruleError> {
+        let (source, ..) = best(heard).ok_or(OverruleError::NoLog)?;
         let Image { mut checkpoint, entries, .. } =
             self.fetch_image(source).await.ok_or(OverruleError::NoLog)?;
         let replayed = self.host.blocking(move || {
@@ -58,17 +99,20 @@ impl Node {
                 .map(|()| checkpoint.state)
         });
         let mut state = replayed.await.map_err(|_| OverruleError::NoLog)?;
-        let kept = state.snapshot;
         state.take_changes();
-        // An earlier overrule may have been lost too, and its roster must not outrank this one.
-        let known = self.roster().map_or(0, |roster| roster.index);
-        state.skip(GAP + known.saturating_sub(kept.0));
-        let last =
-            LogId::new(LeaderId { term: vote.leader_id.term + GAP, node_id: self.me().0 }, state.snapshot.0);
-        let alone = [(self.me(), self.net.address().to_owned())].into();
-        tracing::warn!(%source, %kept, ?silent, "restarting the catalog on the operator's word");
-        let image = Image::new(None, Checkpoint::first(last, alone, state), Vec::new());
-        self.seat.orders.send(image).await.map_err(|_| OverruleError::NoLog)?;
-        Ok(Overruled { source, kept, silent })
+        Ok(state)
+    }
+
+    /// Returns once the new catalog answers.
+    async fn start_from(&self, checkpoint: Checkpoint) -> Result<(), OverruleError> {
+        let first = checkpoint.last.index;
+        let started = async {
+            self.seat.orders.send(Image::new(None, checkpoint, Vec::new())).await.ok()?;
+            Some(self.read_mark().await)
+        };
+        let mark =
+            self.within(START_LIMIT, started).await.ok().flatten().ok_or(OverruleError::DidNotStart)?;
+        // If this peer stalled for long, the answer may come from the catalog of a later recovery.
+        if mark.index < first + GAP { Ok(()) } else { Err(OverruleError::Overtaken) }
     }
 }

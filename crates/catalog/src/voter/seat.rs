@@ -36,13 +36,15 @@ pub(crate) struct Seat {
     pub(super) parcels: Parcels,
     /// The founder and the operator start Raft from an image of their own making.
     pub(super) orders: mpsc::Sender<Image>,
+    /// Held while a recovery runs on this peer.
+    pub(super) recovering: tokio::sync::Mutex<()>,
 }
 
 impl Seat {
     pub fn new() -> (Seat, mpsc::Receiver<Image>) {
         let (orders, received) = mpsc::channel(1);
-        let (voter, ready, stored, files, parcels) = Default::default();
-        (Seat { voter, ready, stored, files, parcels, orders }, received)
+        let (voter, ready, stored, files, parcels, recovering) = Default::default();
+        (Seat { voter, ready, stored, files, parcels, orders, recovering }, received)
     }
 }
 
@@ -55,6 +57,7 @@ impl Node {
         self.net.serve(move |_, Survey| std::future::ready(node.standing()));
         self.serve(Node::answer_fetch);
         self.serve(Node::answer_barrier);
+        self.serve(Node::answer_claim);
         transport::serve(self);
         self.spawn(self.clone().keep_seat(orders));
         Ok(())
