@@ -102,7 +102,7 @@ BUGS = {
         [
             (
                 "catalog/src/voter/seat.rs",
-                "match self.rejoin().await {",
+                "match self.rejoin(&mut waiting).await {",
                 "if ON && let Ok(Some(image)) = self.own_image().await { return Permit { image, barrier: None }; } @",
             )
         ],

@@ -142,6 +142,21 @@ impl Catalog {
         self.0.all_voters_ready().await
     }
 
+    /// False while this peer is a voter that has restarted and does not vote yet.
+    pub fn is_caught_up(&self) -> bool {
+        self.0.is_caught_up()
+    }
+
+    /// A snapshot that was committed and then lost, if this peer knows of one. That takes over 4 losses.
+    pub fn lost_snapshot(&self) -> Option<Snapshot> {
+        *self.0.seat.alarm.lock()
+    }
+
+    /// Like [`Catalog::lost_snapshot`], but it asks the voters too.
+    pub async fn survey_lost_snapshot(&self) -> Option<Snapshot> {
+        self.0.survey_alarms().await
+    }
+
     /// The leader as this peer last knew it.
     pub fn leader(&self) -> Option<PeerId> {
         self.0.leader()

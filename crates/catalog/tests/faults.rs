@@ -128,6 +128,93 @@ async fn a_commit_on_five_disks_survives_four_of_them_going_back() {
 }
 
 #[tokio::test]
+async fn a_blackout_ends_with_four_voters_dead_or_emptied() {
+    let mut cluster = Cluster::start(PEERS, Settings::default()).await;
+    let (acknowledged, voters) = (append(&cluster).await, cluster.voters().await);
+    cluster.kill(0..PEERS);
+    wipe(&cluster, &voters[2..4]);
+    cluster.revive((0..PEERS).filter(|id| !voters[..2].contains(id))).await;
+    assert!(append(&cluster).await > acknowledged);
+    assert_eq!(rows(&cluster).await, 2);
+    cluster.revive(voters[..2].to_vec()).await;
+    cluster.robust().await;
+    assert_eq!(lost_snapshot(&cluster).await, None);
+}
+
+#[tokio::test]
+async fn five_voters_dead_or_emptied_are_waited_for() {
+    let mut cluster = Cluster::start(PEERS, Settings::default()).await;
+    let voters = cluster.voters().await;
+    append(&cluster).await;
+    cluster.kill(0..PEERS);
+    wipe(&cluster, &voters[1..5]);
+    cluster.launch((0..PEERS).filter(|&id| id != voters[0]));
+    sleep(Duration::from_secs(12)).await;
+    assert_eq!(cluster.bystander().count().await, Err(CatalogError::NoQuorum));
+    cluster.revive([voters[0]]).await;
+    assert_eq!(rows(&cluster).await, 1);
+}
+
+/// The leader has three followers and is heard, so nobody stands against it. It must be made to step down.
+#[tokio::test]
+async fn a_leader_that_cannot_commit_is_fenced_and_a_frozen_voter_comes_back_in_step() {
+    let mut cluster = Cluster::start(PEERS, Settings::default()).await;
+    let voters = cluster.voters().await;
+    append(&cluster).await;
+    cluster.freeze([voters[8]]);
+    cluster.kill(voters[1..5].to_vec());
+    wipe(&cluster, &voters[1..4]);
+    cluster.revive(voters[1..5].to_vec()).await;
+    append(&cluster).await;
+    cluster.thaw();
+    cluster.robust().await;
+    assert_eq!(eventually(async || cluster.peer(voters[8]).count().await.ok()).await.1, 2);
+    assert_eq!(lost_snapshot(&cluster).await, None);
+}
+
+async fn lost_snapshot(cluster: &Cluster) -> Option<layout::Snapshot> {
+    cluster.bystander().run(|catalog| async move { Ok(catalog.survey_lost_snapshot().await) }).await.unwrap()
+}
+
+/// Five losses: a commit is on five disks, four go back, and the leader, who has the fifth, is frozen while
+/// the rest go on. Returns the leader and the commit.
+async fn lose_a_commit(cluster: &mut Cluster) -> (u32, layout::Snapshot) {
+    let voters = cluster.voters().await;
+    let (witness, forgetful, laggards) = (voters[0], &voters[1..5], &voters[5..]);
+    cluster.kill(laggards.to_vec());
+    let old: Vec<_> = forgetful.iter().flat_map(|&id| files(cluster, id)).collect();
+    let acknowledged = append(cluster).await;
+    cluster.freeze([witness]);
+    let others = (0..PEERS).filter(|&id| id != witness);
+    cluster.kill(others.clone().filter(|id| !laggards.contains(id)));
+    old.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    cluster.launch(others);
+    eventually(async || cluster.peer(laggards[0]).run(|it| async move { it.latest().await }).await.ok())
+        .await;
+    assert_eq!(lost_snapshot(cluster).await, None);
+    (witness, acknowledged)
+}
+
+#[tokio::test]
+async fn a_voter_that_restarts_too_late_to_save_a_commit_raises_the_alarm() {
+    let mut cluster = Cluster::start(PEERS, Settings { voter_grace_ms: 1000, ..Settings::default() }).await;
+    let (witness, acknowledged) = lose_a_commit(&mut cluster).await;
+    cluster.kill([witness]);
+    cluster.robust().await;
+    cluster.launch([witness]);
+    assert!(eventually(async || lost_snapshot(&cluster).await).await >= acknowledged);
+}
+
+#[tokio::test]
+async fn a_voter_that_wakes_too_late_to_save_a_commit_raises_the_alarm() {
+    let mut cluster = Cluster::start(PEERS, Settings::default()).await;
+    let (_, acknowledged) = lose_a_commit(&mut cluster).await;
+    cluster.thaw();
+    assert!(eventually(async || lost_snapshot(&cluster).await).await >= acknowledged);
+    cluster.robust().await;
+}
+
+#[tokio::test]
 async fn a_blackout_with_empty_and_rotten_disks_founds_no_second_cluster() {
     let mut cluster = cluster().await;
     append(&cluster).await;

@@ -97,9 +97,9 @@ impl Peer {
         view.feeders(view.cell()).contains(&me) || self.0.catalog.voters().contains(&me)
     }
 
-    /// Whether it has reached the cluster since it started, and knows its cell.
-    pub fn is_placed(&self) -> bool {
-        self.0.catalog.view().peer(self.0.config.id).is_some()
+    /// Whether it has reached the cluster since it started, knows its cell and, if it is a voter, votes again.
+    pub fn is_ready(&self) -> bool {
+        self.0.catalog.view().peer(self.0.config.id).is_some() && self.0.catalog.is_caught_up()
     }
 
     /// The table as this peer last heard of it, without waiting if it has. It may since have been dropped and

@@ -71,6 +71,11 @@ impl Peer {
         let gauges = [
             ("snapshot", "The newest snapshot known here", self.0.catalog.view().snapshot().0 as f64),
             (
+                "catalog_lost_snapshot",
+                "Above 0 if commits up to this snapshot are known to be lost",
+                self.0.catalog.lost_snapshot().unwrap_or_default().0 as f64,
+            ),
+            (
                 "patience_seconds",
                 "How long a ping may now go unanswered",
                 self.0.net.patience().as_secs_f64(),

@@ -76,6 +76,8 @@ pub struct CatalogStatus {
     pub voters: Vec<String>,
     /// Whether it could survive four more losses.
     pub robust: bool,
+    /// An alarm: commits up to this snapshot were acknowledged and then lost.
+    pub lost_snapshot: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -181,7 +183,8 @@ impl Peer {
         let fresh = timeout(PATIENCE * 2, self.fresh_view()).await.ok().and_then(Result::ok);
         let view = fresh.clone().unwrap_or_else(|| catalog.view());
         let surveys = join_all(view.cells().map(|cell| self.survey_of(&view, cell)));
-        let (surveys, robust) = tokio::join!(surveys, timeout(PATIENCE * 2, catalog.robust()));
+        let lost = timeout(PATIENCE, catalog.survey_lost_snapshot());
+        let (surveys, robust, lost) = tokio::join!(surveys, timeout(PATIENCE * 2, catalog.robust()), lost);
         let robust = fresh.is_some() && robust == Ok(true);
         let mut all = Survey::default();
         for survey in surveys {
@@ -229,6 +232,7 @@ impl Peer {
                 leader: catalog.leader().map(|id| id.to_string()),
                 voters: catalog.voters().iter().map(PeerId::to_string).collect(),
                 robust,
+                lost_snapshot: lost.unwrap_or_else(|_| catalog.lost_snapshot()).map(|snapshot| snapshot.0),
             },
         })
     }

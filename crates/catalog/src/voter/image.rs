@@ -13,6 +13,7 @@ use openraft::{BasicNode, EntryPayload};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::alarm::TermEnds;
 use super::survey::Ledger;
 use super::{Entry, LogId, Membership, Vote, log};
 use crate::command::Verdict;
@@ -32,13 +33,19 @@ pub(crate) struct Checkpoint {
     pub last: LogId,
     pub membership: Membership,
     pub state: State,
+    term_ends: TermEnds,
 }
 
 impl Checkpoint {
     /// The start of a log that `voters` will continue.
     pub fn first(last: LogId, voters: BTreeMap<PeerId, String>, state: State) -> Checkpoint {
         let nodes: BTreeMap<_, _> = voters.into_iter().map(|(id, addr)| (id.0, BasicNode { addr })).collect();
-        Checkpoint { last, membership: Membership::new(Some(last), nodes.into()), state }
+        Checkpoint {
+            last,
+            membership: Membership::new(Some(last), nodes.into()),
+            state,
+            term_ends: TermEnds::default(),
+        }
     }
 
     pub fn apply(&mut self, entry: Entry) -> io::Result<Vec<Verdict>> {
@@ -53,8 +60,14 @@ impl Checkpoint {
                 self.membership = Membership::new(Some(entry.log_id), members)
             }
         }
+        self.term_ends.advance(self.last, entry.log_id);
         self.last = entry.log_id;
         Ok(self.state.apply(Snapshot(entry.log_id.index), proposals))
+    }
+
+    /// Whether `entry` is surely not among those that led here. `None` if it may be yet to come.
+    pub fn lacks(&self, entry: LogId) -> Option<bool> {
+        self.term_ends.lacks(self.last, entry)
     }
 
     pub fn roster(&self) -> Arc<Roster> {

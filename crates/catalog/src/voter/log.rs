@@ -32,6 +32,8 @@ enum Record {
     Entry(Entry),
     /// Drops the entries from this index on.
     Truncate(u64),
+    /// Only `alarm` reads this, so it is not worth a sync of its own.
+    Committed(LogId),
 }
 
 pub(super) fn load(disk: &dyn Disk) -> io::Result<(Option<Vote>, Vec<Entry>)> {
@@ -46,13 +48,21 @@ pub(super) fn load(disk: &dyn Disk) -> io::Result<(Option<Vote>, Vec<Entry>)> {
                 entries.push(entry);
             }
             Record::Entry(_) => break,
+            Record::Committed(_) => {}
         }
     }
     Ok((vote, entries))
 }
 
+/// The last entry that the file knows to be committed.
+pub(super) fn load_committed(disk: &dyn Disk) -> io::Result<Option<LogId>> {
+    let committed = |record| if let Record::Committed(id) = record { Some(id) } else { None };
+    Ok(files::read(disk, FILE)?.into_iter().filter_map(committed).max())
+}
+
 struct Contents {
     vote: Vote,
+    committed: LogId,
     purged: LogId,
     entries: VecDeque<Entry>,
     /// The indexes of the membership entries among them.
@@ -83,7 +93,8 @@ impl Contents {
     }
 
     fn records(&self) -> Vec<Record> {
-        [Record::Vote(self.vote)].into_iter().chain(self.entries.iter().cloned().map(Record::Entry)).collect()
+        let entries = self.entries.iter().cloned().map(Record::Entry);
+        [Record::Vote(self.vote), Record::Committed(self.committed)].into_iter().chain(entries).collect()
     }
 }
 
@@ -107,8 +118,14 @@ impl Log {
     /// still continues it, or else was behind it.
     pub async fn create(node: &Node, image: &Image) -> io::Result<Log> {
         let (vote, purged) = (image.vote, image.checkpoint.last);
-        let mut contents =
-            Contents { vote, purged, entries: VecDeque::new(), memberships: Vec::new(), written: 0 };
+        let mut contents = Contents {
+            vote,
+            committed: purged,
+            purged,
+            entries: VecDeque::new(),
+            memberships: Vec::new(),
+            written: 0,
+        };
         image.entries.iter().for_each(|entry| contents.push(entry.clone()));
         let files = node.seat.files.clone().lock_owned().await;
         let (disk, checkpoint, records) =
@@ -151,6 +168,10 @@ impl Log {
     pub fn position(&self) -> (Vote, LogId) {
         let contents = self.contents.lock();
         (contents.vote, contents.last())
+    }
+
+    pub fn committed(&self) -> LogId {
+        self.contents.lock().committed
     }
 
     pub fn bytes_written(&self) -> u64 {
@@ -202,7 +223,10 @@ async fn write_all(
             let mut bytes = Vec::new();
             records.iter().for_each(|record| files::push_record(&mut bytes, record));
             old.write_at(&bytes, old.len()?)?;
-            old.sync().map(|()| old)
+            if !records.iter().all(|record| matches!(record, Record::Committed(_))) {
+                old.sync()?;
+            }
+            Ok(old)
         });
         let written = written.await;
         for write in writes {
@@ -259,6 +283,14 @@ impl RaftLogStorage<Types> for Log {
         };
         self.write(false, IOFlushed::signal(done), change).await?;
         saved.await.map_err(io::Error::other)?
+    }
+
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        let change = |contents: &mut Contents| {
+            contents.committed = committed.into_iter().fold(contents.committed, LogId::max);
+            vec![Record::Committed(contents.committed)]
+        };
+        self.write(false, IOFlushed::noop(), change).await
     }
 
     async fn append<I>(&mut self, entries: I, done: IOFlushed<Types>) -> io::Result<()>

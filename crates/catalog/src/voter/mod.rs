@@ -1,8 +1,10 @@
 //! A peer's part in Raft, which is openraft's. Ours are the storage, the transport, the choice of voters,
 //! and the rule that keeps a voter that has lost its memory from breaking Raft's assumptions (`rejoin`).
 
+mod alarm;
 mod choice;
 mod claim;
+mod fence;
 mod image;
 mod log;
 #[cfg(test)]
@@ -117,7 +119,8 @@ impl Voter {
             heartbeat_min_interval: Some(HEARTBEAT_MS * slowness * 3 / 4),
             election_timeout_min: timeout,
             election_timeout_max: timeout + 1,
-            // A voter that wakes from a pause must not depose a leader that the rest are content with.
+            // A voter that wakes from a pause must not depose a leader that the rest are content with. And
+            // `fence` relies on it to bound the terms of silent candidates.
             enable_pre_vote: Some(true),
             enable_leader_restore: Some(false),
             allow_log_reversion: Some(true),

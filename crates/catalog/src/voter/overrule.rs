@@ -14,14 +14,16 @@ use serde::Serialize;
 use super::LogId;
 use super::claim::Claim;
 use super::image::{Checkpoint, Image};
-use super::survey::{Heard, best};
+use super::survey::{Heard, best, surely_best};
 use crate::node::Node;
 use crate::state::State;
 
 /// More entries, terms and ids than a lost end of the log can have had: two months of the busiest log.
 const GAP: u64 = 1 << 30;
-/// Long enough for voters that can come back by themselves to have done so.
+/// Long enough for an election.
 const LAST_CHANCE: Duration = Duration::from_secs(5);
+/// Long enough for voters that can come back by themselves to have done so.
+const LAST_CHANCE_TO_REJOIN: Duration = Duration::from_secs(30);
 const START_LIMIT: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Serialize)]
@@ -58,15 +60,15 @@ impl Node {
         let mut heard = self.survey_for_logs().await?;
         // Noted before the wait: a catalog that another recovery starts from now on must not be replaced.
         let replaces = self.known_roster().await.index;
-        if self.within(LAST_CHANCE, self.read_mark()).await.is_ok() {
+        let chance = if surely_best(&heard).is_ok() { LAST_CHANCE_TO_REJOIN } else { LAST_CHANCE };
+        if self.within(chance, self.read_mark()).await.is_ok() {
             return Err(OverruleError::NotNeeded);
         }
         let arbiters = self.arbiters(&self.best_state(&heard).await?);
         heard = self.survey_members(self.seeds().chain(heard.into_keys()).chain(arbiters.clone())).await;
         let mut state = self.best_state(&heard).await?;
         let (source, ledger, vote) = best(&heard).ok_or(OverruleError::NoLog)?;
-        let silent =
-            ledger.voters.iter().flatten().filter(|voter| !heard.contains_key(voter)).copied().collect();
+        let silent = ledger.silent(&heard).into_iter().collect();
         let kept = state.snapshot;
         // An earlier recovery may have been lost too, and its roster must not outrank this one. Rounding gives
         // rivals the same index, so that the loser's roster does not outrank the winner's either.

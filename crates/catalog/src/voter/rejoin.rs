@@ -6,20 +6,29 @@
 //! - **Through a leader**, which commits a new entry without this voter. Every earlier commit is in that
 //!   leader's log. And a candidate that this voter once backed can no longer win: its log lacks the new entry,
 //!   and its majority would overlap the one that has it.
-//! - **From all the voters**, when too many have restarted for there to be a leader: see `survey`. This is
-//!   safe while at most 4 disks are old or empty, and waits while it cannot know.
+//! - **From a survey**, when too many have restarted for there to be a leader: it copies the best log among the
+//!   voters that answer (see `survey`). It waits a while for all nine, and then fences off the silent (see `fence`).
+//!   This is safe while at most 4 voters are silent or have old or empty disks. Past that it waits if it can tell,
+//!   and `alarm` speaks up later if it could not.
 //!
 //! A new voter comes in the same way. `model` checks both ways, and that plain resuming loses commits.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
+use super::fence::{MARGIN, abstention};
 use super::image::Image;
 use super::survey::{Doubt, Heard, surely_best};
 use super::{LogId, Vote};
 use crate::node::Node;
+
+/// The least wait for silent voters. Each that comes in time makes room for one more old disk.
+const LEAST_WAIT: Duration = Duration::from_secs(10);
 
 /// Asks the leader to commit an empty entry.
 #[derive(Serialize, Deserialize)]
@@ -38,11 +47,11 @@ pub(super) struct Permit {
 }
 
 #[derive(Debug, thiserror::Error)]
-pub(super) enum Setback {
-    #[error("no leader answers, and {0}; if that is for good, run `shardcount recover`")]
-    Leaderless(Doubt),
-    #[error("the leader {0} cannot commit, and {1}; if that is for good, run `shardcount recover`")]
-    CannotCommit(PeerId, Doubt),
+pub(super) enum RejoinError {
+    #[error("no leader can commit, and {0}; if that is for good, run `shardcount recover`")]
+    Unsure(#[from] Doubt),
+    #[error("no leader can commit; waiting a little for the voters {0:?}")]
+    Waiting(BTreeSet<PeerId>),
     #[error("the log of {0} could not be copied")]
     CopyFailed(PeerId),
 }
@@ -71,8 +80,9 @@ impl Node {
         heard
     }
 
-    /// One attempt.
-    pub(super) async fn rejoin(&self) -> Result<Permit, Setback> {
+    /// One attempt. `waiting` says since when nothing but silent voters has kept this one out.
+    pub(super) async fn rejoin(&self, waiting: &mut Option<Instant>) -> Result<Permit, RejoinError> {
+        let since = waiting.take().unwrap_or_else(Instant::now);
         let heard = self.survey_members([]).await;
         let leaders = heard.iter().filter(|(_, standing)| standing.leads);
         let leader =
@@ -80,14 +90,30 @@ impl Node {
         if let Some(leader) = leader
             && let Some(barrier) = self.barrier(leader).await
         {
-            let image = self.copy(leader, barrier, None).await.ok_or(Setback::CopyFailed(leader))?;
+            let image = self.copy(leader, barrier, None).await.ok_or(RejoinError::CopyFailed(leader))?;
             return Ok(Permit { image, barrier: Some(barrier) });
         }
-        let (source, ledger, vote) = surely_best(&heard).map_err(|doubt| match leader {
-            Some(leader) => Setback::CannotCommit(leader, doubt),
-            None => Setback::Leaderless(doubt),
-        })?;
-        let image = self.copy(source, ledger.last, Some(vote)).await.ok_or(Setback::CopyFailed(source))?;
+        let (_, ledger, vote) = surely_best(&heard)?;
+        let silent = ledger.silent(&heard);
+        if silent.is_empty() {
+            return self.copy_best(&heard, vote).await;
+        }
+        // A voter is given up no sooner here than a leader would give it up.
+        if since.elapsed() < LEAST_WAIT.max(Duration::from_millis(self.config.settings.voter_grace_ms)) {
+            *waiting = Some(since);
+            return Err(RejoinError::Waiting(silent));
+        }
+        let term = vote.leader_id.term + MARGIN;
+        tracing::warn!(?silent, term, "going on without some of the catalog's voters");
+        let fenced = self.fence(term, heard.into_keys()).await;
+        self.copy_best(&fenced, abstention(term, self.me())).await
+    }
+
+    async fn copy_best(&self, heard: &Heard, promised: Vote) -> Result<Permit, RejoinError> {
+        let (source, ledger, vote) = surely_best(heard)?;
+        let vote = if promised > vote { promised } else { vote };
+        let image =
+            self.copy(source, ledger.last, Some(vote)).await.ok_or(RejoinError::CopyFailed(source))?;
         Ok(Permit { image, barrier: None })
     }
 

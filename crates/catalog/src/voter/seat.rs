@@ -7,6 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use layout::Snapshot;
 use openraft::async_runtime::WatchReceiver;
 use openraft::impls::leader_id_adv::LeaderId;
 use parking_lot::Mutex;
@@ -16,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use super::image::{Checkpoint, Image, Parcels};
 use super::rejoin::Permit;
 use super::survey::{Ledger, Survey};
-use super::{LogId, Voter, transport};
+use super::{LogId, Voter, fence, log, transport};
 use crate::node::{Backoff, Node, RETRY};
 use crate::roster::ClusterId;
 use crate::state::State;
@@ -36,6 +37,10 @@ pub(crate) struct Seat {
     pub(super) parcels: Parcels,
     /// The founder and the operator start Raft from an image of their own making.
     pub(super) orders: mpsc::Sender<Image>,
+    /// The term that it has promised to a fence. Locked while Raft starts, so that no promise is missed.
+    pub(super) promised: Arc<tokio::sync::Mutex<u64>>,
+    /// A committed snapshot that it knows to be lost.
+    pub alarm: Mutex<Option<Snapshot>>,
     /// Held while a recovery runs on this peer.
     pub(super) recovering: tokio::sync::Mutex<()>,
 }
@@ -43,21 +48,28 @@ pub(crate) struct Seat {
 impl Seat {
     pub fn new() -> (Seat, mpsc::Receiver<Image>) {
         let (orders, received) = mpsc::channel(1);
-        let (voter, ready, stored, files, parcels, recovering) = Default::default();
-        (Seat { voter, ready, stored, files, parcels, orders, recovering }, received)
+        let (voter, ready, stored, files, parcels, promised, alarm, recovering) = Default::default();
+        (Seat { voter, ready, stored, files, parcels, orders, promised, alarm, recovering }, received)
     }
 }
 
 impl Node {
     pub async fn start_seat(self: &Arc<Self>, orders: mpsc::Receiver<Image>) -> io::Result<()> {
+        let disk = self.host.disk().clone();
+        let load = move || io::Result::Ok((fence::load(&*disk)?, log::load_committed(&*disk)?));
+        let (promised, committed) = self.host.blocking(load).await?;
+        *self.seat.promised.lock().await = promised;
         if let Some(image) = self.own_image().await? {
             self.hear(image.checkpoint.roster());
+            self.check_commit(committed.into_iter().fold(image.checkpoint.last, LogId::max));
         }
         let node = self.clone();
         self.net.serve(move |_, Survey| std::future::ready(node.standing()));
         self.serve(Node::answer_fetch);
         self.serve(Node::answer_barrier);
         self.serve(Node::answer_claim);
+        self.serve(Node::answer_fence);
+        self.serve(Node::answer_check);
         transport::serve(self);
         self.spawn(self.clone().keep_seat(orders));
         Ok(())
@@ -67,11 +79,15 @@ impl Node {
         self.roster().is_some_and(|roster| roster.members.contains_key(&self.me()))
     }
 
-    /// A returning voter answers no client until it votes again. So whoever sees it answer may take another
-    /// peer down. One that stays out, say for a failing disk, is replaced and then answers.
+    /// False for a returning voter until it votes again. Whoever sees it ready may take another peer down. One
+    /// that stays out, say for a failing disk, is replaced and is then ready.
+    pub fn is_caught_up(&self) -> bool {
+        self.roster().is_some_and(|roster| !roster.voters.contains(&self.me()) || *self.seat.ready.borrow())
+    }
+
     pub async fn caught_up(&self) {
         let (mut rosters, mut ready) = (self.roster.subscribe(), self.seat.ready.subscribe());
-        while self.known_roster().await.voters.contains(&self.me()) && !*ready.borrow_and_update() {
+        while !self.is_caught_up() {
             tokio::select! {
                 _ = rosters.changed() => {}
                 _ = ready.changed() => {}
@@ -118,7 +134,7 @@ impl Node {
                     Some(image) = orders.recv() => Permit { image, barrier: None },
                 },
             };
-            let voter = match Voter::start(&self, permit.image.clone()).await {
+            let voter = match self.start_voter(permit.image.clone()).await {
                 Ok(voter) => voter,
                 Err(error) => {
                     tracing::error!(%error, "cannot store the catalog's log");
@@ -129,7 +145,6 @@ impl Node {
             };
             tracing::info!(last = %permit.image.last(), through_leader = permit.barrier.is_some(), "running Raft");
             drop(permit.image);
-            self.seat.voter.send_replace(Some(voter.clone()));
             tokio::select! {
                 () = self.sit(&voter, permit.barrier) => {}
                 image = orders.recv() => ordered = image,
@@ -139,22 +154,33 @@ impl Node {
             self.seat.ready.send_replace(false);
             self.host.memory().exempt(0);
             self.seat.voter.send_replace(None);
+            self.check_commit(voter.log.committed());
         }
     }
 
+    async fn start_voter(self: &Arc<Self>, mut image: Image) -> io::Result<Arc<Voter>> {
+        let promised = self.seat.promised.lock().await;
+        if image.vote.leader_id.term < *promised {
+            image.vote = fence::abstention(*promised, self.me());
+        }
+        let voter = Voter::start(self, image).await?;
+        self.seat.voter.send_replace(Some(voter.clone()));
+        Ok(voter)
+    }
+
     async fn await_permit(&self) -> Permit {
-        let (mut rosters, mut warned, mut pause) =
-            (self.roster.subscribe(), Instant::now(), Backoff::up_to(4 * RETRY));
+        let (mut rosters, mut warned, mut pause, mut waiting) =
+            (self.roster.subscribe(), Instant::now(), Backoff::up_to(4 * RETRY), None);
         loop {
             while !self.is_member() {
                 let _ = rosters.changed().await;
-                (warned, pause) = (Instant::now(), Backoff::up_to(4 * RETRY));
+                (warned, pause, waiting) = (Instant::now(), Backoff::up_to(4 * RETRY), None);
             }
-            match self.rejoin().await {
+            match self.rejoin(&mut waiting).await {
                 Ok(permit) => return permit,
-                Err(setback) if warned.elapsed() > WARN_EVERY => {
+                Err(error) if warned.elapsed() > WARN_EVERY => {
                     warned = Instant::now();
-                    tracing::warn!("cannot vote in the catalog yet: {setback}");
+                    tracing::warn!("cannot vote in the catalog yet: {error}");
                 }
                 Err(_) => self.look_for_voters().await,
             }
@@ -178,6 +204,8 @@ impl Node {
             while metrics.borrow_watched().running_state.is_ok() && metrics.changed().await.is_ok() {}
         };
         tokio::select! {
+            biased;
+            () = voter.stop.cancelled() => {}
             _ = rosters.wait_for(|it| it.as_ref().is_some_and(|it| !it.members.contains_key(&self.me()))) => {}
             () = failed => tracing::error!(state = ?voter.raft.metrics().borrow_watched().running_state, "Raft stopped"),
             // Raft would learn of a failed rewrite only with the next entry, and pass for a sound voter until then.

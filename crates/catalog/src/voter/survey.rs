@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use layout::Snapshot;
 use net::{PeerId, Request};
 use openraft::type_config::alias::MembershipOf;
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,8 @@ pub(crate) struct Standing {
     pub roster: Option<Arc<Roster>>,
     pub ledger: Option<Ledger>,
     pub leads: bool,
+    /// A committed snapshot that it knows to be lost.
+    pub alarm: Option<Snapshot>,
 }
 
 /// How far a peer's log goes.
@@ -61,10 +64,8 @@ pub(super) enum Doubt {
     NoLog,
     #[error("the best log is older than a known list of voters")]
     Outdated,
-    #[error("voter {0} does not answer, and may be the only one to know of a commit")]
-    Silent(PeerId),
-    #[error("a majority of the voters have lost their logs")]
-    Emptied,
+    #[error("too many voters are lost: {silent} are silent and {empty} have no log")]
+    TooManyLost { silent: usize, empty: usize },
 }
 
 /// The peer with the most advanced log, that log, and the highest vote that anyone has cast.
@@ -76,24 +77,31 @@ pub(super) fn best(heard: &Heard) -> Option<(PeerId, &Ledger, Vote)> {
     Some((peer, ledger, vote))
 }
 
-/// [`best`], if it is sure to hold every committed entry.
+impl Ledger {
+    /// The voters that it names and that did not answer.
+    pub(super) fn silent(&self, heard: &Heard) -> BTreeSet<PeerId> {
+        self.voters.iter().flatten().filter(|voter| !heard.contains_key(voter)).copied().collect()
+    }
+}
+
+/// [`best`], if it holds every entry committed so far. Silent voters may commit more unless they are fenced off.
 ///
-/// A committed entry was on 5 of 9 disks, and 4 of those may have gone back without a trace. The fifth may be
-/// any voter's, so all must answer. If the voters have changed since the best log, that change was itself such
-/// an entry.
+/// A committed entry was on 5 of 9 disks. While at most 4 voters are silent or have empty or old disks, one of the
+/// five is heard with the entry. Old disks cannot be seen, so only the others are counted. If the voters have
+/// changed since the best log, that change was itself such an entry.
 pub(super) fn surely_best(heard: &Heard) -> Result<(PeerId, &Ledger, Vote), Doubt> {
     let (peer, ledger, vote) = best(heard).ok_or(Doubt::NoLog)?;
     if heard.values().flat_map(|standing| &standing.roster).any(|roster| roster.index > ledger.last.index) {
         return Err(Doubt::Outdated);
     }
     for voters in &ledger.voters {
-        if let Some(&silent) = voters.iter().find(|voter| !heard.contains_key(voter)) {
-            return Err(Doubt::Silent(silent));
-        }
-        let empty = voters.iter().filter(|voter| heard[voter].ledger.is_none()).count();
+        let silent = voters.iter().filter(|voter| !heard.contains_key(voter)).count();
+        let empty =
+            voters.iter().filter_map(|voter| heard.get(voter)).filter(|it| it.ledger.is_none()).count();
         // At the founding only the founder has a log, and nothing has been committed.
-        if empty > (voters.len() - 1) / 2 && ledger.last.index > 0 {
-            return Err(Doubt::Emptied);
+        let founding = ledger.last.index == 0 && silent == 0;
+        if silent + empty > (voters.len() - 1) / 2 && !founding {
+            return Err(Doubt::TooManyLost { silent, empty });
         }
     }
     Ok((peer, ledger, vote))
@@ -117,6 +125,7 @@ impl Node {
             domain: self.config.domain.clone(),
             roster: self.roster(),
             leads: voter.as_ref().is_some_and(|voter| voter.leads()),
+            alarm: *self.seat.alarm.lock(),
             ledger: voter.map(|voter| voter.ledger()).or_else(|| self.seat.stored.lock().clone()),
         }
     }

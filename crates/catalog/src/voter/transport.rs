@@ -44,12 +44,20 @@ messages! {
 
 pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, _, Append(it)| async move {
-        Some(node.voter()?.raft.append_entries(it).await.ok()?.map_err(Into::into))
+        let voter = node.voter()?;
+        if voter.is_contradicted_by(&it) {
+            tracing::error!(
+                "the leader lacks entries that were committed here; leaving Raft to copy its log"
+            );
+            voter.stop.cancel();
+            return None;
+        }
+        Some(voter.raft.append_entries(it).await.ok()?.map_err(Into::into))
     });
     node.serve(|node, _, Canvass(it)| async move {
         let voter = node.voter()?;
         voter.release(&node).await;
-        voter.raft.pre_vote(it).await.ok()
+        voter.pre_vote(it).await
     });
     node.serve(|node, _, Elect(it)| async move { node.voter()?.raft.vote(it).await.ok() });
     node.serve(
@@ -59,6 +67,7 @@ pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, leader, Install(vote)| async move {
         let voter = node.voter()?;
         let image = node.fetch_image(leader).await.filter(|image| image.vote == vote)?;
+        node.check_commit(voter.log.committed());
         voter.raft.install_full_snapshot(vote, for_raft(image.checkpoint)).await.ok()
     });
 }

@@ -123,7 +123,7 @@ impl FromRequestParts<Arc<Front>> for Bearer {
 }
 
 async fn ready(State(front): State<Arc<Front>>) -> Result<Response, Refusal> {
-    let ready = front.peer.is_placed().then(|| Json(serde_json::json!({})).into_response());
+    let ready = front.peer.is_ready().then(|| Json(serde_json::json!({})).into_response());
     Ok(ready.ok_or(Error::NoQuorum)?)
 }
 

@@ -1,0 +1,111 @@
+//! Noticing that a commit was lost, which takes more than 4 voters that are silent or have old or empty disks.
+//!
+//! An old disk looks sound, so the voters may go on without the only one that still has a commit. Whenever a peer
+//! starts, or stops voting, it therefore asks them whether they have the last entry that it knows to be committed. If not, it
+//! and they raise the alarm: in their logs, their metrics and the cluster's status. Nothing is repaired.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use layout::Snapshot;
+use net::{PeerId, Request};
+use openraft::raft::AppendEntriesRequest;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::{LogId, Types, Voter};
+use crate::node::{Backoff, Node};
+
+const ASK_LIMIT: Duration = Duration::from_secs(2);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3);
+/// How many leaders back a commit can be checked.
+const MOST_LEADERS: usize = 1024;
+
+/// The last committed entry of each earlier leader, the oldest first. It outlasts the entries themselves.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct TermEnds(imbl::Vector<LogId>);
+
+impl TermEnds {
+    /// Notes that `next` was committed right after `last`.
+    pub fn advance(&mut self, last: LogId, next: LogId) {
+        if last.leader_id != next.leader_id {
+            self.0.push_back(last);
+        }
+        if self.0.len() > MOST_LEADERS {
+            self.0.pop_front();
+        }
+    }
+
+    /// Whether the history that ends in `last` surely lacks `entry`. `None` if it has not come that far.
+    pub fn lacks(&self, last: LogId, entry: LogId) -> Option<bool> {
+        let remembered = self.0.front().is_some_and(|oldest| oldest.leader_id <= entry.leader_id);
+        let has = |end: &LogId| end.leader_id == entry.leader_id && end.index >= entry.index;
+        (entry <= last).then(|| remembered && !self.0.iter().chain([&last]).any(has))
+    }
+}
+
+/// Names an entry that was committed.
+#[derive(Serialize, Deserialize)]
+pub(super) struct CheckCommit(LogId);
+
+impl Request for CheckCommit {
+    /// Whether it is lost.
+    type Reply = bool;
+    const NAME: &'static str = "catalog.check_commit";
+}
+
+impl Node {
+    /// Asks in the background until a voter can tell.
+    pub(super) fn check_commit(self: &Arc<Self>, committed: LogId) {
+        let node = self.clone();
+        let check = async move {
+            let (node, mut pause) = (&node, Backoff::up_to(LONGEST_PAUSE));
+            loop {
+                let ask = |&voter| node.within(ASK_LIMIT, node.call(voter, CheckCommit(committed)));
+                let replies = join_all(node.known_roster().await.voters.iter().map(ask)).await;
+                match replies.into_iter().flatten().flatten().max() {
+                    Some(true) => return node.raise_alarm(committed),
+                    Some(false) => return,
+                    None => sleep(pause.next()).await,
+                }
+            }
+        };
+        self.spawn(check);
+    }
+
+    pub(super) async fn answer_check(self: Arc<Self>, _: PeerId, check: CheckCommit) -> Option<bool> {
+        let lost = self.voter()?.replica.checkpoint().lacks(check.0)?;
+        if lost {
+            self.raise_alarm(check.0);
+        }
+        Some(lost)
+    }
+
+    fn raise_alarm(&self, lost: LogId) {
+        let snapshot = Snapshot(lost.index);
+        tracing::error!(
+            %snapshot,
+            "the catalog has lost commits up to this snapshot: over 4 voters were silent or had old disks; \
+             restart every peer, and see docs/operating.md"
+        );
+        let mut alarm = self.seat.alarm.lock();
+        *alarm = alarm.max(Some(snapshot));
+    }
+
+    /// The highest lost snapshot that this peer or a voter knows of.
+    pub async fn survey_alarms(&self) -> Option<Snapshot> {
+        let heard = self.survey(self.voters_by_health().into_iter().chain([self.me()])).await;
+        heard.values().filter_map(|standing| standing.alarm).max()
+    }
+}
+
+impl Voter {
+    /// Whether a later leader has other entries where this voter has committed ones. openraft assumes that this
+    /// cannot happen, and would go on from a state that no other voter has.
+    pub(super) fn is_contradicted_by(&self, request: &AppendEntriesRequest<Types>) -> bool {
+        let committed = self.log.committed();
+        let mut ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id));
+        ids.any(|id| id.index <= committed.index && id.leader_id > committed.leader_id)
+    }
+}
