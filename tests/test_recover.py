@@ -64,3 +64,40 @@ def test_of_two_recoveries_at_once_exactly_one_succeeds(start_cluster):
         answer = eventually(lambda: cluster.ask("SELECT count(*) FROM t"), "an answer")
         assert snapshot < acknowledged <= answer["snapshot"] and answer["rows"] == [[rows]]
         snapshot = answer["snapshot"]
+
+
+def test_while_the_catalog_is_down_only_a_valid_administrator_can_recover(start_cluster):
+    cluster = start_cluster(peers=16)
+    root = cluster.token
+    heir, analyst = (
+        operate(cluster, "token", "create", role, "--role", role).stdout.strip() for role in ["admin", "read"]
+    )
+    assert operate(cluster, "token", "revoke", "root").returncode == 0
+    cluster.token = heir
+    voters = [int(voter[1:]) for voter in cluster.status()["catalog"]["voters"]]
+    kept, emptied = [peer for peer in cluster.healthy() if peer not in voters][:2]
+    for peer in cluster.healthy():
+        cluster.ask("SELECT 1", peer=peer)
+    # The tokens are saved in the background.
+    cluster.ask("CREATE TABLE t (a INT, b INT)")
+    cluster.deliver("t", "a,b\n1,2\n")
+    cluster.kill(*cluster.healthy())
+    for peer in voters[:5]:
+        shutil.rmtree(Path(cluster.peers[peer]["dir"], "catalog"))
+    cluster.restart(emptied, empty=True, wait=False)
+    cluster.restart(*cluster.dead.copy(), wait=False)
+    eventually(lambda: all(map(cluster.listens, cluster.healthy())), "all to listen")
+
+    def recover(peer, token):
+        return cluster.request("/v1/catalog/recover", "{}", peer=peer, token=token)
+
+    with ThreadPoolExecutor(8) as pool:
+        recoveries = [pool.submit(refused, recover, peer, token) for peer in [kept, emptied] for token in [root, analyst]]
+        metrics = [pool.submit(refused, cluster.request, "/metrics", peer=peer, token=root) for peer in [kept, emptied]]
+    assert [refusal.result().code for refusal in recoveries] == ["unauthorized", "forbidden"] * 2
+    assert {refusal.result().code for refusal in metrics} <= {"unauthorized", "no_quorum"}
+    assert "shardcount_snapshot" in cluster.request("/metrics", peer=kept, token=analyst)
+
+    recover(emptied, heir)
+    assert eventually(lambda: cluster.rows("SELECT count(*) FROM t", peer=emptied), "an answer") == [[1]]
+    assert refused(cluster.ask, "SELECT 1", peer=emptied, token=root).code == "unauthorized"

@@ -11,8 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Refusal;
 
-/// The name of the token that a cluster is founded with. Its fingerprint is in the peers' configuration, so
-/// that it works while the catalog does not.
+/// The name of the token that a cluster is founded with. Its fingerprint is in the peers' configuration.
 pub const ROOT_TOKEN: &str = "root";
 const MAX_TOKENS: usize = 16_384;
 const MAX_SEALED_BYTES: usize = 2 << 20;
@@ -82,6 +81,14 @@ impl Access {
     pub fn tokens(&self) -> impl Iterator<Item = (&str, Role)> {
         let root = (!self.root_revoked).then_some((ROOT_TOKEN, Role::Admin));
         root.into_iter().chain(self.tokens.values().map(|(name, role)| (name.as_str(), *role)))
+    }
+
+    pub(crate) fn has_tokens_of(&self, other: &Access) -> bool {
+        self.root_revoked == other.root_revoked && self.tokens == other.tokens
+    }
+
+    pub(crate) fn take_tokens_of(&mut self, other: &Access) {
+        (self.tokens, self.root_revoked) = (other.tokens.clone(), other.root_revoked);
     }
 
     pub fn is_revoked(&self, peer: PeerId) -> bool {

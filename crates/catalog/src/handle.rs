@@ -15,8 +15,9 @@ use crate::command::Proposal;
 use crate::node::Node;
 use crate::propose::Outbox;
 use crate::roster::Roster;
+use crate::tokens::Tokens;
 use crate::voter::Seat;
-use crate::{CellId, Command, Config, Outcome, OverruleError, Overruled, VOTERS, View};
+use crate::{Access, CellId, Command, Config, Outcome, OverruleError, Overruled, VOTERS, View};
 
 /// A read needs no leader, so it does not wait for an election.
 const READ_LIMIT: Duration = Duration::from_millis(2500);
@@ -44,7 +45,8 @@ impl Catalog {
             return Err(io::Error::other(format!("a peer needs a seed, and the first seed needs {VOTERS}")));
         }
         let disk = host.disk().clone();
-        let roster = host.blocking(move || Roster::load(&*disk)).await?;
+        let load = move || io::Result::Ok((Roster::load(&*disk)?, Tokens::load(&*disk)?));
+        let (roster, saved_tokens) = host.blocking(load).await?;
         let ((outbox, proposals), (seat, orders)) = (Outbox::new(), Seat::new());
         let node = Arc::new(Node {
             config,
@@ -52,6 +54,7 @@ impl Catalog {
             net,
             roster: watch::Sender::default(),
             informant: watch::Sender::default(),
+            saved_tokens,
             feed: Default::default(),
             outbox,
             seat,
@@ -68,6 +71,7 @@ impl Catalog {
         node.serve(Node::exchange);
         node.serve(Node::read_for);
         node.spawn(node.clone().keep_roster());
+        node.spawn(node.clone().keep_tokens());
         Ok(Catalog(node))
     }
 
@@ -94,6 +98,16 @@ impl Catalog {
 
     pub fn watch(&self) -> watch::Receiver<Arc<View>> {
         self.0.feed.watch()
+    }
+
+    /// The tokens by this peer's view or, until it has one, by its disk. `None` if that is empty.
+    pub fn tokens(&self) -> Option<Access> {
+        self.0.tokens().map(|tokens| tokens.access)
+    }
+
+    /// The tokens that a recovery on this peer would keep. It needs no majority, but copies a voter's log.
+    pub async fn tokens_after_recovery(&self) -> Result<Access, OverruleError> {
+        self.0.tokens_after_recovery().await
     }
 
     /// Waits, for as long as it takes, for the first view that has this peer in it.

@@ -26,6 +26,7 @@ mod rollups;
 mod roster;
 mod settings;
 mod state;
+mod tokens;
 mod view;
 mod voter;
 

@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use crate::feed::Feed;
 use crate::propose::Outbox;
 use crate::roster::{ClusterId, Roster};
+use crate::tokens::Tokens;
 use crate::voter::{Seat, Voter};
 use crate::{CatalogError, Config};
 
@@ -25,6 +26,8 @@ pub(crate) struct Node {
     pub roster: watch::Sender<Option<Arc<Roster>>>,
     /// The last peer that showed a newer roster than ours.
     pub informant: watch::Sender<Option<PeerId>>,
+    /// What the disk had at the start.
+    pub saved_tokens: Option<Tokens>,
     pub feed: Feed,
     pub outbox: Outbox,
     pub seat: Seat,

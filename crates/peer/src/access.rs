@@ -2,12 +2,13 @@
 //!
 //! A peer knows only the fingerprints of secrets, so stealing it yields no token. Tokens are checked against this
 //! peer's view: a revocation takes effect here when the view has it, which is within moments unless this peer
-//! is cut off from the catalog, and then it can neither read nor append.
+//! is cut off from the catalog, and then it can neither read nor append. Until it has a view it goes by the tokens
+//! on its disk, and with none there it lets nobody in.
 
 use std::io;
 use std::time::{Duration, UNIX_EPOCH};
 
-use catalog::{AccessChange, Command, Fingerprint, Invitation, Outcome, Refusal, Role};
+use catalog::{Access, AccessChange, Command, Fingerprint, Invitation, Outcome, Refusal, Role};
 use host::{Disk, Host};
 use net::PeerId;
 use ring::digest::{SHA256, digest};
@@ -44,11 +45,21 @@ impl Peer {
         let print = fingerprint(token);
         match self.permit(print) {
             // It may have been made a moment ago, or this peer may just have started.
-            Err(_) if token.starts_with(TOKEN_PREFIX) => {
+            Err(error) if token.starts_with(TOKEN_PREFIX) || matches!(error, Error::NoQuorum) => {
                 self.catch_up().await.and_then(|()| self.permit(print))
             }
             known => known,
         }
+    }
+
+    /// Succeeds for an administrator, also while the catalog is down. This peer's own list may then be old or
+    /// missing, so the best log that can be reached decides.
+    pub(crate) async fn authorize_recovery(&self, token: &str) -> Result<(), Error> {
+        let access = match self.catch_up().await {
+            Ok(()) => self.0.catalog.view().access().clone(),
+            Err(_) => self.0.catalog.tokens_after_recovery().await?,
+        };
+        self.permit_by(&access, fingerprint(token))?.require(Role::Admin)
     }
 
     /// Checks the token again, for work that has brought the view up to date since it was let in.
@@ -57,7 +68,11 @@ impl Peer {
     }
 
     fn permit(&self, token: Fingerprint) -> Result<Permit, Error> {
-        let role = self.0.catalog.view().access().role(token, self.0.config.root_token);
+        self.permit_by(&self.0.catalog.tokens().ok_or(Error::NoQuorum)?, token)
+    }
+
+    fn permit_by(&self, access: &Access, token: Fingerprint) -> Result<Permit, Error> {
+        let role = access.role(token, self.0.config.root_token);
         Ok(Permit { token, role: role.ok_or(Error::Unauthorized)? })
     }
 

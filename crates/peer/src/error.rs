@@ -84,6 +84,12 @@ impl From<CatalogError> for Error {
     }
 }
 
+impl From<catalog::OverruleError> for Error {
+    fn from(error: catalog::OverruleError) -> Self {
+        Self::BadRequest(error.to_string())
+    }
+}
+
 impl From<SqlError> for Error {
     fn from(error: SqlError) -> Self {
         match error {

@@ -38,10 +38,9 @@ impl Peer {
     }
 
     /// Restarts the catalog on this peer, giving up the voters that do not answer and what only they knew.
-    pub async fn recover(&self, permit: Permit) -> Result<Overruled, Error> {
-        // There is no catalog to ask for the latest revocations.
-        permit.require(crate::Role::Admin)?;
-        self.0.catalog.overrule().await.map_err(|error| Error::BadRequest(error.to_string()))
+    pub async fn recover(&self, token: &str) -> Result<Overruled, Error> {
+        self.authorize_recovery(token).await?;
+        Ok(self.0.catalog.overrule().await?)
     }
 
     /// Forgets a peer that has been drained.

@@ -1,5 +1,5 @@
-//! One seed from start to end: found a cluster, load it under faults, let it heal, perhaps replace some peers,
-//! destroy four, and read everything back.
+//! One seed from start to end: found a cluster, load it under faults, let it heal, perhaps do without some voters
+//! and replace some peers, destroy four, perhaps cut the power, and read everything back.
 
 use futures::future::{OptionFuture, join, join_all, join4, try_join_all};
 use layout::{PARITY, Snapshot, WIDTH};
@@ -29,8 +29,15 @@ impl World {
             join4(join_all(switches), join_all(analysts), self.administrator(until), nemesis.rage(until))
                 .await;
             self.heal(&nemesis).await?;
+            if self.dice.one_in(6) {
+                self.go_on_without_voters(&nemesis).await?;
+            }
             self.replace(&nemesis).await?;
             nemesis.destroy(&self.dice.some(PARITY as u64, self.running()));
+            // Those four stay dead, and some are voters as a rule.
+            if self.dice.one_in(6) {
+                nemesis.cut_power(&self.running()).await;
+            }
             self.read_back().await
         };
         let stuck = outcome.await.err();
@@ -62,7 +69,8 @@ impl World {
     }
 
     async fn whole(&self) -> Result<(), String> {
-        self.settled("whole", |_| 0).await.map(drop)
+        let lost = self.settled("whole", |_| 0).await?.catalog.lost_snapshot;
+        lost.map_or(Ok(()), |snapshot| Err(format!("the catalog's alarm says that {snapshot} was lost")))
     }
 
     /// Waits until nothing is left to do, and only the stripes that `excused` counts are degraded.
@@ -126,6 +134,14 @@ impl World {
         }
         nemesis.forgive();
         Ok(())
+    }
+
+    /// Under load, some voters are cut off alive and the rest restart. They must answer while the cut lasts.
+    async fn go_on_without_voters(&self, nemesis: &Nemesis<'_>) -> Result<(), String> {
+        let load = self.switch(None, self.now() + 3000);
+        let answer = async |peer| self.answer(peer, Question::CENSUS, None).await;
+        join(load, nemesis.strand_voters(answer)).await.1?;
+        self.heal(nemesis).await
     }
 
     async fn append_once(&self) -> Result<(), String> {

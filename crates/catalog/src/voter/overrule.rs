@@ -10,11 +10,13 @@ use layout::Snapshot;
 use net::PeerId;
 use openraft::impls::leader_id_adv::LeaderId;
 use serde::Serialize;
+use tokio::time::Instant;
 
 use super::LogId;
 use super::claim::Claim;
 use super::image::{Checkpoint, Image};
 use super::survey::{Heard, best, surely_best};
+use crate::Access;
 use crate::node::Node;
 use crate::state::State;
 
@@ -24,6 +26,7 @@ const GAP: u64 = 1 << 30;
 const LAST_CHANCE: Duration = Duration::from_secs(5);
 /// Long enough for voters that can come back by themselves to have done so.
 const LAST_CHANCE_TO_REJOIN: Duration = Duration::from_secs(30);
+const TOKENS_FRESH: Duration = Duration::from_secs(2);
 const START_LIMIT: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Serialize)]
@@ -83,13 +86,24 @@ impl Node {
         Ok(Overruled { source, kept, silent })
     }
 
+    pub async fn tokens_after_recovery(&self) -> Result<Access, OverruleError> {
+        // Anybody can cause this before showing a valid token, so one copy serves all who ask for a while.
+        let mut recent = self.seat.recent_tokens.lock().await;
+        if let Some((_, access)) = recent.as_ref().filter(|(when, _)| when.elapsed() < TOKENS_FRESH) {
+            return Ok(access.clone());
+        }
+        let access = self.best_state(&self.survey_for_logs().await?).await?.common.access;
+        *recent = Some((Instant::now(), access.clone()));
+        Ok(access)
+    }
+
     async fn survey_for_logs(&self) -> Result<Heard, OverruleError> {
         self.survey(self.seeds()).await;
         self.roster().ok_or(OverruleError::NoLog)?;
         Ok(self.survey_members(self.seeds()).await)
     }
 
-    /// The state at the end of the best log.
+    /// The state at the end of the best log. A token stays revoked if this peer knows more than that log.
     async fn best_state(&self, heard: &Heard) -> Result<State, OverruleError> {
         let (source, ..) = best(heard).ok_or(OverruleError::NoLog)?;
         let Image { mut checkpoint, entries, .. } =
@@ -102,6 +116,9 @@ impl Node {
         });
         let mut state = replayed.await.map_err(|_| OverruleError::NoLog)?;
         state.take_changes();
+        if let Some(newer) = self.tokens().filter(|tokens| tokens.snapshot > state.snapshot) {
+            state.common.access.take_tokens_of(&newer.access);
+        }
         Ok(state)
     }
 

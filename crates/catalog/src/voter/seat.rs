@@ -21,7 +21,7 @@ use super::{LogId, Voter, fence, log, transport};
 use crate::node::{Backoff, Node, RETRY};
 use crate::roster::ClusterId;
 use crate::state::State;
-use crate::{Settings, VOTERS};
+use crate::{Access, Settings, VOTERS};
 
 const WARN_EVERY: Duration = Duration::from_secs(3);
 const AFTER_DISK_ERROR: Duration = Duration::from_secs(2);
@@ -43,13 +43,19 @@ pub(crate) struct Seat {
     pub alarm: Mutex<Option<Snapshot>>,
     /// Held while a recovery runs on this peer.
     pub(super) recovering: tokio::sync::Mutex<()>,
+    /// The tokens in the best log, and when it was copied.
+    pub(super) recent_tokens: tokio::sync::Mutex<Option<(Instant, Access)>>,
 }
 
 impl Seat {
     pub fn new() -> (Seat, mpsc::Receiver<Image>) {
         let (orders, received) = mpsc::channel(1);
-        let (voter, ready, stored, files, parcels, promised, alarm, recovering) = Default::default();
-        (Seat { voter, ready, stored, files, parcels, orders, promised, alarm, recovering }, received)
+        let (voter, ready, stored, files, parcels, promised, alarm, recovering, recent_tokens) =
+            Default::default();
+        (
+            Seat { voter, ready, stored, files, parcels, orders, promised, alarm, recovering, recent_tokens },
+            received,
+        )
     }
 }
 

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use axum::extract::{Path, State};
+use axum::http::HeaderMap;
 use axum::response::Json;
 use net::PeerId;
 use peer::Seats;
 use serde_json::{Value, json};
 
 use super::error::Refusal;
-use super::{Bearer, Front};
+use super::{Bearer, Front, token_in};
 
 /// `POST /v1/peers/PEER/drain`, `undrain`, `remove` and `revoke`. Each may be sent again.
 pub async fn change(
@@ -31,12 +32,9 @@ pub async fn change(
     }))
 }
 
-/// `POST /v1/catalog/recover`.
-pub async fn recover(
-    State(front): State<Arc<Front>>,
-    Bearer(permit): Bearer,
-) -> Result<Json<Value>, Refusal> {
-    let recovered = front.peer.recover(permit).await?;
+/// `POST /v1/catalog/recover`. It takes no [`Bearer`], since this peer may not know the tokens.
+pub async fn recover(State(front): State<Arc<Front>>, headers: HeaderMap) -> Result<Json<Value>, Refusal> {
+    let recovered = front.peer.recover(token_in(&headers)?).await?;
     let given_up: Vec<String> = recovered.silent.iter().map(PeerId::to_string).collect();
     Ok(Json(json!({"source": recovered.source.to_string(), "kept": recovered.kept.0, "given_up": given_up})))
 }

@@ -18,7 +18,7 @@ use axum::Router;
 use axum::extract::{FromRequestParts, State};
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
 use axum::http::request::Parts;
-use axum::http::{Method, Request, Uri};
+use axum::http::{HeaderMap, Method, Request, Uri};
 use axum::response::{IntoResponse, Json, Response};
 use axum::routing::{get, post};
 use futures::FutureExt;
@@ -112,14 +112,18 @@ impl FromRequestParts<Arc<Front>> for Bearer {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, front: &Arc<Front>) -> Result<Self, Refusal> {
-        let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-        let token = header
-            .and_then(|value| value.split_once(' '))
-            .and_then(|(scheme, token)| scheme.eq_ignore_ascii_case("Bearer").then_some(token.trim()));
-        let permit = front.peer.authorize(token.ok_or(Error::Unauthorized)?).await?;
+        let permit = front.peer.authorize(token_in(&parts.headers)?).await?;
         parts.extensions.get().into_iter().for_each(Connection::showed_token);
         Ok(Self(permit))
     }
+}
+
+fn token_in(headers: &HeaderMap) -> Result<&str, Error> {
+    let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    header
+        .and_then(|value| value.split_once(' '))
+        .and_then(|(scheme, token)| scheme.eq_ignore_ascii_case("Bearer").then_some(token.trim()))
+        .ok_or(Error::Unauthorized)
 }
 
 async fn ready(State(front): State<Arc<Front>>) -> Result<Response, Refusal> {

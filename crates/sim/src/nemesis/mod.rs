@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::{join, join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use net::PeerId;
+use peer::Status;
 
 use self::harm::{BLOWS, Blow, LOSSES};
 use crate::dice::Dice;
@@ -85,6 +86,46 @@ impl<'a> Nemesis<'a> {
         self.strike_all(&self.victims(self.dice.scale(15)), &BLOWS[..3], || self.dice.scale(2000)).await;
     }
 
+    /// Returns once they answer again, or should long have.
+    pub async fn cut_power(&self, victims: &[PeerId]) {
+        tracing::warn!(?victims, "the power fails");
+        self.strike_all(victims, &[Blow::PowerLoss], || self.dice.scale(4000)).await;
+    }
+
+    /// Cuts off some voters, often the leader, until `check` has run at another peer. The other voters restart
+    /// meanwhile, some with lost disks, so that the two kinds make four.
+    pub async fn strand_voters<T>(&self, check: impl AsyncFn(PeerId) -> T) -> T {
+        let (world, dice) = (self.world, &self.dice);
+        if let Some(status) = world.status(world.any_running()).await {
+            self.note_voters(&status);
+        }
+        self.back_up();
+        world.sleep(dice.scale(2000)).await;
+        let mut voters = self.voters.borrow().clone();
+        voters.rotate_left(dice.pick(&[0, 0, 1]));
+        let (stranded, others) = voters.split_at(dice.roll(1..MOST_LOSSES + 1) as usize);
+        let (lost, sound) = others.split_at(MOST_LOSSES as usize - stranded.len());
+        let restarting = dice.some(dice.roll(1..6), sound.iter().copied());
+        tracing::warn!(?stranded, ?lost, ?restarting, "voters are stranded");
+        let rest: Vec<_> = world.running().into_iter().filter(|peer| !stranded.contains(peer)).collect();
+        let links = stranded.iter().flat_map(|&one| rest.iter().flat_map(move |&it| [(one, it), (it, one)]));
+        let mut outcome = None;
+        let meanwhile = async {
+            join(self.strike_all(lost, &LOSSES, || dice.scale(2000)), self.cut_power(&restarting)).await;
+            outcome = Some(check(dice.pick(&rest)).await);
+        };
+        let cut = self.worsen_until(links.collect(), Condition { cuts: 1, delay: 0 }, meanwhile);
+        self.impairing(stranded, cut).await;
+        outcome.expect("the cut lasts until the check has run")
+    }
+
+    fn note_voters(&self, status: &Status) {
+        let named = |name: &String| self.world.peers().find(|peer| peer.to_string() == *name);
+        let mut voters: Vec<_> = status.catalog.voters.iter().filter_map(named).collect();
+        voters.sort_by_key(|voter| Some(voter.to_string()) != status.catalog.leader);
+        self.voters.replace(voters);
+    }
+
     /// Ends these peers for good.
     pub fn destroy(&self, victims: &[PeerId]) {
         tracing::warn!(?victims, "destroyed");
@@ -96,6 +137,7 @@ impl<'a> Nemesis<'a> {
 
     /// Takes the cluster's word that all is whole again, once any rot must have been scrubbed out.
     pub fn forgive(&self) {
+        self.losses.borrow_mut().clear();
         let now = self.world.now();
         let impairments = &mut self.world.history.borrow_mut().impairments;
         impairments.iter_mut().for_each(|(_, time)| time.end = time.end.min(now));
@@ -110,10 +152,7 @@ impl<'a> Nemesis<'a> {
             self.back_up();
             let lost = self.losses.borrow().clone();
             if let Some(status) = self.world.status(self.world.any_peer()).await {
-                let named = |name: &String| self.world.peers().find(|peer| peer.to_string() == *name);
-                let mut voters: Vec<_> = status.catalog.voters.iter().filter_map(named).collect();
-                voters.sort_by_key(|voter| Some(voter.to_string()) != status.catalog.leader);
-                self.voters.replace(voters);
+                self.note_voters(&status);
                 if status.stripes.degraded == 0 && status.catalog.robust {
                     let mut losses = self.losses.borrow_mut();
                     let repaired = losses.extract_if(.., |peer, loss| {
