@@ -24,29 +24,54 @@ not last.
 
 ## Blackouts
 
-With 5 or more restarted there is no leader. A commit was on 5 disks and 4 may have gone back, so the only witness may be any one
-voter. **All 9 must answer.** Each then copies the best log and takes the highest vote. They refuse, and say why in their logs, if
-a voter is silent, if 5 have no log, or if any peer asked knows a newer roster than the best log has.
+With 5 or more restarted there is no leader. A commit was on 5 disks, so some voter that answers has it while the silent, the empty and the old
+are 4 at most. Each returning voter copies the best log and takes the highest vote. They refuse, and say why in their logs, if the silent and the
+empty are more than 4, or if any peer asked knows a newer roster than the best log has. The limit is counted over one whole survey, a few seconds at most,
+and not only at each instant. Past it the way out is `shardcount recover` ([two-recoveries.md](two-recoveries.md)).
 
-So a blackout after which one voter stays dead stops the catalog. No rule can do better with 4 old disks allowed. The way out is
-`shardcount recover`: the best log that can be reached becomes the catalog, and terms, snapshots and ids leap by 2^30 so that none
-is used twice. The limit of 4 is counted over one whole survey, a few seconds at most, and not only at each instant.
+**The first rule was that all 9 must answer,** argued from 4 old disks besides the silent voter. That is 5 losses, one more than the brief's. An outside
+check showed the price: one dead voter stopped the cluster for good after a power cut, or after four more restarted at once. So did a rolling restart, because `/v1/ready`
+said yes as soon as a voter knew its cell. It now waits until the voter votes, as queries always did. All three are in `tests/test_voters.py`, and failed.
 
-A returning voter answers no query until it votes again. Whoever restarts peers one by one, waiting for each to answer, then cannot
-take the majority away.
+| with a voter silent | verdict |
+| --- | --- |
+| Wait for all 9 | Survives 4 old disks and any silence, but not one death. |
+| Go on with those who answer | Loses commits with five voters in the model. A silent leader still counts an acknowledgement that its sender has forgotten. |
+| First have those who answer promise the highest term heard, plus 1 | Loses commits: a silent candidate may stand in that very term, with a forgotten vote. |
+| Plus 2 | Loses commits still. openraft's pre-vote leaves no trace, so a candidate can climb any number of terms unheard. |
+| Plus some billions | Each failed fence would leave a silent voter that far ahead, which is the same problem again. Not built. |
+| Plus 2, and a voter that grants a pre-vote first stores the candidate's present term | Chosen. Nobody can stand more than one term above a majority. |
+
+The promise is the *fence* (`voter/fence.rs`). It comes after 10 s of waiting for all nine, since every voter that comes in time makes room for one more old disk, and
+with all nine no fence is needed. A fence is a floor and not a lock, so eight voters that fence at once do not compete. At worst each costs an election.
+
+This narrows one promise: 4 old disks and one silent voter used to be safe, and can now lose a commit. `voter/alarm.rs` notices when the silent one returns. For that, the
+log notes how far it is committed, without a sync of its own, and the checkpoint keeps the last entry of each earlier leader. A voter that was only frozen
+must also leave Raft: openraft takes it for granted that a new leader agrees with all that a follower has applied.
 
 The first seed founds a cluster only when every seed says that it knows of none. Every peer keeps the roster on disk, so a second
 cluster takes the loss of all the seeds' disks at once. Even then the two do not mix: every call carries the cluster's id.
 
 ## The model
 
-`voter/model.rs` has votes, logs, and tallies that outlive their sender's memory. With three voters, two terms, three entries and
-two restarts it has 1,496,023 states, and none loses a commit. It catches four planted bugs: resuming, surveying only a majority,
-copying from a leader without the new entry, and not taking over the vote.
+`voter/model/` has votes, logs, fences, and tallies that outlive their sender's memory. Any message may be withheld for ever, so every partition is among
+its runs. No search lost a commit:
 
-The first model missed the last of these. It let a candidate win in the same step as its last vote, so with three voters no vote
-was ever outstanding. Winning is now a step of its own. Random walks with five and nine voters find nothing either, but they are
-weak: they catch resuming, the hasty survey in 3 of 20,000 walks with five, and never the other two bugs.
+| voters | bounds | states | |
+| --- | --- | --- | --- |
+| 3 | anyone stands, up to term 2; anyone restarts, twice in all | 22,081,840 | in the tests |
+| 5 | a leader; two candidates stand twice in all; one voter restarts | 6,907,301 | in the tests |
+| 5 | the same, three times in all | 157,226,242 | once, 221 s |
+| 5 | a leader; one candidate stands once; two voters restart, twice in all | 49,820,822 | once, 74 s |
+| 5 | a leader; anyone stands once; three voters restart, twice in all | over 217,567,940 | stopped unfinished after 300 s |
+
+Three voters catch four planted bugs: resuming, copying from a leader without the new entry, not taking over the vote, and counting silent voters and old
+disks apart. They cannot show the need for a fence, which takes one silent voter and one forgetful. Five catch a missing fence and one that is a term too low.
+The candidate that climbs unheard takes four campaigns, so it is a script: it loses a commit without the stored pre-vote, and is stopped with it.
+
+The first model missed a voter that does not take over the vote. It let a candidate win in the same step as its last vote, so with three voters no vote
+was ever outstanding. Winning is now a step of its own. Random walks through partitions with five and nine voters find nothing either, but they are
+weak: of 10,000 with five, 1,133 catch resuming, 4 the losses counted apart, and none any other bug.
 
 Changes of membership are not in the model. `tests/faults.rs` covers them on real sockets: clients check every reply while voters are
 frozen, killed, wiped, rolled back and replaced, and half the rounds end in a blackout. Four runs of 40 rounds passed, with 89
@@ -72,7 +97,7 @@ draining, or shares a failure domain without need is replaced by a learner that 
 - After a restart of the whole cluster, four voters once stayed out for 10 s, and one more death then cost the majority. They were
   copying from a voter that was itself just starting, and whose answer waited for a lock that it would never give back. Fixed in
   21ad655. The audit's blackout had passed over it, since five voters are enough.
-- That run also showed how unforgiving the rule is. Once five are out, a death every 3 s keeps all nine from being up together.
+- That run also showed how unforgiving the first rule was. Once five were out, a death every 3 s kept all nine from being up together.
 - Two minutes later in that run, two more voters failed to come back under a leader that still seemed to commit. **The cause is not
   known.** A busy compute pool on the leader, and returned voters that do not acknowledge, were both tried in tests and did not
   reproduce it. The same load on the fixed code (34 deaths, 17 of them wiped, and 17 freezes) failed none of 1,400 queries, and
