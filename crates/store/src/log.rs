@@ -112,8 +112,11 @@ impl Log {
 
     /// Writes and syncs the records, and only then tells each where it now is.
     pub fn append(&mut self, records: &[(Arc<Record>, Vec<u8>)]) -> Result<(), StoreError> {
-        // Recovery would not find records written beyond a hole, which a truncated head would have.
-        let intact = |(segment, file): &(u64, Arc<dyn File>)| file.len().ok() == Some(self.segments[segment]);
+        // Recovery would not find records written beyond a hole, which a truncated head would have, nor in a
+        // head that was deleted. An open file does not show the second, so it is looked up by name.
+        let intact = |(segment, _): &(u64, Arc<dyn File>)| {
+            self.disk.open(&path(*segment)).and_then(|file| file.len()).ok() == Some(self.segments[segment])
+        };
         let (segment, file) = match self.head.take().filter(intact) {
             Some(head) => head,
             None => self.begin_segment()?,

@@ -203,6 +203,17 @@ async fn a_scrub_finds_a_missing_file_and_only_the_true_fragment_replaces_it() {
 }
 
 #[tokio::test]
+async fn a_piece_is_not_written_to_a_log_that_was_deleted() {
+    let (disk, sample) = (MemoryDisk::new(), Sample::new(1, 0, &[30, 40]));
+    let store = open(&disk).await;
+    store.put(sample.staged[0].clone()).await.unwrap();
+    disk.names.lock().retain(|name, _| !name.starts_with("log"));
+    store.put(sample.staged[1].clone()).await.unwrap();
+    let found: Vec<_> = open(&disk).await.staged().map(|staged| staged.append).collect();
+    assert_eq!(found, [sample.staged[1].append]);
+}
+
+#[tokio::test]
 async fn a_full_disk_refuses_loses_nothing_and_recovers() {
     let (disk, sample) = (MemoryDisk::new(), Sample::new(1, 0, &[30, 40]));
     let store = open(&disk).await;
