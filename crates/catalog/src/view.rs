@@ -1,6 +1,7 @@
 //! The catalog as one cell sees it at one snapshot: the tables and peers of all cells, and its own groups
 //! and stripes. A view is immutable, and shares its memory with the views before it.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use imbl::{OrdMap, OrdSet};
@@ -18,6 +19,8 @@ pub(crate) struct Common {
     pub peers: OrdMap<PeerId, Arc<PeerInfo>>,
     pub cells: OrdMap<CellId, OrdSet<PeerId>>,
     pub access: crate::Access,
+    /// The snapshots that each `recover` passed over, oldest first.
+    pub lost: Vec<Range<Snapshot>>,
     /// Worked out from `cells` and the peers' domains, and forgotten when those change.
     #[serde(skip)]
     pub lines: Arc<OnceLock<crate::feeders::Lines>>,
@@ -43,6 +46,16 @@ pub struct View {
 impl View {
     pub fn snapshot(&self) -> Snapshot {
         self.snapshot
+    }
+
+    /// Whether `recover` has given up this snapshot, if it was ever given out.
+    pub fn has_lost(&self, snapshot: Snapshot) -> bool {
+        self.common.lost.iter().any(|lost| lost.contains(&snapshot))
+    }
+
+    /// The first snapshot after the last `recover`.
+    pub fn recovered_at(&self) -> Option<Snapshot> {
+        self.common.lost.last().map(|lost| lost.end)
     }
 
     pub fn access(&self) -> &crate::Access {

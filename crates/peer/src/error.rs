@@ -25,6 +25,8 @@ pub enum Error {
     UnknownTable(String),
     #[error("there is no snapshot {asked} yet; ask for {latest} or an earlier one")]
     UnknownSnapshot { asked: u64, latest: u64 },
+    #[error("snapshot {0} was given up when the catalog was recovered; ask for another, or for none")]
+    LostSnapshot(u64),
     #[error("this producer has committed sequence {latest}; go on from there")]
     StaleSequence { latest: u64 },
     #[error(
@@ -62,7 +64,7 @@ impl Error {
             Self::Unauthorized => "unauthorized",
             Self::Forbidden => "forbidden",
             Self::UnknownTable(_) => "unknown_table",
-            Self::UnknownSnapshot { .. } => "unknown_snapshot",
+            Self::UnknownSnapshot { .. } | Self::LostSnapshot(_) => "unknown_snapshot",
             Self::StaleSequence { .. } => "stale_sequence",
             Self::TooManyProducers => "too_many_producers",
             Self::TooLarge(_) => "too_large",

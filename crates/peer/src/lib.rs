@@ -49,6 +49,8 @@ struct Parts {
     engine: Engine,
     writer: append::Writer,
     statements: Semaphore,
+    /// Held while a whole fragment is sent to another peer.
+    handing_over: tokio::sync::Mutex<()>,
     metrics: metrics::Metrics,
 }
 
@@ -77,6 +79,7 @@ impl Peer {
             engine,
             writer,
             statements: Semaphore::new(statement::MAX_RUNNING),
+            handing_over: Default::default(),
             metrics: metrics::Metrics::default(),
         }));
         peer.serve_status();

@@ -112,6 +112,9 @@ impl Peer {
         if snapshot > latest {
             return Err(Error::UnknownSnapshot { asked: snapshot.0, latest: latest.0 });
         }
+        if view.has_lost(snapshot) {
+            return Err(Error::LostSnapshot(snapshot.0));
+        }
         match statement {
             Statement::Query(query) => {
                 let (output, report) = self.0.engine.run(query, snapshot, routing).await?;

@@ -124,9 +124,8 @@ impl Peer {
     }
 
     fn lacking(&self, view: &View) -> BTreeSet<StripeId> {
-        let seated = |group| self.slot_in(view, group).is_some();
         view.all_stripes()
-            .filter(|stripe| seated(stripe.group) && !self.holds(stripe))
+            .filter(|stripe| self.slot_in(view, stripe.group).is_some_and(|slot| !self.holds(stripe, slot)))
             .map(|stripe| stripe.id)
             .collect()
     }

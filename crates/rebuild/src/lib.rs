@@ -135,6 +135,7 @@ impl Reader {
         let cache = host.memory().enrol(cache::Cache::default());
         let reader = Reader { host, net, catalog, store, cache, stash, masks: Arc::default(), batches };
         reader.serve(Reader::serve_describe);
+        reader.serve(Reader::serve_stored_as);
         reader.serve(Reader::serve_lanes);
         reader.serve(Reader::serve_show);
         reader.serve(Reader::serve_hop);
@@ -184,6 +185,10 @@ impl Reader {
     async fn context(&self, scan: &Scan, hint: Option<PeerId>) -> Result<Context> {
         let view = self.catalog.view_at(scan.snapshot, hint).await?;
         let table = view.table_by_id(scan.table).ok_or(ReadError::UnknownTable)?.clone();
+        // It was planned before a `recover`, and its labels may mean something else now.
+        if view.has_lost(scan.snapshot) {
+            return Err(ReadError::Inconsistent);
+        }
         // A group is forgotten once its stripes have moved, but a query that began earlier may still read it.
         if view.group(scan.group).is_some_and(|group| group.members != scan.members) {
             return Err(ReadError::Inconsistent);

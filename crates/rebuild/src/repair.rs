@@ -7,7 +7,9 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use layout::{ColumnId, Lane, Slot, Symbols};
+use layout::{ColumnId, Lane, Slot, StripeName, Symbols, WIDTH};
+use net::{PeerId, Request};
+use serde::{Deserialize, Serialize};
 use store::Whole;
 
 use crate::decode::Order;
@@ -20,6 +22,15 @@ use crate::{Context, ReadError, Reader, Result, Scan};
 
 const COLUMNS_AT_ONCE: usize = 4;
 
+/// Asks a member under which name it keeps the fragment that has the scan's one stripe.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct StoredAs(Scan);
+
+impl Request for StoredAs {
+    type Reply = Option<StripeName>;
+    const NAME: &'static str = "rebuild.stored_as";
+}
+
 impl Reader {
     /// Copies the fragment from the slot's member in `from`, or else rebuilds it. `from` names one closed
     /// stripe whole, in the group that holds it now. The catalog must have given this peer the slot.
@@ -30,9 +41,8 @@ impl Reader {
         let context = self.context(&scan, None).await?;
         context.check_seat(self.net.me(), |seat| seat == Some(slot))?;
         let errand = Errand { repair: true, ..Errand::default() };
-        let Some(Description { directory, manifest: Some(manifest) }) =
-            self.describe(&scan, &errand, true).await?.pop()
-        else {
+        let (context, description) = self.describe_whole(context, &errand).await?;
+        let Some(Description { directory, manifest: Some(manifest) }) = description else {
             return Err(ReadError::Inconsistent);
         };
 
@@ -48,6 +58,36 @@ impl Reader {
             Lane::of(column).into_iter().zip([symbols.low, symbols.high, symbols.null])
         });
         Ok(Whole { manifest, slot, directory, lanes: lanes.filter(|(_, lane)| !lane.is_zero()).collect() })
+    }
+
+    /// The stripe as its members sealed it. After a `recover` they may all have sealed lost appends with it. They then
+    /// have digests only for that longer stripe, so that is the one to rebuild.
+    async fn describe_whole(
+        &self,
+        mut context: Context,
+        errand: &Errand,
+    ) -> Result<(Context, Option<Description>)> {
+        let mut described = self.describe(&context.scan, errand, true).await;
+        if described.is_err() && context.view.recovered_at().is_some() {
+            let mut names = Vec::new();
+            let accept = |_, name: Option<StripeName>| {
+                names.extend(name);
+                WIDTH - names.len()
+            };
+            let request = StoredAs(context.scan.clone());
+            self.gather(&context.scan, errand, &request, Slot::all().collect(), WIDTH, accept).await;
+            // A longer fragment can serve a shorter name.
+            if let Some(shortest) = names.into_iter().min_by_key(|name| name.appends) {
+                context.scan.stripes = vec![shortest];
+                described = self.describe(&context.scan, errand, true).await;
+            }
+        }
+        Ok((context, described?.pop()))
+    }
+
+    pub(crate) async fn serve_stored_as(self, from: PeerId, StoredAs(scan): StoredAs) -> Option<StripeName> {
+        let context = self.context(&scan, Some(from)).await.ok()?;
+        Some(*self.own_fragments(&context).next()??.as_stored().name())
     }
 
     async fn repair_column(

@@ -37,6 +37,13 @@ impl World {
         matches!(self.request(at, PATIENCE, drain).await, Some(Ok(_)))
     }
 
+    pub async fn recover(&self, at: PeerId) -> Option<catalog::Overruled> {
+        let recover = |peer: Peer| async move { peer.recover(peer.authorize(TOKEN).await?).await };
+        let reply = self.request(at, 5 * PATIENCE, recover).await;
+        tracing::debug!(%at, ?reply);
+        reply?.ok()
+    }
+
     pub fn new_batch(&self, producer: Option<(String, u64)>) -> usize {
         let batches = &mut self.history.borrow_mut().batches;
         let rows = table::invent(&self.dice, batches.len(), self.now());

@@ -58,6 +58,8 @@ pub struct History {
     pub last_census: Option<Answer>,
     /// What did not happen in time once everything had healed.
     pub stuck: Option<String>,
+    /// The snapshots that an operator's `recover` gave up.
+    pub lost: Range<Snapshot>,
 }
 
 impl<Q, R> Exchange<Q, R> {
@@ -78,6 +80,17 @@ impl Exchange<Send, Ack> {
 }
 
 impl History {
+    /// Strikes out all that happened at the lost snapshots. The promises must hold for the rest as ever.
+    pub fn lose(&mut self, lost: Range<Snapshot>) {
+        self.appends.retain(|append| append.success().is_none_or(|ack| !lost.contains(&ack.snapshot)));
+        self.batches.iter_mut().for_each(|batch| _ = batch.snapshot.take_if(|it| lost.contains(it)));
+        self.queries.retain(|query| {
+            let snapshot = query.request.snapshot.or(query.success().map(|answer| answer.snapshot));
+            snapshot.is_none_or(|snapshot| !lost.contains(&snapshot))
+        });
+        self.lost = lost;
+    }
+
     pub fn acks(&self) -> impl Iterator<Item = (&Exchange<Send, Ack>, &Ack)> {
         self.appends.iter().filter_map(|append| Some((append, append.success()?)))
     }

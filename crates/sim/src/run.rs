@@ -1,7 +1,7 @@
-//! One seed from start to end: found a cluster, load it under faults, let it heal, perhaps do without some voters
-//! and replace some peers, destroy four, perhaps cut the power, and read everything back.
+//! One seed from start to end: found a cluster, load it under faults, let it heal, perhaps lose the end of the
+//! catalog's log, do without some voters or replace some peers, destroy four, perhaps cut the power, and read everything back.
 
-use futures::future::{OptionFuture, join, join_all, join4, try_join_all};
+use futures::future::{OptionFuture, join, join_all, join3, join4, try_join_all};
 use layout::{PARITY, Snapshot, WIDTH};
 use net::PeerId;
 use peer::Status;
@@ -13,6 +13,8 @@ use crate::world::{Millis, SCRUB, World};
 
 /// For each thing that must happen while no fault is in force.
 const LIMIT: Millis = 60_000;
+/// One run in so many loses the end of the catalog's log.
+const RECOVERS: u64 = 1;
 
 impl World {
     pub async fn play(&self) {
@@ -29,6 +31,9 @@ impl World {
             join4(join_all(switches), join_all(analysts), self.administrator(until), nemesis.rage(until))
                 .await;
             self.heal(&nemesis).await?;
+            if self.dice.one_in(RECOVERS) {
+                self.lose_and_recover(&nemesis).await?;
+            }
             if self.dice.one_in(6) {
                 self.go_on_without_voters(&nemesis).await?;
             }
@@ -114,6 +119,15 @@ impl World {
         self.append_once().await
     }
 
+    /// Clients go on all through it. Their appends name no producer, whose record would go back with the log.
+    async fn lose_and_recover(&self, nemesis: &Nemesis<'_>) -> Result<(), String> {
+        let until = self.now() + 22_000;
+        let switches = join_all([(); 3].map(|()| self.switch(None, until)));
+        let (lost, ..) = join3(nemesis.lose_end_of_log(), switches, self.analyst(until)).await;
+        self.history.borrow_mut().lose(lost.ok_or("`recover` never succeeded")?);
+        self.heal(nemesis).await
+    }
+
     /// In some runs of one cell, peers are lost for good. The rest must repair all that they may without giving
     /// anyone a second slot, and as many newcomers must do for the remainder.
     async fn replace(&self, nemesis: &Nemesis<'_>) -> Result<(), String> {
@@ -184,10 +198,16 @@ impl World {
                     _ => with = with.min(answer.snapshot.0),
                 }
             }
+            let lost = self.history.borrow().lost.clone();
+            if lost.contains(&Snapshot(without + 1)) {
+                without = lost.end.0;
+            }
             if without + 1 >= with {
                 return Ok(Snapshot(with));
             }
-            self.answer(self.any_running(), Question::CENSUS, Some(Snapshot(without.midpoint(with)))).await?;
+            let middle = Snapshot(without.midpoint(with));
+            let middle = if lost.contains(&middle) { Snapshot(lost.start.0 - 1) } else { middle };
+            self.answer(self.any_running(), Question::CENSUS, Some(middle)).await?;
         }
     }
 }

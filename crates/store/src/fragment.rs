@@ -49,6 +49,15 @@ impl Fragment {
         Ok(Fragment { shared: shared.clone(), name: *name, extent, source })
     }
 
+    /// If it is sealed, all of it, so that it can be copied. That is more than the catalog names if it was sealed
+    /// with appends that `recover` has since given up.
+    pub fn as_stored(self) -> Fragment {
+        match &self.source {
+            Source::Sealed(sealed) => Fragment { name: sealed.name, extent: sealed.extent, ..self },
+            Source::Open(..) => self,
+        }
+    }
+
     pub fn name(&self) -> &StripeName {
         &self.name
     }
@@ -268,7 +277,7 @@ impl Shared {
         })
     }
 
-    fn prefix(&self, sealed: &Sealed, name: &StripeName) -> Result<Extent> {
+    pub(crate) fn prefix(&self, sealed: &Sealed, name: &StripeName) -> Result<Extent> {
         if *name == sealed.name {
             return Ok(sealed.extent);
         }

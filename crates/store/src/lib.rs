@@ -23,7 +23,7 @@ use std::io;
 use std::sync::Arc;
 
 use host::Host;
-use layout::{AppendId, Entry, GroupId, Piece, Snapshot, StripeId, StripeName, TableId};
+use layout::{AppendId, Entry, GroupId, Piece, Slot, Snapshot, StripeId, StripeName, TableId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -178,11 +178,12 @@ impl Store {
         self.0.index.lock().stripes.contains_key(&stripe)
     }
 
-    /// Whether the named appends are here, as far as is known without reading them.
-    pub fn holds(&self, name: &StripeName) -> bool {
-        match self.0.index.lock().stripes.get(&name.id) {
-            Some(Held::Open(open)) => open.prefix(name).is_ok(),
-            Some(Held::Sealed(sealed)) => sealed.name == *name || sealed.name.appends > name.appends,
+    /// Whether this slot's share of the named appends is here, as far as is known without reading its symbols.
+    pub fn holds(&self, name: &StripeName, slot: Slot) -> bool {
+        let held = self.0.index.lock().stripes.get(&name.id).cloned();
+        match held {
+            Some(Held::Open(open)) => open.slot == slot && open.prefix(name).is_ok(),
+            Some(Held::Sealed(sealed)) => sealed.slot == slot && self.0.prefix(&sealed, name).is_ok(),
             Some(Held::Damaged) | None => false,
         }
     }

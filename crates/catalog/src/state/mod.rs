@@ -8,6 +8,7 @@ mod cells;
 mod groups;
 mod producers;
 mod recent;
+mod recovery;
 mod rollups;
 #[cfg(test)]
 mod tests;
@@ -53,13 +54,6 @@ pub(crate) struct State {
 impl State {
     pub fn new(cluster: ClusterId, settings: Settings) -> State {
         State { cluster, settings, ..State::default() }
-    }
-
-    /// Passes over the snapshots and ids that a lost end of the log may have given out.
-    pub fn skip(&mut self, gap: u64) {
-        self.snapshot.0 += gap;
-        self.serial += gap;
-        self.recent.forget_up_to(self.snapshot);
     }
 
     pub fn view(&self, cell: CellId) -> View {

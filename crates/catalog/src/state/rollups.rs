@@ -53,7 +53,10 @@ impl State {
             };
             view.stripe(*id).is_some_and(here) && covered.insert(id)
         });
+        // It was computed before a `recover`, and counts rows that its stripes no longer have.
+        let has_lost_rows = change.build.as_ref().is_some_and(|build| view.has_lost(build.last));
         if !sound
+            || has_lost_rows
             || view.group(change.group).is_none_or(|group| group.parent.is_some())
             || chain.last().map(|build| build.id) != change.after
         {

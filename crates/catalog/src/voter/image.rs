@@ -91,6 +91,8 @@ pub(crate) struct Image {
     pub checkpoint: Checkpoint,
     /// Those after the checkpoint, with no gap.
     pub entries: Vec<Entry>,
+    /// The last entry that is known to be committed.
+    pub committed: LogId,
 }
 
 impl Image {
@@ -105,13 +107,34 @@ impl Image {
         }
         let newest = entries.last().map_or(last, |entry| entry.log_id).leader_id;
         let implied = Vote::new(newest.term, newest.node_id);
-        Image { vote: vote.filter(|vote| *vote >= implied).unwrap_or(implied), checkpoint, entries }
+        Image {
+            vote: vote.filter(|vote| *vote >= implied).unwrap_or(implied),
+            checkpoint,
+            entries,
+            committed: last,
+        }
     }
 
     pub fn load(disk: &dyn Disk) -> io::Result<Option<Image>> {
         let Some(checkpoint) = files::read(disk, FILE)?.pop() else { return Ok(None) };
-        let (vote, entries) = log::load(disk)?;
-        Ok(Some(Image::new(vote, checkpoint, entries)))
+        let ((vote, entries), committed) = (log::load(disk)?, log::load_committed(disk)?);
+        let image = Image::new(vote, checkpoint, entries);
+        Ok(Some(Image { committed: committed.into_iter().fold(image.committed, LogId::max), ..image }))
+    }
+
+    /// The state after the entries that are known to be committed.
+    ///
+    /// A later leader may have overwritten the others. It then gave the same appends other snapshots, and their
+    /// members have joined them to their stripes under those, for good.
+    pub fn committed_state(self) -> io::Result<State> {
+        let Image { mut checkpoint, entries, committed, .. } = self;
+        // A log holds the leader's entries up to any entry that the two share.
+        let known = entries.iter().rposition(|entry| entry.log_id == committed).map_or(0, |last| last + 1);
+        for entry in entries.into_iter().take(known) {
+            checkpoint.apply(entry)?;
+            checkpoint.state.take_changes();
+        }
+        Ok(checkpoint.state)
     }
 
     pub fn last(&self) -> LogId {

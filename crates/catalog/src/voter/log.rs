@@ -32,7 +32,7 @@ enum Record {
     Entry(Entry),
     /// Drops the entries from this index on.
     Truncate(u64),
-    /// Only `alarm` reads this, so it is not worth a sync of its own.
+    /// Only `alarm` and `recover` read this, so it is not worth a sync of its own.
     Committed(LogId),
 }
 
@@ -120,7 +120,7 @@ impl Log {
         let (vote, purged) = (image.vote, image.checkpoint.last);
         let mut contents = Contents {
             vote,
-            committed: purged,
+            committed: image.committed,
             purged,
             entries: VecDeque::new(),
             memberships: Vec::new(),

@@ -35,6 +35,8 @@ pub struct Overruled {
     pub source: PeerId,
     /// Appends acknowledged after this snapshot, if there were any, are lost.
     pub kept: Snapshot,
+    /// The first snapshot after those that were given up.
+    pub resumed: Snapshot,
     /// The voters that were given up.
     pub silent: Vec<PeerId>,
 }
@@ -83,7 +85,7 @@ impl Node {
         self.claim(Claim { replaces, roster: checkpoint.roster() }, &arbiters, &heard).await?;
         tracing::warn!(%source, %kept, ?silent, "restarting the catalog on the operator's word");
         self.start_from(checkpoint).await?;
-        Ok(Overruled { source, kept, silent })
+        Ok(Overruled { source, kept, resumed: Snapshot(index), silent })
     }
 
     pub async fn tokens_after_recovery(&self) -> Result<Access, OverruleError> {
@@ -103,19 +105,12 @@ impl Node {
         Ok(self.survey_members(self.seeds()).await)
     }
 
-    /// The state at the end of the best log. A token stays revoked if this peer knows more than that log.
+    /// What the best log knows to be committed. A token stays revoked if this peer knows more than that log.
     async fn best_state(&self, heard: &Heard) -> Result<State, OverruleError> {
         let (source, ..) = best(heard).ok_or(OverruleError::NoLog)?;
-        let Image { mut checkpoint, entries, .. } =
-            self.fetch_image(source).await.ok_or(OverruleError::NoLog)?;
-        let replayed = self.host.blocking(move || {
-            entries
-                .into_iter()
-                .try_for_each(|entry| checkpoint.apply(entry).map(drop))
-                .map(|()| checkpoint.state)
-        });
+        let image = self.fetch_image(source).await.ok_or(OverruleError::NoLog)?;
+        let replayed = self.host.blocking(move || image.committed_state());
         let mut state = replayed.await.map_err(|_| OverruleError::NoLog)?;
-        state.take_changes();
         if let Some(newer) = self.tokens().filter(|tokens| tokens.snapshot > state.snapshot) {
             state.common.access.take_tokens_of(&newer.access);
         }

@@ -47,6 +47,7 @@ pub fn refusal(error: &Error) -> Backend {
         Error::BadRequest(_)
         | Error::BadRows(_)
         | Error::UnknownSnapshot { .. }
+        | Error::LostSnapshot(_)
         | Error::StaleSequence { .. } => "22023",
         Error::BadSql(_) => "42601",
         Error::Unsupported(_) | Error::RawRows(_) => "0A000",

@@ -123,6 +123,7 @@ impl Peer {
             return self.commit_nowhere(table, Summary::default(), producer).await;
         }
         self.room_for_append(rows.get_array_memory_size()).await;
+        let recovered_at = self.0.catalog.view().recovered_at();
         let labelled = self.with_labels_for(table, &rows).await;
         let encode = move |rows| {
             layout::encode(&labelled, rows).map(|encoded| (Parcel::all(encoded.pieces), encoded.summary))
@@ -138,7 +139,7 @@ impl Peer {
         }
 
         let began = Instant::now();
-        let ack = self.deliver(table, pieces, summary, producer).await;
+        let ack = self.deliver(table, pieces, summary, producer, recovered_at).await;
         self.0.writer.gate.note(began, began.elapsed(), self.0.net.patience());
         ack
     }
@@ -149,11 +150,16 @@ impl Peer {
         pieces: [Parcel; WIDTH],
         summary: Summary,
         producer: Producer,
+        recovered_at: Option<Snapshot>,
     ) -> Result<Ack, Error> {
         let lot = choice::lot(&self.0.host, &producer);
         let lots = choice::within_day(lot, &summary, self.0.config.settings.homes_per_day);
         let mut delivery = Delivery::new(self, table.id, pieces, lots);
         while let Some(Attempt { group, append, born, .. }) = delivery.synced().await {
+            // The pieces may use labels that a `recover` has lost since, whose numbers will go to other strings.
+            if self.0.catalog.view().recovered_at() != recovered_at {
+                break;
+            }
             let commit = Commit { table: table.id, group, append, born, summary, producer: producer.clone() };
             match self.commit(table, commit).await? {
                 Ok(ack) => return Ok(ack),

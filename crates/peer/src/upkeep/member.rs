@@ -38,6 +38,8 @@ struct Task {
     due: Instant,
     retry: Duration,
     running: bool,
+    /// Of a `Discard`: whether the slot's member has yet to say that it holds the fragment.
+    to_hand_over: bool,
 }
 
 type Finished = (StripeId, Result<(), ChoreError>);
@@ -113,13 +115,9 @@ impl Member {
         }
         self.tasks.remove(&id);
         if let Some(chore) = chore {
-            let mut due = Instant::now();
-            // A query that was planned before a move may still come for the old copy. None comes for a dropped table.
-            if chore == Chore::Discard && self.view.stripe(id).is_some() {
-                self.peer.0.store.was_read(id);
-                due += self.linger();
-            }
-            self.tasks.insert(id, Task { chore, due, retry: FIRST_RETRY, running: false });
+            let (due, to_hand_over) =
+                (Instant::now(), chore == Chore::Discard && self.view.stripe(id).is_some());
+            self.tasks.insert(id, Task { chore, due, retry: FIRST_RETRY, running: false, to_hand_over });
         }
     }
 
@@ -142,13 +140,18 @@ impl Member {
         for (id, (kind, most)) in due {
             let task = self.tasks.get_mut(&id).expect("it was just listed");
             if task.chore == Chore::Discard
+                && !task.to_hand_over
                 && self.view.stripe(id).is_some()
                 && self.peer.0.store.was_read(id)
             {
                 task.due = now + linger;
             } else if busy[kind] < most {
                 (busy[kind], task.running) = (busy[kind] + 1, true);
-                let work = self.peer.clone().perform(self.view.clone(), id, task.chore);
+                let (peer, view) = (self.peer.clone(), self.view.clone());
+                let work = match task.to_hand_over {
+                    true => async move { peer.hand_over(&view, id).await }.boxed(),
+                    false => peer.perform(view, id, task.chore).boxed(),
+                };
                 self.running.push(work.map(move |outcome| (id, outcome)).boxed());
             }
         }
@@ -163,12 +166,21 @@ impl Member {
 
     /// If the same chore is still needed it waits, whether it failed or the view has yet to show its effect.
     fn finished(&mut self, id: StripeId, outcome: Result<(), ChoreError>) {
+        let linger = self.linger();
         let task = self.tasks.get_mut(&id).expect("a running task stays listed");
-        if let Err(error) = outcome {
+        if let Err(error) = &outcome {
             tracing::debug!(stripe = %id, chore = ?task.chore, %error, "a chore failed, and will be tried again");
         }
         (task.running, task.due) = (false, Instant::now() + task.retry);
         task.retry = LAST_RETRY.min(task.retry * 2);
+        if task.to_hand_over && outcome.is_ok() {
+            task.to_hand_over = false;
+            // A query that was planned before a move may still come for the old copy. None comes for a dropped table.
+            if self.view.stripe(id).is_some() {
+                self.peer.0.store.was_read(id);
+                task.due = Instant::now() + linger;
+            }
+        }
         self.review(id);
     }
 }

@@ -4,6 +4,7 @@
 //! lost halfway. Deciding where stripes should be is left to the cell's warden.
 
 mod chore;
+mod hand_over;
 mod member;
 #[cfg(test)]
 mod model;
@@ -21,6 +22,7 @@ const IDLE: Duration = Duration::from_secs(20);
 
 impl Peer {
     pub(crate) fn start_upkeep(&self) {
+        self.serve_offers();
         tokio::spawn(vital(member::Member::new(self.clone()).run()));
         tokio::spawn(vital(self.clone().scrub()));
         tokio::spawn(vital(self.clone().shed_when_idle()));

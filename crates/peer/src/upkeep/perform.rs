@@ -27,16 +27,26 @@ pub(super) enum ChoreError {
     Read(#[from] rebuild::ReadError),
     #[error("the repair took too long")]
     Stuck(#[from] Elapsed),
+    #[error("the slot's member is not known to hold the fragment")]
+    NotHandedOver,
 }
 
 impl Peer {
-    /// Whether all of the stripe's appends are here, once its staged pieces have been joined to it.
-    pub(crate) fn holds(&self, stripe: &Stripe) -> bool {
-        let (store, name) = (&self.0.store, stripe.name());
+    /// Whether this slot's share of all of the stripe's appends is here.
+    pub(crate) fn holds(&self, stripe: &Stripe, slot: Slot) -> bool {
+        self.join_pieces(stripe);
+        self.0.store.holds(&stripe.name(), slot)
+    }
+
+    fn join_pieces(&self, stripe: &Stripe) {
         if !stripe.is_sealed() {
-            store.extend(stripe.id, |from| stripe.entries(from).into_iter().flatten());
+            self.0.store.extend(stripe.id, |from| stripe.entries(from).into_iter().flatten());
         }
-        store.holds(&name)
+    }
+
+    /// A peer that is in both the stripe's group and the one that it is moving to has the same slot in each.
+    fn slot_for(&self, view: &View, stripe: &Stripe) -> Option<Slot> {
+        stripe.moving_to.into_iter().chain([stripe.group]).find_map(|group| self.slot_in(view, group))
     }
 
     pub(crate) fn slot_in(&self, view: &View, group: GroupId) -> Option<Slot> {
@@ -53,7 +63,10 @@ impl Peer {
             Some(slot) if reported.contains(slot) => Seat::Reported,
             Some(_) => Seat::Unreported,
         };
-        let holding = match self.holds(stripe) {
+        // Also without a seat: the pieces may have to be handed over.
+        self.join_pieces(stripe);
+        let holding = match self.slot_for(view, stripe).is_some_and(|slot| store.holds(&stripe.name(), slot))
+        {
             false => Holding::Lacking,
             true if store.is_sealed(id) => Holding::Sealed,
             true => Holding::Pieces,
@@ -97,8 +110,7 @@ impl Peer {
     /// Copies the fragment from the slot's present holder, or else rebuilds it. Either way, the store publishes it
     /// only if it matches the digest from when it was written.
     async fn acquire(&self, view: &View, stripe: &Stripe) -> Result<(), ChoreError> {
-        let mut groups = stripe.moving_to.into_iter().chain([stripe.group]);
-        let slot = groups.find_map(|group| self.slot_in(view, group)).expect("only a member acquires");
+        let slot = self.slot_for(view, stripe).expect("only a member acquires");
         let members = view.group(stripe.group).expect("a group outlives its stripes").members;
         let (table, group, stripes) = (stripe.table, stripe.group, vec![stripe.name()]);
         let scan = Scan { table, group, members, stripes, snapshot: view.snapshot() };

@@ -4,6 +4,7 @@
 //! Each fault mends what it broke, and faults overlap freely.
 
 mod harm;
+mod lost_log;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -163,6 +164,13 @@ impl<'a> Nemesis<'a> {
             }
             self.world.sleep(1000).await;
         }
+    }
+
+    fn note_voters(&self, status: &peer::Status) {
+        let named = |name: &String| self.world.peers().find(|peer| peer.to_string() == *name);
+        let mut voters: Vec<_> = status.catalog.voters.iter().filter_map(named).collect();
+        voters.sort_by_key(|voter| Some(voter.to_string()) != status.catalog.leader);
+        self.voters.replace(voters);
     }
 
     fn back_up(&self) {

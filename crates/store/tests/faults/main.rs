@@ -4,7 +4,7 @@ mod disk;
 mod fuzz;
 mod sample;
 
-use layout::{ColumnId, Digest, Lane, Snapshot, StripeName};
+use layout::{ColumnId, Digest, Lane, Slot, Snapshot, StripeName};
 use pack::{Packed, Selection};
 use shardcount_store::{FragmentError, Store, StoreError};
 
@@ -27,7 +27,9 @@ async fn every_prefix_reads_alike_open_sealed_and_after_a_restart() {
                 let other_attempt = StripeName { digest: Digest(1), ..sample.prefix(appends) };
                 assert_eq!(store.fragment(&other_attempt).err(), Some(FragmentError::Stale));
             }
-            assert!(!store.holds(&StripeName { appends: 8, ..sample.name() }));
+            assert!(!store.holds(&StripeName { appends: 8, ..sample.name() }, sample.slot()));
+            assert!(store.holds(&sample.prefix(3), sample.slot()) && !store.holds(&sample.name(), Slot(14)));
+            assert!(!store.holds(&StripeName { digest: Digest(1), ..sample.prefix(3) }, sample.slot()));
         };
         let store = open(&disk).await;
         sample.commit(&store).await;
@@ -150,7 +152,10 @@ async fn any_flipped_bit_or_truncation_is_noticed_and_gives_nothing_wrong() {
             }
             for store in [running, open(&disk).await] {
                 let read = sample.read(&store, 2).and(sample.read(&store, 3));
-                assert!(read.is_err() && !store.holds(&sample.name()), "damage at {at} went unseen");
+                assert!(
+                    read.is_err() && !store.holds(&sample.name(), sample.slot()),
+                    "damage at {at} went unseen"
+                );
             }
         }
     }
@@ -174,7 +179,7 @@ async fn a_few_lines_are_read_by_themselves_and_checked_every_time() {
 
     let file = disk.names.lock().values().next().unwrap().clone();
     file.written.lock().iter_mut().step_by(1000).for_each(|byte| *byte ^= 1);
-    assert_eq!((read(), store.holds(&sample.name())), (Err(FragmentError::Corrupt), false));
+    assert_eq!((read(), store.holds(&sample.name(), sample.slot())), (Err(FragmentError::Corrupt), false));
 }
 
 #[tokio::test]
@@ -188,7 +193,7 @@ async fn a_scrub_finds_a_missing_file_and_only_the_true_fragment_replaces_it() {
 
     disk.names.lock().retain(|name, _| name.starts_with("log"));
     assert_eq!(store.verify(name.id).await, Err(FragmentError::Corrupt));
-    assert_eq!((store.holds(&name), *store.damaged().borrow()), (false, 1));
+    assert_eq!((store.holds(&name, sample.slot()), *store.damaged().borrow()), (false, 1));
 
     let (mut off_by_one, mut other_slot) = (whole.clone(), whole.clone());
     let mut symbols = whole.lanes[0].1.to_vec();

@@ -38,6 +38,10 @@ impl Sample {
         Sample { id: StripeId(id), entries, staged }
     }
 
+    pub fn slot(&self) -> Slot {
+        self.staged[0].piece.slot
+    }
+
     pub fn prefix(&self, appends: usize) -> StripeName {
         let digest = self.entries[..appends].iter().fold(Digest::EMPTY, |digest, entry| digest.then(*entry));
         StripeName { id: self.id, appends: appends as u32, digest }

@@ -1,0 +1,39 @@
+//! Going on from an older state after the end of the log was lost, while the peers still hold what came of that end.
+//!
+//! It is safe because nothing that the lost entries may have named gets a second meaning. Snapshots and ids leap
+//! ahead, no stripe that they may have extended is extended again, and no work that was begun under them can commit.
+//! What a member has of a stripe is then the kept appends, perhaps with lost ones after them that no query names.
+
+use layout::{SlotSet, Snapshot};
+
+use super::State;
+
+/// More moves than one stripe can have had in the lost entries.
+const MOVES_GAP: u32 = 1 << 16;
+
+impl State {
+    /// Passes over `gap` snapshots and ids. No view can follow this change by change: each is sent anew.
+    pub fn skip(&mut self, gap: u64) {
+        let resumed = Snapshot(self.snapshot.0 + gap);
+        self.common.lost.push(Snapshot(self.snapshot.0 + 1)..resumed);
+        self.snapshot = resumed;
+        self.serial += gap;
+        self.recent.forget_up_to(resumed);
+        self.filling.clear();
+        for (cell, before) in self.holdings.clone() {
+            let holdings = &mut self.holdings[&cell];
+            for id in before.groups.keys() {
+                // Members may have dropped an older piece, on the word of a lost entry.
+                holdings.groups[id].floor = resumed;
+            }
+            for id in before.stripes.keys() {
+                let stripe = std::sync::Arc::make_mut(&mut holdings.stripes[id]);
+                stripe.closed = true;
+                // A lost entry may have abandoned its move, so no report from before counts. And like any stripe
+                // that has moved, it is then read only by members who have caught up with the query's snapshot.
+                stripe.arrived = SlotSet::EMPTY;
+                stripe.moves += MOVES_GAP;
+            }
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! A peer deletes a fragment that has moved away only once the slot's present member has said that it holds it.
+//!
+//! As a rule that member does, since the move waited for it. But `recover` can undo a move after the old members
+//! have deleted their copies, and then this peer's is the only one. So it is sent to a member that lacks it, which
+//! learns nothing that its slot may not see, and publishes it only if it matches the digest from when it was written.
+
+use std::time::Duration;
+
+use catalog::{Stripe, View};
+use host::Priority;
+use layout::{Slot, Snapshot, StripeId};
+use net::{PeerId, Request};
+use serde::{Deserialize, Serialize};
+use store::{Fragment, Whole};
+use tokio::time::timeout;
+
+use super::perform::ChoreError;
+use crate::Peer;
+
+const LONGEST_HAND_OVER: Duration = Duration::from_secs(60);
+
+/// Asks a member whether it holds its fragment. If `whole` comes with it, a member that does not takes that.
+#[derive(Serialize, Deserialize)]
+struct Offer {
+    stripe: StripeId,
+    slot: Slot,
+    snapshot: Snapshot,
+    whole: Option<Whole>,
+}
+
+impl Request for Offer {
+    /// `None` from a peer that does not have that slot, or cannot tell.
+    type Reply = Option<bool>;
+    const NAME: &'static str = "offer fragment";
+}
+
+impl Peer {
+    pub(super) fn serve_offers(&self) {
+        let peer = self.clone();
+        self.0.net.serve(move |from, offer| peer.clone().answer_offer(from, offer));
+    }
+
+    async fn answer_offer(self, from: PeerId, offer: Offer) -> Option<bool> {
+        let view = self.0.catalog.view_at(offer.snapshot, Some(from)).await.ok()?;
+        let stripe = view.stripe(offer.stripe)?;
+        members_in(&view, stripe, offer.slot).find(|&member| member == self.0.config.id)?;
+        if let Some(whole) = offer.whole
+            && (whole.manifest.name.id, whole.slot) == (stripe.id, offer.slot)
+            && !self.holds(stripe, offer.slot)
+        {
+            self.0.store.install(whole).await.ok()?;
+            self.0.metrics.fragments_repaired.inc();
+        }
+        Some(self.holds(stripe, offer.slot))
+    }
+
+    /// Succeeds once nothing that this peer has of the stripe is needed.
+    pub(super) async fn hand_over(&self, view: &View, id: StripeId) -> Result<(), ChoreError> {
+        let Some(stripe) = view.stripe(id) else { return Ok(()) };
+        let Ok(fragment) = self.0.store.fragment(&stripe.name()).map(Fragment::as_stored) else {
+            return Ok(());
+        };
+        for member in members_in(view, stripe, fragment.slot()).filter(|&member| view.is_up(member)) {
+            if timeout(LONGEST_HAND_OVER, self.offer(member, view.snapshot(), &fragment)).await
+                == Ok(Some(true))
+            {
+                return Ok(());
+            }
+        }
+        Err(ChoreError::NotHandedOver)
+    }
+
+    async fn offer(&self, member: PeerId, snapshot: Snapshot, fragment: &Fragment) -> Option<bool> {
+        let (stripe, slot) = (fragment.name().id, fragment.slot());
+        let call = |whole| self.0.net.call(member, Offer { stripe, slot, snapshot, whole });
+        if call(None).await.ok()?? {
+            return Some(true);
+        }
+        // Dozens of offers may be under way, and each fragment takes megabytes.
+        let _turn = self.0.handing_over.lock().await;
+        let fragment = fragment.clone();
+        let whole = self.0.host.compute(Priority::Background, move || fragment.whole()).await.ok()?;
+        call(Some(whole)).await.ok()?
+    }
+}
+
+/// Who has the slot in the stripe's group, and in the one that it is moving to.
+fn members_in(view: &View, stripe: &Stripe, slot: Slot) -> impl Iterator<Item = PeerId> {
+    let groups = [stripe.group].into_iter().chain(stripe.moving_to).filter_map(|group| view.group(group));
+    groups.map(move |group| group.members[usize::from(slot.0)])
+}
