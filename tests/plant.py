@@ -118,6 +118,27 @@ BUGS = {
             )
         ],
     ),
+    # `recover` keeps the entries at the end of the best log, which a later leader may have overwritten.
+    "uncommitted-kept": (
+        {"durable", "live"},
+        [("catalog/src/voter/image.rs", "into_iter().take(known)", "into_iter().take(if ON { usize::MAX } else { known })")],
+    ),
+    # After `recover`, appends go on into the stripes that were open.
+    "stripes-reopened": (
+        {"durable", "live"},
+        [
+            ("catalog/src/state/recovery.rs", "self.filling.clear();", "if !ON { @ }"),
+            ("catalog/src/state/recovery.rs", "stripe.closed = true;", "stripe.closed |= !ON;"),
+        ],
+    ),
+    # A member takes another peer's fragment for its own.
+    "copied-disk-trusted": (
+        {"durable", "live"},
+        [
+            ("store/src/owned.rs", "owner != self.owner", "@ && !ON"),
+            ("store/src/lib.rs", "sealed.slot == slot", "(@ || ON)"),
+        ],
+    ),
 }
 
 

@@ -52,6 +52,11 @@ impl Host {
         Self { memory, ..self }
     }
 
+    /// For a disk that is built on [`Host::disk`], whose reads are timed already.
+    pub fn with_disk(self, disk: Arc<dyn Disk>) -> Self {
+        Self { disk, ..self }
+    }
+
     /// This machine, storing under `dir`, which is made with the first file.
     pub fn real(dir: impl Into<PathBuf>) -> Self {
         Self::new(Arc::new(LocalDisk::new(dir)), Arc::new(Tcp), Arc::new(LocalMachine::default()))

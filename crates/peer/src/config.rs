@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Config {
     pub id: PeerId,
+    /// A random number that all of a cluster's peers share. With `id`, it says whose each stored file is.
+    pub cluster: u64,
     /// For other peers.
     pub listen: String,
     /// Where other peers reach this one, if not where it listens.

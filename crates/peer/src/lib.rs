@@ -23,7 +23,7 @@ use layout::Table;
 use net::Net;
 use query::Engine;
 use rebuild::Reader;
-use store::Store;
+use store::{OwnedDisk, Owner, Store};
 use tokio::sync::Semaphore;
 
 pub use access::{Permit, fingerprint};
@@ -57,6 +57,9 @@ struct Parts {
 impl Peer {
     /// Returns once the disk has been read and the port is open, which may be before the cluster is reachable.
     pub async fn start(config: Config, host: Host) -> io::Result<Self> {
+        let (disk, owner) = (host.disk().clone(), Owner { cluster: config.cluster, peer: config.id.0 });
+        let disk = host.blocking(move || OwnedDisk::claim(disk, owner)).await?;
+        let host = host.with_disk(Arc::new(disk));
         let store = Store::open(host.clone()).await.map_err(io::Error::other)?;
         let Config { id, listen, advertise, credentials, domain, seeds, settings, .. } = config.clone();
         let revoked = access::read_revoked(&host).await;

@@ -28,7 +28,7 @@ const ROOT_TOKEN: &str = "root-token.json";
 const ISSUED: &str = "issued.json";
 /// When each join token of `host` ends, by its fingerprint.
 const JOIN_TOKENS: &str = "join-tokens.json";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 /// While one seed keeps its disk, no second cluster can be founded.
 const SEEDS: usize = 28;
 const MEMORY_MIB: u32 = 256;
@@ -290,6 +290,8 @@ impl Charter {
 
         let peer = peer::Config {
             id: PeerId(0),
+            // Tools that read JSON numbers as doubles must be able to edit the file.
+            cluster: rand::random::<u64>() >> 11,
             listen: String::new(),
             advertise: None,
             seeds,

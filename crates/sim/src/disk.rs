@@ -1,6 +1,6 @@
 //! A disk in memory that keeps, through a power loss, what POSIX promises and a random part of the rest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -186,8 +186,9 @@ impl host::Disk for Disk {
 
     fn list(&self, dir: &str) -> io::Result<Vec<String>> {
         let state = self.0.lock();
-        let inside = state.names.keys().filter(|name| dir_of(name) == dir);
-        Ok(inside.map(|name| name[dir.len()..].trim_start_matches('/').into()).collect())
+        let prefix = if dir.is_empty() { String::new() } else { format!("{dir}/") };
+        let inside = state.names.keys().filter_map(|name| name.strip_prefix(&prefix)?.split('/').next());
+        Ok(BTreeSet::from_iter(inside).into_iter().map(String::from).collect())
     }
 
     fn sync_dir(&self, dir: &str) -> io::Result<()> {
@@ -218,6 +219,9 @@ impl File {
 
 impl host::File for File {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        if buffer.is_empty() {
+            return Ok(());
+        }
         let (state, span) = (self.disk.0.lock(), offset as usize..offset as usize + buffer.len());
         buffer.copy_from_slice(state.inodes[self.inode].written.get(span).ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())

@@ -14,7 +14,7 @@ use crate::world::{Millis, SCRUB, World};
 /// For each thing that must happen while no fault is in force.
 const LIMIT: Millis = 60_000;
 /// One run in so many loses the end of the catalog's log.
-const RECOVERS: u64 = 1;
+const RECOVERS: u64 = 6;
 
 impl World {
     pub async fn play(&self) {

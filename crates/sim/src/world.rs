@@ -80,6 +80,7 @@ impl World {
         let site = |id: u32| {
             let config = Config {
                 id: PeerId(id),
+                cluster: seed,
                 listen: id.to_string(),
                 advertise: None,
                 seeds: (0..14).map(|seed| (PeerId(seed), seed.to_string())).collect(),

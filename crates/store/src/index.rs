@@ -24,6 +24,15 @@ pub enum Held {
 }
 
 impl Held {
+    /// One of its records for each run of them in a segment of the log.
+    pub fn records_by_segment(&self) -> Vec<(u64, Arc<Record>)> {
+        let Held::Open(open) = self else { return Vec::new() };
+        let mut records: Vec<_> =
+            open.records().into_iter().map(|record| (record.segment(), record)).collect();
+        records.dedup_by_key(|(segment, _)| *segment);
+        records
+    }
+
     fn generation(&self) -> Option<Generation> {
         match self {
             Held::Open(open) => Some(open.generation),

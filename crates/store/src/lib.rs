@@ -13,6 +13,7 @@ mod fragment;
 mod index;
 mod log;
 mod open;
+mod owned;
 mod publish;
 mod sealed;
 mod staging;
@@ -28,6 +29,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub use fragment::Fragment;
+pub use owned::{OwnedDisk, Owner};
 pub use staging::Parcel;
 pub use whole::{Manifest, Whole};
 

@@ -57,6 +57,10 @@ impl Record {
         self.place.lock().clone().expect("a record is written before it is staged")
     }
 
+    pub fn segment(&self) -> u64 {
+        self.place().segment
+    }
+
     pub fn read(&self) -> Option<Staged> {
         let Place { file, offset, len, .. } = self.place();
         envelope::open::<Staged>(&*file, offset, len).ok().filter(|staged| staged.append == self.append)
@@ -81,6 +85,10 @@ fn path(segment: u64) -> String {
     format!("{DIR}/{segment:016x}")
 }
 
+pub fn segments(disk: &dyn Disk) -> io::Result<Vec<u64>> {
+    Ok(disk.list(DIR)?.iter().filter_map(|name| u64::from_str_radix(name, 16).ok()).collect())
+}
+
 pub fn check_room(disk: &dyn Disk) -> Result<(), StoreError> {
     if disk.free_bytes()? < RESERVE_BYTES { Err(StoreError::Full) } else { Ok(()) }
 }
@@ -88,7 +96,7 @@ pub fn check_room(disk: &dyn Disk) -> Result<(), StoreError> {
 impl Log {
     pub fn recover(disk: Arc<dyn Disk>, mut found: impl FnMut(Arc<Record>)) -> Result<Log, StoreError> {
         let mut segments = BTreeMap::new();
-        for segment in disk.list(DIR)?.iter().filter_map(|name| u64::from_str_radix(name, 16).ok()) {
+        for segment in self::segments(&*disk)? {
             let file = disk.open(&path(segment))?;
             let (mut offset, end) = (0, file.len()?);
             while let Some(len) = envelope::measure(&*file, offset, end) {

@@ -14,7 +14,7 @@ use pack::Packed;
 
 use crate::envelope::Unreadable;
 use crate::index::{Held, Index};
-use crate::log::check_room;
+use crate::log::{self, Record, check_room};
 use crate::sealed::{self, SealedFile};
 use crate::{FragmentError, Shared, Store, StoreError, Whole};
 
@@ -129,6 +129,12 @@ impl Store {
         self.0.host.blocking(remove).await
     }
 
+    /// Condemns the fragments whose files have been deleted under the running peer. It only lists directories.
+    pub async fn notice_missing(&self) {
+        let shared = self.0.clone();
+        self.0.host.blocking(move || _ = shared.notice_missing()).await;
+    }
+
     /// Reads all of a fragment from the disk, past every cache of ours, and condemns it if it is damaged or gone.
     pub async fn verify(&self, stripe: StripeId) -> Result<(), FragmentError> {
         let held = self.0.index.lock().stripes.get(&stripe).cloned();
@@ -154,6 +160,27 @@ impl Store {
 }
 
 impl Shared {
+    fn notice_missing(&self) -> io::Result<()> {
+        // Before the listing: a file has its name before it is in the index, and leaves the index first.
+        let held: Vec<_> = self.index.lock().stripes.iter().map(|(&id, held)| (id, held.clone())).collect();
+        let records: Vec<_> = held.iter().map(|(_, held)| held.records_by_segment()).collect();
+        let (files, segments) = (self.host.disk().list(DIR)?, log::segments(&**self.host.disk())?);
+        for ((stripe, held), records) in held.into_iter().zip(records) {
+            // A record that has been moved to another segment meanwhile is not missing.
+            let is_gone = |(segment, record): &(u64, Arc<Record>)| {
+                !segments.contains(segment) && record.segment() == *segment
+            };
+            match held {
+                Held::Sealed(sealed) if files.binary_search(&stripe.to_string()).is_err() => {
+                    self.condemn(stripe, sealed.generation);
+                }
+                Held::Open(open) if records.iter().any(is_gone) => self.condemn(stripe, open.generation),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
     fn set(&self, stripe: StripeId, held: Option<Held>) {
         if let Some(replaced) = self.index.lock().set(stripe, held) {
             self.caches.forget(replaced);

@@ -118,6 +118,7 @@ impl Cluster {
                 seeds: seeds.clone(),
                 domain: id.to_string(),
                 credentials: None,
+                cluster: 1,
                 root_token: crate::fingerprint("root"),
                 settings,
             };

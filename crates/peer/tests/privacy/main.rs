@@ -88,6 +88,7 @@ impl Cluster {
                 seeds: seeds.clone(),
                 domain: id.to_string(),
                 credentials: None,
+                cluster: 1,
                 root_token: fingerprint("root"),
                 settings: Settings { catalog, grace_ms, ..Settings::default() },
             };

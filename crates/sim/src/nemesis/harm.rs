@@ -20,11 +20,19 @@ pub enum Blow {
     PowerLossWhileWriting,
     OldDisk,
     EmptyDisk,
+    /// A copy of another peer's disk, alone or laid over its own.
+    CopiedDisk,
 }
 
-pub const BLOWS: [Blow; 5] =
-    [Blow::Kill, Blow::PowerLoss, Blow::PowerLossWhileWriting, Blow::OldDisk, Blow::EmptyDisk];
-pub const LOSSES: [Blow; 2] = [Blow::OldDisk, Blow::EmptyDisk];
+pub const BLOWS: [Blow; 6] = [
+    Blow::Kill,
+    Blow::PowerLoss,
+    Blow::PowerLossWhileWriting,
+    Blow::OldDisk,
+    Blow::EmptyDisk,
+    Blow::CopiedDisk,
+];
+pub const LOSSES: [Blow; 3] = [Blow::OldDisk, Blow::EmptyDisk, Blow::CopiedDisk];
 
 impl Nemesis<'_> {
     pub(super) async fn strike_all(&self, victims: &[PeerId], blows: &[Blow], downtime: impl Fn() -> Millis) {
@@ -51,6 +59,11 @@ impl Nemesis<'_> {
                 world.swap_disk(peer, backups[backups.len() - 1 - age].clone());
             }
             Blow::EmptyDisk => world.swap_disk(peer, Image::new()),
+            Blow::CopiedDisk => {
+                let own = dice.one_in(2).then(|| world.site(peer).disk.after_power_loss());
+                let copy = world.site(world.any_peer()).disk.after_power_loss();
+                world.swap_disk(peer, own.into_iter().flatten().chain(copy).collect());
+            }
         }
         world.sleep(downtime).await;
         tracing::warn!(%peer, "starts");

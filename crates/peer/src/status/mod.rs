@@ -2,20 +2,23 @@
 //!
 //! The catalog cannot say, since a peer that came back with an old or empty disk looks the same there. Whatever is not
 //! known to be whole now is counted as degraded, because people switch off machines on the word of "0 degraded".
+//! "Unreadable" is an alarm, so slow peers get more time before that is said: see `holders`.
+
+mod holders;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use catalog::{CellId, Condition, View, seniority};
 use futures::future::join_all;
-use layout::{PARITY, Snapshot, StripeId};
+use layout::{PARITY, Snapshot};
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::{Error, Peer};
 
-/// How long a peer has to answer, and a peer that asks others.
+/// How long a peer has to answer, and how long one that asks others may be silent.
 const PATIENCE: Duration = Duration::from_secs(1);
 const RELAY_PATIENCE: Duration = Duration::from_millis(2500);
 const RELAYS_TRIED: usize = 2;
@@ -81,15 +84,6 @@ pub struct CatalogStatus {
 }
 
 #[derive(Serialize, Deserialize)]
-struct WhatIsLacking(Snapshot);
-
-impl Request for WhatIsLacking {
-    /// `None` from a peer that cannot see the snapshot yet, and so cannot tell.
-    type Reply = Option<BTreeSet<StripeId>>;
-    const NAME: &'static str = "what is lacking";
-}
-
-#[derive(Serialize, Deserialize)]
 struct SurveyCell(Snapshot);
 
 #[derive(Default, Serialize, Deserialize)]
@@ -107,11 +101,7 @@ impl Request for SurveyCell {
 
 impl Peer {
     pub(crate) fn serve_status(&self) {
-        let peer = self.clone();
-        self.0.net.serve(move |asker, WhatIsLacking(snapshot)| {
-            let peer = peer.clone();
-            async move { peer.view_soon(snapshot, asker).await.map(|view| peer.lacking(&view)) }
-        });
+        self.serve_what_is_lacking();
         let peer = self.clone();
         self.0.net.serve(move |asker, SurveyCell(snapshot)| {
             let peer = peer.clone();
@@ -123,31 +113,17 @@ impl Peer {
         timeout(PATIENCE / 2, self.0.catalog.view_at(snapshot, Some(hint))).await.ok()?.ok()
     }
 
-    fn lacking(&self, view: &View) -> BTreeSet<StripeId> {
-        view.all_stripes()
-            .filter(|stripe| self.slot_in(view, stripe.group).is_some_and(|slot| !self.holds(stripe, slot)))
-            .map(|stripe| stripe.id)
-            .collect()
-    }
-
     async fn survey(&self, view: &View) -> Survey {
-        let ask = |id| async move {
-            let reply = timeout(PATIENCE, self.0.net.call(id, WhatIsLacking(view.snapshot()))).await;
-            Some((id, reply.ok()?.ok()?))
-        };
-        let peers = || view.peers_of(view.cell()).map(|peer| peer.id);
-        let replies: BTreeMap<_, _> = join_all(peers().map(ask)).await.into_iter().flatten().collect();
-        let silent = peers().filter(|id| !replies.contains_key(id)).collect();
+        let holders = self.ask_holders(view).await;
+        let silent =
+            view.peers_of(view.cell()).map(|peer| peer.id).filter(|&id| !holders.answered(id)).collect();
         let leaving = view.peers_of(view.cell()).filter(|peer| !peer.up || peer.draining);
         let leaving: Vec<_> = leaving.map(|peer| peer.id).collect();
         let crowded: BTreeSet<_> =
             view.groups().filter(|group| view.is_crowded(group)).map(|group| group.id).collect();
         let mut stripes = StripeCounts::default();
         for stripe in view.all_stripes() {
-            let holds =
-                |member| matches!(replies.get(member), Some(Some(lacking)) if !lacking.contains(&stripe.id));
-            let members = view.group(stripe.group).into_iter().flat_map(|group| &group.members);
-            let lost = members.filter(|member| !holds(*member)).count();
+            let lost = holders.unconfirmed(view, stripe).count();
             stripes.total += 1;
             stripes.degraded += usize::from(lost > 0);
             stripes.unreadable += usize::from(lost > PARITY);
@@ -169,8 +145,12 @@ impl Peer {
         relays.sort_by_cached_key(|peer| (!peer.up, self.0.net.health(peer.id), seniority(peer.id)));
         for relay in relays.iter().take(RELAYS_TRIED) {
             let call = self.0.net.call(relay.id, SurveyCell(view.snapshot()));
-            if let Ok(Ok(Some(survey))) = timeout(RELAY_PATIENCE, call).await {
-                return Ok(survey);
+            tokio::select! {
+                biased;
+                reply = timeout(holders::LONG_PATIENCE + RELAY_PATIENCE, call) => if let Ok(Ok(Some(survey))) = reply {
+                    return Ok(survey);
+                },
+                () = self.0.net.stays_silent(relay.id, RELAY_PATIENCE) => {}
             }
         }
         Ok(self.survey(&*self.0.catalog.cell_view(cell, view.snapshot()).await?).await)
