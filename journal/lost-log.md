@@ -2,7 +2,7 @@
 
 `recover` promises the rows up to the snapshot that it keeps, and all that are acknowledged afterwards. It broke that. With
 42 peers under load, 4 voters were killed, 5 s later the other 5, whose catalog files were deleted. After `recover`, a
-stripe was unreadable in 3 runs of 5, though no fragment had been deleted.
+stripe was unreadable in 3 runs of 6, though no fragment had been deleted.
 
 ## The cause
 
