@@ -38,7 +38,7 @@ impl World {
     }
 
     pub async fn recover(&self, at: PeerId) -> Option<catalog::Overruled> {
-        let recover = |peer: Peer| async move { peer.recover(peer.authorize(TOKEN).await?).await };
+        let recover = |peer: Peer| async move { peer.recover(TOKEN).await };
         let reply = self.request(at, 5 * PATIENCE, recover).await;
         tracing::debug!(%at, ?reply);
         reply?.ok()

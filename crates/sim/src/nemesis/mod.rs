@@ -166,13 +166,6 @@ impl<'a> Nemesis<'a> {
         }
     }
 
-    fn note_voters(&self, status: &peer::Status) {
-        let named = |name: &String| self.world.peers().find(|peer| peer.to_string() == *name);
-        let mut voters: Vec<_> = status.catalog.voters.iter().filter_map(named).collect();
-        voters.sort_by_key(|voter| Some(voter.to_string()) != status.catalog.leader);
-        self.voters.replace(voters);
-    }
-
     fn back_up(&self) {
         for peer in self.world.peers() {
             let image = self.world.site(peer).disk.after_power_loss();
