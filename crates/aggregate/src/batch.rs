@@ -127,7 +127,7 @@ impl Program {
         for probe in &self.probes {
             columns.push((probe.output, Source::Plain(Arc::new(probe.test(batch, &self.table)?))));
         }
-        Frame { rows: batch.rows, columns }.evaluate(&self.expr)
+        Frame::new(batch.rows, columns).evaluate(&self.expr)
     }
 
     fn numbers(&self, ty: ValueType, values: &[i64], nulls: &Option<NullBuffer>) -> Result<Source> {
@@ -185,7 +185,7 @@ impl Program {
             return Ok(None);
         }
         let runs = Words::of_options(values).into_array(self.table.schema.column(*id).ty.into())?;
-        let frame = Frame { rows: values.len(), columns: vec![(*id, Source::Plain(runs))] };
+        let frame = Frame::new(values.len(), vec![(*id, Source::Plain(runs))]);
         Ok(Some((Words::of_array(&frame.evaluate(&self.expr)?.decode()?)?, ends)))
     }
 

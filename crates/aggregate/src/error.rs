@@ -17,12 +17,15 @@ pub enum Error {
     Invalid(String),
     #[error("{0} is not supported")]
     Unsupported(String),
-    #[error("the query needs more memory than its limit: group by fewer keys, or narrow the range")]
+    #[error("the query needs more memory or work than its limit: use fewer keys, rows, or shorter strings")]
     TooLarge,
+    /// Other work has this peer's memory.
+    #[error("the peer has no memory to spare")]
+    NoRoom,
     /// Parts that should belong to one job do not fit together. The query is not at fault.
     #[error("a partial result does not fit its job")]
     Mismatch,
-    /// The [`Scatter`](crate::Scatter) gave up, and keeps its own reason.
+    /// The [`Scatter`](crate::Scatter) gave up and keeps its own reason, or nobody waits for the work.
     #[error("the query was aborted")]
     Aborted,
 }

@@ -26,8 +26,8 @@ pub use aggregation::{Aggregate, Aggregation, Bound, BoundKind, Finished, Fracti
 pub use batch::{Batch, Input, Predicate};
 pub use error::{Error, Result};
 pub use expr::{
-    Arithmetic, Comparison, Expr, Interval, Literal, Node, Op, ValueType, comparable, distinguishable,
-    functions, signatures,
+    Arithmetic, Comparison, Expr, Interval, Literal, Node, Op, ValueType, checkpoint, comparable,
+    distinguishable, functions, signatures,
 };
 pub use group::{Grouper, Keys};
 pub use job::{Between, Job, Kind, Measure};

@@ -5,13 +5,13 @@ use arrow::compute::{SortOptions, concat, take_arrays};
 use arrow::row::{RowConverter, SortField};
 use futures::future::try_join_all;
 
-use crate::expr::comparable;
+use crate::expr::{check_expressions, comparable};
 use crate::finish::{Page, Recipe};
 use crate::rounds::{Groups, Pager, Ranking, leaders};
-use crate::{Aggregation, Ask, Bound, Error, Finished, Job, Partial, Result, Scatter, Top};
+use crate::{Aggregation, Ask, Bound, Error, Expr, Finished, Job, Partial, Result, Scatter, Top};
 
 /// The most that the finished groups may take. Joining their pages doubles it for one column.
-const ANSWER_BYTES: usize = 64 << 20;
+pub(crate) const ANSWER_BYTES: usize = 64 << 20;
 
 impl Aggregation {
     /// What the peers will be asked to compute.
@@ -23,6 +23,8 @@ impl Aggregation {
         let mut measures = Vec::new();
         let recipes =
             self.aggregates.iter().map(|each| Recipe::new(each, &mut measures)).collect::<Result<_>>()?;
+        let measured = measures.iter().flat_map(|each| each.argument.iter().chain(&each.filter));
+        check_expressions(self.filter.iter().chain(&self.keys).chain(measured).map(Expr::bytes).sum())?;
         Ok((Job::new(self.table, &self.filter, self.keys.clone(), measures), recipes))
     }
 

@@ -6,6 +6,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "this is where the real clock and threads come in")]
 
+mod checkpoint;
 mod disk;
 mod machine;
 mod memory;
@@ -23,6 +24,7 @@ use std::time::{Duration, SystemTime};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+pub use checkpoint::{Stop, checkpoint};
 pub use disk::{Disk, File, LocalDisk};
 pub use machine::{Job, LocalMachine, Machine, Priority};
 pub use memory::{Cache, Memory, MemoryUsage, NoRoom, Reservation};
@@ -127,20 +129,25 @@ impl Host {
         finished(outcome)
     }
 
-    /// Queues `work` for the compute pool now. It is skipped if the future is dropped before its turn.
+    /// Queues `work` for the compute pool now. It is skipped if the future is dropped before its turn, and
+    /// told to stop at its next [`checkpoint`] if later.
     pub fn compute<T, F>(&self, priority: Priority, work: F) -> impl Future<Output = T> + Send + use<T, F>
     where
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
         let (done, outcome) = oneshot::channel();
+        let (running, waiting) = checkpoint::Running::new(self.memory.clone());
         let job = move || {
             if !done.is_closed() {
-                drop(done.send(catch_unwind(AssertUnwindSafe(work))));
+                drop(done.send(running.during(|| catch_unwind(AssertUnwindSafe(work)))));
             }
         };
         self.machine.run_compute(priority, Box::new(job));
-        finished(outcome)
+        async move {
+            let _waiting = waiting;
+            finished(outcome).await
+        }
     }
 }
 

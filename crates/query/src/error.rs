@@ -93,7 +93,7 @@ impl Failure {
 
 impl From<aggregate::Error> for Failure {
     fn from(error: aggregate::Error) -> Self {
-        Self::Data(error)
+        if error == aggregate::Error::NoRoom { Self::Cramped } else { Self::Data(error) }
     }
 }
 

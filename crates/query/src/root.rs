@@ -146,6 +146,10 @@ impl Scatter for Root {
         Ok(replies.pop().unwrap_or_default())
     }
 
+    async fn compute(&self, priority: host::Priority, work: host::Job) {
+        self.node.host.compute(priority, work).await;
+    }
+
     fn make_room(&self, bytes: usize) -> aggregate::Result<()> {
         self.node.host.memory().try_room(bytes).map_err(|_| self.abort(QueryError::Overloaded))
     }

@@ -27,7 +27,7 @@ pub enum SqlError {
     UnknownTable(String),
     #[error("{0}")]
     TooLarge(String),
-    /// The [`aggregate::Scatter`] gave up, and knows why.
+    /// The [`aggregate::Scatter`] gave up and knows why, or this peer has no memory to spare.
     #[error("the query was aborted")]
     Aborted,
 }
@@ -76,7 +76,7 @@ impl From<ParserError> for SqlError {
 impl From<aggregate::Error> for SqlError {
     fn from(error: aggregate::Error) -> Self {
         match error {
-            aggregate::Error::Aborted => Self::Aborted,
+            aggregate::Error::Aborted | aggregate::Error::NoRoom => Self::Aborted,
             aggregate::Error::TooLarge => Self::TooLarge(error.to_string()),
             aggregate::Error::Unsupported(_) => Self::Unsupported(brief(&error.to_string())),
             _ => Self::BadSql(brief(&error.to_string())),

@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use aggregate::{Aggregation, Finished, Job, Scatter};
+use aggregate::{Aggregation, Finished, Job, Scatter, checkpoint};
 use arrow::array::RecordBatch;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use host::Priority;
 
+use crate::above::compute;
 use crate::gather::{Gather, Leaf};
 use crate::typing::fold_all;
 use crate::{Output, OutputColumn, Planner, SqlError, bounds, describe, output};
@@ -90,22 +92,24 @@ struct Run {
 impl Run {
     /// The result of each gather that feeds the plan, by its number.
     fn gather_all(&self, plan: &LogicalPlan) -> BoxFuture<'_, Result<BTreeMap<usize, Finished>, SqlError>> {
-        let each = move |gather: Arc<Gather>| async move { Ok((gather.number, self.gather(&gather).await?)) };
+        let each = move |gather: Arc<Gather>| async move { Ok((gather.number, self.gather(gather).await?)) };
         stream::iter(Leaf::all_of(plan)).map(each).buffer_unordered(AT_ONCE).try_collect().boxed()
     }
 
-    async fn gather(&self, gather: &Gather) -> Result<Finished, SqlError> {
+    async fn gather(&self, gather: Arc<Gather>) -> Result<Finished, SqlError> {
         let mut answers = Vec::new();
         for plan in gather.parts.subqueries() {
             let above = &Planner::shared().above;
-            let runnable = above.prepare((*plan).clone())?;
+            let written = (*plan).clone();
+            let runnable = compute(&*self.scatter, Priority::Urgent, move || above.prepare(written)).await?;
             let batches = above.execute(&runnable, self.gather_all(&plan).await?, &*self.scatter).await?;
             answers.push((plan, batches));
         }
-        let aggregation = match answers.is_empty() {
-            true => gather.lower(&gather.parts)?,
-            false => gather.lower(&gather.parts.clone().try_map(|expr| inline(expr, &answers))?)?,
+        let lower = move || match answers.is_empty() {
+            true => gather.lower(&gather.parts),
+            false => gather.lower(&gather.parts.clone().try_map(|expr| inline(expr, &answers))?),
         };
+        let aggregation = compute(&*self.scatter, Priority::Urgent, lower).await?;
         Ok(self.start(aggregation).await?)
     }
 
@@ -130,6 +134,10 @@ fn inline(expr: Expr, answers: &[(Arc<LogicalPlan>, Vec<RecordBatch>)]) -> Resul
         let (_, batches) =
             answers.iter().find(|(known, _)| Arc::ptr_eq(known, &plan)).expect("each has been run");
         let rows: usize = batches.iter().map(RecordBatch::num_rows).sum();
+        // A subquery may be written in many places.
+        checkpoint(
+            batches.iter().map(RecordBatch::get_array_memory_size).sum::<usize>() + rows * size_of::<Expr>(),
+        )?;
         let mut values = batches.iter().flat_map(|batch| {
             (0..batch.num_rows()).map(|row| ScalarValue::try_from_array(batch.column(0), row).map(lit))
         });

@@ -1,5 +1,7 @@
 //! From DataFusion's logical expressions, already coerced, to ours. Runs only at the root.
 
+use std::cell::Cell;
+
 use arrow::array::AsArray;
 use arrow::datatypes::{Decimal128Type, IntervalMonthDayNanoType};
 use datafusion::common::{Column, DFSchema, ScalarValue};
@@ -7,6 +9,7 @@ use datafusion::logical_expr::{self as logical, ExprSchemable, Operator};
 use layout::ColumnId;
 
 use super::{Arithmetic, Comparison, Expr, Interval, Literal, Node, Op, ValueType, cast, functions};
+use crate::expr::{check_expressions, checkpoint};
 use crate::words::Words;
 use crate::{Error, Result};
 
@@ -19,7 +22,7 @@ impl Expr {
         schema: &DFSchema,
         column: &dyn Fn(&Column) -> Option<ColumnId>,
     ) -> Result<Self> {
-        Converter { schema, column, depth: 0 }.convert(expr)
+        Converter { schema, column, depth: 0, bytes: &Cell::new(0) }.convert(expr)
     }
 
     pub fn from_scalar(value: &ScalarValue) -> Result<Self> {
@@ -40,14 +43,15 @@ impl Expr {
         Ok(Self::literal(ty, literal))
     }
 
-    /// A constant that fails is left as it is, since no row may ever reach it.
+    /// A constant that fails is left as it is, since no row may ever reach it. So is one that would take more
+    /// room than its operands, or a short statement could fill the memory.
     pub(super) fn folded(self) -> Self {
         let is_literal = |each: &Self| matches!(each.node, Node::Literal(_));
         if !matches!(&self.node, Node::Apply(_, operands) if operands.iter().all(is_literal)) {
             return self;
         }
         let fold = || Self::from_scalar(&ScalarValue::try_from_array(&self.evaluate(&[], 1)?, 0)?);
-        fold().unwrap_or(self)
+        fold().ok().filter(|value| value.bytes() <= self.bytes()).unwrap_or(self)
     }
 
     fn negated_if(self, negated: bool) -> Self {
@@ -64,6 +68,8 @@ struct Converter<'a> {
     schema: &'a DFSchema,
     column: &'a dyn Fn(&Column) -> Option<ColumnId>,
     depth: usize,
+    /// Of all that has been made. `BETWEEN` and `CASE x` repeat an operand, so nesting them multiplies it.
+    bytes: &'a Cell<usize>,
 }
 
 impl Converter<'_> {
@@ -115,6 +121,9 @@ impl Converter<'_> {
             L::ScalarFunction(call) => self.call(call, ty()?)?,
             other => return Err(Error::Unsupported(format!("the expression {other}"))),
         };
+        self.bytes.set(self.bytes.get() + converted.own_bytes());
+        check_expressions(self.bytes.get())?;
+        checkpoint(converted.own_bytes())?;
         Ok(converted.folded())
     }
 

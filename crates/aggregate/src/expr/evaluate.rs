@@ -4,6 +4,7 @@
 //! guard as they do when rows are taken one at a time. A part that reads nothing but one coded
 //! column is evaluated on that column's dictionary.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -12,24 +13,20 @@ use arrow::array::{
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::kernels::{boolean, cmp, comparison, concat_elements, zip};
-use arrow::compute::{filter, take};
+use arrow::compute::{concat, filter, take};
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, IntervalMonthDayNano};
 use arrow::row::{RowConverter, SortField};
 use layout::ColumnId;
 
+use super::limits::{check_result, check_size, check_steps, checkpoint};
 use super::{Comparison, Expr, Literal, Node, Op, ValueType, arithmetic, cast, functions};
 use crate::words::{Words, gather};
 use crate::{Error, Result};
 
 /// A longer `IN` list is searched, not compared item by item.
 const SHORT_LIST: usize = 16;
-
-/// The most that the strings computed for one batch may take.
-const MOST_TEXT_BYTES: usize = 48 << 20;
-
-pub(super) fn check_size(text_bytes: usize) -> Result<()> {
-    if text_bytes > MOST_TEXT_BYTES { Err(Error::TooLarge) } else { Ok(()) }
-}
+/// Shorter strings, one for each row of a batch, are not worth counting.
+const LONG_TEXT: usize = 64;
 
 /// An array with a value for each row, or with one value that stands for all of them.
 #[derive(Clone)]
@@ -55,7 +52,7 @@ impl Value {
 
     pub fn spread(&self, rows: usize) -> Result<ArrayRef> {
         if self.constant && rows != 1 {
-            check_size(self.text_bytes(rows))?;
+            check_size(self.text_bytes(rows)).and_then(|()| checkpoint(self.text_bytes(rows)))?;
             return Ok(take(&self.array, &UInt32Array::from(vec![0; rows]), None)?);
         }
         Ok(self.array.clone())
@@ -63,13 +60,21 @@ impl Value {
 
     /// The length of all its strings, if it is of strings.
     pub fn text_bytes(&self, rows: usize) -> usize {
-        let bytes = self.array.as_string_opt::<i32>().map_or(0, |texts| texts.offsets().lengths().sum());
-        bytes * if self.constant { rows } else { 1 }
+        text_bytes(&self.array) * if self.constant { rows } else { 1 }
+    }
+
+    fn bytes(&self) -> usize {
+        text_bytes(&self.array) + self.array.len() * self.array.data_type().primitive_width().unwrap_or(0)
     }
 
     fn truths(&self, rows: usize) -> Result<BooleanArray> {
         self.spread(rows)?.as_boolean_opt().cloned().ok_or(Error::Mismatch)
     }
+}
+
+fn text_bytes(array: &ArrayRef) -> usize {
+    let span = |offsets: &[i32]| (offsets[offsets.len() - 1] - offsets[0]) as usize;
+    array.as_string_opt::<i32>().map_or(0, |texts| span(texts.value_offsets()))
 }
 
 /// One column's values, in their physical type.
@@ -85,21 +90,37 @@ pub(crate) enum Source {
 
 impl Source {
     pub fn decode(self) -> Result<ArrayRef> {
+        self.check_spelling()?;
         match self {
             Self::Plain(array) => Ok(array),
-            Self::Coded { codes, dictionary } => {
-                if let Some(texts) = dictionary.as_string_opt::<i32>() {
-                    check_size(codes.values().iter().map(|&code| texts.value(code as usize).len()).sum())?;
-                }
-                gather(&dictionary, &codes)
-            }
+            Self::Coded { codes, dictionary } => gather(&dictionary, &codes),
         }
+    }
+
+    /// Whether there is room to write out each row's string.
+    fn check_spelling(&self) -> Result<()> {
+        let Self::Coded { codes, dictionary } = self else { return Ok(()) };
+        let Some(texts) = dictionary.as_string_opt::<i32>() else { return Ok(()) };
+        let bytes = codes.values().iter().map(|&code| texts.value(code as usize).len()).sum();
+        check_result(bytes).and_then(|()| checkpoint(bytes))
+    }
+
+    /// A part is not left coded, or each part would evaluate the whole dictionary.
+    fn part(&self, start: usize, rows: usize) -> Result<Self> {
+        Ok(Self::Plain(match self {
+            Self::Plain(array) => array.slice(start, rows),
+            Self::Coded { codes, dictionary } => {
+                Self::Coded { codes: codes.slice(start, rows), dictionary: dictionary.clone() }.decode()?
+            }
+        }))
     }
 }
 
 pub(crate) struct Frame {
-    pub rows: usize,
-    pub columns: Vec<(ColumnId, Source)>,
+    rows: usize,
+    columns: Vec<(ColumnId, Source)>,
+    /// The bytes of computed operands that wait for the others of their operation.
+    held: Cell<usize>,
 }
 
 impl Expr {
@@ -109,14 +130,35 @@ impl Expr {
             let array = columns.get(usize::from(id.0)).ok_or(Error::Mismatch)?;
             Ok((id, Source::Plain(cast::conform(array, ValueType::from_arrow(array.data_type())?)?)))
         };
-        let frame = Frame { rows, columns: self.columns().into_iter().map(source).collect::<Result<_>>()? };
+        let frame = Frame::new(rows, self.columns().into_iter().map(source).collect::<Result<_>>()?);
         cast::logical(&frame.evaluate(self)?.decode()?, self.ty)
     }
 }
 
 impl Frame {
+    pub fn new(rows: usize, columns: Vec<(ColumnId, Source)>) -> Self {
+        Self { rows, columns, held: Cell::new(0) }
+    }
+
     /// The result is coded if the expression reads only one column, and that is; or if it chooses among a few strings.
     pub fn evaluate(&self, expr: &Expr) -> Result<Source> {
+        let source = match self.at_once(expr) {
+            Err(Error::TooLarge) if self.rows > 1 => return self.in_parts(expr).map(Source::Plain),
+            outcome => outcome?,
+        };
+        // The caller may keep a copy for each row.
+        if let Source::Coded { dictionary, .. } = &source
+            && expr.as_column().is_none()
+            && dictionary
+                .as_string_opt::<i32>()
+                .is_some_and(|texts| texts.offsets().lengths().any(|len| len > LONG_TEXT))
+        {
+            source.check_spelling()?;
+        }
+        Ok(source)
+    }
+
+    fn at_once(&self, expr: &Expr) -> Result<Source> {
         if self.rows == 0 {
             return Ok(Source::Plain(new_null_array(&expr.ty.physical(), 0)));
         }
@@ -124,6 +166,35 @@ impl Frame {
             Some(coded) => Ok(coded),
             None => Ok(Source::Plain(self.on_rows(expr)?.spread(self.rows)?)),
         }
+    }
+
+    /// Halves the parts until they are within the [limits](super::limits).
+    fn in_parts(&self, expr: &Expr) -> Result<ArrayRef> {
+        let (mut parts, mut bytes, mut done, mut most) = (Vec::new(), 0, 0, self.rows / 2);
+        while done < self.rows {
+            let rows = most.min(self.rows - done);
+            match self.part(done, rows).and_then(|part| part.at_once(expr)?.decode()) {
+                Err(Error::TooLarge) if rows > 1 => most = rows / 2,
+                part => {
+                    let part = part?;
+                    (bytes, done) = (bytes + text_bytes(&part), done + rows);
+                    check_result(bytes)?;
+                    parts.push(part);
+                }
+            }
+        }
+        checkpoint(bytes)?;
+        Ok(concat(&parts.iter().map(|part| &**part).collect::<Vec<_>>())?)
+    }
+
+    fn part(&self, start: usize, rows: usize) -> Result<Self> {
+        let part = |(id, source): &(ColumnId, Source)| Ok((*id, source.part(start, rows)?));
+        Ok(Self::new(rows, self.columns.iter().map(part).collect::<Result<_>>()?))
+    }
+
+    /// Other rows, for a part of the same expression.
+    fn within(&self, rows: usize, columns: Vec<(ColumnId, Source)>) -> Self {
+        Self { rows, columns, held: self.held.clone() }
     }
 
     fn source(&self, id: ColumnId) -> Result<&Source> {
@@ -154,8 +225,8 @@ impl Frame {
     fn on_dictionary(&self, expr: &Expr) -> Option<Source> {
         let [id] = expr.columns()[..] else { return None };
         let Source::Coded { codes, dictionary } = self.source(id).ok()? else { return None };
-        let small = Self { rows: dictionary.len(), columns: vec![(id, Source::Plain(dictionary.clone()))] };
-        Some(Source::Coded { codes: codes.clone(), dictionary: small.evaluate(expr).ok()?.decode().ok()? })
+        let small = self.within(dictionary.len(), vec![(id, Source::Plain(dictionary.clone()))]);
+        Some(Source::Coded { codes: codes.clone(), dictionary: small.at_once(expr).ok()?.decode().ok()? })
     }
 
     fn value(&self, expr: &Expr) -> Result<Value> {
@@ -183,12 +254,32 @@ impl Frame {
                 })
             }
             _ => {
-                let values = operands.iter().map(|each| self.value(each)).collect::<Result<Vec<_>>>()?;
+                let values = self.operands(operands)?;
                 let constant = values.iter().all(|value| value.constant);
                 let rows = if constant { 1 } else { self.rows };
-                Ok(Value { array: apply(expr.ty, op, operands, &values, rows)?, constant })
+                check_steps(op, &values, rows)?;
+                let array = apply(expr.ty, op, operands, &values, rows)?;
+                checkpoint(text_bytes(&array))?;
+                Ok(Value { array, constant })
             }
         }
+    }
+
+    fn operands(&self, operands: &[Expr]) -> Result<Vec<Value>> {
+        let before = self.held.get();
+        let hold = |operand: &Expr| {
+            let value = self.value(operand)?;
+            let is_free = match operand.node {
+                Node::Column(id) => matches!(self.source(id)?, Source::Plain(_)),
+                Node::Literal(_) => true,
+                Node::Apply(..) => false,
+            };
+            self.held.set(self.held.get() + if is_free { 0 } else { value.bytes() });
+            check_size(self.held.get()).map(|()| value)
+        };
+        let values = operands.iter().map(hold).collect();
+        self.held.set(before);
+        values
     }
 
     /// The value on the `wanted` rows, and anything on the others.
@@ -212,7 +303,7 @@ impl Frame {
             Ok((id, source))
         };
         let columns = expr.columns().into_iter().map(narrow).collect::<Result<_>>()?;
-        let value = Self { rows, columns }.value(expr)?;
+        let value = self.within(rows, columns).value(expr)?;
         if value.constant {
             return Ok(value);
         }
@@ -267,6 +358,9 @@ fn choose(mask: &BooleanBuffer, set: &Value, unset: &Value) -> Result<Value> {
         DataType::Decimal128(..) => return Ok(choose_numbers::<Decimal128Type>(mask, set, unset)),
         _ => {}
     }
+    let chosen = mask.count_set_bits();
+    let bytes = set.text_bytes(chosen) + unset.text_bytes(mask.len() - chosen);
+    check_size(bytes).and_then(|()| checkpoint(bytes))?;
     Ok(Value { array: zip::zip(&BooleanArray::new(mask.clone(), None), set, unset)?, constant: false })
 }
 
@@ -359,13 +453,14 @@ fn is_in(subject: &Value, list: &[Value], rows: usize) -> Result<BooleanArray> {
     if list.len() <= SHORT_LIST || !list.iter().all(|item| item.constant) {
         let none = BooleanArray::new(BooleanBuffer::new_unset(rows), None);
         return list.iter().try_fold(none, |found, item| {
+            checkpoint(0)?;
             let equal = Arc::new(compare(Comparison::Equal, subject, item)?);
             let equal = Value { array: equal, constant: subject.constant && item.constant };
             Ok(boolean::or_kleene(&found, &equal.truths(rows)?)?)
         });
     }
     let items: Vec<&dyn Array> = list.iter().map(|item| &*item.array).collect();
-    let items = cast::comparable(&arrow::compute::concat(&items)?)?;
+    let items = cast::comparable(&concat(&items)?)?;
     let subject = cast::comparable(&subject.spread(rows)?)?;
     let converter = RowConverter::new(vec![SortField::new(subject.data_type().clone())])?;
     let known = converter.convert_columns(std::slice::from_ref(&items))?;

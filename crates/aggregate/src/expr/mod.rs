@@ -11,6 +11,7 @@ mod convert;
 mod evaluate;
 mod functions;
 mod interval;
+mod limits;
 mod numeric;
 mod spelling;
 mod subnet;
@@ -25,6 +26,8 @@ pub(crate) use self::cast::{conform, logical};
 pub(crate) use self::evaluate::{Frame, Source, holds};
 pub use self::functions::{functions, signatures};
 pub use self::interval::Interval;
+pub(crate) use self::limits::check_expressions;
+pub use self::limits::checkpoint;
 pub(crate) use self::subnet::Subnet;
 pub use self::types::ValueType;
 
@@ -162,6 +165,15 @@ impl Expr {
         columns.sort_unstable();
         columns.dedup();
         columns
+    }
+
+    /// About how much memory it takes.
+    pub(crate) fn bytes(&self) -> usize {
+        self.own_bytes() + self.operands().iter().map(Self::bytes).sum::<usize>()
+    }
+
+    fn own_bytes(&self) -> usize {
+        size_of::<Self>() + self.as_text().map_or(0, str::len)
     }
 
     pub fn as_column(&self) -> Option<ColumnId> {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::heap::{Hasher, Heap, Interner};
 use super::numberer::Numberer;
 use crate::expr::{Interval, conform, logical};
+use crate::run::ANSWER_BYTES;
 use crate::words::{Words, flip, indices, mix, wide};
 use crate::{Error, Expr, Result, ValueType, text};
 
@@ -45,6 +46,10 @@ impl Column {
 
     pub fn bytes(&self) -> usize {
         size_of_val(&self.words[..]) + size_of_val(&self.nulls[..]) + self.heap.bytes()
+    }
+
+    fn named_bytes(&self) -> usize {
+        self.words.iter().filter_map(|&word| self.heap.get(word)).map(<[u8]>::len).sum()
     }
 
     /// Takes along only the part of the heap that the rows name.
@@ -176,6 +181,10 @@ impl Keys {
     pub fn to_arrays(&self, keys: &[Expr]) -> Result<Vec<ArrayRef>> {
         if keys.len() != self.columns.len() {
             return Err(Error::Mismatch);
+        }
+        // Many groups may share one long string, which each will now have a copy of.
+        if self.columns.iter().map(Column::named_bytes).sum::<usize>() > ANSWER_BYTES {
+            return Err(Error::TooLarge);
         }
         self.columns.iter().zip(keys).map(|(column, key)| column.to_arrow(key.ty)).collect()
     }

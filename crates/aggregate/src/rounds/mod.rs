@@ -32,6 +32,11 @@ pub trait Scatter: Send + Sync {
     fn make_room(&self, _bytes: usize) -> Result<()> {
         Ok(())
     }
+
+    /// Runs work of the asker's that may take long.
+    async fn compute(&self, _priority: host::Priority, work: host::Job) {
+        work();
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,6 +16,7 @@ use datafusion::logical_expr::{
 };
 use layout::ColumnId;
 
+use super::guard::{BATCHES_BYTES, is_text, longest_text, oversized};
 use super::keys::{canonical, settle_keys};
 use crate::SqlError;
 use crate::gather::subquery;
@@ -48,20 +49,35 @@ fn check_expressions(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         return Ok(Transformed::no(plan));
     }
     let schema = merge_schema(&plan.inputs());
+    let most_bytes = BATCHES_BYTES / texts_computed(&plan, &schema)?.max(1);
     let names = NamePreserver::new(&plan);
     plan.map_expressions(|expr| {
         let name = names.save(&expr);
         let checked = expr.transform_down(|node| match node {
             Expr::ScalarFunction(ref call) if call.name() == "random" => Ok(Transformed::no(node)),
-            _ if is_scalar_operation(&node) => checked(node, &schema).map(Transformed::yes),
+            _ if is_scalar_operation(&node) => checked(node, &schema, most_bytes).map(Transformed::yes),
             _ => Ok(Transformed::no(node)),
         })?;
         Ok(checked.update_data(|expr| name.restore(expr)))
     })
 }
 
+fn texts_computed(plan: &LogicalPlan, schema: &DFSchema) -> Result<usize> {
+    let mut texts = 0;
+    plan.apply_expressions(|expr| {
+        expr.apply(|node| {
+            if !is_scalar_operation(node) {
+                return Ok(TreeNodeRecursion::Continue);
+            }
+            texts += usize::from(is_text(&node.get_type(schema)?));
+            Ok(TreeNodeRecursion::Jump)
+        })
+    })?;
+    Ok(texts)
+}
+
 /// A call of [`Checked`], whose arguments are the leaves of the expression.
-fn checked(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+fn checked(expr: Expr, schema: &DFSchema, most_bytes: usize) -> Result<Expr> {
     let ty = expr.get_type(schema)?;
     let (mut leaves, mut fields) = (Vec::new(), Vec::new());
     let body = expr.transform_down(|node| {
@@ -88,7 +104,7 @@ fn checked(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         0 => Signature::nullary(Volatility::Immutable),
         count => Signature::any(count, Volatility::Immutable),
     };
-    Ok(ScalarUDF::from(Checked { expr, ty, signature }).call(leaves))
+    Ok(ScalarUDF::from(Checked { expr, ty, signature, most_bytes }).call(leaves))
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -97,6 +113,8 @@ struct Checked {
     /// The type that DataFusion has worked out for the expression.
     ty: DataType,
     signature: Signature,
+    /// Its share of what a batch may take. No [guard](super::guard) sees the batch until all columns are made.
+    most_bytes: usize,
 }
 
 impl ScalarUDFImpl for Checked {
@@ -119,6 +137,9 @@ impl ScalarUDFImpl for Checked {
         }
         let leaves = call.args.into_iter().map(|leaf| leaf.into_array(rows)).collect::<Result<Vec<_>>>()?;
         let values = self.expr.evaluate(&leaves, rows).map_err(SqlError::from)?;
+        if rows * longest_text(&values) > self.most_bytes {
+            return Err(oversized().into());
+        }
         let strict = CastOptions { safe: false, ..CastOptions::default() };
         Ok(ColumnarValue::Array(canonical(cast_with_options(&values, &self.ty, &strict)?)?))
     }

@@ -4,34 +4,36 @@ mod arrange;
 mod calls;
 mod checked;
 mod decorrelate;
+mod execute;
+mod guard;
 mod joins;
 mod keys;
+mod pool;
 mod stage;
 mod unnest;
+mod window;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use aggregate::{Finished, Scatter};
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, UInt32Array};
-use arrow::compute::{CastOptions, cast_with_options, take_record_batch};
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use datafusion::catalog::Session;
 use datafusion::common::Result;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
-use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults, TaskContext};
+use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{LogicalPlan, UserDefinedLogicalNode};
 use datafusion::physical_optimizer::{self as physical, PhysicalOptimizerRule};
-use datafusion::physical_plan::coop::CooperativeExec;
-use datafusion::physical_plan::{ExecutionPlan, execute_stream};
-use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_planner::{ExtensionPlanner, PhysicalPlanner};
 use datafusion::prelude::SessionConfig;
-use futures::TryStreamExt;
 
 use crate::SqlError;
 use crate::algebra::Names;
@@ -39,16 +41,14 @@ use crate::context::Operators;
 use crate::gather::Leaf;
 use crate::typing::Label;
 pub(crate) use checked::is_scalar_operation;
+pub(crate) use execute::compute;
 use stage::Stage;
 
-const MAX_ROWS: usize = 1_000_000;
 /// For the sorts, joins and groups of all the queries of which this peer is the root; and for each answer.
 const MEMORY_BYTES: usize = 128 << 20;
-const BATCH_ROWS: u32 = 8192;
 
 pub(crate) struct Above {
     pub state: SessionState,
-    task: Arc<TaskContext>,
     physical_rules: Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>>,
 }
 
@@ -83,7 +83,7 @@ impl Above {
         // Only the rules without which a plan could not run.
         let physical_rules: Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> =
             vec![Arc::new(physical::join_selection::JoinSelection::new()), Arc::new(arrange::Arrange)];
-        Self { task: state.task_ctx(), state, physical_rules }
+        Self { state, physical_rules }
     }
 
     /// Turns a plan whose tables have been cut out into stages that [`Self::execute`] can run.
@@ -99,70 +99,19 @@ impl Above {
 
     /// The rows of the last stage.
     pub async fn execute(
-        &self,
+        &'static self,
         stages: &[LogicalPlan],
         gathered: BTreeMap<usize, Finished>,
         scatter: &dyn Scatter,
     ) -> Result<Vec<RecordBatch>, SqlError> {
-        // A copy in batches, and another for a sort or a join.
-        let columns = gathered.values().flat_map(|finished| &finished.columns);
-        scatter.make_room(2 * columns.map(|column| column.get_buffer_memory_size()).sum::<usize>())?;
-        let (mut leaves, mut bytes) = (Leaves { gathered, stages: Vec::new() }, 0);
+        let (mut leaves, mut room) = (Leaves { gathered, stages: Vec::new() }, MEMORY_BYTES);
         for stage in stages {
-            let rows = self.execute_stage(stage, leaves.clone(), &mut bytes, scatter).await?;
+            let rows = self.run(stage, Arc::new(leaves.clone()), room, scatter).await?;
+            room -= rows.iter().map(guard::used_bytes).sum::<Result<usize>>()?;
             leaves.stages.push(rows);
         }
         Ok(leaves.stages.pop().unwrap_or_default())
     }
-
-    /// `bytes` counts what all stages so far have given.
-    async fn execute_stage(
-        &self,
-        plan: &LogicalPlan,
-        leaves: Leaves,
-        bytes: &mut usize,
-        scatter: &dyn Scatter,
-    ) -> Result<Vec<RecordBatch>, SqlError> {
-        let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(leaves)]);
-        let mut operators = planner.create_physical_plan(plan, &self.state).await?;
-        if !is_pipeline(plan) {
-            for rule in &self.physical_rules {
-                operators = rule.optimize(operators, self.state.config_options())?;
-            }
-            operators = yield_after_joins(operators)?;
-        }
-        let mut stream = execute_stream(operators, self.task.clone())?;
-        let (mut batches, mut rows) = (Vec::new(), 0);
-        while let Some(batch) = stream.try_next().await? {
-            rows += batch.num_rows();
-            for column in batch.columns() {
-                *bytes += column.to_data().get_slice_memory_size()?;
-            }
-            if rows > MAX_ROWS || *bytes > MEMORY_BYTES {
-                return Err(SqlError::TooLarge(
-                    "the answer has more than a million rows or 128 MiB; add a LIMIT".into(),
-                ));
-            }
-            scatter.make_room(*bytes / 4)?;
-            batches.push(batch);
-        }
-        Ok(batches)
-    }
-}
-
-/// A join can produce rows for minutes without reading any. It must yield, or no timeout could stop it.
-fn yield_after_joins(operators: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
-    // Each takes one of a task's 128 turns on the way down. With none left at the leaves, nothing would ever run.
-    const MAX_JOINS: usize = 100;
-    let mut joins = 0;
-    let yielding = operators.transform_up(|operator| {
-        if operator.children().len() < 2 {
-            return Ok(Transformed::no(operator));
-        }
-        joins += 1;
-        Ok(Transformed::yes(Arc::new(CooperativeExec::new(operator))))
-    })?;
-    if joins > MAX_JOINS { Err(SqlError::too_complex().into()) } else { Ok(yielding.data) }
 }
 
 /// Whether the plan is one straight line of operators that run as they are written, as most are.
@@ -198,7 +147,7 @@ impl ExtensionPlanner for Leaves {
         let schema = node.schema().inner();
         let batches = if let Some(Leaf(gather)) = node.as_any().downcast_ref() {
             let Finished { rows, ref columns, .. } = self.gathered[&gather.number];
-            split(batch(schema, columns, rows)?)?
+            vec![batch(schema, columns, rows)?]
         } else if let Some(stage) = node.as_any().downcast_ref::<Stage>() {
             let batches = self.stages[stage.number].iter();
             batches.map(|rows| batch(schema, rows.columns(), rows.num_rows())).collect::<Result<_>>()?
@@ -217,15 +166,4 @@ fn batch(schema: &SchemaRef, columns: &[ArrayRef], rows: usize) -> Result<Record
         .map(|(array, field)| keys::canonical(cast_with_options(array, field.data_type(), &strict)?));
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
     Ok(RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &options)?)
-}
-
-/// Copies, not slices: DataFusion charges an operator for the whole of every buffer that a slice points into.
-fn split(all: RecordBatch) -> Result<Vec<RecordBatch>> {
-    if all.num_rows() <= BATCH_ROWS as usize {
-        return Ok(vec![all]);
-    }
-    let rows = all.num_rows() as u32;
-    let part =
-        |start| take_record_batch(&all, &UInt32Array::from_iter_values(start..rows.min(start + BATCH_ROWS)));
-    Ok((0..rows).step_by(BATCH_ROWS as usize).map(part).collect::<Result<_, _>>()?)
 }

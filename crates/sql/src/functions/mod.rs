@@ -8,6 +8,7 @@ mod only;
 mod pairs;
 mod percentile;
 mod quantile;
+mod string_agg;
 
 use std::sync::{Arc, LazyLock};
 
@@ -27,7 +28,7 @@ use crate::typing::decimal;
 pub(crate) use only::only_value;
 
 /// DataFusion's own, which we offer above the aggregates only. Its approximate ones state no bound.
-const BORROWED: [&str; 6] = ["bit_and", "bit_or", "first_value", "grouping", "last_value", "string_agg"];
+const BORROWED: [&str; 5] = ["bit_and", "bit_or", "first_value", "grouping", "last_value"];
 
 pub(crate) fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
     // The fraction is an argument. This one stands in for it until that has been read.
@@ -56,7 +57,11 @@ pub(crate) fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
         ours.map(|(name, function)| Arc::new(Ours { name, function, signature: signature.clone() }.into()));
     let borrowed =
         all_default_aggregate_functions().into_iter().filter(|function| BORROWED.contains(&function.name()));
-    borrowed.chain(ours).chain(pairs::functions()).chain([percentile::percentile_cont()]).collect()
+    borrowed
+        .chain(ours)
+        .chain(pairs::functions())
+        .chain([percentile::percentile_cont(), string_agg::string_agg()])
+        .collect()
 }
 
 pub(crate) fn named(name: &str) -> Arc<AggregateUDF> {

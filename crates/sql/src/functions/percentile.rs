@@ -55,6 +55,8 @@ impl Accumulator for Percentile {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
+        // A window does this for each row.
+        aggregate::checkpoint(0)?;
         let Some(last) = self.values.len().checked_sub(1) else { return Ok(ScalarValue::Float64(None)) };
         self.values.sort_unstable_by(f64::total_cmp);
         let at =

@@ -51,6 +51,8 @@ impl Accumulator for Quantile {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
+        // A window does this for each row.
+        aggregate::checkpoint(0)?;
         let values = self.values()?;
         let Some(rank) = self.fraction.rank(values.len() as u64) else { return (&self.ty).try_into() };
         let order = sort_to_indices(&values, None, Some(rank as usize))?;

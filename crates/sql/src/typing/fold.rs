@@ -5,6 +5,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, lit};
 
+use super::text_bytes;
 use crate::SqlError;
 use crate::above::is_scalar_operation;
 
@@ -13,18 +14,21 @@ pub(crate) fn fold_all(expr: Expr) -> Result<Expr> {
 }
 
 /// Replaces an operation on literals by its value. One that fails is left to fail when it runs, because a
-/// `CASE` may guard it; but a string that does not spell its type is a mistake in the query.
+/// `CASE` may guard it; but a string that does not spell its type is a mistake in the query. One whose value
+/// would take more room than it does itself is left too.
 pub(super) fn fold(expr: Expr) -> Result<Expr> {
-    let mut constant = is_scalar_operation(&expr);
+    let (mut constant, mut bytes) = (is_scalar_operation(&expr), 0);
     expr.apply_children(|operand| {
         constant &= matches!(operand, Expr::Literal(..));
+        bytes += size_of::<Expr>() + text_bytes(operand);
         Ok(datafusion::common::tree_node::TreeNodeRecursion::Continue)
     })?;
     if !constant {
         return Ok(expr);
     }
     match (value(&expr), &expr) {
-        (Ok(value), _) => Ok(lit(value)),
+        (Ok(value), _) => Ok(Some(lit(value)).filter(|value| text_bytes(value) <= bytes).unwrap_or(expr)),
+        (Err(SqlError::Aborted), _) => Err(SqlError::Aborted.into()),
         (Err(error), Expr::Cast(cast)) if matches!(*cast.expr, Expr::Literal(ScalarValue::Utf8(_), _)) => {
             Err(error.into())
         }

@@ -55,6 +55,11 @@ pub(crate) fn decimal(precision: u8, scale: i8) -> DataType {
     DataType::Decimal128(if scale == 0 { precision.min(37) } else { precision }, scale)
 }
 
+/// The length of the node, if it is a constant string.
+pub(crate) fn text_bytes(node: &Expr) -> usize {
+    node.as_literal().and_then(|value| value.try_as_str()?).map_or(0, str::len)
+}
+
 /// Bounds the work of planning. A short text can stand for a huge plan, as when each of thirty CTEs reads the
 /// one before it twice.
 pub(crate) struct Budget(Cell<usize>);
@@ -63,25 +68,34 @@ impl Budget {
     const NODES: usize = 200_000;
     /// What a relational operator costs, where a node of an expression costs 1.
     const OPERATOR: usize = 400;
+    /// So much of a constant string costs 1.
+    const TEXT_BYTES: usize = 32;
 
     pub fn new() -> Self {
         Self(Cell::new(Self::NODES))
     }
 
     fn spend(&self, nodes: usize) -> Result<()> {
+        aggregate::checkpoint(nodes * size_of::<Expr>())?;
         self.0.set(self.0.get().checked_sub(nodes).ok_or_else(SqlError::too_complex)?);
         Ok(())
     }
 
+    fn spend_on(&self, node: &Expr) -> Result<()> {
+        self.spend(1 + text_bytes(node) / Self::TEXT_BYTES)
+    }
+
     pub fn copy(&self, expr: &Expr) -> Result<Expr> {
-        expr.apply(|_| self.spend(1).map(|()| TreeNodeRecursion::Continue))?;
+        expr.apply(|node| self.spend_on(node).map(|()| TreeNodeRecursion::Continue))?;
         Ok(expr.clone())
     }
 
     pub fn copy_plan(&self, plan: &LogicalPlan) -> Result<LogicalPlan> {
         plan.apply_with_subqueries(|node| {
             self.spend(Self::OPERATOR)?;
-            node.apply_expressions(|expr| expr.apply(|_| self.spend(1).map(|()| TreeNodeRecursion::Continue)))
+            node.apply_expressions(|expr| {
+                expr.apply(|node| self.spend_on(node).map(|()| TreeNodeRecursion::Continue))
+            })
         })?;
         Ok(plan.clone())
     }
@@ -122,7 +136,9 @@ pub(crate) fn type_operator(plan: LogicalPlan, now: i64, budget: &Budget) -> Res
         let name = names.save(&expr);
         let mut typed = numeric::Tracer::new(&inputs, budget)
             .keep_numeric(expr, &schema)?
-            .transform_up(|node| budget.spend(1).and_then(|()| typer.node(node)).map(Transformed::yes))?
+            .transform_up(|node| {
+                budget.spend_on(&node).and_then(|()| typer.node(node)).map(Transformed::yes)
+            })?
             .data;
         if is_filter {
             typed = typed.cast_to(&DataType::Boolean, &schema)?;

@@ -14,7 +14,8 @@ use arrow::datatypes::{
 };
 
 use crate::expr::calendar::{Date, Time, Timestamp};
-use crate::expr::evaluate::{Value, check_size};
+use crate::expr::evaluate::Value;
+use crate::expr::limits::check_size;
 use crate::expr::numeric::Numeric;
 use crate::expr::{Interval, conform};
 use crate::{Error, Expr, Result, ValueType};

@@ -13,7 +13,7 @@ use regex_automata::util::{captures::Captures, syntax};
 use regex_automata::{Anchored, Input, MatchKind, Span};
 
 use super::kernel::{Overload, overloads};
-use crate::expr::evaluate::check_size;
+use crate::expr::limits::{check_search, check_size, checkpoint};
 use crate::{Error, Result};
 
 /// Matching takes up to the compiled size times the length of the text.
@@ -75,7 +75,9 @@ impl Pattern {
     }
 
     fn matches(&self, text: &str, flags: &str) -> Result<bool> {
-        Ok(self.regex(ignores_case(flags, "")?, false)?.is_match(text))
+        let regex = self.regex(ignores_case(flags, "")?, false)?;
+        check_search(text, || regex.memory_usage())?;
+        Ok(regex.is_match(text))
     }
 
     /// The matches, from left to right.
@@ -84,8 +86,11 @@ impl Pattern {
             return Err(unsupported("taking the text that a lazy quantifier matches"));
         }
         let (first, longest) = (self.regex(ignore_case, false)?, self.regex(ignore_case, true)?);
+        check_search(text, || first.memory_usage())?;
         let mut from = Some(0);
         Ok(std::iter::from_fn(move || {
+            // Each search may read to the end. Cancelled work stays so, and fails at the evaluator's checkpoint.
+            checkpoint(0).ok()?;
             let start = first.find(Input::new(text).range(from?..))?.start();
             let end = longest.search_half(&Input::new(text).range(start..).anchored(Anchored::Yes))?.offset();
             from =

@@ -11,7 +11,7 @@ use arrow::array::{ArrayRef, AsArray, StringArray};
 use hashbrown::HashMap;
 
 use super::kernel::{Argument, Call, Output, Overload, Parameter, overloads};
-use crate::expr::evaluate::check_size;
+use crate::expr::limits::check_size;
 use crate::expr::{Subnet, cast};
 use crate::{Error, Result, ValueType};
 

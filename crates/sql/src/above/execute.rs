@@ -1,0 +1,145 @@
+//! Runs a plan of DataFusion's on the compute pool, in batches as long as its rows' width allows.
+//!
+//! Its inputs are in memory and it changes nothing, so it can be run again from the start.
+
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use aggregate::Scatter;
+use arrow::array::RecordBatch;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::execution::TaskContext;
+use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
+use futures::channel::oneshot;
+use futures::{FutureExt, TryStreamExt};
+use host::Priority;
+
+use super::guard::{Limits, oversized, used_bytes};
+use super::pool::QueryPool;
+use super::{Above, is_pipeline};
+use crate::SqlError;
+use crate::typing::text_bytes;
+
+const MAX_ROWS: usize = 1_000_000;
+/// Tried in turn.
+const BATCH_ROWS: [usize; 5] = [8192, 1024, 128, 16, 1];
+
+/// Plans the operators that read what has been computed already.
+pub(super) type Inputs = Arc<dyn ExtensionPlanner + Send + Sync>;
+
+impl Above {
+    /// Its rows may take `room` bytes.
+    pub(super) async fn run(
+        &'static self,
+        plan: &LogicalPlan,
+        inputs: Inputs,
+        room: usize,
+        scatter: &dyn Scatter,
+    ) -> Result<Vec<RecordBatch>, SqlError> {
+        for batch_rows in BATCH_ROWS {
+            match in_turns(scatter, self.attempt(plan.clone(), inputs.clone(), room, batch_rows)).await {
+                Err(error) if error == oversized() => {}
+                settled => return settled,
+            }
+        }
+        Err(oversized())
+    }
+
+    async fn attempt(
+        &self,
+        plan: LogicalPlan,
+        inputs: Inputs,
+        room: usize,
+        batch_rows: usize,
+    ) -> Result<Vec<RecordBatch>, SqlError> {
+        let limits = Limits::new(batch_rows, constant_bytes(&plan)?);
+        let planner = DefaultPhysicalPlanner::with_extension_planners(vec![inputs]);
+        let mut operators = planner.create_physical_plan(&plan, &self.state).await?;
+        if !is_pipeline(&plan) {
+            for rule in &self.physical_rules {
+                operators = rule.optimize(operators, self.state.config_options())?;
+            }
+        }
+        let pool = QueryPool::within(self.state.runtime_env().memory_pool.clone());
+        let blame =
+            |error| if pool.are_others_to_blame() { SqlError::Aborted } else { SqlError::from(error) };
+        let mut stream =
+            limits.guard(operators)?.execute(0, self.task(batch_rows, pool.clone())).map_err(blame)?;
+        let (mut batches, mut rows, mut bytes) = (Vec::new(), 0, 0);
+        while let Some(batch) = stream.try_next().await.map_err(blame)? {
+            (rows, bytes) = (rows + batch.num_rows(), bytes + used_bytes(&batch)?);
+            if rows > MAX_ROWS || bytes > room {
+                return Err(SqlError::TooLarge(
+                    "the answer has more than a million rows or 128 MiB; add a LIMIT".into(),
+                ));
+            }
+            batches.push(batch);
+        }
+        Ok(batches)
+    }
+
+    /// It needs no functions, since the operators have theirs.
+    fn task(&self, batch_rows: usize, pool: Arc<QueryPool>) -> Arc<TaskContext> {
+        let config = self.state.config().clone().with_batch_size(batch_rows);
+        let runtime =
+            Arc::new(RuntimeEnv { memory_pool: pool, ..RuntimeEnv::clone(self.state.runtime_env()) });
+        let (scalar, higher_order, aggregate, window) = Default::default();
+        Arc::new(TaskContext::new(
+            None,
+            String::new(),
+            config,
+            scalar,
+            higher_order,
+            aggregate,
+            window,
+            runtime,
+        ))
+    }
+}
+
+/// Those inside a [checked](super::checked) expression are not seen, and are its own concern.
+fn constant_bytes(plan: &LogicalPlan) -> Result<usize, SqlError> {
+    let mut bytes = 0;
+    plan.apply_with_subqueries(|operator| {
+        operator.apply_expressions(|expr| {
+            expr.apply(|node| {
+                bytes += text_bytes(node);
+                Ok(TreeNodeRecursion::Continue)
+            })
+        })
+    })?;
+    Ok(bytes)
+}
+
+/// Does `work` on the compute pool, where it holds up no ping, and where checkpoints can stop it.
+pub(crate) async fn compute<T: Send + 'static>(
+    scatter: &dyn Scatter,
+    priority: Priority,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let (done, outcome) = oneshot::channel();
+    scatter.compute(priority, Box::new(move || drop(done.send(work())))).await;
+    outcome.await.expect("the work has been done")
+}
+
+/// The future waits for nothing, so it is pending only to let others have a turn. Most need just one.
+async fn in_turns<T: Send + 'static>(
+    scatter: &dyn Scatter,
+    work: impl Future<Output = T> + Send + 'static,
+) -> T {
+    let (mut work, mut priority) = (work.boxed(), Priority::Urgent);
+    loop {
+        let turn = move || match work.poll_unpin(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(value) => Ok(value),
+            Poll::Pending => Err(work),
+        };
+        match compute(scatter, priority, turn).await {
+            Ok(value) => return value,
+            Err(unfinished) => (work, priority) = (unfinished, Priority::Normal),
+        }
+        // A scatter may compute on the caller's thread. DataFusion then goes on only once the task has yielded.
+        tokio::task::yield_now().await;
+    }
+}

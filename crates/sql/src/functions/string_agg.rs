@@ -1,0 +1,98 @@
+//! DataFusion's `string_agg`, within a limit. It is the one aggregate whose result can outgrow its input.
+
+use std::sync::Arc;
+
+use aggregate::checkpoint;
+use arrow::array::{Array, ArrayRef};
+use arrow::datatypes::{DataType, FieldRef};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::functions_aggregate::string_agg::StringAgg;
+use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature};
+use datafusion::physical_expr::expressions::Literal;
+
+use crate::SqlError;
+
+const MOST_BYTES: usize = 8 << 20;
+
+pub(super) fn string_agg() -> Arc<AggregateUDF> {
+    Arc::new(Bounded(StringAgg::new()).into())
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Bounded(StringAgg);
+
+impl AggregateUDFImpl for Bounded {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn signature(&self) -> &Signature {
+        self.0.signature()
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        self.0.return_type(arguments)
+    }
+
+    fn state_fields(&self, args: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        self.0.state_fields(args)
+    }
+
+    fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        let separator = args.exprs.get(1).and_then(|second| second.downcast_ref::<Literal>());
+        let separator = separator.and_then(|text| text.value().try_as_str()?).map_or(0, str::len);
+        checkpoint(separator)?;
+        Ok(Box::new(Counted { joined: self.0.accumulator(args)?, separator, bytes: 0 }))
+    }
+}
+
+#[derive(Debug)]
+struct Counted {
+    joined: Box<dyn Accumulator>,
+    separator: usize,
+    /// No less than the result's length.
+    bytes: usize,
+}
+
+impl Counted {
+    fn grow(&mut self, values: &ArrayRef) -> Result<(), SqlError> {
+        let more = values.to_data().get_slice_memory_size()? + values.len() * self.separator;
+        self.bytes += more;
+        if self.bytes > MOST_BYTES {
+            return Err(SqlError::TooLarge("string_agg would be over 8 MiB; give it fewer rows".into()));
+        }
+        Ok(checkpoint(more)?)
+    }
+
+    /// A window takes a copy for each row.
+    fn before_copying(&self) -> Result<(), SqlError> {
+        Ok(checkpoint(2 * self.bytes)?)
+    }
+}
+
+impl Accumulator for Counted {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.grow(&values[0])?;
+        self.joined.update_batch(values)
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.grow(&states[0])?;
+        self.joined.merge_batch(states)
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        self.before_copying()?;
+        self.joined.evaluate()
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        self.before_copying()?;
+        self.joined.state()
+    }
+
+    fn size(&self) -> usize {
+        self.joined.size().max(self.bytes)
+    }
+}
