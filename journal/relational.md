@@ -8,7 +8,7 @@ had never looked there. Reading DataFusion's code showed two causes behind the f
 
 - **Its binder knows a column by how it prints.** `USING` has no column of its own, and expressions that print alike are taken for
   one. We already had three workarounds for this: labels on casts, invisible suffixes on names, and a guard on numbers in
-  `GROUP BY`.
+  `GROUP BY`. All three are gone now.
 - **Its subquery rules match shapes.** Each pulls one kind of test up out of one kind of subquery, and the cases between the shapes
   are wrong or refused.
 

@@ -141,6 +141,16 @@ def test_what_postgresql_refuses_is_bad_sql(twins, sql):
     assert refused(twins.cluster.ask, WITH + sql).code == "bad_sql"
 
 
+def test_subqueries_on_many_groups_are_joins_by_hashing(cluster):
+    """By nested loops, each would pair 40 billion rows."""
+    cluster.ask("CREATE TABLE many (k INT, v INT, z INT)")
+    cluster.deliver("many", "k,v,z\n" + "".join(f"{k},{k % 10},0\n" for k in range(200_000)))
+    for ending, count in [("WHERE k + 5 NOT IN (SELECT k FROM a)", 5), ("WHERE v >= ALL (SELECT v FROM a)", 20_000),
+                          ("WHERE v > (SELECT avg(v) FROM a AS b WHERE b.k = a.k + 1)", 19_999),
+                          (", a AS b WHERE a.v > (SELECT 8) AND a.k = b.k + 1", 20_000)]:
+        assert cluster.rows(f"WITH a AS (SELECT k, sum(v) AS v FROM many GROUP BY k) SELECT count(*) FROM a {ending}") == [[count]]
+
+
 def test_random_queries_agree_with_postgresql(cluster, postgres):
     total = Counter()
     for seed in range(15):

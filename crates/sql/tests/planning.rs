@@ -127,6 +127,14 @@ fn the_largest_statements_that_are_allowed_run() {
         vec!["SELECT count(*) FROM t"; 60].join(" UNION "),
         "SELECT count(*) FROM (SELECT 1) AS c".to_owned()
             + &(0..60).map(|n| format!(", (SELECT 1) AS c{n}")).collect::<String>(),
+        format!(
+            "SELECT ({}) FROM (SELECT count(*) AS k FROM t) AS a",
+            chain(
+                "SELECT a.k AS n",
+                |link| format!("SELECT sum(n) OVER () AS n FROM c{link} WHERE n < 9 ORDER BY 1 LIMIT 3"),
+                55,
+            )
+        ),
         chain(
             "SELECT count(*) AS n FROM t",
             |link| format!("SELECT sum(n) OVER () AS n FROM c{link} WHERE n < 9 ORDER BY 1 LIMIT 3"),

@@ -22,7 +22,7 @@ pub(super) fn plan_joins(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan
 }
 
 /// Or a filter of one.
-fn is_inner_join(plan: &LogicalPlan) -> bool {
+pub(super) fn is_inner_join(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::Filter(filter) => is_inner_join(&filter.input),
         _ => matches!(plan, LogicalPlan::Join(join) if join.join_type == JoinType::Inner),

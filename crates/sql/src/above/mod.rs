@@ -39,7 +39,6 @@ use crate::SqlError;
 use crate::algebra::Names;
 use crate::context::Operators;
 use crate::gather::Leaf;
-use crate::typing::Label;
 pub(crate) use checked::is_scalar_operation;
 pub(crate) use execute::compute;
 use stage::Stage;
@@ -75,7 +74,7 @@ impl Above {
             .with_expr_planners(
                 [vec![Arc::new(Operators) as _], SessionStateDefaults::default_expr_planners()].concat(),
             )
-            .with_scalar_functions([aggregate::functions(), &[Arc::new(Label::new().into())]].concat())
+            .with_scalar_functions(aggregate::functions().to_vec())
             .with_aggregate_functions(crate::functions::aggregate_functions())
             .with_window_functions(SessionStateDefaults::default_window_functions())
             .with_physical_optimizer_rules(Vec::new())

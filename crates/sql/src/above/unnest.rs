@@ -18,6 +18,7 @@ use datafusion::logical_expr::{
 };
 
 use super::decorrelate::{Domain, Keyed, same_keys};
+use super::joins::is_inner_join;
 use super::stage::Stage;
 use crate::SqlError;
 use crate::algebra::{self, Names, columns, columns_read, outer_columns};
@@ -84,8 +85,10 @@ impl Unnester<'_> {
         let mut tests = split_conjunction_owned(test);
         let plain = tests.iter().take_while(|test| !has_subquery(test)).count();
         let mut rest = tests.split_off(plain);
-        // An equality of columns cannot fail, so nothing guards it. Coming first, it can make a cross join a hash join.
-        tests.extend(rest.extract_if(.., |test| equates_columns(test)));
+        if is_inner_join(&input) {
+            // These may be the join's keys, without which it would pair every row with every other.
+            tests.extend(rest.extract_if(.., |test| is_plain_equality(test)));
+        }
         input = algebra::filter(input, tests)?;
         for test in rest {
             let test = self.expr(test, &mut input)?;
@@ -215,9 +218,12 @@ impl Unnester<'_> {
     }
 }
 
-fn equates_columns(test: &Expr) -> bool {
-    let is_column = |side: &Expr| side.try_as_col().is_some();
-    matches!(test, Expr::BinaryExpr(test) if test.op == Operator::Eq && is_column(&test.left) && is_column(&test.right))
+fn is_plain_equality(test: &Expr) -> bool {
+    let Expr::BinaryExpr(both) = test else { return false };
+    both.op == Operator::Eq
+        && both.left.any_column_refs()
+        && both.right.any_column_refs()
+        && !has_subquery(test)
 }
 
 fn is_positive(count: Expr) -> Expr {

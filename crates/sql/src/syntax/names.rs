@@ -1,24 +1,13 @@
 //! Names a query's columns as PostgreSQL does: `count`, not `count(Int64(1))`.
 
-use datafusion::sql::sqlparser::ast::{
-    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, SelectItem, SetExpr,
-};
+use datafusion::sql::sqlparser::ast::{Expr, SelectItem, SetExpr};
 
 use super::folded;
-use crate::typing::LABEL;
 
 pub(crate) fn default_name(expr: &Expr) -> String {
     let name = match expr {
         Expr::Identifier(name) => Some(name),
         Expr::CompoundIdentifier(path) => path.last(),
-        Expr::Function(Function { name, args: FunctionArguments::List(list), .. })
-            if name.to_string() == LABEL =>
-        {
-            return match list.args.first() {
-                Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(cast))) => default_name(cast),
-                _ => LABEL.into(),
-            };
-        }
         Expr::Function(call) => call.name.0.last().and_then(|part| part.as_ident()),
         Expr::Cast { expr, .. } | Expr::Nested(expr) => return default_name(expr),
         Expr::Subquery(query) if let SetExpr::Select(select) = &*query.body => {

@@ -8,7 +8,6 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::folded;
-use crate::typing::LABEL;
 
 /// A balanced tree's left edge is shorter than this too, so its parts are not taken apart again and again.
 const LONG_CHAIN: usize = 16;
@@ -86,10 +85,6 @@ pub(super) fn respell(expr: &mut Expr) {
                 *expr =
                     Expr::Cast { kind: CastKind::Cast, expr: digits, data_type, array: false, format: None };
             }
-        }
-        Expr::Cast { data_type, .. } => {
-            let label = text(data_type.to_string().to_ascii_lowercase());
-            *expr = call(LABEL, [take(expr), label]);
         }
         Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => {
             if let Expr::Array(array) = &mut **right {

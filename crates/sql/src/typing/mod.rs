@@ -5,7 +5,6 @@
 //! simplifier is never run, because its arithmetic wraps.
 
 mod fold;
-mod label;
 mod numeric;
 mod rules;
 
@@ -23,7 +22,6 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use crate::SqlError;
 pub(crate) use fold::fold_all;
-pub(crate) use label::{LABEL, Label};
 pub(crate) use rules::read_literal;
 
 /// An integer of 38 digits. A decimal with no fraction has at most 37, so the type tells the two apart.

@@ -9,7 +9,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, lit};
 
-use super::{Budget, HUGEINT, LABEL, built_in};
+use super::{Budget, HUGEINT, built_in};
 
 /// A value's type in PostgreSQL. Where two meet, the later one wins.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -126,7 +126,7 @@ impl<'a> Tracer<'a> {
                 }
             }
             "coalesce" | "nullif" | "greatest" | "least" => widest(arguments)?,
-            LABEL | "abs" | "sum" | "min" | "max" | "quantile_disc" | "lag" | "lead" | "first_value"
+            "abs" | "sum" | "min" | "max" | "quantile_disc" | "lag" | "lead" | "first_value"
             | "last_value" | "nth_value" => widest(first)?,
             "ceil" | "floor" | "round" | "trunc" | "sign" | "sqrt" | "exp" | "ln" | "log" | "log10"
             | "power" => {

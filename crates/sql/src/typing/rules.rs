@@ -12,7 +12,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use super::fold::fold;
-use super::{Budget, HUGEINT, LABEL, TIMESTAMP, built_in, cast_columns, decimal};
+use super::{Budget, HUGEINT, TIMESTAMP, built_in, cast_columns, decimal};
 use crate::SqlError;
 
 const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
@@ -218,7 +218,6 @@ impl Typer<'_> {
         let now = || lit(ScalarValue::TimestampMicrosecond(Some(self.now), None));
         let function = call.func.clone();
         match (function.name(), &mut call.args[..]) {
-            (LABEL, [cast, _]) => return Ok(take(cast)),
             ("now", []) => return Ok(now()),
             ("current_date", []) => return self.cast(now(), &DataType::Date32),
             ("nullif", [date, _]) if self.type_of(date)? == DataType::Date32 => {}
