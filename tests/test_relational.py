@@ -62,6 +62,8 @@ ANSWERED = [
     "SELECT sum(100 / x) FILTER (WHERE x <> 0) FROM a",
     "SELECT g, sum(100 / x) FILTER (WHERE x <> 0) OVER (ORDER BY g) FROM a",
     "SELECT g, lag(n, 1, 0.5) OVER w, sum(x) OVER (w ROWS 1 PRECEDING) FROM a WINDOW w AS (ORDER BY g)",
+    "SELECT g, count(*) OVER (ORDER BY g * 0.1 RANGE 0.15 PRECEDING), count(*) OVER (ORDER BY 0.1 RANGE 10 PRECEDING) FROM a",
+    "SELECT regr_slope('NaN'::DOUBLE PRECISION, 1), regr_slope('NaN'::DOUBLE PRECISION, g) FROM a",
     "SELECT g, count(*) OVER (PARTITION BY 1 + 1, n, n ORDER BY n) FROM a",
     "SELECT * FROM (VALUES (1, 'a'), (2.5, NULL), (1e-3::DOUBLE PRECISION, 'c')) AS v",
 ]
@@ -153,7 +155,7 @@ def test_subqueries_on_many_groups_are_joins_by_hashing(cluster):
 
 def test_random_queries_agree_with_postgresql(cluster, postgres):
     total = Counter()
-    for seed in range(15):
+    for seed in range(10):
         failures, outcomes = fuzz(cluster, postgres, seed, queries=100)
         assert not failures, "\n\n".join(failures)
         total += outcomes

@@ -57,7 +57,9 @@ fn inner_joins(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan> {
         let keys = take_keys(&mut tests, &joined, &next);
         // A test runs as soon as it and all before it can, so that few rows reach the next join.
         let ready = tests.iter().take_while(|test| reads_only(test, &[&joined, &next])).count();
-        joined = hash_join([joined, next], JoinType::Inner, keys, tests.drain(..ready).collect(), names)?;
+        // It runs above the join, not in it: a join that gives no rows never yields to a timeout.
+        let pairs = hash_join([joined, next], JoinType::Inner, keys, Vec::new(), names)?;
+        joined = algebra::filter(pairs, tests.drain(..ready).collect())?;
     }
     algebra::project(algebra::filter(joined, tests)?, columns)
 }

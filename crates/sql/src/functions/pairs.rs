@@ -23,7 +23,7 @@ enum Statistic {
     RSquared,
 }
 
-const TOTALS: usize = 7;
+const TOTALS: usize = 8;
 
 /// Each takes `(y, x)`.
 pub(super) fn functions() -> [Arc<AggregateUDF>; 6] {
@@ -56,7 +56,7 @@ pub(super) fn functions() -> [Arc<AggregateUDF>; 6] {
 #[derive(Debug)]
 struct Pairs {
     statistic: Statistic,
-    /// How many pairs there are, how many of them are not finite, and the sums of x, y, xx, yy and xy.
+    /// How many pairs there are, how many of their xs and ys are not finite, and the sums of x, y, xx, yy and xy.
     totals: [BigInt; TOTALS],
 }
 
@@ -64,10 +64,10 @@ impl Pairs {
     fn add_all(&mut self, values: &[ArrayRef], sign: i8) -> Result<()> {
         let [ys, xs] = [0, 1].map(|place| values[place].as_primitive::<Float64Type>());
         for (y, x) in ys.iter().zip(xs).filter_map(|(y, x)| y.zip(x)) {
-            let is_odd = !(x.is_finite() && y.is_finite());
-            let [x, y] = [x, y].map(|value| if is_odd { BigInt::ZERO } else { whole(value) });
+            let [odd_x, odd_y] = [x, y].map(|value| u8::from(!value.is_finite()).into());
+            let [x, y] = [x, y].map(|value| if value.is_finite() { whole(value) } else { BigInt::ZERO });
             let (xx, yy, xy) = (&x * &x, &y * &y, &x * &y);
-            let terms = [1.into(), u8::from(is_odd).into(), x, y, xx, yy, xy];
+            let terms = [1.into(), odd_x, odd_y, x, y, xx, yy, xy];
             self.totals.iter_mut().zip(terms).for_each(|(total, term)| *total += term * sign);
         }
         Ok(())
@@ -75,25 +75,24 @@ impl Pairs {
 
     fn value(&self) -> Result<Option<f64>, aggregate::Error> {
         use Statistic::*;
-        let [n, odd, x, y, xx, yy, xy] = &self.totals;
+        let [n, odd_x, odd_y, x, y, xx, yy, xy] = &self.totals;
         if *n <= u8::from(self.statistic == SampleCovariance).into() {
             return Ok(None);
-        }
-        if !odd.is_zero() {
-            return Ok(Some(f64::NAN));
         }
         // Each is n times a sum of products of deviations.
         let (sxx, syy, sxy) = (n * xx - x * x, n * yy - y * y, n * xy - x * y);
         let one = BigInt::from(1) << DOUBLE_PLACES;
+        let (one_x, one_y) = (odd_x.is_zero() && sxx.is_zero(), odd_y.is_zero() && syy.is_zero());
         let value = match self.statistic {
+            Slope | Intercept | RSquared | Correlation if one_x => return Ok(None),
+            Correlation if one_y => return Ok(None),
+            RSquared if one_y => 1.0,
+            _ if !(odd_x + odd_y).is_zero() => return Ok(Some(f64::NAN)),
             PopulationCovariance => ratio(&sxy, &(n * n * &one * &one)),
             SampleCovariance => ratio(&sxy, &(n * (n - 1) * &one * &one)),
-            _ if sxx.is_zero() => return Ok(None),
             Slope => ratio(&sxy, &sxx),
             Intercept => ratio(&(y * &sxx - x * &sxy), &(n * &sxx * &one)),
-            RSquared if syy.is_zero() => 1.0,
             RSquared => ratio(&(&sxy * &sxy), &(sxx * syy)),
-            Correlation if syy.is_zero() => return Ok(None),
             Correlation => ratio(&(sxy << 64u8), &((sxx * syy) << 128u8).sqrt()),
         };
         if value.is_finite() { Ok(Some(value)) } else { Err(aggregate::Error::Overflow) }
