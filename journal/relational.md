@@ -43,6 +43,13 @@ The fuzzer missed two things that chosen cases found. A correlated `ORDER BY ...
 select list: a bug of ours, and the generator now writes such queries. And `corr` and `regr_slope` were off by 1e-9 on values near 1e9, so
 they now use exact sums, as the variances do.
 
+Longer runs found three more: a decimal was compared with a subquery's doubles as a decimal, a `RANGE` distance was cut to the digits of a
+decimal key, and our regressions gave NaN where PostgreSQL gives NULL. And an existing test caught a mistake of ours: with its
+filter inside it, a join that gives no rows never yielded to a timeout.
+
+After those, of 22,000 queries (5,500 each from seeds 1081, 2023, 3017 and 5000) none was wrong. 12,852 gave rows and 8,919 gave none;
+PostgreSQL refused 176, and we refused 53 in ways that docs/sql.md lists.
+
 ## Left open
 
 - A subquery that is a value is computed for every outer row that reaches its operator, so a `CASE` does not guard it.
