@@ -28,6 +28,24 @@ a column; `nullif(date, timestamp)` gave a timestamp; `log(b, x)` took a subnorm
 failed beside a NULL; and a literal in quotes was refused beside a boolean or an interval. It also found that PostgreSQL's
 `right(s, -2147483648)` gives all of `s`, which we do not copy.
 
+Spellings tried by hand showed what a fuzzer that writes parentheses cannot: `-2 ^ 2` was -4, and `x ISNULL` was `x` under a new name.
+
+## What it costs
+
+The CPU time of all 14 peers for a query over 400,000 rows, in ns a row: the least of three runs on a busy machine. About 30 is the query itself.
+
+| | DataFusion's | ours |
+| --- | --- | --- |
+| `extract(minute FROM ts)` | 68 | 71 |
+| `extract(dow FROM ts + INTERVAL '1 minute')` | 162 | 98 |
+| `length(s)`, `lower(s)`, `split_part(s, '/', 2)` | 92, 89, 114 | 111, 123, 153 |
+| `s ~ 'a[0-9]b'` | 111 | 118 |
+| `ln(x)`, `round(x)` | 51, 44 | 51, 46 |
+| `n / 8.0` | 43 | 71 |
+| `x::DECIMAL(12, 2)` | 651 | 336 |
+
+`round(x, 2)` went from 45 to 325 while every double was written out in 15 digits. Now only those near an edge are.
+
 ## What was not obvious
 
 - **Mending `round` broke `round(avg(n))`.** A mean is a double here and a `numeric` there, so rounding halves to even would

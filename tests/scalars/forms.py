@@ -28,7 +28,7 @@ UNREPEATABLE = {"now()", "current_date()", "random()"}
 SPECIAL = {"date_part": {0: "unit"}, "date_trunc": {0: "unit"}, "to_char": {1: "format"}, "in_subnet": {0: "address", 1: "subnet"},
            "~": {1: "pattern"}, "~*": {1: "pattern"}, "regexp_like": {1: "pattern", 2: "flags"}, "regexp_count": {1: "pattern"},
            "regexp_substr": {1: "pattern"}, "regexp_replace": {1: "pattern", 2: "replacement", 3: "flags"},
-           "substr(VARCHAR, VARCHAR)": {1: "pattern"}, "repeat": {1: "few"}, "lpad": {1: "few"}, "rpad": {1: "few"},
+           "substring(VARCHAR, VARCHAR)": {1: "pattern"}, "repeat": {1: "few"}, "lpad": {1: "few"}, "rpad": {1: "few"},
            "round": {1: "few"}, "trunc": {1: "few"}, "width_bucket": {3: "few"}, "make_date": {1: "few", 2: "few"},
            "overlay": {2: "few", 3: "few"}, "make_time": {0: "few", 1: "few"}, "make_timestamp": dict.fromkeys(range(6), "few")}
 
@@ -37,7 +37,8 @@ SPELLED = {
     "numeric": ["({0})::NUMERIC"],
     "overlay(VARCHAR, VARCHAR, INTEGER)": ["overlay({0} PLACING {1} FROM {2})"],
     "overlay(VARCHAR, VARCHAR, INTEGER, INTEGER)": ["overlay({0} PLACING {1} FROM {2} FOR {3})"],
-    "substr(VARCHAR, VARCHAR)": ["substring({0} FROM {1})"],
+    "substring": ["substring({0} FROM {1})"],
+    "varchar": ["({0})::VARCHAR(2)"],
     "log2": ["log2({0})", "(ln({0}) / ln(2::FLOAT8))"],
     "log(DOUBLE, DOUBLE)": ["log({0}, {1})", "(CASE WHEN {0} IS NOT NULL AND {1} IS NOT NULL THEN ln({1}) / ln({0}) END)"],
     "round(DOUBLE, INTEGER)": ["round({0}, {1})", "round(({0})::NUMERIC, {1})::FLOAT8"],
@@ -88,6 +89,12 @@ def operators():
               "(CASE WHEN {0} THEN {1} ELSE {2} END)": [truth, ALIKE, ALIKE],
               "(CASE {0} WHEN {1} THEN 'a' WHEN {2} THEN 'b' END)": [ALIKE] * 3,
               "round(({0})::NUMERIC, 2)": [NUMBERS], "({0} AT TIME ZONE 'UTC')": [["timestamp"]]}
+    # Spellings that the parser or DataFusion would misread.
+    forms |= {"(- {0} ^ 2)": [["few", "money"]], "(~{0})": [INTEGERS], "({0} ISNULL)": [PLAIN], "({0} NOTNULL)": [PLAIN],
+              "trim(LEADING FROM {0})": [text], "substr({0}, '2')": [text], "extract('doy' FROM {0})": [["date"]],
+              "({0} <> ALL (ARRAY[{1}, {2}]))": [["few"]] * 3, "({0} = ANY (ARRAY[{1}, {2}]))": [["few"]] * 3,
+              "({0} + -INTERVAL '1 day 2 hours')": [["timestamp"]], "({0} - INTERVAL '90' MINUTE)": [["timestamp"]],
+              "({0} + '1 day')": [["timestamp", "interval"]], "({0} * '2')": [NUMBERS], "({0} || U&'\\00e9')": [text]}
     return [Form(template, template, parameters) for template, parameters in forms.items()]
 
 

@@ -17,7 +17,7 @@ from cluster import Refused
 from .forms import ALIKE, FAMILIES, FORMS
 from .values import DOMAINS, draw, quoted
 
-ROWS, COPIES = 48, 3
+ROWS, COPIES, ATTEMPTS = 48, 3, 4
 PLACES = ["under", "above", "constant"]
 #: No column has these types, so they are stored as strings.
 UNSTORED = {"TIME", "INTERVAL"}
@@ -175,7 +175,11 @@ class Round:
 
     def run(self):
         for form in self.rng.sample(FORMS, len(FORMS)):
-            self.check(form)
+            # Some draws give only NULLs or errors, which show little.
+            for _ in range(ATTEMPTS):
+                self.check(form)
+                if all(self.agreed[form.name, place] for place in PLACES):
+                    break
         self.oracle.close()
         self.cluster.ask(f"DROP TABLE {self.table}")
         return self

@@ -130,6 +130,11 @@ impl ExprPlanner for Operators {
         if is_arithmetic && (left.is_temporal() || right.is_temporal()) {
             return planned(&raw.op.to_string(), vec![raw.left, raw.right]);
         }
+        if let (Multiply, DataType::Decimal128(_, a), DataType::Decimal128(_, b)) = (&raw.op, &left, &right)
+            && a + b > 38
+        {
+            return Err(SqlError::unsupported("a product with more than 38 digits after the point").into());
+        }
         read_literal(&mut raw.left, &right)?;
         read_literal(&mut raw.right, &left)?;
         Ok(PlannerResult::Original(raw))

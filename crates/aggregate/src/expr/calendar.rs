@@ -37,6 +37,9 @@ impl Date {
 
     /// The year 0 is 1 BC.
     pub fn new(year: i64, month: i64, day: i64) -> Result<Self> {
+        if year > NaiveDate::MAX.year().into() {
+            return Err(too_far());
+        }
         let date =
             || NaiveDate::from_ymd_opt(year.try_into().ok()?, month.try_into().ok()?, day.try_into().ok()?);
         date().map(Self::from).ok_or_else(|| Error::Invalid(format!("there is no date {year}-{month}-{day}")))

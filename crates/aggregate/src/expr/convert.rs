@@ -223,6 +223,10 @@ impl Converter<'_> {
             return Err(Error::Unsupported("the volatile function random".into()));
         }
         let bound = functions::bind(call.name(), operands)?;
+        // Ranges and rollups know the day of a time as a cast.
+        if let ("date", [time]) = (call.name(), bound.operands()) {
+            return Ok(time.clone().cast(ValueType::Date));
+        }
         Ok(floor(call.name(), &bound).unwrap_or(bound).folded().cast(ty))
     }
 }

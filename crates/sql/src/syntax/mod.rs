@@ -11,6 +11,7 @@ mod names;
 mod respell;
 mod scalars;
 mod tidy;
+mod tokens;
 
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
@@ -43,7 +44,7 @@ pub(crate) fn parse(text: &str) -> Result<Parsed, SqlError> {
         Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().map_err(ParserError::from)?;
     depth::check(&tokens)?;
     let dialect = dialect::Bounded::for_tokens(tokens.len());
-    let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens);
+    let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens::spell_out(tokens));
     whole_statement(&mut parser).map_err(|error| match error {
         SqlError::BadSql(_) => beyond::construct(&parser.into_tokens()).map_or(error, SqlError::unsupported),
         other => other,

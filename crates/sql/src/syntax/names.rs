@@ -1,6 +1,6 @@
 //! Names a query's columns as PostgreSQL does: `count`, not `count(Int64(1))`.
 
-use datafusion::sql::sqlparser::ast::{Expr, SelectItem, SetExpr};
+use datafusion::sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr};
 
 use super::folded;
 
@@ -8,6 +8,13 @@ pub(crate) fn default_name(expr: &Expr) -> String {
     let name = match expr {
         Expr::Identifier(name) => Some(name),
         Expr::CompoundIdentifier(path) => path.last(),
+        // These two stand for casts.
+        Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
+            if matches!(&*name.to_string(), "numeric" | "varchar")
+                && let [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(cast)), ..] = &list.args[..] =>
+        {
+            return default_name(cast);
+        }
         Expr::Function(call) => call.name.0.last().and_then(|part| part.as_ident()),
         Expr::Cast { expr, .. } | Expr::Nested(expr) => return default_name(expr),
         Expr::Subquery(query) if let SetExpr::Select(select) = &*query.body => {

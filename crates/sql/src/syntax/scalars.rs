@@ -1,22 +1,77 @@
-//! Rewrites the literals and casts that DataFusion would read differently from PostgreSQL.
+//! Rewrites the literals, operators, calls and casts that DataFusion would read differently from PostgreSQL.
 
 use aggregate::Interval;
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, CastKind, CharacterLength, DataType, ExactNumberInfo, Expr, UnaryOperator, Value,
+    self, BinaryOperator, CastKind, CharacterLength, DataType, DateTimeField, ExactNumberInfo, Expr,
+    FunctionArguments, TimezoneInfo, UnaryOperator, Value,
 };
 
 use super::respell::{call, number, take, text};
 use crate::SqlError;
 
 pub(super) fn respell(expr: &mut Expr) -> Result<(), SqlError> {
-    if let Expr::TypedString(typed) = expr {
-        *expr = cast(Expr::Value(typed.value.clone()), typed.data_type.clone());
-    }
+    literal(expr)?;
+    operator(expr)?;
+    function(expr);
+    // Last, since the others write casts.
+    cast_with_limit(expr);
+    Ok(())
+}
+
+fn literal(expr: &mut Expr) -> Result<(), SqlError> {
     match expr {
+        Expr::TypedString(typed) => *expr = cast(Expr::Value(typed.value.clone()), typed.data_type.clone()),
         Expr::Interval(written) => *written = interval(written)?,
+        Expr::Value(value) => match &value.value {
+            Value::UnicodeStringLiteral(string) => *expr = text(string.clone()),
+            Value::HexStringLiteral(_)
+            | Value::SingleQuotedByteStringLiteral(_)
+            | Value::NationalStringLiteral(_) => {
+                return Err(SqlError::unsupported(format!("the literal {value}")));
+            }
+            _ => {}
+        },
+        _ => {}
+    }
+    Ok(())
+}
+
+fn is_power(expr: &Expr) -> bool {
+    matches!(expr, Expr::BinaryOp { op: BinaryOperator::PGExp, .. })
+}
+
+fn operator(expr: &mut Expr) -> Result<(), SqlError> {
+    match expr {
         // DataFusion would negate only the first part.
         Expr::UnaryOp { op: UnaryOperator::Minus, expr: span } if matches!(**span, Expr::Interval(_)) => {
             **span = Expr::Nested(Box::new(take(span)));
+        }
+        // A sign binds more tightly than `^`, so `-2 ^ 2` is 4.
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr: power } if is_power(power) => {
+            *expr = take(power);
+            negate_base(expr);
+        }
+        Expr::BinaryOp { op: BinaryOperator::PGExp, right, .. } if is_power(right) => {
+            return Err(SqlError::unsupported("a sign within a chain of ^, without parentheses,"));
+        }
+        Expr::UnaryOp { op: UnaryOperator::BitwiseNot, expr: bits } => {
+            let ones = Box::new(signed_number("-1"));
+            *expr =
+                Expr::BinaryOp { left: Box::new(take(bits)), op: BinaryOperator::PGBitwiseXor, right: ones };
+        }
+        Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } => {
+            if let Expr::Array(array) = &mut **right {
+                *expr = Expr::InList {
+                    expr: Box::new(take(left)),
+                    list: std::mem::take(&mut array.elem),
+                    negated: true,
+                };
+            }
+        }
+        Expr::Like { escape_char: Some(escape), .. } | Expr::ILike { escape_char: Some(escape), .. }
+            if escape.value != Value::SingleQuotedString("\\".into()) =>
+        {
+            return Err(SqlError::unsupported("an ESCAPE other than \\"));
         }
         // Only as an operator can it give a literal in quotes the type of the other side.
         Expr::IsDistinctFrom(left, right) | Expr::IsNotDistinctFrom(left, right)
@@ -31,10 +86,52 @@ pub(super) fn respell(expr: &mut Expr) -> Result<(), SqlError> {
         }
         Expr::AtTimeZone { timestamp, time_zone } => match string(time_zone) {
             Some(zone) if zone.eq_ignore_ascii_case("UTC") => {
-                *expr = cast(take(timestamp), DataType::Timestamp(None, ast::TimezoneInfo::None));
+                *expr = cast(take(timestamp), DataType::Timestamp(None, TimezoneInfo::None));
             }
             _ => return Err(SqlError::unsupported("a time zone other than 'UTC'")),
         },
+        _ => {}
+    }
+    Ok(())
+}
+
+fn negate_base(expr: &mut Expr) {
+    match expr {
+        Expr::BinaryOp { left, op: BinaryOperator::PGExp, .. } => negate_base(left),
+        base => *base = Expr::UnaryOp { op: UnaryOperator::Minus, expr: Box::new(take(base)) },
+    }
+}
+
+fn function(expr: &mut Expr) {
+    match expr {
+        Expr::Extract { field: DateTimeField::Custom(field), .. } => field.quote_style = None,
+        // Only in this spelling is a string a pattern, and not a number in quotes.
+        Expr::Substring {
+            expr: whole,
+            substring_from: Some(from),
+            substring_for: None,
+            shorthand: false,
+            ..
+        } => {
+            *expr = call("substring", [take(whole), take(from)]);
+        }
+        Expr::Function(function) if function.over.is_none() && function.filter.is_none() => {
+            match (&*function.name.to_string().to_ascii_lowercase(), &mut function.args) {
+                ("localtimestamp", FunctionArguments::None) => *expr = call("now", []),
+                ("localtime", FunctionArguments::None) => {
+                    *expr = cast(call("now", []), DataType::Time(None, TimezoneInfo::None))
+                }
+                ("current_time", _) => *expr = call("current_time", []),
+                _ => {}
+            }
+        }
+        _ => {}
+    }
+}
+
+/// `NUMERIC` with no precision keeps every digit, and `VARCHAR(n)` cuts a string short.
+fn cast_with_limit(expr: &mut Expr) {
+    match expr {
         Expr::Cast {
             expr: value,
             data_type: DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None),
@@ -47,12 +144,11 @@ pub(super) fn respell(expr: &mut Expr) -> Result<(), SqlError> {
         Expr::Cast { data_type: DataType::Varchar(limit) | DataType::CharacterVarying(limit), .. } => {
             if let Some(CharacterLength::IntegerLength { length, .. }) = limit.take() {
                 super::respell::respell(expr);
-                *expr = call("left", [take(expr), number(&length.to_string())]);
+                *expr = call("varchar", [take(expr), number(&length.to_string())]);
             }
         }
         _ => {}
     }
-    Ok(())
 }
 
 fn cast(value: Expr, data_type: DataType) -> Expr {

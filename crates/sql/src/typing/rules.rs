@@ -60,7 +60,7 @@ pub(crate) fn read_literal(expr: &mut Expr, beside: &DataType) -> Result<()> {
                 }
             }
         }
-        _ if beside.is_integer() => DataType::Int64,
+        _ if beside.is_integer() => beside.clone(),
         DataType::Float64 | DataType::Boolean | DataType::Interval(_) | DataType::Time64(_) => beside.clone(),
         _ => return Ok(()),
     };
@@ -127,7 +127,7 @@ impl Typer<'_> {
                 *operand = self.cast(take(operand), &ty)?;
             }
         } else if let Some(number) =
-            types.iter().filter(|ty| ty.is_numeric()).max_by_key(|ty| ty.is_decimal())
+            types.iter().filter(|ty| ty.is_numeric()).max_by_key(|ty| ty.primitive_width())
         {
             operands.iter_mut().try_for_each(|operand| read_literal(operand, number))?;
         }

@@ -48,12 +48,13 @@ static OVERLOADS: LazyLock<BTreeMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
 });
 
 /// Other names of a function, each beside its own.
-const ALIASES: [(&str, &str); 5] = [
+const ALIASES: [(&str, &str); 6] = [
     ("ceiling", "ceil"),
     ("char_length", "length"),
     ("character_length", "length"),
     ("pow", "power"),
     ("trim", "btrim"),
+    ("varchar", "left"),
 ];
 
 /// These give one of their operands, of whatever type. They are operations of the evaluator.

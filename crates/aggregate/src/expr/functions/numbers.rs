@@ -107,6 +107,14 @@ fn as_decimal(x: f64, places: i64, how: Rounding) -> Result<f64> {
     if !x.is_finite() {
         return Ok(x);
     }
+    // Far from an edge the last digits cannot matter, and need not be written out.
+    if let Some(unit) = u32::try_from(places).ok().and_then(|places| 10i64.checked_pow(places)) {
+        let (unit, halves) = (unit as f64, x * unit as f64 * 2.0);
+        if halves.abs() < 1e9 && (halves - halves.round()).abs() > 1e-4 {
+            let whole = if matches!(how, TowardZero) { (x * unit).trunc() } else { (x * unit).round() };
+            return Ok(whole / unit + 0.0);
+        }
+    }
     let decimal = Numeric::from_double(x)?;
     match how {
         // The double has digits beyond those of the decimal.

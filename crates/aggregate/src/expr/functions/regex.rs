@@ -28,7 +28,7 @@ pub(super) const ALL: &[Overload] = overloads! {
     "regexp_count"(text: &str, pattern: Rc<Pattern>) -> i64 = pattern.all(text, false)?.count() as i64;
     "regexp_substr"(text: &str, pattern: Rc<Pattern>) -> Option<&str> =
         pattern.all(text, false)?.next().map(|found| &text[found]);
-    "substr"(text: &str, pattern: Rc<Pattern>) -> Option<&str> = pattern.first_group(text)?;
+    "substring"(text: &str, pattern: Rc<Pattern>) -> Option<&str> = pattern.first_group(text)?;
     "regexp_replace"(text: &str, pattern: Rc<Pattern>, new: &str) -> String = pattern.replace(text, new, "")?;
     "regexp_replace"(text: &str, pattern: Rc<Pattern>, new: &str, flags: &str) -> String =
         pattern.replace(text, new, flags)?;

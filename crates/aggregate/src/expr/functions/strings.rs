@@ -40,6 +40,7 @@ pub(super) const ALL: &[Overload] = overloads! {
     "right"(text: &str, n: i64) -> &str = split(text, if n < 0 { n.saturating_neg() } else { length(text) - n }).1;
     "substr"(text: &str, from: i64) -> &str = split(text, from.saturating_sub(1)).1;
     "substr"(text: &str, from: i64, count: i64) -> &str = substring(text, from, count)?;
+    "substring"(text: &str, from: i64) -> &str = split(text, from.saturating_sub(1)).1;
     "split_part"(text: &str, separator: &str, n: i64) -> &str = part(text, separator, n)?;
     "strpos"(text: &str, wanted: &str) -> i64 = text.find(wanted).map_or(0, |at| length(&text[..at]) + 1);
     "starts_with"(text: &str, start: &str) -> bool = text.starts_with(start);

@@ -30,6 +30,7 @@ pub(super) const ALL: &[Overload] = overloads! {
     "/"(span: Interval, divisor: f64) -> Interval = divide(span, divisor)?;
 
     "age"(a: Timestamp, b: Timestamp) -> Interval = if a.0 < b.0 { age(b, a)?.negated()? } else { age(a, b)? };
+    "date"(time: Timestamp) -> Date = time.date();
     "date_bin"(stride: Interval, time: Timestamp, origin: Timestamp) -> Timestamp =
         floor(time, stride_micros(stride)?, origin)?;
     "date_bin"(stride: Interval, time: Timestamp) -> Timestamp = floor(time, stride_micros(stride)?, Timestamp(0))?;
