@@ -143,7 +143,6 @@ fn cast_with_limit(expr: &mut Expr) {
         }
         Expr::Cast { data_type: DataType::Varchar(limit) | DataType::CharacterVarying(limit), .. } => {
             if let Some(CharacterLength::IntegerLength { length, .. }) = limit.take() {
-                super::respell::respell(expr);
                 *expr = call("varchar", [take(expr), number(&length.to_string())]);
             }
         }
