@@ -62,7 +62,7 @@ The first long run had 566,535 acknowledgements, 1,113,764 answers, and 5,014 qu
 18,700 s of CPU, or five minutes on ten machines of eight cores. `simulate 100000 --count 10000` makes such a run on one. With `--large`, 30 peers behave as they would among thousands.
 The last had 564,106 acknowledgements, 1,122,065 answers and 4,834 such queries, and took 11,400 s of CPU.
 
-No run has given a wrong answer or lost an acknowledged row. A seed takes about 2 s of CPU. The profile is flat, and
+No run has given a wrong answer. One, with a blackout added at its end, lost an acknowledged row ([rotten-length.md](rotten-length.md)). A seed takes about 2 s of CPU. The profile is flat, and
 stepping idle peers is about 15% of it, so it was left alone. `tests/run` runs 25 seeds for each core, up to 400.
 
 ## What it found

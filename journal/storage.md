@@ -57,7 +57,7 @@ running store and a stopped one: the damage is always noticed, and nothing wrong
 
 - Sealing first held an open stripe's lock while it compressed all the lanes, so a query could wait for all of them.
 - Repaired lanes were first stored as they had travelled, in plain frames, which are a fifth larger.
-- Damage to a log record's length hides the records after it in that segment, at the next restart. Their stripes are rebuilt.
+- Damage to a log record's length hid the records after it, and that lost an acknowledged row: see [rotten-length.md](rotten-length.md).
 - One damaged section condemns the whole fragment. Five fragments of a stripe, damaged in different columns, are not pieced
   together, though their files are kept.
 - The scrub reads through the kernel's page cache, so it can miss rot under a page that stays cached.

@@ -45,13 +45,21 @@ pub fn measure(file: &dyn File, offset: u64, len: u64) -> Option<usize> {
     ((1..=MAX_BODY).contains(&body) && offset + (HEAD + body) as u64 <= len).then_some(HEAD + body)
 }
 
-/// The envelope's bytes, if they are what was written.
-pub fn read(file: &dyn File, offset: u64, len: usize) -> Result<Vec<u8>, Unreadable> {
-    let mut bytes = vec![0; len];
-    file.read_at(&mut bytes, offset).map_err(|_| Unreadable::Damaged)?;
-    let (head, body) = bytes.split_at(HEAD);
-    let sound = head[..4] == (body.len() as u32).to_le_bytes() && head[4..] == xxh3_64(body).to_le_bytes();
-    if sound { Ok(bytes) } else { Err(Unreadable::Damaged) }
+/// Whether a whole envelope is what was written.
+pub fn is_sound(envelope: &[u8]) -> bool {
+    let (head, body) = envelope.split_at(HEAD);
+    head[..4] == (body.len() as u32).to_le_bytes() && head[4..] == xxh3_64(body).to_le_bytes()
+}
+
+/// The version and the content of a whole envelope.
+pub fn unwrap<T: DeserializeOwned>(envelope: &[u8]) -> Result<(u8, T), Unreadable> {
+    match envelope[HEAD..] {
+        _ if !is_sound(envelope) => Err(Unreadable::Damaged),
+        [version @ FIRST_VERSION..=VERSION, ref content @ ..] => {
+            postcard::from_bytes(content).map(|content| (version, content)).map_err(|_| Unreadable::Damaged)
+        }
+        _ => Err(Unreadable::NewerFormat),
+    }
 }
 
 pub fn open<T: DeserializeOwned>(file: &dyn File, offset: u64, len: usize) -> Result<T, Unreadable> {
@@ -63,10 +71,5 @@ pub fn open_with_version<T: DeserializeOwned>(
     offset: u64,
     len: usize,
 ) -> Result<(u8, T), Unreadable> {
-    match read(file, offset, len)?[HEAD..] {
-        [version @ FIRST_VERSION..=VERSION, ref content @ ..] => {
-            postcard::from_bytes(content).map(|content| (version, content)).map_err(|_| Unreadable::Damaged)
-        }
-        _ => Err(Unreadable::NewerFormat),
-    }
+    unwrap(&file.read(len, offset).map_err(|_| Unreadable::Damaged)?)
 }

@@ -10,6 +10,7 @@ use crate::Usage;
 use crate::log::Record;
 use crate::open::Open;
 use crate::sealed::Sealed;
+use crate::segment::Segment;
 
 /// Tells apart the successive copies of one stripe's fragment, so that none is cached or condemned for another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -25,7 +26,7 @@ pub enum Held {
 
 impl Held {
     /// One of its records for each run of them in a segment of the log.
-    pub fn records_by_segment(&self) -> Vec<(u64, Arc<Record>)> {
+    pub fn records_by_segment(&self) -> Vec<(Segment, Arc<Record>)> {
         let Held::Open(open) = self else { return Vec::new() };
         let mut records: Vec<_> =
             open.records().into_iter().map(|record| (record.segment(), record)).collect();
@@ -61,6 +62,12 @@ impl Index {
     /// Of two copies the first stays: a kill may have left the log's later one written but not synced.
     pub fn stage(&mut self, record: Arc<Record>) {
         self.staged.entry(record.append).or_insert(record);
+    }
+
+    /// A copy that has just been synced replaces any other, which may not have been.
+    pub fn stage_synced(&mut self, record: Arc<Record>) {
+        self.staged.remove(&record.append);
+        self.stage(record);
     }
 
     /// `entries` must follow those that the stripe has here.

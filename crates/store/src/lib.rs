@@ -16,6 +16,7 @@ mod open;
 mod owned;
 mod publish;
 mod sealed;
+mod segment;
 mod staging;
 mod whole;
 
@@ -119,7 +120,7 @@ impl Store {
                 let mut index = Index::default();
                 index.untidy = true;
                 publish::recover(&**host.disk(), &mut index)?;
-                let log = Log::recover(host.disk().clone(), |record| index.stage(record))?;
+                let log = Log::recover(host.clone(), |record| index.stage(record))?;
                 Ok(Store(Arc::new(Shared {
                     caches: Caches::new(host.memory()),
                     host,

@@ -8,14 +8,13 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use host::{Disk, File};
+use host::{Disk, File, Host};
 use layout::{AppendId, Directory, GroupId, Slot, Snapshot};
 use parking_lot::Mutex;
 
-use crate::envelope::{self, Unreadable};
+use crate::segment::{DIR, Place, Segment};
 use crate::{Staged, StoreError};
 
-const DIR: &str = "log";
 const SEGMENT_BYTES: u64 = 8 << 20;
 /// Below this no segment is begun and no fragment is taken in, so that sealing and the catalog still have room.
 const RESERVE_BYTES: u64 = 64 << 20;
@@ -29,15 +28,6 @@ pub struct Record {
     pub lines: usize,
     pub zones: usize,
     place: Mutex<Option<Place>>,
-}
-
-/// It keeps the file open, so a record can be read even after its segment is deleted.
-#[derive(Clone)]
-struct Place {
-    segment: u64,
-    file: Arc<dyn File>,
-    offset: u64,
-    len: usize,
 }
 
 impl Record {
@@ -57,36 +47,26 @@ impl Record {
         self.place.lock().clone().expect("a record is written before it is staged")
     }
 
-    pub fn segment(&self) -> u64 {
+    pub fn segment(&self) -> Segment {
         self.place().segment
     }
 
     pub fn read(&self) -> Option<Staged> {
-        let Place { file, offset, len, .. } = self.place();
-        envelope::open::<Staged>(&*file, offset, len).ok().filter(|staged| staged.append == self.append)
+        self.place().open().ok().filter(|staged| staged.append == self.append)
     }
 
-    /// The record as it is stored, if it is sound.
+    /// The record's envelope, if it is sound.
     pub fn bytes(&self) -> Option<Vec<u8>> {
-        let Place { file, offset, len, .. } = self.place();
-        envelope::read(&*file, offset, len).ok()
+        self.place().envelope()
     }
 }
 
 pub struct Log {
-    disk: Arc<dyn Disk>,
+    host: Host,
     /// Each segment's length.
-    segments: BTreeMap<u64, u64>,
+    segments: BTreeMap<Segment, u64>,
     next: u64,
-    head: Option<(u64, Arc<dyn File>)>,
-}
-
-fn path(segment: u64) -> String {
-    format!("{DIR}/{segment:016x}")
-}
-
-pub fn segments(disk: &dyn Disk) -> io::Result<Vec<u64>> {
-    Ok(disk.list(DIR)?.iter().filter_map(|name| u64::from_str_radix(name, 16).ok()).collect())
+    head: Option<(Segment, Arc<dyn File>)>,
 }
 
 pub fn check_room(disk: &dyn Disk) -> Result<(), StoreError> {
@@ -94,66 +74,56 @@ pub fn check_room(disk: &dyn Disk) -> Result<(), StoreError> {
 }
 
 impl Log {
-    pub fn recover(disk: Arc<dyn Disk>, mut found: impl FnMut(Arc<Record>)) -> Result<Log, StoreError> {
+    pub fn recover(host: Host, mut found: impl FnMut(Arc<Record>)) -> Result<Log, StoreError> {
         let mut segments = BTreeMap::new();
-        for segment in self::segments(&*disk)? {
-            let file = disk.open(&path(segment))?;
-            let (mut offset, end) = (0, file.len()?);
-            while let Some(len) = envelope::measure(&*file, offset, end) {
-                match envelope::open::<Staged>(&*file, offset, len) {
-                    Ok(Staged { append, group, born, piece, .. }) => {
-                        let record = Record::new(append, group, born, piece.slot, &piece.directory);
-                        *record.place.lock() = Some(Place { segment, file: file.clone(), offset, len });
-                        found(record);
-                    }
-                    Err(Unreadable::NewerFormat) => return Err(StoreError::NewerFormat(path(segment))),
-                    // If its length was spared, the records after it are still found.
-                    Err(Unreadable::Damaged) => {}
-                }
-                offset += len as u64;
-            }
+        for segment in Segment::list(&**host.disk())? {
+            let file = host.disk().open(&segment.path())?;
+            let end = file.len()?;
+            let found = |place, Staged { append, group, born, piece, .. }: Staged| {
+                let record = Record::new(append, group, born, piece.slot, &piece.directory);
+                *record.place.lock() = Some(place);
+                found(record);
+            };
+            segment.scan(&file, end, found).map_err(|_| StoreError::NewerFormat(segment.path()))?;
             segments.insert(segment, end);
         }
-        let next = segments.last_key_value().map_or(0, |(last, _)| last + 1);
-        Ok(Log { disk, segments, next, head: None })
+        let next = segments.last_key_value().map_or(0, |(last, _)| last.number + 1);
+        Ok(Log { host, segments, next, head: None })
     }
 
     /// Writes and syncs the records, and only then tells each where it now is.
     pub fn append(&mut self, records: &[(Arc<Record>, Vec<u8>)]) -> Result<(), StoreError> {
-        // Recovery would not find records written beyond a hole, which a truncated head would have, nor in a
-        // head that was deleted. An open file does not show the second, so it is looked up by name.
-        let intact = |(segment, _): &(u64, Arc<dyn File>)| {
-            self.disk.open(&path(*segment)).and_then(|file| file.len()).ok() == Some(self.segments[segment])
+        // A head that was deleted would lose new records, and one that was cut short is on a disk that loses things.
+        // An open file does not show the first, so it is looked up by name.
+        let intact = |(segment, _): &(Segment, Arc<dyn File>)| {
+            self.host.disk().open(&segment.path()).and_then(|file| file.len()).ok()
+                == Some(self.segments[segment])
         };
         let (segment, file) = match self.head.take().filter(intact) {
             Some(head) => head,
             None => self.begin_segment()?,
         };
         let mut offset = self.segments[&segment];
-        match records {
-            [(_, bytes)] => file.write_at(bytes, offset)?,
-            _ => file.write_at(
-                &records.iter().map(|(_, bytes)| &bytes[..]).collect::<Vec<_>>().concat(),
-                offset,
-            )?,
-        }
+        let parts = records.iter().flat_map(|(_, envelope)| [&segment.marker[..], envelope]);
+        file.write_at(&parts.collect::<Vec<_>>().concat(), offset)?;
         file.sync()?;
-        for (record, bytes) in records {
-            *record.place.lock() = Some(Place { segment, file: file.clone(), offset, len: bytes.len() });
-            offset += bytes.len() as u64;
+        for (record, envelope) in records {
+            let place = Place::new(segment, &file, offset, envelope.len());
+            offset += place.len as u64;
+            *record.place.lock() = Some(place);
         }
         self.segments.insert(segment, offset);
         self.head = (offset < SEGMENT_BYTES).then_some((segment, file));
         Ok(())
     }
 
-    fn begin_segment(&mut self) -> Result<(u64, Arc<dyn File>), StoreError> {
-        check_room(&*self.disk)?;
-        let segment = self.next;
+    fn begin_segment(&mut self) -> Result<(Segment, Arc<dyn File>), StoreError> {
+        check_room(&**self.host.disk())?;
+        let segment = Segment { number: self.next, marker: self.host.random().to_le_bytes() };
         self.next += 1;
         self.segments.insert(segment, 0);
-        let file = self.disk.create(&path(segment))?;
-        self.disk.sync_dir(DIR)?;
+        let file = self.host.disk().create(&segment.path())?;
+        self.host.disk().sync_dir(DIR)?;
         Ok((segment, file))
     }
 
@@ -168,7 +138,7 @@ impl Log {
     /// so that stragglers pin nothing; only one such is done in a call, since new pieces wait meanwhile.
     /// Says whether there may be more to do.
     pub fn reclaim(&mut self, live: Vec<Arc<Record>>) -> Result<bool, StoreError> {
-        let mut by_segment: BTreeMap<u64, (u64, Vec<Arc<Record>>)> = BTreeMap::new();
+        let mut by_segment: BTreeMap<Segment, (u64, Vec<Arc<Record>>)> = BTreeMap::new();
         for record in live {
             let place = record.place();
             let (bytes, records) = by_segment.entry(place.segment).or_default();
@@ -176,11 +146,11 @@ impl Log {
             records.push(record);
         }
         self.head.take_if(|(segment, _)| !by_segment.contains_key(segment));
-        let dead: Vec<u64> = self.segments.keys().copied().filter(|s| !by_segment.contains_key(s)).collect();
+        let dead: Vec<_> = self.segments.keys().copied().filter(|s| !by_segment.contains_key(s)).collect();
         dead.into_iter().try_for_each(|segment| self.delete(segment))?;
 
         let head = self.head.as_ref().map(|(segment, _)| *segment);
-        let sparse = |(segment, (bytes, _)): &(u64, (u64, _))| {
+        let sparse = |(segment, (bytes, _)): &(Segment, (u64, _))| {
             Some(*segment) != head && self.segments.get(segment).is_some_and(|len| bytes * 4 < *len)
         };
         let Some((segment, (_, records))) = by_segment.into_iter().find(sparse) else { return Ok(false) };
@@ -191,8 +161,8 @@ impl Log {
         Ok(true)
     }
 
-    fn delete(&mut self, segment: u64) -> io::Result<()> {
-        crate::publish::remove_if_there(&*self.disk, &path(segment))?;
+    fn delete(&mut self, segment: Segment) -> io::Result<()> {
+        crate::publish::remove_if_there(&**self.host.disk(), &segment.path())?;
         self.segments.remove(&segment);
         Ok(())
     }

@@ -14,8 +14,9 @@ use pack::Packed;
 
 use crate::envelope::Unreadable;
 use crate::index::{Held, Index};
-use crate::log::{self, Record, check_room};
+use crate::log::{Record, check_room};
 use crate::sealed::{self, SealedFile};
+use crate::segment::Segment;
 use crate::{FragmentError, Shared, Store, StoreError, Whole};
 
 const DIR: &str = "fragments";
@@ -144,8 +145,12 @@ impl Store {
                 Some(Held::Sealed(sealed)) => {
                     (sealed.generation, shared.open_file(&sealed).and_then(|file| file.verify()))
                 }
-                Some(Held::Open(open)) => {
-                    let sound = open.records().iter().all(|record| record.bytes().is_some());
+                Some(ref held @ Held::Open(ref open)) => {
+                    // A deleted segment is still read through its open file, but only until a restart.
+                    let (records, segments) =
+                        (held.records_by_segment(), Segment::list(&**shared.host.disk()));
+                    let sound = !segments.is_ok_and(|segments| is_any_gone(&records, &segments))
+                        && open.records().iter().all(|record| record.bytes().is_some());
                     (open.generation, if sound { Ok(()) } else { Err(FragmentError::Corrupt) })
                 }
                 Some(Held::Damaged) | None => return Err(FragmentError::Missing),
@@ -159,22 +164,23 @@ impl Store {
     }
 }
 
+/// `records` must be taken before `segments` are listed. One that has been moved to another segment since is not gone.
+fn is_any_gone(records: &[(Segment, Arc<Record>)], segments: &[Segment]) -> bool {
+    records.iter().any(|(segment, record)| !segments.contains(segment) && record.segment() == *segment)
+}
+
 impl Shared {
     fn notice_missing(&self) -> io::Result<()> {
         // Before the listing: a file has its name before it is in the index, and leaves the index first.
         let held: Vec<_> = self.index.lock().stripes.iter().map(|(&id, held)| (id, held.clone())).collect();
         let records: Vec<_> = held.iter().map(|(_, held)| held.records_by_segment()).collect();
-        let (files, segments) = (self.host.disk().list(DIR)?, log::segments(&**self.host.disk())?);
+        let (files, segments) = (self.host.disk().list(DIR)?, Segment::list(&**self.host.disk())?);
         for ((stripe, held), records) in held.into_iter().zip(records) {
-            // A record that has been moved to another segment meanwhile is not missing.
-            let is_gone = |(segment, record): &(u64, Arc<Record>)| {
-                !segments.contains(segment) && record.segment() == *segment
-            };
             match held {
                 Held::Sealed(sealed) if files.binary_search(&stripe.to_string()).is_err() => {
                     self.condemn(stripe, sealed.generation);
                 }
-                Held::Open(open) if records.iter().any(is_gone) => self.condemn(stripe, open.generation),
+                Held::Open(open) if is_any_gone(&records, &segments) => self.condemn(stripe, open.generation),
                 _ => {}
             }
         }

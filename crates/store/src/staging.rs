@@ -156,7 +156,7 @@ impl Shared {
         self.queue.lock().trouble = outcome.clone().err();
         if outcome.is_ok() {
             let mut index = self.index.lock();
-            records.into_iter().for_each(|(record, _)| index.stage(record));
+            records.into_iter().for_each(|(record, _)| index.stage_synced(record));
         }
         waiters.into_iter().for_each(|waiter| drop(waiter.send(outcome.clone())));
         true

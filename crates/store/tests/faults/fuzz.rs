@@ -8,8 +8,8 @@ use proptest::sample::Index;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::disk::MemoryDisk;
-use crate::open;
 use crate::sample::Sample;
+use crate::{MARKER_BYTES, open};
 
 /// What replaces how many bytes, and where.
 type Splice = (Index, usize, Vec<u8>);
@@ -62,12 +62,13 @@ proptest! {
     #[test]
     fn a_forged_envelope_does_not_panic(seal: bool, splices in splices()) {
         let forge = |file: &mut Vec<u8>| {
+            let marker: Vec<u8> = file.drain(..if seal { 0 } else { MARKER_BYTES }).collect();
             let end = 12 + u32::from_le_bytes(file[..4].try_into().unwrap()) as usize;
             let mut content = file[13..end].to_vec();
             mangle(&mut content, splices);
             content.insert(0, file[12]);
             let (len, checksum) = ((content.len() as u32).to_le_bytes(), xxh3_64(&content).to_le_bytes());
-            file.splice(..end, [&len[..], &checksum, &content].concat());
+            file.splice(..end, [&marker[..], &len, &checksum, &content].concat());
         };
         run(async |sample| {
             let store = open(&damaged(&sample, seal, forge).await).await;

@@ -1,0 +1,111 @@
+//! One file of the log: records end to end, each the segment's *sync marker* and then an envelope.
+//!
+//! A record is found by its own bytes alone. After damage the reader trusts no length, and searches for the next
+//! marker. So a piece that reads well now is there after a restart, whatever has rotted before it in the file.
+//!
+//! The marker is random and never leaves the peer, so no client's string can pass for a record. It is kept in the
+//! file's name, where damage to the contents cannot reach it.
+
+use std::io;
+use std::sync::Arc;
+
+use host::{Disk, File};
+
+use crate::Staged;
+use crate::envelope::{self, Unreadable};
+
+pub const DIR: &str = "log";
+const MARKER_BYTES: usize = 8;
+/// A search reads this much at a time, and passes over what cannot be read.
+const SEARCH_BYTES: u64 = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Segment {
+    pub number: u64,
+    pub marker: [u8; MARKER_BYTES],
+}
+
+impl Segment {
+    /// Oldest first.
+    pub fn list(disk: &dyn Disk) -> io::Result<Vec<Segment>> {
+        let parse = |name: &String| {
+            let (number, marker) = name.split_once('-')?;
+            let hex = |digits| u64::from_str_radix(digits, 16).ok();
+            Some(Segment { number: hex(number)?, marker: hex(marker)?.to_be_bytes() })
+        };
+        Ok(disk.list(DIR)?.iter().filter_map(parse).collect())
+    }
+
+    pub fn path(self) -> String {
+        format!("{DIR}/{:016x}-{:016x}", self.number, u64::from_be_bytes(self.marker))
+    }
+
+    /// Finds every sound record among the file's first `end` bytes.
+    pub fn scan(
+        self,
+        file: &Arc<dyn File>,
+        end: u64,
+        mut found: impl FnMut(Place, Staged),
+    ) -> Result<(), Unreadable> {
+        let open_at = |offset| {
+            let len = envelope::measure(&**file, offset + MARKER_BYTES as u64, end);
+            let place = Place::new(self, file, offset, len.ok_or(Unreadable::Damaged)?);
+            place.open().map(|staged| (place, staged))
+        };
+        let mut offset = 0;
+        while offset < end {
+            match open_at(offset) {
+                Ok((place, staged)) => {
+                    offset += place.len as u64;
+                    found(place, staged);
+                }
+                Err(Unreadable::Damaged) => {
+                    offset = self.find_marker(&**file, offset + 1, end).unwrap_or(end)
+                }
+                Err(newer) => return Err(newer),
+            }
+        }
+        Ok(())
+    }
+
+    fn find_marker(self, file: &dyn File, from: u64, end: u64) -> Option<u64> {
+        // The reads overlap, so that no marker is split between two.
+        (from..end).step_by(SEARCH_BYTES as usize - MARKER_BYTES).find_map(|offset| {
+            let bytes = file.read(SEARCH_BYTES.min(end - offset) as usize, offset).ok()?;
+            Some(offset + bytes.windows(MARKER_BYTES).position(|window| window == self.marker)? as u64)
+        })
+    }
+}
+
+/// Where a record is. It keeps the file open, so the record can be read even after its segment is deleted.
+#[derive(Clone)]
+pub struct Place {
+    pub segment: Segment,
+    /// With its marker.
+    pub len: usize,
+    file: Arc<dyn File>,
+    offset: u64,
+}
+
+impl Place {
+    pub fn new(segment: Segment, file: &Arc<dyn File>, offset: u64, envelope_len: usize) -> Place {
+        Place { segment, len: MARKER_BYTES + envelope_len, file: file.clone(), offset }
+    }
+
+    pub fn open(&self) -> Result<Staged, Unreadable> {
+        envelope::unwrap(&self.read()?[MARKER_BYTES..]).map(|(_, staged)| staged)
+    }
+
+    /// The record's envelope, if it is sound.
+    pub fn envelope(&self) -> Option<Vec<u8>> {
+        let mut bytes = self.read().ok()?;
+        bytes.drain(..MARKER_BYTES);
+        envelope::is_sound(&bytes).then_some(bytes)
+    }
+
+    /// A record without its marker is damaged, since a restart would not find it.
+    fn read(&self) -> Result<Vec<u8>, Unreadable> {
+        let bytes = self.file.read(self.len, self.offset).ok();
+        bytes.filter(|bytes| bytes.starts_with(&self.segment.marker)).ok_or(Unreadable::Damaged)
+    }
+}
