@@ -151,6 +151,11 @@ class Cluster:
             return False
         return True
 
+    def memory_mib(self, peer, field):
+        """A figure of the peer's process, such as VmHWM or RssAnon."""
+        status = Path(f"/proc/{self.peers[peer]['pid']}/status").read_text()
+        return int(status.split(f"{field}:")[1].split()[0]) / 1024
+
     def healthy(self):
         return [peer for peer in range(len(self.peers)) if peer not in self.frozen | self.dead]
 
@@ -165,13 +170,13 @@ class Cluster:
 
     # Requests
 
-    def request(self, path, body=None, content_type="application/json", peer=None, token=..., patience=PATIENCE):
+    def request(self, path, body=None, content_type="application/json", peer=None, token=..., patience=PATIENCE, headers=()):
         """The reply's JSON, or its text if it is something else. Raises Refused."""
         if peer is None:
             healthy = self.healthy()
             peer = healthy[next(self.turn) % len(healthy)]
         token = self.token if token is ... else token
-        headers = {"Content-Type": content_type} | ({} if token is None else {"Authorization": f"Bearer {token}"})
+        headers = {"Content-Type": content_type} | ({} if token is None else {"Authorization": f"Bearer {token}"}) | dict(headers)
         body = body.encode() if isinstance(body, str) else body
         with contextlib.closing(http.client.HTTPConnection(self.peers[peer]["http"], timeout=patience)) as link:
             link.request("GET" if body is None else "POST", path, body, headers)
@@ -200,3 +205,10 @@ class Cluster:
 
     def status(self, **options):
         return self.request("/v1/status", **options)
+
+    def command(self, *arguments, ok=True, input=None):
+        """All that a subcommand prints when it is run against this cluster."""
+        argv = [self.binary, *map(str, arguments), "--cluster", self.directory]
+        done = subprocess.run(argv, input=input, capture_output=True, text=True, timeout=PATIENCE)
+        assert (done.returncode == 0) == ok, done.stdout + done.stderr
+        return done.stdout + done.stderr

@@ -102,9 +102,12 @@ def test_five_losses_in_one_cell_name_its_range_and_leave_the_other_cells_readab
     parts = [cluster.rows(f"SELECT sum(bytes) FROM t WHERE {days}")[0][0] for days in ("ts < '2027-01-02'", "ts >= '2027-01-03'")]
     assert sum(parts) == sum(spared)
     eventually(lambda: cluster.status()["stripes"]["unreadable"] == 1, "status to show the loss")
+    assert "1 stripes are unreadable" in cluster.command("status", ok=False)
+    assert '"unreadable": 1' in cluster.command("status", "--json", ok=False)
 
     cluster.restart(*victims)
     cluster.await_whole()
+    assert "0 unreadable" in cluster.command("status")
     log.check()
 
 

@@ -45,7 +45,7 @@ enum Command {
     Init(init::Args),
     /// Run one peer
     Peer(daemon::Args),
-    /// Show a cluster's health
+    /// Show a cluster's health, and fail if any data is unreadable
     Status(status::Args),
     /// Move a peer's fragments to others, and wait until it can be switched off
     Drain(drain::Args),

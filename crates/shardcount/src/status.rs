@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anyhow::ensure;
 use client::Policy;
 use serde_json::Value;
 
@@ -25,8 +26,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })?;
     if args.json {
         println!("{status:#}");
-        return Ok(());
+    } else {
+        describe(&status);
     }
+    let unreadable = &status["stripes"]["unreadable"];
+    ensure!(unreadable == 0, "{unreadable} stripes are unreadable; bring back the peers that are down");
+    Ok(())
+}
+
+fn describe(status: &Value) {
     let [peers, stripes, catalog]: [&Value; 3] = ["peers", "stripes", "catalog"].map(|key| &status[key]);
     println!("snapshot  {}", status["snapshot"]);
     println!("peers     {} of {} up", peers["up"], peers["total"]);
@@ -50,5 +58,4 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         catalog["voters"].as_array().map_or(0, Vec::len),
         catalog["leader"].as_str().unwrap_or("nobody")
     );
-    Ok(())
 }
