@@ -152,6 +152,10 @@ impl Sink<'_> {
             DataType::Date64 => self.time(array, TimeUnit::Millisecond),
             DataType::Timestamp(unit, _) => self.time(array, unit),
             DataType::Utf8 => self.extend(array.as_string::<i32>().iter().map(|v| v.map(Value::Text))),
+            // Many views may share one long string, so they are measured before any is copied.
+            DataType::Utf8View if array.as_string_view().total_buffer_bytes_used() > MAX_DECODED_BYTES => {
+                Err(BodyError::TooLarge)
+            }
             DataType::Utf8View => self.extend(array.as_string_view().iter().map(|v| v.map(Value::Text))),
             ref ty if is_bytes(ty) => self.copy(&views(array).map_err(unreadable)?),
             ref ty if ty.is_decimal() => self.copy(&views(array).map_err(unreadable)?),

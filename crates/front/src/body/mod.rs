@@ -7,6 +7,7 @@
 //! Parquet is not read here. [`parquet`] turns it into an Arrow stream first, in a process of its own.
 
 mod column;
+mod compression;
 mod csv;
 mod ipc;
 mod json;
@@ -22,7 +23,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
+pub use compression::Compression;
 
+/// The longest body, also once it is decompressed.
+pub const MAX_BODY_BYTES: usize = 64 << 20;
 /// The most that one append's rows may take in memory, however small its body.
 const MAX_DECODED_BYTES: usize = 128 << 20;
 
@@ -60,6 +64,8 @@ pub enum BodyError {
     Unreadable { format: &'static str, reason: String },
     #[error("the rows take over {} MiB in memory; send them in smaller appends", MAX_DECODED_BYTES >> 20)]
     TooLarge,
+    #[error("the body unpacks to over {} MiB; send less at a time", MAX_BODY_BYTES >> 20)]
+    UnpacksTooLarge,
 }
 
 /// What is wrong with one value. It never quotes the value, lest a record end up in somebody's log.

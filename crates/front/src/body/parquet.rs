@@ -3,8 +3,10 @@
 //! Parquet's reader trusts lengths at every level of a file, inflates gzip and Brotli without bound and
 //! recurses over its schema. A failed allocation or an overflowed stack ends a process, so it must not be
 //! the peer's. The rows pass through pipes only, and the child may not dump core: no disk sees a record.
+//! The child writes nothing until it knows that all the rows fit, so a file that is refused costs the peer no memory.
 
-use std::io::{self, BufWriter, Read};
+use std::io::{self, Read, Write};
+use std::os::unix::process::ExitStatusExt;
 use std::process::{Stdio, exit};
 
 use arrow::error::ArrowError;
@@ -12,6 +14,7 @@ use arrow::ipc::writer::StreamWriter;
 use arrow::record_batch::RecordBatchReader;
 use bytes::Bytes;
 use nix::sys::resource::{Resource, setrlimit};
+use nix::sys::signal::Signal;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Command;
@@ -25,6 +28,10 @@ const MAX_MEMORY_BYTES: u64 = 384 << 20;
 const MAX_CPU_SECONDS: u64 = 30;
 const MAX_COMPLAINT_BYTES: u64 = 300;
 const BATCH_ROWS: usize = 8192;
+const OUT_OF_MEMORY: &str = "out of memory";
+/// The libraries have no one error for reaching the limit on memory: some abort, some panic and some return.
+const SIGNS_OF_NO_MEMORY: [&str; 5] =
+    [OUT_OF_MEMORY, "memory allocation of", "failed to allocate", "not enough memory", "index overflow"];
 
 /// The outer error is this machine's fault, the inner one the file's.
 pub async fn to_arrow(file: Bytes) -> io::Result<Result<Bytes, BodyError>> {
@@ -32,31 +39,34 @@ pub async fn to_arrow(file: Bytes) -> io::Result<Result<Bytes, BodyError>> {
     let program = if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
     let mut child = Command::new(program)
         .arg(SUBCOMMAND)
-        // The allocator would map a gigabyte before the limit is set, and be free to use it.
-        .env("MIMALLOC_ARENA_RESERVE", "32MiB")
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .stderr(Stdio::piped())
         .kill_on_drop(true)
         .spawn()?;
     let pipes = (child.stdin.take(), child.stdout.take(), child.stderr.take());
-    let (Some(mut stdin), Some(stdout), Some(stderr)) = pipes else { unreachable!("all three are piped") };
+    let (Some(mut stdin), Some(mut stdout), Some(stderr)) = pipes else {
+        unreachable!("all three are piped")
+    };
 
     // The child reads all of its input before it writes.
     stdin.write_all(&file).await?;
     drop((stdin, file));
     let (mut stream, mut complaint) = (Vec::new(), Vec::new());
-    let (mut stdout, mut stderr) =
-        (stdout.take(MAX_DECODED_BYTES as u64 + 1), stderr.take(MAX_COMPLAINT_BYTES));
-    stdout.read_to_end(&mut stream).await?;
-    if stream.len() > MAX_DECODED_BYTES {
-        return Ok(Err(BodyError::TooLarge));
+    if let Ok(length) = stdout.read_u32().await {
+        stream.resize(length as usize, 0);
+        stdout.read_exact(&mut stream).await?;
     }
-    stderr.read_to_end(&mut complaint).await?;
-    let reason = match child.wait().await?.code() {
+    stderr.take(MAX_COMPLAINT_BYTES).read_to_end(&mut complaint).await?;
+    let (status, complaint) = (child.wait().await?, String::from_utf8_lossy(&complaint));
+    let out_of_time = status.signal() == Some(Signal::SIGKILL as i32);
+    let reason = match status.code() {
         Some(0) => return Ok(Ok(stream.into())),
-        Some(1) => String::from_utf8_lossy(&complaint).trim().to_owned(),
-        _ => "it is damaged, or its pages are too large".to_owned(),
+        _ if out_of_time || SIGNS_OF_NO_MEMORY.iter().any(|sign| complaint.contains(sign)) => {
+            return Ok(Err(BodyError::TooLarge));
+        }
+        Some(1) => complaint.trim().to_owned(),
+        _ => "it is damaged".to_owned(),
     };
     Ok(Err(BodyError::Unreadable { format: "Parquet", reason }))
 }
@@ -82,9 +92,20 @@ fn convert() -> Result<(), ArrowError> {
     let mut file = Vec::new();
     io::stdin().read_to_end(&mut file)?;
     let batches = ParquetRecordBatchReader::try_new(Bytes::from(file), BATCH_ROWS)?;
-    let mut writer = StreamWriter::try_new(BufWriter::new(io::stdout().lock()), &batches.schema())?;
+    let mut writer = StreamWriter::try_new(Vec::new(), &batches.schema())?;
+    let (mut parts, mut length) = (Vec::new(), 0);
     for batch in batches {
         writer.write(&batch?)?;
+        let part = std::mem::take(writer.get_mut()).into_boxed_slice();
+        length += part.len();
+        if length > MAX_DECODED_BYTES {
+            return Err(ArrowError::MemoryError(OUT_OF_MEMORY.into()));
+        }
+        parts.push(part);
     }
-    writer.finish()
+    let (end, mut out) = (writer.into_inner()?, io::stdout().lock());
+    out.write_all(&((length + end.len()) as u32).to_be_bytes())?;
+    parts.iter().try_for_each(|part| out.write_all(part))?;
+    out.write_all(&end)?;
+    Ok(out.flush()?)
 }

@@ -19,13 +19,14 @@ use serde_json::{Value, json};
 use super::error::Refusal;
 use super::intake::SMALL_BODY_BYTES;
 use super::{Bearer, Front};
-use crate::body::{self, BodyError, Format, parquet};
+use crate::FREE_BYTES;
+use crate::body::{self, BodyError, Compression, Format, parquet};
 use crate::connections::{Connection, Stage};
 
 /// Text this short is read in about the time that handing it to another thread would take.
 const INLINE_BYTES: usize = 32 << 10;
-/// Larchmont's logs take about this much more room as CSV than as Parquet.
-const PARQUET_GROWTH: usize = 5;
+/// Larchmont's logs take about this much more room as CSV than as Parquet, or compressed.
+const GROWTH: usize = 5;
 /// The catalog keeps every producer's name.
 const MAX_PRODUCER_BYTES: usize = 200;
 
@@ -39,6 +40,7 @@ pub struct Parameters {
 
 enum Content {
     Direct(Format),
+    Compressed(Compression, Format),
     Parquet,
 }
 
@@ -58,22 +60,17 @@ pub async fn append(
     // A peer that has just started knew of no revocations until it had the table.
     front.peer.confirm(permit)?;
 
-    let growth = if matches!(content, Content::Parquet) { PARQUET_GROWTH } else { 1 };
+    let growth = if matches!(content, Content::Direct(_)) { 1 } else { GROWTH };
     let (bytes, share) = front.intake.rows(permit, body, growth).await?;
     connection.enter(Stage::Working);
-    let (format, bytes) = match content {
-        Content::Direct(format) => (format, bytes),
-        Content::Parquet => {
-            let stream = parquet::to_arrow(bytes).await.map_err(|error| {
-                tracing::warn!(%error, "cannot run the Parquet reader");
-                Error::Overloaded
-            })?;
-            (Format::Arrow, stream.map_err(Error::from)?)
-        }
-    };
+    let expected = FREE_BYTES + growth * bytes.len();
+    let turn = if growth == 1 { None } else { Some(front.intake.turn_to_unpack(permit).await?) };
+    let (format, bytes) = content.unpack(&front, bytes).await?;
+    // Only one body at a time may outgrow its share.
+    let turn = turn.filter(|_| bytes.len() > expected);
     let admission = front.peer.admit_append(bytes.len()).await?;
     let appending = tokio::spawn(async move {
-        let _share = share;
+        let _held = (share, turn);
         Append { format, bytes, producer }.deliver(&front, admission, table).await
     });
     let ack = appending.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))?;
@@ -120,7 +117,7 @@ impl Append {
 impl From<BodyError> for Error {
     fn from(error: BodyError) -> Self {
         match error {
-            BodyError::TooLarge => Self::TooLarge(error.to_string()),
+            BodyError::TooLarge | BodyError::UnpacksTooLarge => Self::TooLarge(error.to_string()),
             _ => Self::BadRows(error.to_string()),
         }
     }
@@ -141,10 +138,35 @@ impl Parameters {
 }
 
 impl Content {
+    async fn unpack(self, front: &Front, bytes: Bytes) -> Result<(Format, Bytes), Error> {
+        Ok(match self {
+            Self::Direct(format) => (format, bytes),
+            Self::Compressed(compression, format) => {
+                (format, front.host.compute(Priority::Normal, move || compression.unpack(&bytes)).await?)
+            }
+            Self::Parquet => {
+                let stream = parquet::to_arrow(bytes).await.map_err(|error| {
+                    tracing::warn!(%error, "cannot run the Parquet reader");
+                    Error::Overloaded
+                })?;
+                (Format::Arrow, stream?)
+            }
+        })
+    }
+
     fn of(headers: &HeaderMap) -> Result<Self, Refusal> {
-        if headers.get(CONTENT_ENCODING).is_some_and(|encoding| encoding != "identity") {
-            return Err(Refusal::bad_request("send the body without a Content-Encoding"));
+        let encoding = headers.get(CONTENT_ENCODING).map(|value| value.as_bytes().to_ascii_lowercase());
+        match (encoding.as_deref(), Self::by_type(headers)?) {
+            (None | Some(b"identity"), content) => Ok(content),
+            (Some(b"gzip"), Self::Direct(format)) => Ok(Self::Compressed(Compression::Gzip, format)),
+            (Some(b"zstd"), Self::Direct(format)) => Ok(Self::Compressed(Compression::Zstd, format)),
+            _ => {
+                Err(Refusal::bad_request("the Content-Encoding may be gzip or zstd, and Parquet takes none"))
+            }
         }
+    }
+
+    fn by_type(headers: &HeaderMap) -> Result<Self, Refusal> {
         let header = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
         match header.split(';').next().unwrap_or_default().trim().to_ascii_lowercase().as_str() {
             "text/csv" => Ok(Self::Direct(Format::Csv)),

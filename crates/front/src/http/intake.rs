@@ -20,9 +20,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::error::Refusal;
 use crate::FREE_BYTES;
+use crate::body::MAX_BODY_BYTES;
 use crate::pace::Pace;
 
-const MAX_BODY_BYTES: usize = 64 << 20;
 pub const SMALL_BODY_BYTES: usize = 1 << 20;
 const SMALL_BUDGET_BYTES: usize = 16 << 20;
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(10);
@@ -37,6 +37,7 @@ pub struct Intake<K = Permit> {
     questions: Budget<K>,
     small: Budget<K>,
     large: Budget<K>,
+    unpacking: Budget<K>,
 }
 
 /// Keep the share for as long as the body, or what was made of it, is in memory.
@@ -46,7 +47,12 @@ impl<K: PartialEq> Intake<K> {
     pub fn new(memory: Memory) -> Self {
         let [questions, small, large] =
             [SMALL_BUDGET_BYTES, SMALL_BUDGET_BYTES, MAX_BODY_BYTES].map(Budget::new);
-        Self { memory, questions, small, large }
+        Self { memory, questions, small, large, unpacking: Budget::new(1) }
+    }
+
+    /// What a body unpacks to is not known beforehand, so one is unpacked at a time.
+    pub async fn turn_to_unpack(&self, token: K) -> Result<OwnedSemaphorePermit, Error> {
+        timeout(WAIT_FOR_ROOM, self.unpacking.take(token, 1)).await.ok().flatten().ok_or(Error::Overloaded)
     }
 
     pub async fn question(&self, token: K, body: Body, limit: usize) -> Result<(Bytes, Share), Refusal> {
