@@ -12,7 +12,6 @@ mod machine;
 mod memory;
 mod network;
 mod pool;
-mod stretch;
 mod thread;
 mod watched;
 
@@ -26,9 +25,11 @@ use tokio::time::Instant;
 
 pub use checkpoint::{Stop, checkpoint};
 pub use disk::{Disk, File, LocalDisk};
-pub use machine::{Job, LocalMachine, Machine, Priority};
+pub use flow::Priority;
+pub use machine::{Job, LocalMachine, Machine};
 pub use memory::{Cache, Memory, MemoryUsage, NoRoom, Reservation};
 pub use network::{Listener, Network, Stream, Tcp};
+pub use pool::give_way;
 
 pub const TICK: Duration = Duration::from_secs(1);
 
@@ -73,14 +74,9 @@ impl Host {
         self.read_waits.lately()
     }
 
-    /// How many times as long as their work this peer's scans have lately taken, if there were enough to tell.
-    pub fn stretch(&self) -> Option<f32> {
-        self.machine.stretch()
-    }
-
-    /// Keeps [`Host::stretch`] fresh while there are no scans. It may be called at any rate.
-    pub fn probe_stretch(&self) {
-        self.machine.probe_stretch();
+    pub fn load(&self) -> flow::Load {
+        let wait = |tier| self.machine.queue_wait(tier);
+        flow::Load { short: wait(flow::Tier::Short), long: wait(flow::Tier::Long), disk: self.read_waits() }
     }
 
     pub fn network(&self) -> &Arc<dyn Network> {

@@ -1,21 +1,13 @@
 //! Threads, randomness and the wall clock.
 
 use std::num::NonZero;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
+
+use flow::{Priority, Tier};
 
 use crate::pool::Pool;
 
 pub type Job = Box<dyn FnOnce() + Send>;
-
-/// Who goes first when there is more work than cores.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Priority {
-    /// Short work that a client waits for. It has a thread in reserve, so long work cannot shut it out.
-    Urgent,
-    Normal,
-    /// Work that nobody waits for. It takes half of the threads at most, and a quarter of one at least.
-    Background,
-}
 
 pub trait Machine: Send + Sync + 'static {
     fn random(&self) -> u64;
@@ -24,12 +16,10 @@ pub trait Machine: Send + Sync + 'static {
     fn run_blocking(&self, job: Job);
     fn run_compute(&self, priority: Priority, job: Job);
 
-    /// Simulated cores keep nobody waiting.
-    fn stretch(&self) -> Option<f32> {
-        None
+    /// How long the oldest job of a tier has waited. Simulated cores keep nobody waiting.
+    fn queue_wait(&self, _: Tier) -> Duration {
+        Duration::ZERO
     }
-
-    fn probe_stretch(&self) {}
 }
 
 pub struct LocalMachine {
@@ -70,11 +60,7 @@ impl Machine for LocalMachine {
         self.pool.run(priority, job);
     }
 
-    fn stretch(&self) -> Option<f32> {
-        self.pool.stretch()
-    }
-
-    fn probe_stretch(&self) {
-        self.pool.probe_stretch();
+    fn queue_wait(&self, tier: Tier) -> Duration {
+        self.pool.wait(tier)
     }
 }

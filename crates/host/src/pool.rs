@@ -1,24 +1,23 @@
-//! The compute pool: threads that start on demand, never spin, and end when left idle.
+//! The threads that work off a peer's [`Queue`]. They start on demand, never spin, and end when left idle.
 //!
-//! Hundreds of peers may share a machine, so an idle pool must cost nothing. The queues have no bound of
-//! their own: every job has a caller waiting for it, and callers are admitted under limits. Jobs do not
-//! panic, because `Host` catches for them.
+//! Hundreds of peers may share a machine, so an idle pool must cost nothing. Jobs do not panic, because `Host` catches
+//! for them.
 
-use std::collections::VecDeque;
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use flow::{Priority, Queue, Tier};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::stretch::Stretch;
-use crate::{Job, Priority};
+use crate::Job;
 
-const PRIORITIES: usize = 3;
-/// By priority. When the machine is full, the threads that answer pings and appends must still run at once, also
+const TIERS: usize = Tier::ALL.len();
+/// By tier. When the machine is full, the threads that answer pings and appends must still run at once, also
 /// other peers': one that is kept waiting looks frozen, and hedging it costs ten times the work.
-const NICENESS: [i32; PRIORITIES] = [3, 10, 13];
-/// Urgent work reads the disk too. If that is slow, planning and merging must not find every thread waiting for it.
-const URGENT_THREADS: usize = 8;
+const NICENESS: [i32; TIERS] = [3, 10, 13];
+/// Short work reads the disk too. If that is slow, planning and merging must not find every thread waiting for it.
+const SHORT_THREADS: usize = 8;
 const LINGER: Duration = Duration::from_secs(10);
 /// However busy the peer is, background work may have one thread for one part in this many of the time.
 /// Otherwise a long query would stop repair, while more peers die.
@@ -27,39 +26,75 @@ const BACKGROUND_SHARE: u32 = 4;
 const SAVINGS: Duration = Duration::from_secs(1);
 /// Planning recurses over the SQL. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 32 << 20;
+/// A scan runs for this long before it looks whether other work should go first.
+const TIME_SLICE: Duration = Duration::from_millis(2);
+/// How many scans one thread may have interrupted. Each keeps its memory meanwhile.
+const MOST_INTERRUPTED: usize = 3;
 
 pub(crate) struct Pool(Arc<Shared>);
 
 struct Shared {
     cores: usize,
     state: Mutex<State>,
-    work_arrived: [Condvar; PRIORITIES],
-    /// Of normal work.
-    stretch: Stretch,
+    work_arrived: [Condvar; TIERS],
 }
 
-/// The arrays are indexed by priority.
+/// The arrays are indexed by tier.
 #[derive(Default)]
 struct State {
-    queued: [VecDeque<Job>; PRIORITIES],
-    running: [usize; PRIORITIES],
-    threads: [usize; PRIORITIES],
+    queue: Queue<Job>,
+    running: [usize; TIERS],
+    threads: [usize; TIERS],
     /// The time up to which background work has had its share.
     share_spent_to: Option<Instant>,
 }
 
+/// The scan that a thread is running.
+struct Scan {
+    pool: Arc<Shared>,
+    query: u64,
+    charged_to: Instant,
+    /// How many scans this thread has interrupted to run it.
+    depth: usize,
+}
+
+thread_local!(static SCAN: Cell<Option<Scan>> = const { Cell::new(None) });
+
+/// Lets work that is due sooner run now, on this thread, and returns how long that took. A scan calls it every
+/// millisecond or so, holding no lock. Anywhere else it does nothing.
+pub fn give_way() -> Duration {
+    let Some(mut scan) = SCAN.take() else { return Duration::ZERO };
+    let began = Instant::now();
+    let mut spent = began - scan.charged_to;
+    if spent >= TIME_SLICE {
+        let mut state = scan.pool.state.lock();
+        while state.queue.charge(scan.query, std::mem::take(&mut spent), Instant::now())
+            && scan.depth < MOST_INTERRUPTED
+            && state.running[Tier::Long as usize] >= scan.pool.cores
+        {
+            scan.pool.run_next(&mut state, Tier::Long, scan.depth + 1);
+        }
+        scan.charged_to = Instant::now();
+    }
+    SCAN.set(Some(scan));
+    began.elapsed()
+}
+
 impl State {
-    /// Whether this priority has a job, and may start it.
-    fn is_ready(&self, priority: usize, cores: usize) -> bool {
-        let [urgent, normal, background] = self.running;
-        let has_core =
-            urgent + normal + background < cores && self.queued[Priority::Normal as usize].is_empty();
-        // Background work never holds the only core against a query.
-        let allowed = [true, urgent + normal < cores && normal + background < cores.max(2), {
-            let owed = || self.share_spent_to.is_none_or(|time| time <= Instant::now());
-            has_core && background < cores.div_ceil(2) || background == 0 && owed()
-        }];
-        allowed[priority] && !self.queued[priority].is_empty()
+    /// Whether this tier has a job, and may start it.
+    fn is_ready(&self, tier: Tier, cores: usize) -> bool {
+        let [short, long, background] = self.running;
+        let is_allowed = match tier {
+            Tier::Short => true,
+            // Background work never holds the only core against a query.
+            Tier::Long => long < cores && long + background < cores.max(2),
+            Tier::Background => {
+                let has_core = short + long + background < cores && self.queue.len(Tier::Long) == 0;
+                let is_owed = || self.share_spent_to.is_none_or(|time| time <= Instant::now());
+                has_core && background < cores.div_ceil(2) || background == 0 && is_owed()
+            }
+        };
+        is_allowed && self.queue.len(tier) > 0
     }
 
     /// Work on idle cores is charged too, so the debt is capped.
@@ -71,29 +106,22 @@ impl State {
 
 impl Pool {
     pub(crate) fn new(cores: usize) -> Self {
-        let (state, work_arrived, stretch) = Default::default();
-        Self(Arc::new(Shared { cores, state, work_arrived, stretch }))
-    }
-
-    pub(crate) fn stretch(&self) -> Option<f32> {
-        self.0.stretch.lately()
-    }
-
-    pub(crate) fn probe_stretch(&self) {
-        if self.0.stretch.begin_probe() {
-            let shared = self.0.clone();
-            self.run(Priority::Normal, Box::new(move || shared.stretch.probe()));
-        }
+        let (state, work_arrived) = Default::default();
+        Self(Arc::new(Shared { cores, state, work_arrived }))
     }
 
     pub(crate) fn cores(&self) -> usize {
         self.0.cores
     }
 
+    pub(crate) fn wait(&self, tier: Tier) -> Duration {
+        self.0.state.lock().queue.wait(tier, Instant::now())
+    }
+
     pub(crate) fn run(&self, priority: Priority, job: Job) {
         let mut state = self.0.state.lock();
-        state.queued[priority as usize].push_back(job);
-        self.0.hire(&mut state, priority as usize);
+        state.queue.push(priority, job, Instant::now());
+        self.0.hire(&mut state, priority.tier());
         self.0.wake(&state);
     }
 }
@@ -101,64 +129,67 @@ impl Pool {
 impl Shared {
     /// Starts a thread for a new job, even one that must wait. A thread inherits its starter's niceness and can only add
     /// to it, so one that a worker started later would be starved by the other peers' for as long as it lived.
-    fn hire(self: &Arc<Self>, state: &mut State, priority: usize) {
-        let jobs = state.running[priority] + state.queued[priority].len();
-        if state.threads[priority] < jobs.min(self.most_threads(priority)) {
+    fn hire(self: &Arc<Self>, state: &mut State, tier: Tier) {
+        let jobs = state.running[tier as usize] + state.queue.len(tier);
+        let threads = &mut state.threads[tier as usize];
+        if *threads < jobs.min(self.cores.max(if tier == Tier::Short { SHORT_THREADS } else { 1 })) {
             let shared = self.clone();
             let thread = std::thread::Builder::new().name("compute".into()).stack_size(STACK_BYTES);
-            match thread.spawn(move || shared.work(priority)) {
-                Ok(_) => state.threads[priority] += 1,
-                Err(error) => assert!(state.threads[priority] > 0, "cannot start a compute thread: {error}"),
+            match thread.spawn(move || shared.work(tier)) {
+                Ok(_) => *threads += 1,
+                Err(error) => assert!(*threads > 0, "cannot start a compute thread: {error}"),
             }
         }
     }
 
-    /// Wakes a thread for each priority that has a job which may start.
+    /// Wakes a thread for each tier that has a job which may start.
     fn wake(&self, state: &State) {
-        for priority in (0..PRIORITIES).filter(|&priority| state.is_ready(priority, self.cores)) {
-            self.work_arrived[priority].notify_one();
+        for tier in Tier::ALL.into_iter().filter(|&tier| state.is_ready(tier, self.cores)) {
+            self.work_arrived[tier as usize].notify_one();
         }
     }
 
-    fn most_threads(&self, priority: usize) -> usize {
-        self.cores.max(if priority == Priority::Urgent as usize { URGENT_THREADS } else { 2 })
-    }
-
-    fn work(self: Arc<Self>, priority: usize) {
-        yield_to_others(NICENESS[priority]);
+    fn work(self: Arc<Self>, tier: Tier) {
+        yield_to_others(NICENESS[tier as usize]);
         let mut state = self.state.lock();
-        while let Some(job) = self.next(&mut state, priority) {
-            state.running[priority] += 1;
-            self.wake(&state);
-            let began = Instant::now();
-            MutexGuard::unlocked(&mut state, || {
-                if priority == Priority::Normal as usize { self.stretch.time(job) } else { job() }
-            });
-            if priority == Priority::Background as usize {
-                state.charge_background(began);
-            }
-            state.running[priority] -= 1;
-            if !state.is_ready(priority, self.cores) {
+        while self.await_job(&mut state, tier) {
+            state.running[tier as usize] += 1;
+            self.run_next(&mut state, tier, 0);
+            state.running[tier as usize] -= 1;
+            if !state.is_ready(tier, self.cores) {
                 self.wake(&state);
             }
         }
-        state.threads[priority] -= 1;
+        state.threads[tier as usize] -= 1;
+    }
+
+    fn run_next(self: &Arc<Self>, state: &mut MutexGuard<'_, State>, tier: Tier, depth: usize) {
+        let (job, query) = state.queue.pop(tier).expect("the caller has seen a job");
+        self.wake(state);
+        let began = Instant::now();
+        SCAN.set(query.map(|query| Scan { pool: self.clone(), query, charged_to: began, depth }));
+        MutexGuard::unlocked(state, job);
+        if let Some(scan) = SCAN.take() {
+            state.queue.charge(scan.query, scan.charged_to.elapsed(), Instant::now());
+        } else if tier == Tier::Background {
+            state.charge_background(began);
+        }
     }
 
     /// Waits for a job that may start, and gives up after lingering with none in line.
-    fn next(&self, state: &mut MutexGuard<'_, State>, priority: usize) -> Option<Job> {
-        let arrived = &self.work_arrived[priority];
-        while !state.is_ready(priority, self.cores) {
-            if arrived.wait_for(state, LINGER).timed_out() && state.queued[priority].is_empty() {
-                return None;
+    fn await_job(&self, state: &mut MutexGuard<'_, State>, tier: Tier) -> bool {
+        let arrived = &self.work_arrived[tier as usize];
+        while !state.is_ready(tier, self.cores) {
+            if arrived.wait_for(state, LINGER).timed_out() && state.queue.len(tier) == 0 {
+                return false;
             }
         }
-        state.queued[priority].pop_front()
+        true
     }
 }
 
 /// On Linux niceness is the calling thread's own, and without privileges it can only rise. That is why a
-/// thread keeps to one priority.
+/// thread keeps to one tier.
 #[expect(unsafe_code, reason = "neither the standard library nor nix wraps this call")]
 fn yield_to_others(niceness: i32) {
     if cfg!(target_os = "linux") {
@@ -211,15 +242,34 @@ mod tests {
     fn background_work_that_has_had_its_share_waits_for_a_free_core() {
         let share_spent_to = Some(Instant::now() + Duration::from_secs(3600));
         let mut state = State { running: [0, 1, 0], share_spent_to, ..State::default() };
-        state.queued.iter_mut().skip(1).for_each(|queue| queue.push_back(Box::new(|| ())));
-        let ready = |state: &State| {
-            (0..PRIORITIES).filter(|&priority| state.is_ready(priority, 1)).collect::<Vec<_>>()
-        };
+        for priority in [Priority::Normal, Priority::Background] {
+            state.queue.push(priority, Box::new(|| ()), Instant::now());
+        }
+        let ready =
+            |state: &State| Vec::from_iter(Tier::ALL.into_iter().filter(|&tier| state.is_ready(tier, 1)));
         assert_eq!(ready(&state), []);
         state.running = [0; 3];
-        assert_eq!(ready(&state), [Priority::Normal as usize]);
-        state.queued[Priority::Normal as usize].clear();
-        assert_eq!(ready(&state), [Priority::Background as usize]);
+        assert_eq!(ready(&state), [Tier::Long]);
+        state.queue.pop(Tier::Long);
+        assert_eq!(ready(&state), [Tier::Background]);
+    }
+
+    #[tokio::test]
+    async fn a_scan_that_never_ends_by_itself_gives_way_to_a_cheaper_one() {
+        let host = one_core();
+        let scan = |query, cost| {
+            Priority::Scan(flow::Claim { query, age: Duration::ZERO, cost: Duration::from_secs(cost) })
+        };
+        let ((start, started), (release, released)) = (mpsc::channel(), mpsc::channel());
+        let long = host.compute(scan(1, 100), move || {
+            start.send(()).unwrap();
+            while released.try_recv().is_err() {
+                give_way();
+            }
+        });
+        started.recv().unwrap();
+        host.compute(scan(2, 1), move || release.send(()).unwrap()).await;
+        long.await;
     }
 
     #[tokio::test]
@@ -249,7 +299,7 @@ mod tests {
         let (release, _busy) = occupy(&host, Priority::Urgent);
         let waiting = host.compute(Priority::Normal, niceness);
         drop(release);
-        assert_eq!(waiting.await, (niceness() + NICENESS[Priority::Normal as usize]).min(19));
+        assert_eq!(waiting.await, (niceness() + NICENESS[Tier::Long as usize]).min(19));
     }
 
     #[tokio::test]

@@ -9,7 +9,6 @@ use futures::future::BoxFuture;
 use host::Priority;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use crate::connection::Outcome;
 use crate::frame::{self, MAX_MESSAGE_BYTES, Method, Refusal};
@@ -167,8 +166,7 @@ impl Net {
         let sent = message.len();
         let reply = self.link(peer).call(self, message)?;
         count(sent);
-        let (began, payload) = (Instant::now(), reply.await?);
-        self.0.patience.lock().forgive(peer, began.elapsed());
+        let payload = reply.await?;
         count(payload.len());
         self.decode(peer, R::NAME, true, payload).await.ok_or(NetError::Garbled(peer))
     }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 
-use crate::frame::{CallId, Kind, MAX_CALLS, Message, Millis, Mood, ProtocolError, Refusal};
+use crate::frame::{CallId, Kind, MAX_CALLS, Message, ProtocolError, Refusal, write_load};
 use crate::outbox::Outbox;
 use crate::payload::Payload;
 use crate::{Net, NetError, PeerId};
@@ -79,10 +79,8 @@ impl Connection {
         Ok(Call { connection: self.clone(), id, reply })
     }
 
-    pub(crate) fn ping(&self, number: CallId, mood: Mood) {
-        let mut state = self.state.lock();
-        state.outbox.signal_with(Kind::Ping, number, &mood);
-        state.wake();
+    pub(crate) fn ping(&self) {
+        self.state.lock().signal(Kind::Ping, CallId::default());
     }
 
     /// Says goodbye once this end's calls have ended. The link must have stopped handing out the connection.
@@ -121,8 +119,7 @@ impl Connection {
                 }
             }
             Kind::Ping => {
-                let ([a, b, c], Millis([d, e])) = (net.mood(), Millis::of(net.0.host.read_waits()));
-                state.outbox.signal_with(Kind::Pong, call, &[a, b, c, d, e, net.is_starved().into()]);
+                state.outbox.signal_with(Kind::Pong, call, &write_load(net.0.host.load()));
                 state.wake();
             }
             Kind::Goodbye => state.heard_goodbye = true,

@@ -17,12 +17,10 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::Net;
 use crate::connection::Connection;
-use crate::frame::{Kind, Millis, Parser};
-use crate::lag::Plight;
+use crate::frame::{Kind, Parser, read_load};
 use crate::link::Link;
 
 /// Silence is counted in the host's ticks and not by the clock, so that a pause of this process counts as one.
-const SUSPECT_TICKS: u32 = 2;
 const DEAD_TICKS: u32 = 6;
 /// A dial costs as much as dozens of calls, and a connection at rest only a little memory.
 const IDLE: Duration = Duration::from_secs(600);
@@ -104,13 +102,10 @@ impl<'a> Driver<'a> {
             self.net.0.bytes_received.fetch_add(buffer.filled().len() as u64, Relaxed);
             self.parser.feed(buffer.filled(), &mut messages).map_err(io::Error::other)?;
             for message in messages.drain(..) {
-                match (message.kind, message.body.start()) {
-                    (Kind::Goodbye, _) => self.link.retire(self.connection),
-                    (Kind::Ping, &[a, b, c]) => self.net.hear_mood(self.link.peer, [a, b, c]),
-                    (Kind::Pong, &[a, b, c, d, e, starved]) => {
-                        self.net.hear_mood(self.link.peer, [a, b, c]);
-                        let plight = Plight { read_waits: Millis([d, e]).into(), is_starved: starved != 0 };
-                        self.link.answered(self.net, self.connection, message.call, plight);
+                match message.kind {
+                    Kind::Goodbye => self.link.retire(self.net, self.connection),
+                    Kind::Pong if self.link.uses(self.connection) => {
+                        self.link.answered(self.net, read_load(message.body.start()));
                     }
                     _ => {}
                 }
@@ -146,28 +141,21 @@ impl<'a> Driver<'a> {
     fn tick(&mut self) -> io::Result<Instant> {
         let retired = !self.link.uses(self.connection);
         // A stall's ping must be followed up even if the caller has gone elsewhere meanwhile.
-        if retired || self.connection.is_busy() || self.link.awaits_answer() {
-            match self.silent_ticks {
-                0 => {}
-                ticks @ DEAD_TICKS.. => {
-                    if ticks >= DEAD_TICKS * self.net.endurance() {
-                        return Err(ErrorKind::TimedOut.into());
-                    }
-                }
-                SUSPECT_TICKS if !retired => self.link.suspect(self.net),
-                _ => self.link.ping(self.net, self.connection),
+        if retired || self.connection.is_busy() || self.link.awaits_answer(self.net) {
+            if host::TICK * self.silent_ticks >= self.net.stretched(host::TICK * DEAD_TICKS) {
+                return Err(ErrorKind::TimedOut.into());
+            } else if self.silent_ticks > 0 && retired {
+                self.connection.ping();
+            } else if self.silent_ticks > 0 {
+                self.link.ping(self.net, Duration::ZERO);
             }
             self.silent_ticks += 1;
-            if self.net.is_large() {
-                self.dozing = false;
-                return Ok(self.net.0.host.next_tick() + host::TICK * self.net.patience().as_secs() as u32);
-            }
         } else if !self.connection.take_used() {
             if !self.dozing {
                 self.dozing = true;
                 return Ok(self.net.0.host.next_tick() + IDLE);
             }
-            self.link.retire(self.connection);
+            self.link.retire(self.net, self.connection);
         }
         self.dozing = false;
         Ok(self.net.0.host.next_tick())

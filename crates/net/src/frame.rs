@@ -7,6 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use flow::Load;
+
 use crate::Request;
 use crate::payload::Payload;
 
@@ -60,16 +62,24 @@ pub(crate) enum Kind {
     Cancel,
     /// In place of a reply, or of the rest of one.
     Refuse(Refusal),
-    /// Carries the sender's [`Mood`].
     Ping,
-    /// Repeats the ping's number. It carries the sender's [`Mood`] too, its [`host::Host::read_waits`], and whether it is starved.
+    /// Carries the sender's [`Load`].
     Pong,
     /// The sender has no calls left here, and starts no more. When both have said so, both close.
     Goodbye,
 }
 
-/// A peer's patience, as [`Millis`], and its [`crate::hunger::Stretch`].
-pub(crate) type Mood = [u8; 3];
+/// Two bytes of milliseconds for each part.
+pub(crate) fn write_load(Load { short, long, disk }: Load) -> Vec<u8> {
+    let millis = |time: Duration| u16::try_from(time.as_millis()).unwrap_or(u16::MAX).to_le_bytes();
+    [short, long, disk].map(millis).concat()
+}
+
+pub(crate) fn read_load(bytes: &[u8]) -> Load {
+    let Ok(parts) = <[[u8; 2]; 3]>::try_from(bytes.as_chunks().0) else { return Load::default() };
+    let [short, long, disk] = parts.map(|millis| Duration::from_millis(u16::from_le_bytes(millis).into()));
+    Load { short, long, disk }
+}
 
 /// A kind's place here is its byte on the wire.
 const KINDS: [Kind; 12] = [
@@ -183,22 +193,6 @@ impl Parser {
         (self.requests.bytes + self.replies.bytes <= MAX_QUEUED_BYTES)
             .then_some(())
             .ok_or(ProtocolError::Excess)
-    }
-}
-
-/// A short time, in two bytes.
-#[derive(Clone, Copy)]
-pub(crate) struct Millis(pub [u8; 2]);
-
-impl Millis {
-    pub(crate) fn of(time: Duration) -> Self {
-        Self(u16::try_from(time.as_millis()).unwrap_or(u16::MAX).to_le_bytes())
-    }
-}
-
-impl From<Millis> for Duration {
-    fn from(millis: Millis) -> Self {
-        Duration::from_millis(u16::from_le_bytes(millis.0).into())
     }
 }
 

@@ -77,11 +77,11 @@ impl Net {
         let turn = if was_down { None } else { self.0.dials.acquire().await.ok() };
         // Boxed, because a handshake's state is large and its task lives long.
         let mut greet = Box::pin(greet);
-        if let Ok(greeted) = timeout(LONGEST_TURN * self.endurance(), &mut greet).await {
+        if let Ok(greeted) = timeout(self.stretched(LONGEST_TURN), &mut greet).await {
             return greeted;
         }
         drop(turn);
-        timeout((LIMIT - LONGEST_TURN) * self.endurance(), greet).await?
+        timeout(self.stretched(LIMIT - LONGEST_TURN), greet).await?
     }
 
     pub(crate) async fn accept(self, mut listener: Box<dyn Listener>) {
@@ -97,7 +97,7 @@ impl Net {
             };
             let net = self.clone();
             self.spawn(async move {
-                let greeted = timeout(LIMIT * net.endurance(), Box::pin(net.answer(stream))).await;
+                let greeted = timeout(net.stretched(LIMIT), Box::pin(net.answer(stream))).await;
                 drop(place);
                 match greeted.unwrap_or_else(|late| Err(late.into())) {
                     Ok(greeted) => net.link(greeted.1.id).accepted(&net, greeted).await,

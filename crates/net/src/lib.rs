@@ -12,9 +12,7 @@ mod driver;
 mod frame;
 mod handshake;
 mod health;
-mod hunger;
 pub mod identity;
-mod lag;
 mod link;
 mod outbox;
 mod payload;
@@ -29,7 +27,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use host::Host;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, Semaphore, mpsc, watch};
+use tokio::sync::{Semaphore, watch};
 
 pub use call::{Meter, NetError, Received, Request};
 pub use crowd::LARGE_PEERS;
@@ -82,15 +80,8 @@ struct Shared {
     dials: Semaphore,
     handlers: RwLock<BTreeMap<frame::Method, Arc<dyn call::Handler>>>,
     observer: RwLock<Option<call::Observer>>,
-    patience: Mutex<health::Patience>,
-    /// The same measure, of what pongs say about disks.
-    disk_patience: Mutex<health::Patience>,
-    hunger: Mutex<hunger::Hunger>,
-    /// Holds each link once at most.
-    to_watch: mpsc::UnboundedSender<Arc<link::Link>>,
-    /// On all links. The watcher is told when one comes, and when the last goes.
-    waiters: AtomicUsize,
-    waiters_changed: Notify,
+    /// Locked last, if a link is too.
+    estimates: Mutex<flow::Estimates<PeerId>>,
     stopped: watch::Sender<bool>,
     bytes_sent: AtomicU64,
     bytes_received: AtomicU64,
@@ -106,7 +97,6 @@ impl Net {
         let tls = tls.transpose().map_err(io::Error::other)?;
         let listener = host.network().listen(&config.listen).await?;
         let address = config.advertise.map_or_else(|| listener.address(), Ok)?;
-        let (to_watch, watched) = mpsc::unbounded_channel();
         let net = Self(Arc::new(Shared {
             hello: handshake::Hello { id: config.id, incarnation: host.random(), address },
             host,
@@ -118,12 +108,7 @@ impl Net {
             dials: Semaphore::new(handshake::DIALS_AT_ONCE),
             handlers: RwLock::default(),
             observer: RwLock::default(),
-            patience: Mutex::default(),
-            disk_patience: Mutex::default(),
-            hunger: Mutex::default(),
-            to_watch,
-            waiters: AtomicUsize::new(0),
-            waiters_changed: Notify::new(),
+            estimates: Mutex::default(),
             stopped: watch::Sender::new(false),
             bytes_sent: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),
@@ -132,7 +117,6 @@ impl Net {
             open: AtomicUsize::new(0),
         }));
         net.spawn(host::vital(net.clone().accept(listener)));
-        net.spawn(host::vital(net.clone().watch(watched)));
         Ok(net)
     }
 

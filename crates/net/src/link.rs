@@ -1,4 +1,4 @@
-//! All that this peer knows of one other: its address, its connections, and when it last showed life.
+//! All that this peer knows of one other: its address and its connections.
 //!
 //! New calls take the *current* connection. If both peers dial at once, both settle on the one that the lower
 //! id dialled, and the other is retired once its calls end. A peer is Down only because its current connection
@@ -16,9 +16,9 @@ use tokio::time::{Instant, sleep};
 use crate::connection::{Call, Connection};
 use crate::driver::Driver;
 use crate::handshake::Greeted;
-use crate::lag::Lag;
+use crate::health::now;
 use crate::payload::Payload;
-use crate::{Health, Net, NetError, PeerId};
+use crate::{Net, NetError, PeerId};
 
 /// How soon after a failed dial a call, or a question about health, may cause another.
 const REDIAL_ON_DEMAND: Duration = Duration::from_millis(50);
@@ -30,25 +30,12 @@ const HOPEFUL_DIAL: Duration = Duration::from_millis(250);
 pub(crate) struct Link {
     pub peer: PeerId,
     pub state: Mutex<State>,
-    /// Notified whenever it stops being Up.
-    pub unwell: Notify,
+    /// Notified when it answers a ping or a dial, and when it goes down.
+    pub changed: Notify,
 }
 
 pub(crate) struct State {
-    pub health: Health,
-    pub heard: Instant,
-    /// Of the current connection.
-    pub lag: Lag,
-    /// What it is while it shows signs of life: Up or Late.
-    pub alive: Health,
-    /// When a ping or a dial went out that nothing has answered yet.
-    pub asked: Option<Instant>,
-    /// How many wait for it to stall, since when anyone has, and whether the watcher knows.
-    pub waiters: usize,
-    pub awaited: Instant,
-    pub watched: bool,
-    /// When the latest of them began to wait.
-    pub joined: Instant,
+    pub is_down: bool,
     pub current: Option<Arc<Connection>>,
     /// Those that have a socket. `current` is not among them while it is being dialled.
     open: Vec<Arc<Connection>>,
@@ -65,11 +52,11 @@ impl State {
         self.current.as_ref().is_some_and(|current| Arc::ptr_eq(current, connection))
     }
 
-    pub(crate) fn is_connected(&self) -> bool {
+    fn is_connected(&self) -> bool {
         self.open.iter().any(|open| self.uses(open))
     }
 
-    pub(crate) fn is_of_interest(&self) -> bool {
+    fn is_of_interest(&self) -> bool {
         self.wanted.elapsed() < INTEREST
     }
 
@@ -94,17 +81,12 @@ impl Net {
         }
     }
 
-    /// For how long a ping or a dial has gone unanswered.
-    pub fn unanswered(&self, peer: PeerId) -> Duration {
-        self.link(peer).state.lock().asked.map_or(Duration::ZERO, |asked| asked.elapsed())
-    }
-
     /// Cuts `peer` off for as long as this process lives, whatever certificate it shows.
     pub fn revoke(&self, peer: PeerId) {
         let link = self.link(peer);
         let mut state = link.state.lock();
-        (state.revoked, state.health) = (true, Health::Down);
-        link.unwell.notify_waiters();
+        (state.revoked, state.is_down) = (true, true);
+        link.changed.notify_waiters();
         let current = state.current.take();
         state.open.iter().chain(&current).for_each(|connection| connection.close(NetError::Lost(peer)));
     }
@@ -123,15 +105,7 @@ impl Net {
 impl Link {
     fn new(peer: PeerId, address: Option<String>) -> Arc<Self> {
         let state = State {
-            health: Health::Up,
-            heard: Instant::now(),
-            lag: Lag::default(),
-            alive: Health::Up,
-            asked: None,
-            waiters: 0,
-            awaited: Instant::now(),
-            watched: false,
-            joined: Instant::now(),
+            is_down: false,
             current: None,
             open: Vec::new(),
             address,
@@ -141,7 +115,7 @@ impl Link {
             probing: false,
             revoked: false,
         };
-        Arc::new(Self { peer, state: Mutex::new(state), unwell: Notify::new() })
+        Arc::new(Self { peer, state: Mutex::new(state), changed: Notify::new() })
     }
 
     pub(crate) fn is_revoked(&self) -> bool {
@@ -155,14 +129,14 @@ impl Link {
     pub(crate) fn call(self: &Arc<Self>, net: &Net, request: Payload) -> Result<Call, NetError> {
         let mut state = self.state.lock();
         self.want(net, &mut state);
-        let hopeless = state.health == Health::Down && !state.dialled_within(HOPEFUL_DIAL);
+        let hopeless = state.is_down && !state.dialled_within(HOPEFUL_DIAL);
         state.current.as_ref().filter(|_| !hopeless).ok_or(NetError::Unreachable(self.peer))?.call(request)
     }
 
     /// Notes an interest in the peer, and dials it if that is due.
     pub(crate) fn want(self: &Arc<Self>, net: &Net, state: &mut State) {
         state.wanted = Instant::now();
-        if state.health != Health::Down || !state.dialled_within(REDIAL_ON_DEMAND) {
+        if !state.is_down || !state.dialled_within(REDIAL_ON_DEMAND) {
             self.dial(net, state);
         }
     }
@@ -175,9 +149,13 @@ impl Link {
         let Some(address) = address else { return };
         net.count_call("dial");
         let connection = Connection::new(self.peer);
-        (state.dialled, state.asked) = (Some(Instant::now()), Some(Instant::now()));
+        state.dialled = Some(Instant::now());
+        // One that is known to be down says nothing of how long dials usually take.
+        if !state.is_down {
+            net.0.estimates.lock().dial(self.peer, now());
+        }
         state.current = Some(connection.clone());
-        let (net, link, was_down) = (net.clone(), self.clone(), state.health == Health::Down);
+        let (net, link, was_down) = (net.clone(), self.clone(), state.is_down);
         tokio::spawn(async move {
             // Made in the task, because dropping it takes the lock that the spawner holds.
             let attempt = Attempt { net: net.clone(), link, connection };
@@ -198,10 +176,11 @@ impl Link {
     }
 
     /// Starts no more calls on `connection`, so that it closes without anyone being thought dead.
-    pub(crate) fn retire(&self, connection: &Arc<Connection>) {
+    pub(crate) fn retire(&self, net: &Net, connection: &Arc<Connection>) {
         let mut state = self.state.lock();
         if state.uses(connection) {
-            (state.current, state.asked) = (None, None);
+            state.current = None;
+            net.0.estimates.lock().forget(self.peer);
         }
         connection.leave();
     }
@@ -211,7 +190,7 @@ impl Link {
         loop {
             sleep(REDIAL_UNASKED).await;
             let mut state = self.state.lock();
-            state.probing = state.health == Health::Down && state.is_of_interest();
+            state.probing = state.is_down && state.is_of_interest();
             if !state.probing {
                 return;
             }
@@ -245,15 +224,16 @@ impl Attempt {
             if preferred || !state.is_connected() {
                 state.open.iter().for_each(|former| former.leave());
                 state.current = Some(connection.clone());
-                (state.lag, state.alive) = (Lag::default(), Health::Up);
+                // Whatever was asked on another connection will not be answered on this one.
+                net.0.estimates.lock().answered(link.peer, flow::Load::default(), now());
             } else {
                 connection.leave();
             }
             state.open.push(connection.clone());
-            // A handshake is several round trips, and says little about how long a ping takes.
-            state.asked = None;
+            state.is_down = false;
         }
         link.heard(net);
+        link.changed.notify_waiters();
         if let Err(error) = Driver::new(net, link, connection, stream).run().await {
             tracing::debug!(peer = %link.peer, %error, "lost a connection");
         }
@@ -267,8 +247,9 @@ impl Drop for Attempt {
         let was_open = state.open.extract_if(.., |open| Arc::ptr_eq(open, &self.connection)).count() > 0;
         let mut start_probing = false;
         if state.uses(&self.connection) {
-            (state.current, state.asked, state.health) = (None, None, Health::Down);
-            self.link.unwell.notify_waiters();
+            (state.current, state.is_down) = (None, true);
+            self.net.0.estimates.lock().forget(peer);
+            self.link.changed.notify_waiters();
             start_probing = !std::mem::replace(&mut state.probing, true);
         }
         drop(state);

@@ -64,13 +64,15 @@ pub(crate) enum Failure {
     Dropped,
     /// Give up: see [`QueryError::NoMeetingPlace`].
     NoMeetingPlace,
-    /// Give up: a peer has too many queries in line, or two have no memory to spare, and a stand-in would cost more.
+    /// Give up: the peers' queues are long, or two have no memory to spare, and a stand-in would cost more.
     Busy,
     /// Ask one other peer, and then give up: this one has no memory to spare.
-    Cramped,
+    NoMemory,
     /// Ask for less at a time: the step would take long anywhere, or has outgrown its room. It got through
     /// this many stripes.
     Lengthy { stripes: usize },
+    /// Ask again: the lead handed in the rest of its batch before it got to this task.
+    NotBegun,
     /// Ask the stripes' new group: one has left this group, and too few of its members still have it.
     Moved,
     /// Ask another peer: this one is alive, but lacks these stripes.
@@ -82,7 +84,7 @@ pub(crate) enum Failure {
 impl Failure {
     /// Whether neither waiting nor asking in another way can help.
     pub(crate) fn ends_the_query(&self) -> bool {
-        matches!(self, Self::Data(_) | Self::Dropped | Self::Busy | Self::Cramped)
+        matches!(self, Self::Data(_) | Self::Dropped | Self::Busy)
     }
 
     /// Whether putting the same request to another peer is in vain.
@@ -103,7 +105,7 @@ impl From<ReadError> for Failure {
             ReadError::Missing(stripes) => Self::Missing(stripes),
             ReadError::UnknownTable => Self::Dropped,
             ReadError::TooLarge => Self::Data(aggregate::Error::TooLarge),
-            ReadError::NoRoom => Self::Cramped,
+            ReadError::NoRoom => Self::NoMemory,
             other => unable(other),
         }
     }
@@ -111,7 +113,7 @@ impl From<ReadError> for Failure {
 
 impl From<NoRoom> for Failure {
     fn from(_: NoRoom) -> Self {
-        Self::Cramped
+        Self::NoMemory
     }
 }
 

@@ -6,33 +6,26 @@
 //!                                                                         └► stand-ins  rebuilt
 //! ```
 //!
+//! The folders say who runs the code: [`root`], [`relay`] and [`member`]. [`protocol`] has their messages.
+//!
 //! Every request names committed objects and changes nothing, so any of them may be sent twice,
 //! and dropping the root's future cancels them all. This crate does not know what SQL or an
 //! aggregate means: it moves `aggregate`'s jobs down and its replies up.
 
-mod ballot;
-mod coded;
 mod error;
-mod gathered;
-mod group;
-mod hedge;
-mod kept;
-mod pace;
-mod place;
-mod pursuit;
+mod failover;
+mod member;
+mod memory;
+mod merge;
+mod partials;
+mod plan;
+mod protocol;
+mod quorum;
 mod relay;
-mod relays;
 mod report;
 mod rollups;
-mod room;
 mod root;
-mod share;
-mod source;
-mod step;
-mod steps;
-mod task;
-mod turns;
-mod usher;
+mod traffic;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -48,6 +41,7 @@ use tokio::sync::Semaphore;
 
 use crate::error::Failure;
 pub use crate::error::{LostRange, QueryError};
+use crate::protocol::{Batch, Filter, Fold, Prepare, Round, Spent, Sum, Trim};
 pub use crate::report::{Report, Route};
 use crate::root::Root;
 
@@ -73,20 +67,14 @@ impl Options {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct QueryId(u64);
-
 struct Node {
     host: Host,
     net: Net,
     catalog: Catalog,
     reader: Reader,
-    kept: Arc<kept::Kept>,
-    keepers: kept::Keepers,
-    shelf: rollups::Shelf,
-    impatience: hedge::Impatience,
-    usher: usher::Usher,
-    turns: turns::Turns,
+    partials: Arc<partials::Partials>,
+    rollups: rollups::RollupStore,
+    meters: traffic::Meters,
     pages: Semaphore,
     rows_scanned: Arc<AtomicU64>,
 }
@@ -105,21 +93,15 @@ impl Node {
 
 impl Engine {
     pub fn start(host: Host, net: Net, catalog: Catalog, reader: Reader) -> Engine {
-        let impatience = hedge::Impatience::default();
-        let shelf = rollups::Shelf::new(host.clone());
         let node = Arc::new(Node {
-            shelf,
-            kept: host.memory().enrol(kept::Kept::default()),
-            usher: usher::Usher::default(),
-            // One more than its cores, as a task also waits for other peers.
-            turns: turns::Turns::new(host.cores() + 1),
-            pages: Semaphore::new(room::PAGES_AT_ONCE),
+            rollups: rollups::RollupStore::new(host.clone()),
+            partials: host.memory().enrol(partials::Partials::default()),
+            meters: traffic::Meters::default(),
+            pages: Semaphore::new(memory::PAGES_AT_ONCE),
             host,
             net,
             catalog,
             reader,
-            keepers: kept::Keepers::default(),
-            impatience,
             rows_scanned: Arc::default(),
         });
         macro_rules! serve {
@@ -131,8 +113,7 @@ impl Engine {
                 });
             )*};
         }
-        serve!(relay::Round, coded::Sum, task::Task, step::Trim, step::Filter, step::Prepare, step::Fold);
-        serve!(usher::Hold, usher::Enquire);
+        serve!(Round, Sum, Batch, Spent, Trim, Filter, Prepare, Fold);
         serve!(rollups::Read, rollups::Put, rollups::Merge);
         tokio::spawn(host::vital(rollups::tend(node.clone())));
         Engine(node)
@@ -145,7 +126,7 @@ impl Engine {
 
     /// Forgets the rollups that were read from the disk.
     pub fn shed_cache(&self) {
-        self.0.shelf.shed_cache();
+        self.0.rollups.shed_cache();
     }
 
     /// Answers `query` over exactly the appends that `snapshot` contains.

@@ -15,6 +15,8 @@ use crate::{BATCHES_AT_ONCE, Context, ReadError, Reader, Result, WAIT_FOR_ROOM};
 
 /// A batch whose replies may take more than this counts as several.
 const TURN_BYTES: usize = 16 << 20;
+/// One whose replies take less does not wait behind others: it is a dashboard's.
+const SMALL_BYTES: usize = 1 << 20;
 
 impl Reader {
     /// Rebuilds the slice here. For another peer, it is then cut down to the rows that were asked for.
@@ -135,7 +137,11 @@ impl Reader {
         // Repair is throttled by its caller, and must not hold a turn while it waits behind queries.
         let bytes = order.bytes_in_flight();
         let turns = bytes.div_ceil(TURN_BYTES).clamp(1, BATCHES_AT_ONCE) as u32;
-        let _turns = if errand.repair { None } else { self.batches.acquire_many(turns).await.ok() };
+        let _turns = if errand.repair || bytes < SMALL_BYTES {
+            None
+        } else {
+            self.batches.acquire_many(turns).await.ok()
+        };
         let room = self.host.memory().room(bytes.min(TURN_BYTES), WAIT_FOR_ROOM).await;
         // No load of queries may stop repair.
         if room.is_err() && !errand.repair {

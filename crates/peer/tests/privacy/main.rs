@@ -268,7 +268,7 @@ async fn sums_of_bare_columns_reveal_only_rows_that_are_alone_in_their_group() {
     assert!(exposed.len() < cluster.secrets.appends.len() * 2, "only the short appends may be excused");
     for (table, hauls) in cluster.hauls().iter().enumerate() {
         for record @ (line, .., sources) in hauls.iter().flat_map(|haul| &haul.complete_records) {
-            let by_aggregate = |source: &&str| ["query.fold", "query.task", "solved"].contains(source);
+            let by_aggregate = |source: &&str| ["query.fold", "query.batch", "solved"].contains(source);
             assert!(exposed.contains(&(table, *line)) && sources.iter().any(by_aggregate), "{record:?}");
         }
     }

@@ -13,13 +13,13 @@ use net::{Health, Meter, Request};
 use rollup::{Cells, Definition, Names, Sheet};
 
 use super::cover::{NO_TIME, codeword, decode, position};
-use super::shelf::Leaf;
+use super::store::Leaf;
 use super::{Merge, Put, Read};
-use crate::ballot::{Votes, first_ten};
 use crate::error::{Failure, unable};
-use crate::group::Wanted;
-use crate::relay::{Relay, Round};
-use crate::{Node, Options, QueryId};
+use crate::protocol::{Origin, Round};
+use crate::quorum::{Quorum, first_ten};
+use crate::relay::{Relay, Wanted};
+use crate::{Node, Options};
 
 /// The most rows in one new build, which bounds the builder's memory.
 const BUILD_ROWS: u64 = 2_000_000;
@@ -28,7 +28,7 @@ const MERGED_LINES: u32 = 100_000;
 /// Builds are merged this many at a time, or more.
 const MERGED_BUILDS: usize = 4;
 /// A member that has stalled for this long is left to mend its sheets later.
-const PATIENCE: Duration = Duration::from_millis(200);
+const GRACE: Duration = Duration::from_millis(200);
 
 pub(super) struct Chain<'a> {
     pub node: &'a Node,
@@ -66,7 +66,7 @@ impl Chain<'_> {
                     return self.propose(abandon).await;
                 }
                 // The same stripes might never fit a peer with a small budget.
-                Err(Failure::Cramped | Failure::Busy) if stripes.len() > 1 => {
+                Err(Failure::NoMemory | Failure::Busy) if stripes.len() > 1 => {
                     stripes.truncate(stripes.len() / 2)
                 }
                 outcome => return outcome,
@@ -77,13 +77,15 @@ impl Chain<'_> {
     async fn extend(&self, stripes: &[&Stripe]) -> Result<(), Failure> {
         let definition = Definition::from_bytes(&self.rollup.definition).ok_or(Failure::Unable)?;
         let table = self.view.table_by_id(self.rollup.table).ok_or(Failure::Dropped)?;
+        let claim = flow::Claim { query: self.node.host.random(), ..<_>::default() };
+        let options = Options { no_rollups: true, background: true, ..Options::default() };
         let round = Round {
-            query: QueryId(self.node.host.random()),
+            origin: Origin { claim, round: 0, options },
             snapshot: self.view.snapshot(),
-            options: Options { no_rollups: true, background: true, ..Options::default() },
             job: Arc::new(definition.job(table)),
             ask: Arc::new(Ask::All),
             is_repeat: false,
+            bypassed: <_>::default(),
         };
         let known = match self.builds() {
             [] => None,
@@ -98,7 +100,7 @@ impl Chain<'_> {
         let job = round.job.clone();
         let encode = move || {
             let known = match known {
-                Some(votes) => decode(&votes)?.into_iter().map(|cells| cells.names).collect(),
+                Some(quorum) => decode(&quorum)?.into_iter().map(|cells| cells.names).collect(),
                 None => vec![Names::default(); definition.sheets()],
             };
             let unfit = |error: rollup::Error| Failure::Data(aggregate::Error::Invalid(error.to_string()));
@@ -147,23 +149,23 @@ impl Chain<'_> {
 
     /// Rebuilds this member's sheets of a build from ten others'.
     pub async fn mend(&self, build: &Arc<Build>, slot: Slot) -> Result<(), Failure> {
-        let votes = self.read(Read::all_sheets(self.group.id, std::slice::from_ref(build), None)).await?;
+        let quorum = self.read(Read::all_sheets(self.group.id, std::slice::from_ref(build), None)).await?;
         let count = build.sheets.len();
         let rebuild = move || {
             let sheet = |sheet| {
-                let ten = *codeword(&votes, sheet).first_chunk().ok_or(Failure::Unable)?;
+                let ten = *codeword(&quorum, sheet).first_chunk().ok_or(Failure::Unable)?;
                 Sheet::rebuild(&ten, position(slot)).map_err(unable)
             };
             (0..count).map(sheet).collect::<Result<_, _>>()
         };
         let sheets = self.node.host.compute(Priority::Background, rebuild).await?;
-        self.node.shelf.put(Leaf { build: build.id, slot, sheets }).await
+        self.node.rollups.put(Leaf { build: build.id, slot, sheets }).await
     }
 
     /// Starts the chain afresh if five members have lost what is asked for.
-    async fn read(&self, read: Read) -> Result<Votes<Vec<Sheet>>, Failure> {
-        match first_ten(self.node, self.group.id, &self.group.members, &read, &Meter::default()).await {
-            Ok(votes) => Ok(votes),
+    async fn read(&self, read: Read) -> Result<Quorum<Vec<Sheet>>, Failure> {
+        match first_ten(self.node, self.group, &read, &Meter::default()).await {
+            Ok(quorum) => Ok(quorum),
             Err(shortfall) if shortfall.lacking > PARITY => {
                 self.rechain(0, None).await.and(Err(Failure::Unable))
             }
@@ -182,8 +184,8 @@ impl Chain<'_> {
         let tell = |(peer, slot)| {
             let call = net.call(peer, request(slot));
             let given_up = async move {
-                tokio::time::sleep(PATIENCE).await;
-                if has_ten { net.stalled(peer).await } else { net.stays_silent(peer, PATIENCE).await }
+                tokio::time::sleep(GRACE).await;
+                if has_ten { net.stalled(peer).await } else { net.stays_silent(peer, GRACE).await }
             };
             async move {
                 tokio::select! {

@@ -9,18 +9,17 @@ use aggregate::Partial;
 use catalog::{Build, BuildId, Group, RollupId, View};
 use host::Priority;
 use layout::{Position, Slot, StripeId, Table};
-use net::Meter;
 use rollup::{Cells, Definition, Fit, Sheet};
 
 use super::Read;
-use crate::ballot::{Votes, digest_of, first_ten};
 use crate::error::{Failure, unable};
-use crate::gathered::Gathered;
-use crate::group::Wanted;
-use crate::relay::{Relay, Round};
-use crate::report::Decoding;
-use crate::share::{Span, contains, share_of};
-use crate::{Report, Route, kept};
+use crate::merge::Gathered;
+use crate::partials;
+use crate::plan::{Span, contains, share_of};
+use crate::protocol::{Done, Effort, Round};
+use crate::quorum::{Quorum, digest_of, first_ten};
+use crate::relay::{Relay, Wanted};
+use crate::report::{Decoding, Report, Route};
 
 /// One relay decodes a cell in about the time that a group's members scan this many rows.
 const ROWS_FOR_A_CELL: u64 = 50;
@@ -42,7 +41,7 @@ pub(crate) struct Candidate {
 
 impl Candidate {
     pub fn all(view: &View, table: &Table, round: &Round) -> Vec<Candidate> {
-        let allowed = !round.options.no_rollups && round.options.allows(Route::Coded);
+        let allowed = !round.origin.options.no_rollups && round.origin.options.allows(Route::Coded);
         let rollups = view.rollups().filter(|rollup| allowed && rollup.table == table.id);
         let candidate = |rollup: &catalog::Rollup| {
             let definition = Arc::new(Definition::from_bytes(&rollup.definition)?);
@@ -119,11 +118,12 @@ impl<'a> Cover<'a> {
     pub async fn read(&self, relay: &Relay<'_>, group: &Group) -> Result<Gathered, Failure> {
         let readings = self.candidate.fit.readings().to_vec();
         let read = Read { group: group.id, builds: self.builds.clone(), readings };
-        let Round { query, job, ask, .. } = relay.round;
-        let name = digest_of(&(query, job, &read));
-        let (reply, report) =
-            kept::answer(relay.node, name, job, ask, self.decode(relay, group, &read)).await?;
-        Ok(Gathered::of(reply, report))
+        let Round { origin, job, ask, .. } = relay.round;
+        let (name, mut report) = (digest_of(&(origin.claim.query, job, &read)), Report::default());
+        let decode = self.decode(relay, group, &read, &mut report);
+        let done = partials::answer(relay.node, name, origin, job, ask, decode).await?;
+        report.count(Route::Coded, done.effort.rows);
+        Ok(Gathered::of(done.value, report))
     }
 
     async fn decode(
@@ -131,27 +131,24 @@ impl<'a> Cover<'a> {
         relay: &Relay<'_>,
         group: &Group,
         read: &Read,
-    ) -> Result<(Partial, Report), Failure> {
-        let (fit, meter) = (self.candidate.fit.clone(), Meter::default());
-        let votes = first_ten(relay.node, group.id, &group.members, read, &meter).await;
-        let votes = votes.map_err(|_| unable("too few members have the rollup"))?;
-
-        let mut report = Report::default();
-        report.network_bytes = meter.total();
+        report: &mut Report,
+    ) -> Result<Done<Partial>, Failure> {
+        let (fit, meter) = (self.candidate.fit.clone(), relay.node.meter(&relay.round.origin));
+        let quorum = first_ten(relay.node, group, read, &meter).await;
+        let quorum = quorum.map_err(|_| unable("too few members have the rollup"))?;
         report.note(Decoding {
             group: group.id,
             rollup: Some(self.candidate.name.clone()),
             stripes: self.stripes.len(),
-            decoded: votes.decoded(),
-            parity: votes.decoded().iter().filter(|&slot| position(slot).slice().is_none()).collect(),
-            checked: votes.checked(),
+            decoded: quorum.decoded(),
+            parity: quorum.decoded().iter().filter(|&slot| position(slot).slice().is_none()).collect(),
+            checked: quorum.checked(),
         });
-        let is_quick = votes.0[0].1.iter().map(Sheet::byte_len).sum::<usize>() < INLINE_BYTES;
-        let decode = move || fit.partial(&decode(&votes)?).map_err(unable);
+        let is_quick = quorum.0[0].1.iter().map(Sheet::byte_len).sum::<usize>() < INLINE_BYTES;
+        let decode = move || fit.partial(&decode(&quorum)?).map_err(unable);
         let (partial, rows) =
             if is_quick { decode() } else { relay.node.host.compute(Priority::Urgent, decode).await }?;
-        report.count(Route::Coded, rows);
-        Ok((partial, report))
+        Ok(Done { value: partial, effort: Effort { rows, ..Effort::default() } })
     }
 }
 
@@ -168,10 +165,12 @@ pub(super) fn position(slot: Slot) -> Position {
 }
 
 /// The replies to one reading, with their positions.
-pub(super) fn codeword(votes: &Votes<Vec<Sheet>>, reading: usize) -> Vec<(Position, &Sheet)> {
-    votes.0.iter().filter_map(|(slot, sheets)| Some((position(*slot), sheets.get(reading)?))).collect()
+pub(super) fn codeword(quorum: &Quorum<Vec<Sheet>>, reading: usize) -> Vec<(Position, &Sheet)> {
+    quorum.0.iter().filter_map(|(slot, sheets)| Some((position(*slot), sheets.get(reading)?))).collect()
 }
 
-pub(super) fn decode(votes: &Votes<Vec<Sheet>>) -> Result<Vec<Cells>, Failure> {
-    (0..votes.0[0].1.len()).map(|reading| Cells::decode(&codeword(votes, reading)).map_err(unable)).collect()
+pub(super) fn decode(quorum: &Quorum<Vec<Sheet>>) -> Result<Vec<Cells>, Failure> {
+    (0..quorum.0[0].1.len())
+        .map(|reading| Cells::decode(&codeword(quorum, reading)).map_err(unable))
+        .collect()
 }

@@ -6,9 +6,9 @@
 
 mod build;
 mod cover;
-mod shelf;
+mod store;
 mod tend;
 
 pub(crate) use cover::{Candidate, Cover};
-pub(crate) use shelf::{Merge, Put, Read, Shelf};
+pub(crate) use store::{Merge, Put, Read, RollupStore};
 pub(crate) use tend::tend;

@@ -19,18 +19,18 @@ const RETRY: Duration = Duration::from_secs(2);
 const LINGER: Duration = Duration::from_secs(10);
 
 pub(crate) async fn tend(node: Arc<Node>) {
-    node.shelf.recover().await;
+    node.rollups.recover().await;
     let mut views = node.catalog.watch();
     let mut unlisted: BTreeMap<BuildId, Instant> = BTreeMap::new();
     loop {
         let view = views.borrow_and_update().clone();
         let (listed, failed) = work(&node, &view).await;
 
-        let (now, held) = (Instant::now(), node.shelf.held());
+        let (now, held) = (Instant::now(), node.rollups.held());
         let strays = held.difference(&listed).filter(|_| view.peer(node.net.me()).is_some());
         unlisted = strays.map(|build| (*build, unlisted.get(build).copied().unwrap_or(now))).collect();
         for (&build, _) in unlisted.iter().filter(|(_, since)| now - **since > LINGER) {
-            node.shelf.remove(build).await;
+            node.rollups.remove(build).await;
         }
 
         tokio::time::sleep(if failed { RETRY } else { PACE }).await;
@@ -41,7 +41,7 @@ pub(crate) async fn tend(node: Arc<Node>) {
 
 /// Returns the builds that this peer should hold, and whether anything must be tried again.
 async fn work(node: &Node, view: &View) -> (BTreeSet<BuildId>, bool) {
-    let (me, held) = (node.net.me(), node.shelf.held());
+    let (me, held) = (node.net.me(), node.rollups.held());
     let (mut listed, mut failed) = (BTreeSet::new(), false);
     let homes = view.groups().filter(|group| group.parent.is_none());
     for (group, slot) in homes.filter_map(|group| Some((group, group.slot_of(me)?))) {

@@ -8,8 +8,6 @@ use std::collections::BTreeSet;
 use catalog::{CellId, View};
 use net::PeerId;
 
-use crate::relay::peers_of;
-
 /// How many share the merging of a long answer's pages.
 const PAGE_RELAYS: usize = 8;
 
@@ -25,7 +23,11 @@ pub(crate) fn of_all_cells(view: &View, root: PeerId, page: usize) -> Vec<(CellI
         busy.extend(relays.first().map(domain));
 
         let feeders = relays.clone();
-        let others = peers_of(view, cell).filter(|peer| !feeders.contains(peer));
+        let others = view
+            .peers_of(cell)
+            .filter(|peer| peer.up)
+            .map(|peer| peer.id)
+            .filter(|peer| !feeders.contains(peer));
         if feeders.is_empty() {
             relays.extend(others);
             rotate(&mut relays, root.0 as usize);

@@ -4,35 +4,34 @@
 //! columns and the keys depend only on the hour. Members know nothing of the job: they sum by hour,
 //! and the relay makes groups of the hours.
 //!
-//! The same question with nothing to sum is the *roll call*. An answer must not be given from a
-//! stripe with fewer than ten fragments within reach, even if those few would do. It is spared where
-//! the tasks have found ten members with every stripe.
+//! The same question with nothing to sum finds out which stripes have fewer than ten fragments within reach.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use aggregate::{Batch, Grouper, Input, Job, Kind, Partial, Predicate, States};
-use host::Priority;
-use layout::{ColumnId, Lane, Part, Schema, Table, Type, join_sums};
-use net::{PeerId, Request};
-use pack::{Packed, Selection};
-use serde::{Deserialize, Serialize};
-use store::Fragment;
+use catalog::Group;
+use code::DATA;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use layout::{ColumnId, GroupId, Lane, Part, Schema, SlotSet, Table, Type, join_sums};
+use pack::Selection;
 
-use crate::Node;
-use crate::ballot::{Question, Vote, Votes, digest_of};
-use crate::error::{Failure, unable};
-use crate::share::{Grain, Reach, Share, hour_of};
-use crate::steps::Needs;
+use super::{Relay, Wanted, back_off};
+use crate::error::{Failure, LostRange, unable};
+use crate::merge::Gathered;
+use crate::plan::{Grain, Needs, Share};
+use crate::protocol::{HourSums, Sum};
+use crate::quorum::{Question, Quorum, Shortfall, first_ten};
+use crate::report::{Decoding, Report, Route};
 
-/// Late rows cut small appends into runs of a few lines. Below this many, unpacking all beats seeking each.
-const LONG_RUN: usize = 128;
+/// How often a group is asked again when ten members are there and the work fails all the same.
+const RETRIES: u32 = 4;
 
 const PARTS: [Part; 3] = [Part::Low, Part::High, Part::Null];
 
 /// What the coded route needs to know of a job that it can serve.
-pub(crate) struct Linear {
+pub(super) struct Linear {
     pub grain: Grain,
     pub columns: Vec<ColumnId>,
 }
@@ -68,23 +67,98 @@ impl Linear {
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Sum {
-    pub share: Arc<Share>,
-    pub lanes: Vec<Lane>,
-}
+impl Relay<'_> {
+    /// The coded route's part of `wanted`, which is nothing unless the job is `linear`, or else the ranges that are lost.
+    pub(super) fn sum<'s>(
+        &'s self,
+        group: &'s Group,
+        wanted: Vec<Wanted>,
+        linear: Option<&'s Linear>,
+        tries: u32,
+    ) -> BoxFuture<'s, Result<Gathered, Failure>> {
+        let Relay { node, round, .. } = *self;
+        let sum = async move {
+            let question = Sum::new(self.share(group, &Vec::from_iter(&wanted), linear), &round.job, linear);
+            let shortfall = match first_ten(node, group, &question, &node.meter(&round.origin)).await {
+                Ok(_) if linear.is_none() => return Ok(Gathered::default()),
+                Ok(quorum) => match self.decode(&question, &quorum) {
+                    Err(failure) if !failure.is_final() && tries < RETRIES => {
+                        back_off(tries).await;
+                        None
+                    }
+                    decoded => return decoded,
+                },
+                Err(shortfall) => Some(shortfall).filter(|shortfall| !shortfall.outdated),
+            };
+            self.sum_again(group.id, wanted, linear, shortfall, tries).await
+        };
+        sum.boxed()
+    }
 
-/// One hour's rows, as the directory counts them, and the sum of each lane's symbols.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct HourSums {
-    hour: Option<i64>,
-    rows: u64,
-    lanes: Vec<i128>,
-}
+    /// Follows the stripes that have moved meanwhile. If members lack different stripes, each stripe
+    /// may still have its ten, so those with the same holders are asked for by themselves.
+    async fn sum_again(
+        &self,
+        group: GroupId,
+        wanted: Vec<Wanted>,
+        linear: Option<&Linear>,
+        shortfall: Option<Shortfall>,
+        tries: u32,
+    ) -> Result<Gathered, Failure> {
+        let view = self.latest_view().await?;
+        let mut shares: BTreeMap<(GroupId, Option<SlotSet>), Vec<Wanted>> = BTreeMap::new();
+        let mut lost = Vec::new();
+        for stripe in wanted {
+            let now_in = view.stripe(stripe.name.id).ok_or(Failure::Dropped)?.group;
+            let holders =
+                shortfall.as_ref().filter(|_| now_in == group).map(|short| short.holders(stripe.name.id));
+            match holders {
+                Some(holders) if holders.len() < DATA => lost.extend(self.ranges(&stripe, holders)),
+                _ if tries > RETRIES => return Err(Failure::Unable),
+                _ => shares.entry((now_in, holders)).or_default().push(stripe),
+            }
+        }
+        let sums = shares.into_iter().map(|((group, _), wanted)| {
+            self.sum(
+                view.group(group).expect("a stripe's group is in the same view"),
+                wanted,
+                linear,
+                tries + 1,
+            )
+        });
+        let mut gathered = Gathered::all(sums.collect(), self.node).await?;
+        gathered.lost.extend(lost);
+        Ok(gathered)
+    }
 
-impl Request for Sum {
-    type Reply = Result<Vote<Vec<HourSums>>, Failure>;
-    const NAME: &'static str = "query.sum";
+    fn decode(&self, question: &Sum, quorum: &Quorum<Vec<HourSums>>) -> Result<Gathered, Failure> {
+        let Relay { round, table, .. } = self;
+        let (partial, rows) = question.decode(quorum, &round.job, table)?;
+        let families = question.lanes.iter().map(|lane| table.schema.column(lane.column).family);
+        let parity: SlotSet =
+            families.flat_map(|family| table.schema.diagonal().parity_slots(family)).collect();
+        let mut report = Report::default();
+        report.count(Route::Coded, rows);
+        report.note(Decoding {
+            group: question.share.scan.group,
+            rollup: None,
+            stripes: question.share.cuts.len(),
+            decoded: quorum.decoded(),
+            parity: quorum.decoded().iter().filter(|&slot| parity.contains(slot)).collect(),
+            checked: quorum.checked(),
+        });
+        Ok(Gathered::of(partial.answer(&round.job, &round.ask)?, report))
+    }
+
+    fn ranges(&self, stripe: &Wanted, holders: SlotSet) -> impl Iterator<Item = LostRange> {
+        let untimed = stripe.summary.untimed && self.bounds.time.is_none();
+        let spans = stripe.summary.time.map(Some).into_iter().chain(untimed.then_some(None));
+        spans.map(move |time| LostRange {
+            table: self.table.name.clone(),
+            time,
+            reachable: holders.len() as u8,
+        })
+    }
 }
 
 impl Question for Sum {
@@ -92,7 +166,7 @@ impl Question for Sum {
 }
 
 impl Sum {
-    pub fn new(share: Share, job: &Job, linear: Option<&Linear>) -> Sum {
+    fn new(share: Share, job: &Job, linear: Option<&Linear>) -> Sum {
         let summed = |column| {
             let sums = job.measures.iter().filter(|measure| measure.kind == Kind::Sum);
             sums.filter_map(|measure| measure.argument.as_ref()?.as_column()).any(|other| other == column)
@@ -103,93 +177,28 @@ impl Sum {
         Sum { share: Arc::new(share), lanes }
     }
 
-    pub async fn run(self, node: &Node, relay: PeerId) -> <Self as Request>::Reply {
-        let local = node.reader.local(&self.share.scan, relay).await?;
-        self.share.check(&local.table)?;
-        let (group, slot, digest) = (self.share.scan.group, local.slot, digest_of(&self));
-        let body = match self.share.coded {
-            Some(grain) => {
-                node.host.compute(Priority::Urgent, move || self.sum(&local.fragments, grain)).await?
-            }
-            None => Vec::new(),
-        };
-        Ok(Vote { group, slot, digest, body })
-    }
-
-    fn sum(&self, fragments: &[Fragment], grain: Grain) -> Result<Vec<HourSums>, Failure> {
-        let mut hours = BTreeMap::new();
-        let mut runs: Vec<Run> = Vec::new();
-        for (stripe, fragment) in
-            fragments.iter().enumerate().filter(|&(stripe, _)| self.share.cuts[stripe].hole.is_none())
-        {
-            let lacking = |_| Failure::Missing(vec![self.share.scan.stripes[stripe].id]);
-            let directory = fragment.directory().map_err(lacking)?;
-            runs.clear();
-            for zone in self.share.zones(stripe, &directory, fragment.zones(), &[Reach::Coded]) {
-                let hour = zone.time.filter(|_| grain == Grain::Hour).map(|(lo, _)| hour_of(lo));
-                match runs.last_mut() {
-                    Some((last, lines, rows)) if *last == hour && lines.end == zone.lines.start => {
-                        lines.end = zone.lines.end;
-                        *rows += u64::from(zone.rows);
-                    }
-                    _ => runs.push((hour, zone.lines, zone.rows.into())),
-                }
-            }
-            if runs.is_empty() {
-                continue;
-            }
-            let mut summed = Selection::none(fragment.lines());
-            runs.iter().for_each(|(_, lines, _)| summed.set_range(lines.clone()));
-            let lanes = fragment.excerpts(&self.lanes, &summed).map_err(lacking)?;
-            let lanes: Vec<Vec<i128>> = lanes.iter().map(|lane| sum_runs(lane, &runs, &summed)).collect();
-            for (run, &(hour, _, rows)) in runs.iter().enumerate() {
-                let blank = || HourSums { hour, rows: 0, lanes: vec![0; lanes.len()] };
-                let sums = hours.entry(hour).or_insert_with(blank);
-                sums.rows += rows;
-                sums.lanes.iter_mut().zip(&lanes).for_each(|(sum, lane)| *sum += lane.get(run).unwrap_or(&0));
-            }
-        }
-        Ok(hours.into_values().collect())
-    }
-
     /// Decodes the members' sums into the job's groups. Also returns how many rows they cover.
-    pub fn decode(
+    fn decode(
         &self,
-        votes: &Votes<Vec<HourSums>>,
+        quorum: &Quorum<Vec<HourSums>>,
         job: &Job,
         table: &Arc<Table>,
     ) -> Result<(Partial, u64), Failure> {
-        let hours = &votes.0[0].1;
+        let hours = &quorum.0[0].1;
         let shape = |sums: &HourSums| (sums.hour, sums.rows, sums.lanes.len());
-        if !votes.0.iter().all(|(_, other)| other.iter().map(shape).eq(hours.iter().map(shape))) {
+        if !quorum.0.iter().all(|(_, other)| other.iter().map(shape).eq(hours.iter().map(shape))) {
             return Err(unable("members disagree about a directory"));
         }
         let mut totals = BTreeMap::new();
         for (place, &lane) in self.lanes.iter().enumerate() {
             let family = table.schema.column(lane.column).family;
-            let decoder = votes.decoder(|slot| table.schema.diagonal().position(family, slot));
+            let decoder = quorum.decoder(|slot| table.schema.diagonal().position(family, slot));
             let total = |hour: usize| decoder.total(|sums| sums[hour].lanes[place]);
             totals.insert(lane, (0..hours.len()).map(total).collect::<Result<Vec<_>, _>>()?);
         }
         let partial = group_hours(hours, &totals, job, table)?;
         Ok((partial, hours.iter().map(|sums| sums.rows).sum()))
     }
-}
-
-/// Lines of one hour, and their rows.
-type Run = (Option<i64>, Range<usize>, u64);
-
-/// Each run's sum, or nothing for a lane of zeros. `lines` are the lines of all the runs.
-fn sum_runs(lane: &Packed, runs: &[Run], lines: &Selection) -> Vec<i128> {
-    if lane.is_zero() {
-        return Vec::new();
-    } else if lines.count() >= runs.len() * LONG_RUN {
-        return runs.iter().map(|(_, run, _)| lane.sum(run.clone())).collect();
-    }
-    let mut symbols = Vec::new();
-    lane.select(lines, &mut symbols);
-    let mut symbols = symbols.into_iter().map(i128::from);
-    runs.iter().map(|(_, run, _)| symbols.by_ref().take(run.len()).sum()).collect()
 }
 
 /// Treats each hour as one heavy row, and filters and groups those.

@@ -7,9 +7,9 @@ use layout::{ColumnId, Directory, Table};
 use pack::Selection;
 use rebuild::{Opened, SliceData};
 
+use super::pace::Pace;
 use crate::error::Failure;
-use crate::pace::Pace;
-use crate::share::hour_of;
+use crate::plan::hour_of;
 
 /// A whole stripe's vectors would push the table of groups out of the cache.
 const BATCH_ROWS: usize = 4096;

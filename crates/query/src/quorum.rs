@@ -1,19 +1,21 @@
-//! Asking all 14 members one linear question, and decoding the first ten replies.
+//! A quorum read: asking all 14 members one linear question, and decoding the first ten replies.
 //!
 //! Decoding detects nothing by itself: ten replies about different data give plausible integers.
 //! So a reply counts only if it names the group, the slot and the digest that were asked for
 //! (invariant 5). Replies that have already arrived beyond the tenth are checked against the rest.
 
+use catalog::Group;
 use code::{DATA, Decoder, Position, WIDTH};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use layout::{Digest, GroupId, Slot, SlotSet, StripeId};
-use net::{Health, Meter, PeerId, Request};
-use serde::{Deserialize, Serialize};
+use net::{Health, Meter, Request};
+use serde::Serialize;
 use tokio_util::sync::CancellationToken;
 
 use crate::Node;
 use crate::error::Failure;
+use crate::protocol::Stamped;
 
 /// Something to ask of all 14.
 pub(crate) trait Question: Request + Clone {
@@ -22,20 +24,10 @@ pub(crate) trait Question: Request + Clone {
     const DISPENSABLE: bool;
 }
 
-/// A member's reply, with what it was computed from.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Vote<T> {
-    pub group: GroupId,
-    /// The slot of the fragments that were read, as stored with them.
-    pub slot: Slot,
-    pub digest: Digest,
-    pub body: T,
-}
-
 /// At least ten like replies, in order of arrival.
-pub(crate) struct Votes<T>(pub Vec<(Slot, T)>);
+pub(crate) struct Quorum<T>(pub Vec<(Slot, T)>);
 
-impl<T> Votes<T> {
+impl<T> Quorum<T> {
     pub fn decoded(&self) -> SlotSet {
         self.0[..DATA].iter().map(|(slot, _)| *slot).collect()
     }
@@ -45,21 +37,21 @@ impl<T> Votes<T> {
     }
 
     /// `position` says where in the codeword each slot's symbols belong.
-    pub fn decoder(&self, position: impl Fn(Slot) -> Position) -> VoteDecoder<'_, T> {
-        let decoder = Decoder::new(std::array::from_fn(|vote| position(self.0[vote].0)));
+    pub fn decoder(&self, position: impl Fn(Slot) -> Position) -> QuorumDecoder<'_, T> {
+        let decoder = Decoder::new(std::array::from_fn(|reply| position(self.0[reply].0)));
         let surplus = self.0[DATA..].iter().map(|(slot, body)| (position(*slot), body)).collect();
-        VoteDecoder { decoder, ten: std::array::from_fn(|vote| &self.0[vote].1), surplus }
+        QuorumDecoder { decoder, ten: std::array::from_fn(|reply| &self.0[reply].1), surplus }
     }
 }
 
 /// Decodes one codeword at a time, each picked out of the replies by a function.
-pub(crate) struct VoteDecoder<'a, T> {
+pub(crate) struct QuorumDecoder<'a, T> {
     decoder: Decoder,
     ten: [&'a T; DATA],
     surplus: Vec<(Position, &'a T)>,
 }
 
-impl<T> VoteDecoder<'_, T> {
+impl<T> QuorumDecoder<'_, T> {
     /// The sum over the ten slices.
     pub fn total(&self, symbol: impl Fn(&T) -> i128) -> Result<i128, Failure> {
         let inputs = self.ten.map(&symbol);
@@ -99,23 +91,25 @@ pub(crate) fn digest_of(question: &impl Serialize) -> Digest {
     Digest(xxhash_rust::xxh3::xxh3_64(&bytes))
 }
 
-/// Sorts replies into votes and the rest. It does no I/O.
+/// Sorts replies into like ones and the rest. It does no I/O.
 struct Count<T> {
     group: GroupId,
     digest: Digest,
-    votes: Vec<(Slot, T)>,
+    like: Vec<(Slot, T)>,
     shortfall: Shortfall,
 }
 
 impl<T> Count<T> {
     fn new(group: GroupId, digest: Digest) -> Self {
-        Self { group, digest, votes: Vec::new(), shortfall: Shortfall::default() }
+        Self { group, digest, like: Vec::new(), shortfall: Shortfall::default() }
     }
 
-    fn add(&mut self, asked: Slot, reply: Result<Vote<T>, Failure>) {
+    fn add(&mut self, asked: Slot, reply: Result<Stamped<T>, Failure>) {
         match reply {
-            Ok(vote) if (vote.group, vote.slot, vote.digest) == (self.group, asked, self.digest) => {
-                self.votes.push((asked, vote.body));
+            Ok(stamped)
+                if (stamped.group, stamped.slot, stamped.digest) == (self.group, asked, self.digest) =>
+            {
+                self.like.push((asked, stamped.body));
                 self.shortfall.present.push((asked, Vec::new()));
             }
             Ok(_) => {
@@ -133,25 +127,19 @@ impl<T> Count<T> {
 /// Returns as soon as ten members have answered alike, or when all have answered or failed.
 pub(crate) async fn first_ten<Q, T>(
     node: &Node,
-    group: GroupId,
-    members: &[PeerId; WIDTH],
+    &Group { id: group, ref members, .. }: &Group,
     question: &Q,
     meter: &Meter,
-) -> Result<Votes<T>, Shortfall>
+) -> Result<Quorum<T>, Shortfall>
 where
-    Q: Question<Reply = Result<Vote<T>, Failure>>,
+    Q: Question<Reply = Result<Stamped<T>, Failure>>,
 {
     let mut count = Count::new(group, digest_of(question));
     let meters: [Meter; WIDTH] = Default::default();
     let lacked = &CancellationToken::new();
-    let has_spare = members.iter().filter(|&&peer| node.net.health(peer) == Health::Up).count() > DATA;
     let mut calls: FuturesUnordered<_> = Slot::all()
         .zip(members.iter().zip(&meters))
         .map(|(slot, (&peer, meter))| async move {
-            // Questions would pile up in front of a straggler, and most are settled without it.
-            if node.net.health(peer) != Health::Up && has_spare {
-                tokio::time::sleep(node.net.patience()).await;
-            }
             let given_up = async {
                 lacked.cancelled().await;
                 node.net.stalled(peer).await;
@@ -165,7 +153,7 @@ where
             }
         })
         .collect();
-    while count.votes.len() < DATA
+    while count.like.len() < DATA
         && let Some((slot, reply)) = calls.next().await
     {
         if let Err(Failure::Missing(stripes)) = &reply {
@@ -188,7 +176,7 @@ where
         let coming = !heard && peer != node.net.me() && node.net.health(peer) == Health::Up;
         meter.add(if coming { full } else { spent.total() });
     }
-    if count.votes.len() >= DATA { Ok(Votes(count.votes)) } else { Err(count.shortfall) }
+    if count.like.len() >= DATA { Ok(Quorum(count.like)) } else { Err(count.shortfall) }
 }
 
 #[cfg(test)]
@@ -196,16 +184,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_reply_to_this_very_question_is_a_vote() {
+    fn only_a_reply_to_this_very_question_counts() {
         let (group, digest) = (GroupId(7), Digest(99));
-        let vote = |group, slot, digest| Ok(Vote { group, slot, digest, body: () });
+        let stamped = |group, slot, digest| Ok(Stamped { group, slot, digest, body: () });
         let mut count = Count::new(group, digest);
-        count.add(Slot(0), vote(group, Slot(0), Digest(98)));
-        count.add(Slot(1), vote(GroupId(8), Slot(1), digest));
-        count.add(Slot(2), vote(group, Slot(3), digest));
+        count.add(Slot(0), stamped(group, Slot(0), Digest(98)));
+        count.add(Slot(1), stamped(GroupId(8), Slot(1), digest));
+        count.add(Slot(2), stamped(group, Slot(3), digest));
         count.add(Slot(3), Err(Failure::Missing(vec![StripeId(1)])));
-        count.add(Slot(4), vote(group, Slot(4), digest));
-        assert_eq!(count.votes, [(Slot(4), ())]);
+        count.add(Slot(4), stamped(group, Slot(4), digest));
+        assert_eq!(count.like, [(Slot(4), ())]);
         assert_eq!(count.shortfall.holders(StripeId(1)).len(), 1);
         assert_eq!(count.shortfall.holders(StripeId(2)).len(), 2);
     }

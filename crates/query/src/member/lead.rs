@@ -5,61 +5,54 @@
 //! made again elsewhere, so a stalled holder costs one step and not the task.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use aggregate::{Accumulator, Ask, Grouper, Job, Keys, Measure, Partial, Reply, States};
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use host::Priority;
 use layout::{FamilySet, Table};
-use net::{Health, Meter, PeerId, Request};
+use net::{Health, PeerId, Request};
 use pack::{Packed, Selection};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
+use super::source::{Source, read_by};
+use super::steps as step;
 use crate::error::{Failure, unable};
-use crate::source::{Source, read_by};
-use crate::step::{self, Done, Effort, Filter, Fold, Portion, Prepare, Rows, Trim};
-use crate::steps::{Steps, Tally, Test};
-use crate::{Node, QueryId, kept, place, room};
+use crate::failover::first_of;
+use crate::plan::{self, Steps, Tally, Test};
+use crate::protocol::{Done, Effort, Filter, Fold, Portion, Prepare, Rows, Size, Task, Trim};
+use crate::{Node, memory, partials};
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Task {
-    pub query: QueryId,
-    pub job: Arc<Job>,
-    pub ask: Arc<Ask>,
-    pub portion: Portion,
-    /// See [`place::candidates`].
-    pub spread: usize,
-}
-
-impl Request for Task {
-    type Reply = Result<Done<Reply>, Failure>;
-    const NAME: &'static str = "query.task";
-}
+/// The relay notices a peer that is out far sooner. This is for one that only the lead cannot reach.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(1);
 
 impl Task {
-    pub async fn run(self, node: &Node, relay: PeerId) -> <Self as Request>::Reply {
+    pub(super) async fn run(
+        &self,
+        node: &Node,
+        relay: PeerId,
+        job: &Arc<Job>,
+        ask: &Arc<Ask>,
+    ) -> Result<Done<Reply>, Failure> {
         let work = async {
-            let Portion { large, costly, options, .. } = self.portion;
-            let waits = (large || costly) && !options.background;
-            let _turn = if waits { Some(node.turns.take(self.query).await?) } else { None };
-            if large {
-                room::to_begin(node).await?;
+            if self.portion.size == Size::Large {
+                memory::to_begin(node).await?;
             }
             let table = node.table(&self.portion.share.scan, relay).await?;
-            self.portion.check(&table, self.job.expressions(), &self.job.ranges)?;
-            let lead = Lead { node, task: &self, table, effort: Mutex::default() };
-            Ok((lead.partial().await?, lead.effort.into_inner()))
+            self.portion.check(&table, job.expressions(), &job.ranges)?;
+            let lead = Lead { node, task: self, job, ask, table, effort: Mutex::default() };
+            Ok(Done { value: lead.partial().await?, effort: lead.effort.into_inner() })
         };
-        let (value, effort) =
-            kept::answer(node, self.portion.name(self.query, &self.job), &self.job, &self.ask, work).await?;
-        Ok(Done { value, effort })
+        partials::answer(node, self.portion.name(job), &self.portion.origin, job, ask, work).await
     }
 }
 
 struct Lead<'a> {
     node: &'a Node,
     task: &'a Task,
+    job: &'a Arc<Job>,
+    ask: &'a Arc<Ask>,
     table: Arc<Table>,
     effort: Mutex<Effort>,
 }
@@ -77,7 +70,7 @@ struct Numbered {
 
 impl Lead<'_> {
     async fn partial(&self) -> Result<Partial, Failure> {
-        let job = &self.task.job;
+        let job = self.job;
         let steps = Steps::new(job, self.task.portion.needs(&self.table));
         let rows = self.select(&steps).await?;
         if step::count(&rows) == 0 {
@@ -115,7 +108,7 @@ impl Lead<'_> {
 
     /// The rows that pass the job's whole filter.
     async fn select(&self, steps: &Steps) -> Result<Rows, Failure> {
-        let Portion { share, large, .. } = &self.task.portion;
+        let Portion { share, size, .. } = &self.task.portion;
         let is_ragged = share.cuts.iter().any(|cut| cut.ragged);
         let safe = async {
             // Only a member has the directories, and a test over several families may go outside.
@@ -128,7 +121,7 @@ impl Lead<'_> {
         };
         let mut rows = if !is_ragged {
             safe.await?
-        } else if steps.safe.is_empty() && !large {
+        } else if steps.safe.is_empty() && *size == Size::Small {
             // The time's holder visits the same zones anyway, and there is no test to do meanwhile.
             Arc::new(self.trim(true).await?)
         } else {
@@ -157,7 +150,7 @@ impl Lead<'_> {
 
     /// Numbers the rows' groups, and takes `measures` in the same pass.
     async fn number(&self, rows: Rows, measures: Vec<Measure>, send: bool) -> Result<Numbered, Failure> {
-        let (job, ask) = (self.task.job.clone(), self.task.ask.clone());
+        let (job, ask) = (self.job.clone(), self.ask.clone());
         let portion = &self.task.portion;
         let columns = portion.needs(&self.table).columns(job.keys.iter().chain(step::arguments(&measures)));
         let memory = self.node.host.memory().clone();
@@ -185,7 +178,7 @@ impl Lead<'_> {
                     packed[stripe] = Packed::encode_narrow(&numbers);
                 }
                 let states: usize = accumulators.iter().map(Accumulator::bytes).sum();
-                room::to_grow(&memory, grouper.bytes() + states, stripe + 1)?;
+                memory::to_grow(&memory, grouper.bytes() + states, stripe + 1)?;
             }
             let groups = grouper.len();
             let states = accumulators.into_iter().map(|accumulator| accumulator.finish(groups)).collect();
@@ -201,7 +194,7 @@ impl Lead<'_> {
         let (portion, families) = (&self.task.portion, tally.families);
         let holder = |family| self.table.schema.diagonal().holder(family, portion.slice);
         let lacks_holder = families.iter().any(|family| portion.avoid.contains(holder(family)));
-        if portion.large && lacks_holder && tally.only.is_none() && !self.task.job.keys.is_empty() {
+        if portion.size == Size::Large && lacks_holder && tally.only.is_none() && !self.job.keys.is_empty() {
             let dense = |lines| if rebuild::is_kept(lines) { lines.clone() } else { Selection::default() };
             let rows: Rows = Arc::new(rows.iter().map(dense).collect());
             let request = |portion| Prepare { portion, rows: rows.clone(), measures: tally.measures.clone() };
@@ -223,11 +216,13 @@ impl Lead<'_> {
             let all = std::mem::replace(&mut rows, passed.clone());
             if let Some(of_all) = numbers {
                 let narrow = move || Arc::new(numbers_of(&passed, &all, &of_all));
-                numbers = Some(self.node.host.compute(Priority::Normal, narrow).await);
+                numbers = Some(
+                    self.node.host.compute(Priority::Scan(self.task.portion.origin.claim), narrow).await,
+                );
             }
         }
         let measures = &tally.measures;
-        let _room = room::to_receive(self.node, measures, groups, rows.len())?;
+        let _room = memory::to_receive(self.node, measures, groups, rows.len())?;
         let request = |portion| Fold {
             portion,
             rows: rows.clone(),
@@ -245,7 +240,7 @@ impl Lead<'_> {
 
     fn candidates(&self, families: FamilySet) -> Vec<PeerId> {
         let Task { portion, spread, .. } = self.task;
-        let mut peers = place::candidates(self.node, &self.table, portion, families, *spread);
+        let mut peers = plan::candidates(self.node, &self.table, portion, families, *spread);
         if families.is_empty() {
             peers.sort_by_key(|&peer| peer != self.node.net.me());
         }
@@ -253,9 +248,7 @@ impl Lead<'_> {
     }
 
     fn is_best_for(&self, families: FamilySet) -> bool {
-        let best =
-            self.candidates(families).into_iter().find(|&peer| self.node.net.health(peer) == Health::Up);
-        best == Some(self.node.net.me())
+        self.candidates(families).first() == Some(&self.node.net.me())
     }
 
     /// Runs a step at the best place for `families` that answers.
@@ -263,16 +256,27 @@ impl Lead<'_> {
     where
         R: Request<Reply = Result<Done<T>, Failure>>,
     {
-        let meter = Meter::default();
+        let (portion, net) = (&self.task.portion, &self.node.net);
+        let (meter, candidates) = (self.node.meter(&portion.origin), self.candidates(families));
         let ask = |peer, out: &[PeerId]| {
-            let call = self.node.net.call_metered(peer, request(self.task.portion.without(out)), &meter);
+            let call = net.call_metered(peer, request(portion.without(out)), &meter);
             async { call.await? }
         };
-        let done =
-            place::run_at(self.node, &self.task.portion, families, self.candidates(families), ask).await?;
-        let mut effort = self.effort.lock();
-        effort.add(done.effort);
-        effort.network_bytes += meter.total();
+        let given_up = async |peer| loop {
+            tokio::time::sleep(net.stretched(GIVE_UP_AFTER)).await;
+            net.ping(peer, Duration::ZERO);
+            if net.unanswered(peer) >= GIVE_UP_AFTER
+                && net.health(peer) != Health::Up
+                && !portion.origin.options.no_hedges
+            {
+                break;
+            }
+        };
+        let done = first_of(&candidates, ask, given_up).await.map_err(|failure| match failure {
+            Failure::Unable => plan::failure_of_all(self.node, &candidates, families),
+            failure => failure,
+        })?;
+        self.effort.lock().add(done.effort);
         Ok(done.value)
     }
 }

@@ -15,9 +15,10 @@ use serde::{Deserialize, Serialize};
 use store::envelope;
 
 use crate::Node;
-use crate::ballot::{Question, Vote, digest_of};
 use crate::error::{Failure, unable};
-use crate::share::Span;
+use crate::plan::Span;
+use crate::protocol::Stamped;
+use crate::quorum::{Question, digest_of};
 
 const DIRECTORY: &str = "rollups";
 const CACHE_BYTES: u64 = 16 << 20;
@@ -55,7 +56,7 @@ impl host::Cache for Leaves {
 }
 
 #[derive(Clone)]
-pub(crate) struct Shelf {
+pub(crate) struct RollupStore {
     host: Host,
     held: Arc<Mutex<BTreeSet<BuildId>>>,
     cache: Arc<Leaves>,
@@ -65,8 +66,8 @@ fn file_name(build: BuildId) -> String {
     format!("{DIRECTORY}/{:016x}", build.0)
 }
 
-impl Shelf {
-    pub fn new(host: Host) -> Shelf {
+impl RollupStore {
+    pub fn new(host: Host) -> RollupStore {
         let mut options = quick_cache::OptionsBuilder::new();
         let options = options.shards(1).estimated_items_capacity(64).weight_capacity(CACHE_BYTES).build();
         let cache = Cache::with_options(
@@ -75,7 +76,7 @@ impl Shelf {
             <_>::default(),
             <_>::default(),
         );
-        Shelf { cache: host.memory().enrol(Leaves(cache)), host, held: Arc::default() }
+        RollupStore { cache: host.memory().enrol(Leaves(cache)), host, held: Arc::default() }
     }
 
     /// Finds the files from before a restart.
@@ -96,18 +97,18 @@ impl Shelf {
     }
 
     pub async fn put(&self, leaf: Leaf) -> Result<(), Failure> {
-        let shelf = self.clone();
+        let store = self.clone();
         let put = move || {
             // Listed first, so that a file that was half written is removed in the end.
-            shelf.held.lock().insert(leaf.build);
-            shelf.host.disk().create(&file_name(leaf.build))?.write_at(&envelope::wrap(&leaf), 0)
+            store.held.lock().insert(leaf.build);
+            store.host.disk().create(&file_name(leaf.build))?.write_at(&envelope::wrap(&leaf), 0)
         };
         self.host.blocking(put).await.map_err(unable)
     }
 
     pub async fn remove(&self, build: BuildId) {
-        let shelf = self.clone();
-        self.host.blocking(move || shelf.forget(build)).await;
+        let store = self.clone();
+        self.host.blocking(move || store.forget(build)).await;
     }
 
     fn forget(&self, build: BuildId) {
@@ -153,10 +154,10 @@ impl Shelf {
         let bytes =
             |leaves: &Vec<Arc<Leaf>>| leaves.iter().map(|leaf| BySize.weight(&leaf.build, leaf)).sum::<u64>();
         let is_quick = cached.as_ref().is_some_and(|leaves| bytes(leaves) < INLINE_BYTES);
-        let shelf = self.clone();
+        let store = self.clone();
         let fold = move || {
             let leaves =
-                cached.or_else(|| read.builds.iter().map(|(build, _)| shelf.get_for(*build, seat)).collect());
+                cached.or_else(|| read.builds.iter().map(|(build, _)| store.get_for(*build, seat)).collect());
             let leaves = leaves.ok_or(Failure::Missing(Vec::new()))?;
             let slot = leaves.first().ok_or(Failure::Unable)?.slot;
             if leaves.iter().any(|leaf| leaf.slot != slot) {
@@ -196,7 +197,7 @@ pub(crate) struct Merge {
 }
 
 impl Request for Read {
-    type Reply = Result<Vote<Vec<Sheet>>, Failure>;
+    type Reply = Result<Stamped<Vec<Sheet>>, Failure>;
     const NAME: &'static str = "rollup.read";
 }
 
@@ -230,15 +231,15 @@ impl Read {
 
     pub async fn run(self, node: &Node, _: PeerId) -> <Self as Request>::Reply {
         let (group, digest, seat) = (self.group, digest_of(&self), self.seat(node));
-        let (slot, body) = node.shelf.read(self, seat, Priority::Urgent).await?;
-        Ok(Vote { group, slot, digest, body })
+        let (slot, body) = node.rollups.read(self, seat, Priority::Urgent).await?;
+        Ok(Stamped { group, slot, digest, body })
     }
 }
 
 impl Put {
     pub async fn run(self, node: &Node, _: PeerId) -> <Self as Request>::Reply {
         let lines = self.0.sheets.iter().map(|sheet| sheet.lines() as u32).collect();
-        node.shelf.put(self.0).await?;
+        node.rollups.put(self.0).await?;
         Ok(lines)
     }
 }
@@ -246,7 +247,7 @@ impl Put {
 impl Merge {
     pub async fn run(self, node: &Node, from: PeerId) -> <Self as Request>::Reply {
         let seat = self.parts.seat(node);
-        let (slot, sheets) = node.shelf.read(self.parts, seat, Priority::Background).await?;
+        let (slot, sheets) = node.rollups.read(self.parts, seat, Priority::Background).await?;
         Put(Leaf { build: self.into, slot, sheets }).run(node, from).await
     }
 }
@@ -258,14 +259,14 @@ mod tests {
     #[tokio::test]
     async fn the_sheets_of_a_former_slot_count_as_lacking_and_make_way_for_mending() {
         let dir = tempfile::tempdir().unwrap();
-        let (shelf, build) = (Shelf::new(Host::real(dir.path())), BuildId(7));
+        let (store, build) = (RollupStore::new(Host::real(dir.path())), BuildId(7));
         let read = Read { group: GroupId(1), builds: vec![(build, None)], readings: Vec::new() };
         let read_as =
-            async |seat| shelf.read(read.clone(), seat, Priority::Urgent).await.map(|(slot, _)| slot);
-        shelf.put(Leaf { build, slot: Slot(6), sheets: Vec::new() }).await.unwrap();
+            async |seat| store.read(read.clone(), seat, Priority::Urgent).await.map(|(slot, _)| slot);
+        store.put(Leaf { build, slot: Slot(6), sheets: Vec::new() }).await.unwrap();
         assert!(matches!(read_as(Some(Slot(6))).await, Ok(Slot(6))));
         assert!(matches!(read_as(None).await, Ok(Slot(6))));
         assert!(matches!(read_as(Some(Slot(8))).await, Err(Failure::Missing(_))));
-        assert!(shelf.held().is_empty());
+        assert!(store.held().is_empty());
     }
 }

@@ -1,41 +1,45 @@
 //! The peer that a client asked. It puts each round of a query to one relay in every cell.
 
+mod relays;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use aggregate::{Ask, Job, Reply, Scatter};
 use catalog::{CellId, View};
+use flow::Claim;
 use futures::stream::FuturesUnordered;
 use layout::{Digest, Snapshot};
 use net::{Health, Meter, PeerId};
 use parking_lot::Mutex;
 use sql::SqlError;
-use tokio::sync::OnceCell;
+use tokio::time::Instant;
 
-use crate::ballot::digest_of;
 use crate::error::{Failure, LostRange, QueryError};
-use crate::gathered::Gathered;
-use crate::hedge::{Hedge, first_of};
-use crate::relay::Round;
-use crate::rollups::Candidate;
-use crate::usher::{Lane, Ticket};
-use crate::{Node, Options, QueryId, Report, relays};
+use crate::failover::first_of;
+use crate::merge::Gathered;
+use crate::protocol::{Origin, Round};
+use crate::quorum::digest_of;
+use crate::{Node, Options, Report};
 
 /// How many of a cell's peers are tried as its relay, before the root does that job itself.
 const RELAYS: usize = 4;
 /// A root whose own link is slow, or just was, finds everyone slow and would hedge nobody. So it has another peer relay.
-const MOST_PATIENCE: Duration = Duration::from_millis(400);
+const MOST_TIMEOUT: Duration = Duration::from_millis(400);
 
 pub(crate) struct Root {
     node: Arc<Node>,
-    query: QueryId,
+    query: u64,
+    began: Instant,
+    rounds: AtomicU32,
     snapshot: Snapshot,
     options: Options,
     /// The catalog when the query began, which still has a table that is dropped meanwhile.
     tables: Arc<View>,
-    ticket: OnceCell<Ticket>,
-    /// The jobs of which a round has been answered.
-    answered: Mutex<Vec<Digest>>,
+    /// The jobs of which a round has been answered, each with the holders that were done without.
+    answered: Mutex<BTreeMap<Digest, BTreeSet<PeerId>>>,
     pub report: Mutex<Report>,
     /// Why a round was aborted. The planner's errors have no room for it.
     pub aborted: Mutex<Option<QueryError>>,
@@ -43,14 +47,15 @@ pub(crate) struct Root {
 
 impl Root {
     pub fn new(node: Arc<Node>, snapshot: Snapshot, options: Options) -> Root {
-        let query = QueryId(node.host.random());
+        let query = node.host.random();
         Root {
             tables: node.catalog.view(),
             node,
             query,
             snapshot,
             options,
-            ticket: OnceCell::new(),
+            began: Instant::now(),
+            rounds: AtomicU32::new(0),
             answered: Mutex::default(),
             report: Mutex::default(),
             aborted: Mutex::default(),
@@ -59,27 +64,22 @@ impl Root {
 
     async fn round(&self, job: &Job, ask: &Ask) -> Result<Gathered, Failure> {
         let (name, job, ask) = (digest_of(job), Arc::new(job.clone()), Arc::new(ask.clone()));
-        let is_repeat = self.answered.lock().contains(&name);
-        let round =
-            Round { query: self.query, snapshot: self.snapshot, options: self.options, job, ask, is_repeat };
+        let claim = Claim { query: self.query, age: self.began.elapsed(), cost: Duration::ZERO };
+        let origin =
+            Origin { claim, round: self.rounds.fetch_add(1, Ordering::Relaxed), options: self.options };
+        let earlier = self.answered.lock().get(&name).cloned();
+        let (is_repeat, bypassed) = (earlier.is_some(), earlier.unwrap_or_default());
+        let round = Round { origin, snapshot: self.snapshot, job, ask, is_repeat, bypassed };
         let view = self.node.catalog.view_at(self.snapshot, None).await?;
-        self.ticket.get_or_try_init(|| self.enter(&view, &round)).await?;
         let cells = relays::of_all_cells(&view, self.node.net.me(), round.ask.page()).into_iter();
         let cells: FuturesUnordered<_> =
             cells.map(|(cell, relays)| self.ask_cell(&view, cell, relays, &round)).collect();
         let mut gathered = Gathered::all(cells, &self.node).await?;
         gathered.merge(&self.node).await?;
-        if !is_repeat && gathered.lost.is_empty() {
-            self.answered.lock().push(name);
+        if gathered.lost.is_empty() {
+            self.answered.lock().insert(name, std::mem::take(&mut gathered.bypassed));
         }
         Ok(gathered)
-    }
-
-    /// The first job stands for the whole query.
-    async fn enter(&self, view: &View, round: &Round) -> Result<Ticket, Failure> {
-        let table = view.table_by_id(round.job.table).ok_or(Failure::Dropped)?;
-        let lane = if Candidate::all(view, table, round).is_empty() { Lane::Scans } else { Lane::Rollups };
-        Ticket::get(&self.node, self.query, lane).await
     }
 
     async fn ask_cell(
@@ -90,7 +90,7 @@ impl Root {
         round: &Round,
     ) -> Result<Gathered, Failure> {
         let node = &*self.node;
-        let is_fit = node.net.patience() < MOST_PATIENCE && node.net.health(node.net.me()) == Health::Up;
+        let is_fit = node.net.patience() < MOST_TIMEOUT && node.net.health(node.net.me()) == Health::Up;
         // Where there is one cell, each root is its own relay, and saves a hop.
         if view.cells().len() == 1 && round.ask.page() == 0 && is_fit {
             return round.relay(node, view).await;
@@ -98,13 +98,14 @@ impl Root {
         relays.retain(|&relay| is_fit || relay != node.net.me());
         relays.truncate(RELAYS);
         relays.push(node.net.me());
+        relays.sort_by_cached_key(|&relay| node.net.health(relay) != Health::Up);
 
         let meter = Meter::default();
         let ask = async |relay| match relay == node.net.me() {
             true => round.relay(node, &node.catalog.cell_view(cell, self.snapshot).await?).await,
             false => node.net.call_metered(relay, round.clone(), &meter).await?,
         };
-        let mut gathered = first_of(node, relays, Hedge::IfStalled, |relay, _| ask(relay)).await?;
+        let mut gathered = first_of(&relays, |relay, _| ask(relay), |relay| node.net.stalled(relay)).await?;
         gathered.report.network_bytes += meter.total();
         Ok(gathered)
     }
@@ -128,8 +129,9 @@ impl Scatter for Root {
                 Failure::Dropped => self.abort(SqlError::UnknownTable(self.table_name(job)).into()),
                 Failure::NoMeetingPlace => self.abort(QueryError::NoMeetingPlace),
                 Failure::Busy
-                | Failure::Cramped
+                | Failure::NoMemory
                 | Failure::Lengthy { .. }
+                | Failure::NotBegun
                 | Failure::Moved
                 | Failure::Missing(_)
                 | Failure::Unable => self.abort(QueryError::Overloaded),

@@ -8,8 +8,7 @@ use net::{Health, PeerId};
 
 use crate::Node;
 use crate::error::Failure;
-use crate::hedge::{Hedge, first_of};
-use crate::step::Portion;
+use crate::protocol::Portion;
 
 /// An expression over all families but one has too few places in its group to survive any four
 /// losses, so this many peers from outside the group may stand in.
@@ -42,7 +41,10 @@ pub(crate) fn candidates(
         let are_stand_ins = first.is_some_and(|family| diagonal.may_decode(equals[0].1, family));
         equals.rotate_left((spread + if are_stand_ins { 0 } else { slice.0.into() }) % equals.len());
     }
-    slots.sort_by_key(|&(_, slot)| avoid.contains(slot));
+    // If all are to be avoided, one that is only slow is the best.
+    slots.sort_by_cached_key(|&(_, slot)| {
+        avoid.contains(slot).then(|| node.net.health(scan.member(slot)).is_silent())
+    });
     let mut peers: Vec<PeerId> = slots.iter().map(|(_, slot)| scan.members[usize::from(slot.0)]).collect();
 
     if families.len() > 1 && !excepted {
@@ -52,31 +54,15 @@ pub(crate) fn candidates(
                 && node.net.health(*peer) == Health::Up
                 && rebuild::sees(table, scan, *peer, slice).contains_all(families)
         };
-        peers.extend(crate::relay::peers_of(&view, view.cell()).filter(fit).take(OUTSIDERS));
+        let outsiders = view.peers_of(view.cell()).filter(|peer| peer.up).map(|peer| peer.id);
+        let members = slots.partition_point(|&(_, slot)| !avoid.contains(slot));
+        peers.splice(members..members, outsiders.filter(fit).take(OUTSIDERS));
     }
     peers
 }
 
-/// Runs a step over `families` at the first of its `candidates` that answers.
-pub(crate) async fn run_at<T, F>(
-    node: &Node,
-    portion: &Portion,
-    families: FamilySet,
-    candidates: Vec<PeerId>,
-    ask: impl Fn(PeerId, &[PeerId]) -> F,
-) -> Result<T, Failure>
-where
-    F: Future<Output = Result<T, Failure>>,
-{
-    let hedge = match () {
-        () if portion.options.no_hedges => Hedge::Never,
-        () if portion.large => Hedge::IfStalledForGoodOrSlow,
-        () => Hedge::IfStalledOrSlow,
-    };
-    let outcome = first_of(node, candidates.clone(), hedge, ask).await;
-    let all_out = || candidates.iter().all(|&peer| node.net.health(peer).is_silent());
-    match outcome {
-        Err(Failure::Unable) if families.len() > 1 && all_out() => Err(Failure::NoMeetingPlace),
-        outcome => outcome,
-    }
+/// What it means that every one of the `candidates` for a step over `families` has failed.
+pub(crate) fn failure_of_all(node: &Node, candidates: &[PeerId], families: FamilySet) -> Failure {
+    let are_silent = candidates.iter().all(|&peer| node.net.health(peer).is_silent());
+    if families.len() > 1 && are_silent { Failure::NoMeetingPlace } else { Failure::Unable }
 }

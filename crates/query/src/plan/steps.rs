@@ -66,7 +66,9 @@ pub(crate) struct Test {
 #[derive(Debug)]
 pub(crate) struct Tally {
     pub families: FamilySet,
+    /// Their `FILTER`, and what that reads.
     pub only: Option<Expr>,
+    pub only_families: FamilySet,
     /// Their places in the job.
     pub places: Vec<usize>,
     pub measures: Vec<Measure>,
@@ -113,8 +115,14 @@ impl Steps {
             let families = needs.families(&measure.argument);
             let alike = |tally: &Tally| tally.families == families && tally.only == measure.filter;
             let tally = tallies.iter().position(alike).unwrap_or_else(|| {
-                let only = measure.filter.clone();
-                tallies.push(Tally { families, only, places: Vec::new(), measures: Vec::new() });
+                let (only, only_families) = (measure.filter.clone(), needs.families(&measure.filter));
+                tallies.push(Tally {
+                    families,
+                    only,
+                    only_families,
+                    places: Vec::new(),
+                    measures: Vec::new(),
+                });
                 tallies.len() - 1
             });
             tallies[tally].places.push(place);
@@ -136,10 +144,11 @@ impl Steps {
         Self { safe, risky, tallies, anchor }
     }
 
-    /// The families whose holders do the bulk of the work.
-    pub fn families(&self) -> FamilySet {
+    /// What each step reads.
+    pub fn families(&self) -> impl Iterator<Item = FamilySet> {
         let tested = self.safe.iter().chain(&self.risky).map(|test| test.families);
-        tested.chain(self.tallies.iter().map(|tally| tally.families)).fold(self.anchor, FamilySet::union)
+        let tallied = self.tallies.iter().flat_map(|tally| [tally.families, tally.only_families]);
+        tested.chain(tallied).chain([self.anchor])
     }
 }
 

@@ -1,7 +1,7 @@
 //! When a query asks its peer's [`Memory`] for room, and what it does without.
 //!
 //! Work that has not begun waits. A step that is growing lets go of its tables, and its task is asked again in short
-//! legs, so the tasks of one query cannot starve each other. A wait that runs out is [`Failure::Cramped`]: a stand-in
+//! chunks, so the tasks of one query cannot starve each other. A wait that runs out is [`Failure::NoMemory`]: a stand-in
 //! is asked, and if it has no room either the client is told `overloaded`.
 
 use std::time::Duration;
@@ -12,25 +12,25 @@ use host::{Memory, Reservation};
 use crate::Node;
 use crate::error::Failure;
 
-/// The most that one step's keys or states may take, however idle the peer. Legs can be no shorter than a stripe.
+/// The most that one step's keys or states may take, however idle the peer. Chunks can be no shorter than a stripe.
 const STEP_BYTES: usize = 96 << 20;
 /// A large task begins only with this much to spare, so that few have to be given up halfway.
 const TASK_BYTES: usize = 24 << 20;
 /// How many pages of long answers a peer relays at once. Replies arrive unasked for room, and a page's are tens of MiB.
 pub(crate) const PAGES_AT_ONCE: usize = 2;
-const PATIENCE: Duration = Duration::from_secs(5);
+const MOST_WAIT: Duration = Duration::from_secs(5);
 
 pub(crate) async fn to_begin(node: &Node) -> Result<(), Failure> {
     to_go_on(node, TASK_BYTES).await
 }
 
 pub(crate) async fn to_go_on(node: &Node, bytes: usize) -> Result<(), Failure> {
-    Ok(node.host.memory().room(bytes, PATIENCE).await?)
+    Ok(node.host.memory().room(bytes, MOST_WAIT).await?)
 }
 
 /// For work after which more is freed than it takes. It is never refused, and waits only a little.
 pub(crate) async fn to_finish(node: &Node, bytes: usize) {
-    _ = node.host.memory().room(bytes, PATIENCE / 20).await;
+    _ = node.host.memory().room(bytes, MOST_WAIT / 20).await;
 }
 
 /// For the states that a fold over so many `stripes` will send, which are here three times over while they are read.

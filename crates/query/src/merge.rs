@@ -1,5 +1,6 @@
 //! Replies on their way up to the root, merged often enough that their memory stays bounded.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 
 use aggregate::Reply;
@@ -7,10 +8,11 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, poll};
 use host::Priority;
 use layout::SlotSet;
+use net::PeerId;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Failure, LostRange};
-use crate::{Node, Report, room};
+use crate::{Node, Report, memory};
 
 /// Unmerged replies may take this much, or as much as those that are merged already.
 const UNMERGED_BYTES: usize = 2 << 20;
@@ -27,9 +29,10 @@ pub(crate) struct Gathered {
     pub report: Report,
     /// If there are any, the replies are incomplete and must not be used.
     pub lost: Vec<LostRange>,
-    /// Among one group's tasks: the members that had all the stripes of one.
-    #[serde(skip)]
-    pub witnesses: SlotSet,
+    /// For each set of [`crate::protocol::Task::siblings`], the members that were found to have all its stripes.
+    pub witnesses: BTreeMap<u32, SlotSet>,
+    /// See [`crate::protocol::Round::bypassed`].
+    pub bypassed: BTreeSet<PeerId>,
 }
 
 impl Gathered {
@@ -59,7 +62,10 @@ impl Gathered {
     pub async fn add(&mut self, other: Gathered, node: &Node) -> Result<(), Failure> {
         self.report.add(other.report);
         self.lost.extend(other.lost);
-        self.witnesses = self.witnesses.union(other.witnesses);
+        for (set, slots) in other.witnesses {
+            self.witnesses.entry(set).and_modify(|known| *known = known.union(slots)).or_insert(slots);
+        }
+        self.bypassed.extend(other.bypassed);
         self.replies.extend(other.replies);
         let merged = self.replies.first().map_or(0, Reply::bytes);
         if self.bytes() - merged > UNMERGED_BYTES.max(merged) {
@@ -73,7 +79,7 @@ impl Gathered {
         if self.replies.len() > 1 {
             let small = self.bytes() < INLINE_BYTES;
             // The merged reply, and a table of its keys.
-            room::to_go_on(node, self.bytes() * 3 / 2).await?;
+            memory::to_go_on(node, self.bytes() * 3 / 2).await?;
             let replies = std::mem::take(&mut self.replies);
             let merge = move || Reply::merge(replies);
             self.replies.push(if small {

@@ -1,7 +1,7 @@
 //! Whether a step should go on to its next stripe.
 //!
-//! It stops when nobody waits for it. It also stops when it proves long, which no plan can foresee:
-//! it would hold a thread against other queries, and all its work would die with its peer.
+//! It stops when nobody waits for it. It lets work that is due sooner go first. It also stops when it proves long, which
+//! no plan can foresee, since all its work would die with its peer.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::error::{Failure, unable};
 
-/// A step that has computed for this long, and is not halfway, is given up and asked in legs.
+/// A step that has computed for this long, and is not halfway, is given up and asked in chunks.
 const LONG: Duration = Duration::from_secs(2);
 
 pub(crate) struct Pace {
@@ -37,10 +37,10 @@ impl Pace {
         if self.awaited.strong_count() == 0 {
             return Err(unable("nobody waits for this step any more"));
         }
-        let now = Instant::now();
+        let (others, now) = (host::give_way(), Instant::now());
         // One long gap may be a freeze, which says nothing of the work.
-        let gap = self.last.replace(Some(now)).map_or(Duration::ZERO, |last| now - last).min(LONG / 2);
-        self.spent.set(self.spent.get() + gap);
+        let gap = self.last.replace(Some(now)).map_or(Duration::ZERO, |last| now - last);
+        self.spent.set(self.spent.get() + gap.saturating_sub(others).min(LONG / 2));
         if self.spent.get() >= LONG && stripe > 0 && stripe * 2 < self.stripes {
             return Err(Failure::Lengthy { stripes: stripe });
         }

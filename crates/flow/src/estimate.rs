@@ -1,0 +1,257 @@
+//! How long each peer takes to answer a ping, and how long peers usually do.
+//!
+//! A ping is answered by a peer's I/O thread, so long work does not look like a stall: busy is not broken. A peer is
+//! slow only among the others. When many are slow the cause is load, or this peer's own link, and there is nobody
+//! better to ask. Pings that are still unanswered count toward what is usual, so that is known at once.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use crate::{Load, STRAGGLERS};
+
+const LEAST_TIMEOUT: Duration = Duration::from_millis(20);
+const MOST_TIMEOUT: Duration = Duration::from_secs(2);
+/// A timeout is this many usual round trips.
+const MARGIN: u32 = 3;
+/// No link or disk is slow at less, since doing without a peer for long costs more than hedging one stall.
+const LEAST_SLOW: Duration = Duration::from_millis(80);
+/// For how long an answer says something of its peer.
+const MEMORY: Duration = Duration::from_secs(4);
+/// For how long a report of a queue does. An unanswered ping that is older is taken for a fault, and not for load.
+const RECENT: Duration = Duration::from_secs(1);
+/// A dial is three round trips and two signatures.
+const DIAL_TRIPS: u32 = 4;
+/// A relay asks what is usual for each of hundreds of answers.
+const REFRESH: Duration = Duration::from_millis(1);
+
+/// What one peer has seen of all the others lately.
+pub struct Estimates<P> {
+    peers: BTreeMap<P, Record>,
+    usual: Option<(Usual, Instant)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Record {
+    /// When the ping or dial that is under way began, and how many round trips it should take.
+    asked: Option<(Instant, u32)>,
+    heard: Option<Instant>,
+    latest: Option<Answer>,
+    slowest: Option<Answer>,
+}
+
+#[derive(Clone, Copy)]
+struct Answer {
+    when: Instant,
+    round_trip: Duration,
+    load: Load,
+}
+
+/// One peer, now.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Estimate {
+    /// For how long a ping has gone unanswered, with nothing else coming either.
+    pub silence: Duration,
+    /// What its latest ping took.
+    pub round_trip: Duration,
+    /// The least that its next reply will take: that, or the age of a ping that is under way.
+    pub lag: Duration,
+    pub load: Load,
+    /// When any byte last came from it.
+    pub heard: Option<Instant>,
+}
+
+/// What peers are measured against.
+#[derive(Clone, Copy, Debug)]
+pub struct Usual {
+    /// How long a ping may go unanswered.
+    pub timeout: Duration,
+    /// The load that more than a few peers have reached.
+    pub load: Load,
+}
+
+impl Estimate {
+    /// One that is known to be far away is given the time that it needs.
+    pub fn is_silent(&self, usual: &Usual) -> bool {
+        self.silence > usual.timeout.max((self.round_trip * 2).min(MOST_TIMEOUT))
+    }
+
+    pub fn has_slow_link(&self, usual: &Usual) -> bool {
+        self.lag > usual.timeout.max(LEAST_SLOW)
+    }
+
+    pub fn has_slow_disk(&self, usual: &Usual) -> bool {
+        self.load.disk > (usual.load.disk * MARGIN).max(LEAST_SLOW)
+    }
+}
+
+impl<P> Default for Estimates<P> {
+    fn default() -> Self {
+        Self { peers: BTreeMap::new(), usual: None }
+    }
+}
+
+impl<P: Ord + Copy> Estimates<P> {
+    /// Says whether a ping should be sent: not if one is under way, or was answered within `gap`.
+    pub fn ping(&mut self, peer: P, gap: Duration, now: Instant) -> bool {
+        let record = self.peers.entry(peer).or_default();
+        let is_due = record.asked.is_none() && record.latest.is_none_or(|latest| now - latest.when >= gap);
+        if is_due {
+            record.asked = Some((now, 1));
+        }
+        is_due
+    }
+
+    pub fn dial(&mut self, peer: P, now: Instant) {
+        self.peers.insert(peer, Record { asked: Some((now, DIAL_TRIPS)), ..Record::default() });
+    }
+
+    pub fn heard(&mut self, peer: P, now: Instant) {
+        self.peers.entry(peer).or_default().heard = Some(now);
+    }
+
+    /// The ping or the dial has been answered. Says whether to ask again at once: one slow answer may only mean that
+    /// either end was frozen.
+    pub fn answered(&mut self, peer: P, load: Load, now: Instant) -> bool {
+        let record = self.peers.entry(peer).or_default();
+        let Some((asked, trips)) = record.asked.take() else { return false };
+        let answer = Answer { when: now, round_trip: (now - asked) / trips, load };
+        let is_outdone =
+            |slowest: Answer| answer.round_trip > slowest.round_trip || now - slowest.when > RECENT;
+        if record.slowest.is_none_or(is_outdone) {
+            record.slowest = Some(answer);
+        }
+        let before = record.latest.replace(answer).map_or(Duration::ZERO, |before| before.round_trip);
+        answer.round_trip > LEAST_SLOW.max(before * MARGIN)
+    }
+
+    /// Its connection has ended, so no answer will come.
+    pub fn forget(&mut self, peer: P) {
+        self.peers.remove(&peer);
+    }
+
+    /// For how long a ping or a dial has been under way.
+    pub fn unanswered(&self, peer: P, now: Instant) -> Option<Duration> {
+        self.peers.get(&peer)?.asked.map(|(asked, _)| now - asked)
+    }
+
+    pub fn of(&self, peer: P, now: Instant) -> Estimate {
+        let record = self.peers.get(&peer).copied().unwrap_or_default();
+        let latest = record.latest.filter(|latest| now - latest.when < MEMORY);
+        let round_trip = latest.map_or(Duration::ZERO, |latest| latest.round_trip);
+        let (waited, silence) = record.asked.map_or_else(Default::default, |(asked, trips)| {
+            ((now - asked) / trips, (now - asked.max(record.heard.unwrap_or(asked))) / trips)
+        });
+        let load = latest.map(|latest| latest.load).unwrap_or_default();
+        Estimate { silence, round_trip, lag: round_trip.max(waited), load, heard: record.heard }
+    }
+
+    pub fn usual(&mut self, now: Instant) -> Usual {
+        if let Some((usual, _)) = self.usual.filter(|&(_, when)| now - when < REFRESH) {
+            return usual;
+        }
+        let is_within = |when: Instant, span| now - when < span;
+        self.peers.retain(|_, record| {
+            record.asked.is_some() || record.heard.is_some_and(|heard| is_within(heard, MEMORY))
+        });
+        let round_trip = |record: &Record| {
+            let waited = record.asked.filter(|&(asked, _)| is_within(asked, RECENT));
+            let slowest = record.slowest.filter(|slowest| is_within(slowest.when, MEMORY));
+            waited.map(|(asked, trips)| (now - asked) / trips).max(slowest.map(|slowest| slowest.round_trip))
+        };
+        let round_trips: Vec<_> = self.peers.values().filter_map(round_trip).collect();
+        let ignored = STRAGGLERS.max(round_trips.len() / 5);
+        let reported = |span, ignored, part: fn(Load) -> Duration| {
+            let answers = self.peers.values().filter_map(|record| record.latest);
+            nth_longest(
+                answers.filter(|it| is_within(it.when, span)).map(|it| part(it.load)).collect(),
+                ignored,
+            )
+        };
+        let usual = Usual {
+            timeout: (nth_longest(round_trips, ignored) * MARGIN).clamp(LEAST_TIMEOUT, MOST_TIMEOUT),
+            load: Load {
+                short: reported(RECENT, STRAGGLERS, |load| load.short),
+                long: reported(RECENT, STRAGGLERS, |load| load.long),
+                disk: reported(MEMORY, ignored, |load| load.disk),
+            },
+        };
+        self.usual.insert((usual, now)).0
+    }
+}
+
+/// Counting from 0, and zero if there are not so many.
+fn nth_longest(mut times: Vec<Duration>, n: usize) -> Duration {
+    if n < times.len() { *times.select_nth_unstable_by(n, |a, b| b.cmp(a)).1 } else { Duration::ZERO }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{epoch, ms};
+
+    /// Fourteen peers that were all pinged at the returned time.
+    fn pinged() -> (Estimates<u32>, Instant) {
+        let (mut estimates, start) = (Estimates::default(), epoch());
+        (0..14).for_each(|peer| assert!(estimates.ping(peer, Duration::ZERO, start)));
+        (estimates, start)
+    }
+
+    fn answer(estimates: &mut Estimates<u32>, peers: std::ops::Range<u32>, load: Load, now: Instant) {
+        for peer in peers {
+            estimates.heard(peer, now);
+            estimates.answered(peer, load, now);
+        }
+    }
+
+    fn silent(estimates: &mut Estimates<u32>, now: Instant) -> Vec<u32> {
+        let usual = estimates.usual(now);
+        (0..14).filter(|&peer| estimates.of(peer, now).is_silent(&usual)).collect()
+    }
+
+    #[test]
+    fn four_who_do_not_answer_are_silent_at_the_least_timeout() {
+        let (mut estimates, start) = pinged();
+        answer(&mut estimates, 4..14, Load::default(), start + ms(1));
+        assert_eq!(silent(&mut estimates, start + ms(19)), []);
+        assert_eq!(silent(&mut estimates, start + ms(21)), [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn when_all_are_slow_none_is_until_that_has_lasted() {
+        let (mut estimates, start) = pinged();
+        assert_eq!(silent(&mut estimates, start + ms(500)), []);
+        assert_eq!(silent(&mut estimates, start + ms(1_100)).len(), 14);
+
+        let (mut estimates, start) = pinged();
+        answer(&mut estimates, 1..14, Load::default(), start + ms(600));
+        assert_eq!(silent(&mut estimates, start + ms(1_700)), []);
+        assert_eq!(silent(&mut estimates, start + ms(1_900)), [0]);
+        assert_eq!(estimates.usual(start + ms(600) + MEMORY).timeout, LEAST_TIMEOUT);
+    }
+
+    #[test]
+    fn a_slow_answer_is_checked_once_and_a_prompt_one_clears_it() {
+        let (mut estimates, start) = pinged();
+        answer(&mut estimates, 1..14, Load::default(), start + ms(1));
+        let mut now = start + ms(200);
+        assert!(estimates.answered(0, Load::default(), now));
+        for (took, is_slow) in [(200, true), (1, false)] {
+            assert!(estimates.ping(0, Duration::ZERO, now));
+            now += ms(took);
+            assert_eq!(silent(&mut estimates, now), []);
+            estimates.heard(0, now);
+            assert!(!estimates.answered(0, Load::default(), now));
+            assert_eq!(estimates.of(0, now).has_slow_link(&estimates.usual(now)), is_slow);
+        }
+    }
+
+    #[test]
+    fn a_disk_is_slow_only_among_quicker_ones() {
+        for (slow, is_straggler) in [(4, true), (5, false)] {
+            let (mut estimates, now) = pinged();
+            answer(&mut estimates, 0..slow, Load { disk: ms(500), ..Load::default() }, now);
+            answer(&mut estimates, slow..14, Load::default(), now);
+            assert_eq!(estimates.of(0, now).has_slow_disk(&estimates.usual(now)), is_straggler);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! The policies that decide when work runs, and when it is asked of somebody else.
+//!
+//! | | decides |
+//! | --- | --- |
+//! | [`Estimates`] | how long a peer may take to answer, from how long the others do |
+//! | [`Hedge`] | which peers a query does without |
+//! | [`Queue`] | what a peer works on next, and with [`Load`], whether a new query is admitted |
+//!
+//! They do no I/O and read no clock: the time is an argument. None knows how large the cluster is. They steer only
+//! speed, so a wrong decision costs time and never an answer.
+
+mod estimate;
+mod hedge;
+mod queue;
+
+pub use estimate::{Estimate, Estimates, Usual};
+pub use hedge::{Hedge, Progress};
+pub use queue::{Claim, Load, Priority, Queue, Tier};
+
+/// Reed-Solomon does without this many of a group's members, so as many slow peers are stragglers and not a trend.
+const STRAGGLERS: usize = 4;
+
+#[cfg(test)]
+fn epoch() -> std::time::Instant {
+    #[expect(clippy::disallowed_methods, reason = "the tests only add to it")]
+    std::time::Instant::now()
+}
+
+#[cfg(test)]
+fn ms(millis: u64) -> std::time::Duration {
+    std::time::Duration::from_millis(millis)
+}

@@ -1,0 +1,58 @@
+//! All the tasks that one peer leads in a round. It merges their replies, so that the relay gets one from each peer.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use net::{PeerId, Request};
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+use crate::Node;
+use crate::error::Failure;
+use crate::merge::Gathered;
+use crate::protocol::{Batch, Done, Finished, Size, Task};
+use crate::report::{Report, Route};
+
+/// Work that is not handed in dies with its peer. So after this long no task is begun, and the relay asks for the rest.
+const HAND_IN_AFTER: Duration = Duration::from_secs(2);
+
+impl Batch {
+    pub async fn run(self, node: &Node, relay: PeerId) -> <Self as Request>::Reply {
+        // One more than its cores, as a task also waits for other peers.
+        let (began, large_tasks) = (Instant::now(), Semaphore::new(node.host.cores() + 1));
+        let lead = async |place: usize, task: &Task| {
+            let is_large = task.portion.size != Size::Small;
+            let _permit = if is_large { large_tasks.acquire().await.ok() } else { None };
+            if place > 0 && began.elapsed() > HAND_IN_AFTER {
+                return (place, Err(Failure::NotBegun));
+            }
+            (place, task.run(node, relay, &self.job, &self.ask).await)
+        };
+        let mut running: FuturesUnordered<_> =
+            self.tasks.iter().enumerate().map(|(place, task)| lead(place, task)).collect();
+        let mut finished = Finished::default();
+        while let Some((place, outcome)) = running.next().await {
+            match outcome {
+                Ok(Done { value, effort }) => {
+                    let task = &self.tasks[place];
+                    let mut gathered = Gathered::of(value, Report::default());
+                    let route = if effort.rebuilt { Route::Rebuilt } else { Route::TwoPhase };
+                    gathered.report.count(route, effort.rows);
+                    gathered.report.tasks = 1;
+                    gathered.witnesses.extend(task.siblings.map(|siblings| (siblings, effort.witnesses)));
+                    if effort.rebuilt {
+                        gathered.bypassed.extend(task.portion.avoided());
+                    }
+                    finished.traffic.add(effort.traffic);
+                    finished.gathered.add(gathered, node).await?;
+                }
+                Err(failure) if failure.ends_the_query() => return Err(failure),
+                Err(failure) => finished.undone.push((place, failure)),
+            }
+        }
+        finished.gathered.merge(node).await?;
+        self.tasks.first().inspect(|task| finished.traffic.add(node.traffic(&task.portion.origin)));
+        Ok(finished)
+    }
+}

@@ -1,0 +1,152 @@
+//! Gets the rows and columns of one slice within this peer's reach, and queues work on them.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use aggregate::{Between, Expr, Job};
+use host::Priority;
+use layout::{ColumnId, Digest, FamilySet, Slice, Slot, SlotSet, Table};
+use net::PeerId;
+use pack::Selection;
+use rebuild::{Local, ReadError};
+
+use super::pace::Pace;
+use super::source::Source;
+use super::steps::count;
+use crate::error::{Failure, unable};
+use crate::plan::{Needs, Reach, SMALL_STEP, fits};
+use crate::protocol::{Done, Effort, Portion, Rows, Size};
+use crate::quorum::digest_of;
+use crate::{Node, Route};
+
+impl Portion {
+    pub fn needs<'a>(&self, table: &'a Table) -> Needs<'a> {
+        Needs { schema: &table.schema, hourly: self.hourly }
+    }
+
+    /// Tells a task from all others, in whichever round it is asked.
+    pub fn name(&self, job: &Job) -> Digest {
+        digest_of(&(self.origin.claim.query, job, &self.share, self.slice))
+    }
+
+    /// Refuses a request whose portion, expressions or ranges name what the table or the share does not have.
+    pub fn check<'e>(
+        &self,
+        table: &Table,
+        expressions: impl IntoIterator<Item = &'e Expr>,
+        ranges: &[Between],
+    ) -> Result<(), Failure> {
+        self.share.check(table)?;
+        let sound = Slice::all().any(|slice| slice == self.slice) && fits(table, expressions, ranges);
+        sound.then_some(()).ok_or_else(|| unable("a step does not fit its table"))
+    }
+
+    /// The same portion, for a peer that is asked because `out` did not answer.
+    pub fn without(&self, out: &[PeerId]) -> Portion {
+        let slots = Slot::all().zip(self.share.scan.members).filter(|(_, peer)| out.contains(peer));
+        Portion { avoid: self.avoid.union(slots.map(|(slot, _)| slot).collect()), ..self.clone() }
+    }
+
+    pub fn avoided(&self) -> impl Iterator<Item = PeerId> {
+        self.avoid.iter().map(|slot| self.share.scan.member(slot))
+    }
+
+    /// The members that a step over `families` should do without, if it can.
+    pub fn avoid_for(&self, table: &Table, families: FamilySet) -> SlotSet {
+        let holders = families.iter().map(|family| table.schema.diagonal().holder(family, self.slice));
+        self.avoid.union(holders.filter(|_| !self.origin.options.allows(Route::TwoPhase)).collect())
+    }
+
+    /// The lines that this member's directories put in the portion with a `wanted` reach.
+    pub(super) fn derive(&self, local: &Local, wanted: &[Reach]) -> Result<Vec<Selection>, Failure> {
+        let lines = |(stripe, fragment): (usize, &store::Fragment)| {
+            if wanted == [Reach::Edge] && !self.share.cuts[stripe].ragged {
+                return Ok(Selection::default());
+            }
+            let directory = fragment.directory().map_err(unable)?;
+            let mut lines = self.share.lines(stripe, &directory, fragment.zones(), self.slice, wanted);
+            lines.shed();
+            Ok(lines)
+        };
+        local.fragments.iter().enumerate().map(lines).collect()
+    }
+
+    /// Every other stand-in would wait as long for the absent members, only to find the same.
+    fn failure(&self, node: &Node, error: ReadError) -> Failure {
+        let scan = &self.share.scan;
+        match error {
+            ReadError::TooFew { .. }
+                if scan.stripes.iter().any(|name| node.has_left(scan.group, name.id)) =>
+            {
+                tracing::debug!(group = %scan.group, "a stripe has moved from under a step");
+                Failure::Moved
+            }
+            error => error.into(),
+        }
+    }
+
+    fn priority(&self, rows: usize) -> Priority {
+        match () {
+            () if self.origin.options.background => Priority::Background,
+            () if (rows as u64) < SMALL_STEP && self.size != Size::Costly => Priority::Urgent,
+            () => Priority::Scan(self.origin.claim),
+        }
+    }
+
+    fn pace(&self, node: &Node) -> (Pace, impl Send + use<>) {
+        Pace::new(self.share.cuts.len(), (!self.origin.options.background).then(|| node.rows_scanned.clone()))
+    }
+
+    /// Like [`Portion::with_columns`], for the rows that [`Portion::derive`] finds. The effort counts them.
+    pub(super) async fn with_derived<T: Send + 'static>(
+        &self,
+        node: &Node,
+        local: Local,
+        columns: Vec<ColumnId>,
+        wanted: &'static [Reach],
+        work: impl FnOnce(&Source, Rows) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<Done<T>, Failure> {
+        let (portion, table, (pace, _waiting)) = (self.clone(), local.table.clone(), self.pace(node));
+        let (held, witnesses) = (local.slice(self.slice, &columns), [local.slot].into_iter().collect());
+        let source = held.map(|data| Source { table: table.clone(), columns: columns.clone(), data, pace });
+        let begin = move || {
+            let rows = Arc::new(portion.derive(&local, wanted)?);
+            let found = count(&rows);
+            // A holder goes straight on with a small step, which takes less time than changing threads twice.
+            Ok::<_, Failure>(match source.filter(|_| portion.priority(found) == Priority::Urgent) {
+                Some(source) => (found, ControlFlow::Break(work(&source, rows)?)),
+                None => (found, ControlFlow::Continue((rows, work))),
+            })
+        };
+        let (found, next) = node.host.compute(Priority::Urgent, begin).await?;
+        let mut done = match next {
+            ControlFlow::Break(value) => Done { value, effort: Effort::default() },
+            ControlFlow::Continue((rows, work)) => {
+                self.with_columns(node, table, columns, rows, work).await?
+            }
+        };
+        done.effort = Effort { rows: found as u64, witnesses, ..done.effort };
+        Ok(done)
+    }
+
+    /// Gets `columns` of `rows` within this peer's reach, and does `work` on them on the compute pool.
+    pub(super) async fn with_columns<T: Send + 'static>(
+        &self,
+        node: &Node,
+        table: Arc<Table>,
+        columns: Vec<ColumnId>,
+        rows: Rows,
+        work: impl FnOnce(&Source, Rows) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<Done<T>, Failure> {
+        let meter = node.meter(&self.origin);
+        let avoid = self.avoid_for(&table, self.needs(&table).families_of(columns.iter().copied()));
+        let data = node.reader.slice(&self.share.scan, self.slice, &columns, &rows, avoid, &meter).await;
+        let data = data.map_err(|error| self.failure(node, error))?;
+        let effort =
+            Effort { traffic: node.traffic(&self.origin), rebuilt: data.rebuilt(), ..Effort::default() };
+        let (priority, (pace, _waiting)) = (self.priority(count(&rows)), self.pace(node));
+        let source = Source { table, columns, data, pace };
+        let value = node.host.compute(priority, move || work(&source, rows)).await?;
+        Ok(Done { value, effort })
+    }
+}

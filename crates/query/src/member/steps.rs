@@ -1,0 +1,200 @@
+//! One step of a task, done where its columns are.
+//!
+//! What arrives is a bitmap and group numbers, and what leaves is a bitmap or aggregates. The keys
+//! that the numbers stand for stay with the lead.
+
+use std::sync::Arc;
+
+use aggregate::{Accumulator, Expr, Measure};
+use host::Priority;
+use layout::Table;
+use net::{PeerId, Request};
+use pack::{Packed, Selection};
+
+use super::source::{Source, read_by};
+use crate::error::{Failure, unable};
+use crate::plan::Reach;
+use crate::protocol::{Done, Effort, Filter, Fold, Prepare, Rows, Trim};
+use crate::{Node, memory};
+
+/// What the coded route leaves to the tasks.
+const LEFT: &[Reach] = &[Reach::Inside, Reach::Edge];
+
+pub(crate) fn count(rows: &[Selection]) -> usize {
+    rows.iter().map(Selection::count).sum()
+}
+
+pub(crate) fn reject(rows: &mut [Selection], rejected: &[Selection]) {
+    for (lines, rejected) in rows.iter_mut().zip(rejected) {
+        if !rejected.is_empty() && !lines.is_empty() {
+            lines.and_not(rejected);
+            lines.shed();
+        }
+    }
+}
+
+impl Trim {
+    pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
+        let Trim { portion, invert } = self;
+        let local = node.reader.local(&portion.share.scan, asker).await?;
+        portion.check(&local.table, [], &[])?;
+        let (Some(time), Some(window)) = (local.table.schema.time(), portion.share.bounds.time) else {
+            return Err(unable("there is no window to trim to"));
+        };
+        let share = portion.share.clone();
+        let whole = invert.then(|| (portion.clone(), local.clone()));
+        let trim = move |source: &Source, edges: Rows| {
+            let mut rejected = Arc::unwrap_or_clone(edges);
+            for (stripe, lines) in rejected.iter_mut().enumerate().filter(|(_, lines)| !lines.is_empty()) {
+                let times = source.data.values(stripe, time, lines)?;
+                let mut unwanted: Vec<u64> =
+                    times.between(window.0, window.1).iter().map(|bits| !bits).collect();
+                if let Some(hole) = share.cuts[stripe].hole {
+                    unwanted
+                        .iter_mut()
+                        .zip(times.between(hole.0, hole.1))
+                        .for_each(|(bits, more)| *bits |= more);
+                }
+                lines.narrow(&unwanted);
+                lines.shed();
+            }
+            let Some((portion, local)) = whole else { return Ok((rejected, 0)) };
+            let mut left = portion.derive(&local, LEFT)?;
+            let found = count(&left) as u64;
+            reject(&mut left, &rejected);
+            Ok((left, found))
+        };
+        let Done { value: (value, rows), effort } =
+            portion.with_derived(node, local, vec![time], &[Reach::Edge], trim).await?;
+        Ok(Done { value, effort: Effort { rows, ..effort } })
+    }
+}
+
+impl Filter {
+    /// A stand-in pays ten times for each value, so it gets a conjunct's columns only for the rows still left.
+    pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
+        let table = node.table(&self.portion.share.scan, asker).await?;
+        self.portion.check(&table, &self.test.filters, &self.test.ranges)?;
+        if !table.schema.diagonal().all().contains_all(self.test.families) {
+            return Err(unable("a test names a family that its table lacks"));
+        }
+        let holder = |family| table.schema.diagonal().holder(family, self.portion.slice);
+        let me = self.portion.share.scan.slot_of(node.net.me());
+        if self.test.families.len() != 1 || self.test.families.iter().all(|family| Some(holder(family)) == me)
+        {
+            return self.apply(node, asker).await;
+        }
+        let Filter { portion, mut rows, test } = self;
+        let mut effort = Effort::default();
+        for test in test.conjuncts() {
+            let done = Filter { portion: portion.clone(), rows, test }.apply(node, asker).await?;
+            effort.add(done.effort);
+            rows = Some(Arc::new(done.value));
+        }
+        Ok(Done { value: Arc::unwrap_or_clone(rows.ok_or(Failure::Unable)?), effort })
+    }
+
+    async fn apply(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
+        let Filter { portion, rows, test } = self;
+        if test.ranges.is_empty() && test.filters.is_empty() && rows.is_none() {
+            let local = node.reader.local(&portion.share.scan, asker).await?;
+            let witnesses = [local.slot].into_iter().collect();
+            let value = node.host.compute(Priority::Urgent, move || portion.derive(&local, LEFT)).await?;
+            return Ok(Done {
+                effort: Effort { rows: count(&value) as u64, witnesses, ..Effort::default() },
+                value,
+            });
+        }
+        let table = node.table(&portion.share.scan, asker).await?;
+        let mut columns = portion.needs(&table).columns(&test.filters);
+        columns.extend(test.ranges.iter().map(|range| range.column));
+        columns.sort_unstable();
+        columns.dedup();
+        let filter = move |source: &Source, rows: Rows| {
+            let filters =
+                test.filters.iter().map(|filter| source.compile(filter)).collect::<Result<Vec<_>, _>>()?;
+            let mut rows = Arc::unwrap_or_clone(rows);
+            for (stripe, lines) in rows.iter_mut().enumerate() {
+                for range in &test.ranges {
+                    if !lines.is_empty() {
+                        source.data.retain_between(stripe, range.column, range.lo, range.hi, lines)?;
+                    }
+                }
+                for filter in &filters {
+                    if !lines.is_empty() {
+                        source.retain(stripe, filter, lines)?;
+                    }
+                }
+                lines.shed();
+            }
+            Ok(rows)
+        };
+        let Some(rows) = rows else {
+            let local = node.reader.local(&portion.share.scan, asker).await?;
+            return portion.with_derived(node, local, columns, LEFT, filter).await;
+        };
+        portion.with_columns(node, table, columns, rows, filter).await
+    }
+}
+
+impl Prepare {
+    pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
+        let Prepare { portion, rows, measures } = self;
+        let table = node.table(&portion.share.scan, asker).await?;
+        portion.check(&table, arguments(&measures), &[])?;
+        let columns = portion.needs(&table).columns(arguments(&measures));
+        portion.with_columns(node, table, columns, rows, |_, _| Ok(())).await
+    }
+}
+
+impl Fold {
+    pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
+        let Fold { portion, rows, numbers, groups, measures } = self;
+        // States are sized by this number before they are weighed.
+        let memory = node.host.memory().clone();
+        memory::to_grow(&memory, groups.saturating_mul(size_of::<u64>()), rows.len())?;
+        let table = node.table(&portion.share.scan, asker).await?;
+        portion.check(&table, arguments(&measures), &[])?;
+        let numbered = |numbers: &Arc<Vec<Packed>>| {
+            numbers.iter().map(Packed::len).eq(rows.iter().map(Selection::count))
+        };
+        if !numbers.as_ref().map_or(groups > 0, numbered) {
+            return Err(unable("a fold's rows and numbers differ"));
+        }
+        let columns = portion.needs(&table).columns(arguments(&measures));
+        let fold = move |source: &Source, rows: Rows| {
+            let mut accumulators = accumulators(&measures, &source.table)?;
+            let (wanted, mut wide, mut narrow) = (read_by(arguments(&measures)), Vec::new(), Vec::new());
+            for (stripe, lines) in rows.iter().enumerate().filter(|(_, lines)| !lines.is_empty()) {
+                let mut done = 0;
+                source.batches(stripe, lines, &wanted, |batch| {
+                    if let Some(numbers) = &numbers {
+                        wide.clear();
+                        numbers[stripe].decode(done..done + batch.rows, &mut wide);
+                        if wide.iter().fold(0, |most, &number| (number as u64).max(most)) >= groups as u64 {
+                            return Err(unable("a fold numbers more groups than it has"));
+                        }
+                        narrow.clear();
+                        narrow.extend(wide.iter().map(|&number| number as u32));
+                        done += batch.rows;
+                    }
+                    for accumulator in &mut accumulators {
+                        accumulator.update(batch, numbers.is_some().then_some(&narrow), groups)?;
+                    }
+                    Ok(())
+                })?;
+                memory::to_grow(&memory, accumulators.iter().map(Accumulator::bytes).sum(), stripe + 1)?;
+            }
+            Ok(accumulators.into_iter().map(|accumulator| accumulator.finish(groups)).collect())
+        };
+        portion.with_columns(node, table, columns, rows, fold).await
+    }
+}
+
+pub(crate) fn arguments(measures: &[Measure]) -> impl Iterator<Item = &Expr> {
+    measures.iter().filter_map(|measure| measure.argument.as_ref())
+}
+
+pub(crate) fn accumulators(measures: &[Measure], table: &Arc<Table>) -> Result<Vec<Accumulator>, Failure> {
+    Ok(measures.iter().map(|measure| Accumulator::new(measure, table)).collect::<Result<_, _>>()?)
+}

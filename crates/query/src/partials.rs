@@ -1,0 +1,120 @@
+//! A cache of partial results, for the next round of their query, or for a hedge that asks for them again.
+//!
+//! A round's request describes its task in full, so losing one of these costs only time. They are
+//! named by query, and never serve another.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use aggregate::{Ask, Job, Partial, Reply};
+use host::{Cache, Priority};
+use layout::Digest;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::error::Failure;
+use crate::protocol::{Done, Effort, Origin};
+use crate::{Node, memory};
+
+const BUDGET: usize = 64 << 20;
+/// The next round comes when the slowest task of this one is done. On a peer that is overloaded that
+/// is long, and computing it all again would add to the load, so what took long is kept for long.
+const LEAST_LIFETIME: Duration = Duration::from_secs(1);
+const MOST_LIFETIME: Duration = Duration::from_secs(300);
+const LIFETIME_FACTOR: u32 = 20;
+/// A later round waits for no scan, and is usually the last. Whatever outstays its query makes the next one fault in
+/// fresh memory, so after such a round it is kept for only this part of its lifetime.
+const LATER_ROUND_PARTS: u32 = 4;
+/// A partial result this small answers in less time than it takes to wake another thread.
+const INLINE_BYTES: usize = 8 << 10;
+
+/// Puts `ask` to the partial result `name`, which `work` computes unless it has been kept. Its effort counts only in the
+/// round that first asked for it.
+pub(crate) async fn answer(
+    node: &Node,
+    name: Digest,
+    origin: &Origin,
+    job: &Arc<Job>,
+    ask: &Arc<Ask>,
+    work: impl Future<Output = Result<Done<Partial>, Failure>>,
+) -> Result<Done<Reply>, Failure> {
+    let (started, round) = (Instant::now(), origin.round);
+    let kept = match node.partials.get(name) {
+        Some(kept) => kept,
+        None => {
+            let Done { value: partial, effort } = work.await?;
+            let lifetime = (started.elapsed() * LIFETIME_FACTOR).clamp(LEAST_LIFETIME, MOST_LIFETIME);
+            Arc::new(Kept { bytes: partial.bytes(), partial, effort, round, lifetime })
+        }
+    };
+    let (is_first, mut effort) = (kept.round == round, kept.effort.clone());
+    let stay = if is_first && !ask.is_last() { kept.lifetime } else { kept.lifetime / LATER_ROUND_PARTS };
+    if !origin.options.background {
+        node.partials.put(name, kept.clone(), stay);
+    }
+    if !is_first {
+        effort = Effort { rebuilt: effort.rebuilt, ..Effort::default() };
+    }
+    let (bytes, job, ask) = (kept.bytes, job.clone(), ask.clone());
+    let answer = move || kept.partial.answer(&job, &ask);
+    let reply = if bytes < INLINE_BYTES {
+        answer()
+    } else {
+        memory::to_finish(node, bytes / 2).await;
+        node.host.compute(Priority::Urgent, answer).await
+    };
+    Ok(Done { value: reply?, effort })
+}
+
+#[derive(Default)]
+pub(crate) struct Partials(Mutex<VecDeque<Entry>>);
+
+struct Entry {
+    name: Digest,
+    until: Instant,
+    kept: Arc<Kept>,
+}
+
+/// Several rounds of a query may be in flight at once, so they share it.
+struct Kept {
+    partial: Partial,
+    bytes: usize,
+    effort: Effort,
+    round: u32,
+    lifetime: Duration,
+}
+
+impl Partials {
+    fn get(&self, name: Digest) -> Option<Arc<Kept>> {
+        self.0.lock().iter().find(|entry| entry.name == name).map(|entry| entry.kept.clone())
+    }
+
+    /// Keeps it for `stay` from now.
+    fn put(self: &Arc<Self>, name: Digest, kept: Arc<Kept>, stay: Duration) {
+        let until = Instant::now() + stay;
+        let mut entries = self.0.lock();
+        entries.retain(|entry| entry.name != name);
+        entries.push_back(Entry { name, until, kept });
+        drop(entries);
+        self.shrink_to(BUDGET);
+        let partials = self.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep_until(until).await;
+            partials.0.lock().retain(|entry| entry.until > until);
+        });
+    }
+}
+
+impl Cache for Partials {
+    fn bytes(&self) -> usize {
+        self.0.lock().iter().map(|entry| entry.kept.bytes).sum()
+    }
+
+    fn shrink_to(&self, bytes: usize) {
+        let mut entries = self.0.lock();
+        while entries.iter().map(|entry| entry.kept.bytes).sum::<usize>() > bytes {
+            entries.pop_front();
+        }
+    }
+}

@@ -1,0 +1,14 @@
+//! What relays and members work out alike, from the job, the schema and the directories.
+
+mod place;
+mod share;
+mod steps;
+
+pub(crate) use place::{candidates, failure_of_all};
+pub(crate) use share::{
+    Bounds, Cut, Grain, Reach, Share, Span, contains, hour_of, is_whole_hours, overlaps, share_of,
+};
+pub(crate) use steps::{Needs, Steps, Tally, Test, fits};
+
+/// Steps over fewer rows than this do not queue behind scans.
+pub(crate) const SMALL_STEP: u64 = 100_000;

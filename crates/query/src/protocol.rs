@@ -1,0 +1,210 @@
+//! Every message of a query, from the top down. Those that keep rollups are in [`crate::rollups`].
+//!
+//! Each names committed objects and changes nothing, so it may be sent twice.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use aggregate::{Ask, Job, Measure, States};
+use flow::Claim;
+use layout::{Digest, GroupId, Lane, Slice, Slot, SlotSet};
+use net::{PeerId, Request};
+use pack::{Packed, Selection};
+use serde::{Deserialize, Serialize};
+
+use crate::Options;
+use crate::error::Failure;
+use crate::merge::Gathered;
+use crate::plan::{Share, Test};
+use crate::traffic::Traffic;
+
+macro_rules! requests {
+    ($($request:ty => $reply:ty, $name:literal;)*) => {$(
+        impl Request for $request {
+            type Reply = Result<$reply, Failure>;
+            const NAME: &'static str = $name;
+        }
+    )*};
+}
+
+requests! {
+    Round => Gathered, "query.round";
+    Sum => Stamped<Vec<HourSums>>, "query.sum";
+    Batch => Finished, "query.batch";
+    Spent => Traffic, "query.spent";
+    Trim => Done<Vec<Selection>>, "query.trim";
+    Filter => Done<Vec<Selection>>, "query.filter";
+    Prepare => Done<()>, "query.prepare";
+    Fold => Done<Vec<States>>, "query.fold";
+}
+
+/// On whose behalf work is done.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    /// It has the query's id, which is random.
+    pub claim: Claim,
+    /// Counts the query's rounds from 0.
+    pub round: u32,
+    pub options: Options,
+}
+
+// From the root to a relay.
+
+/// One question about all of a job's rows in one cell.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Round {
+    pub origin: Origin,
+    pub snapshot: layout::Snapshot,
+    pub job: Arc<Job>,
+    pub ask: Arc<Ask>,
+    /// An earlier round of this job has found enough of every stripe within reach.
+    pub is_repeat: bool,
+    /// The holders that it did without. Their stand-ins have its partial results, and they would scan again.
+    pub bypassed: BTreeSet<PeerId>,
+}
+
+// From a relay to the members of a group.
+
+/// Asks for the sums of some lanes over the zones that the coded route takes. With none, it asks only whether the
+/// member has the stripes.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Sum {
+    pub share: Arc<Share>,
+    pub lanes: Vec<Lane>,
+}
+
+/// One hour's rows, as the directory counts them, and the sum of each lane's symbols.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct HourSums {
+    pub hour: Option<i64>,
+    pub rows: u64,
+    pub lanes: Vec<i128>,
+}
+
+/// A member's reply to a question that goes to all 14, with what it was computed from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Stamped<T> {
+    pub group: GroupId,
+    /// The slot of the fragments that were read, as stored with them.
+    pub slot: Slot,
+    pub digest: Digest,
+    pub body: T,
+}
+
+/// All the tasks of a round that one peer leads, in whichever groups.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Batch {
+    pub job: Arc<Job>,
+    pub ask: Arc<Ask>,
+    pub tasks: Vec<Task>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Task {
+    pub portion: Portion,
+    /// See [`crate::plan::candidates`].
+    pub spread: usize,
+    /// Shared by the ten tasks that were first made of the same stripes, for as long as they are not cut again.
+    pub siblings: Option<u32>,
+}
+
+/// One slice of a share.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Portion {
+    pub origin: Origin,
+    pub share: Arc<Share>,
+    pub slice: Slice,
+    /// See [`crate::plan::Needs::hourly`].
+    pub hourly: bool,
+    /// The members to do without.
+    pub avoid: SlotSet,
+    pub size: Size,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Size {
+    Small,
+    /// It is thought to have more rows than a small step.
+    Large,
+    /// Its rows have proved slow to work on, so not even a few of them are a small step.
+    Costly,
+}
+
+/// Each task of a batch is either in the merged reply or among the undone, never both (invariant 6).
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Finished {
+    pub gathered: Gathered,
+    /// By their places in the batch.
+    pub undone: Vec<(usize, Failure)>,
+    pub traffic: Traffic,
+}
+
+/// Asks a peer what its calls for a round have moved, when the work that would have said so has been cancelled.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Spent(pub Origin);
+
+// From a lead to the holder of another family, or its stand-in.
+
+/// The selected lines of each stripe of a share. A selection of none may have any length.
+pub(crate) type Rows = Arc<Vec<Selection>>;
+
+/// Finds the rows at the window's edges whose times put them outside the share.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Trim {
+    pub portion: Portion,
+    /// Answer with all of the portion's other rows instead.
+    pub invert: bool,
+}
+
+/// Narrows `rows`, or all of the portion's, to those that pass a test.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Filter {
+    pub portion: Portion,
+    pub rows: Option<Rows>,
+    pub test: Test,
+}
+
+/// Has a stand-in rebuild the columns of a [`Fold`] while the lead is still numbering its rows.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Prepare {
+    pub portion: Portion,
+    pub rows: Rows,
+    pub measures: Vec<Measure>,
+}
+
+/// Aggregates `rows` under their group numbers.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Fold {
+    pub portion: Portion,
+    pub rows: Rows,
+    /// By stripe, one for each selected row. `None` if there are no keys.
+    pub numbers: Option<Arc<Vec<Packed>>>,
+    pub groups: usize,
+    pub measures: Vec<Measure>,
+}
+
+/// A step's result, and what it cost.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Done<T> {
+    pub value: T,
+    pub effort: Effort,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Effort {
+    /// The rows that the directories could not rule out. Only a task's first step counts them.
+    pub rows: u64,
+    pub traffic: Traffic,
+    pub rebuilt: bool,
+    /// The members that were found to have all the stripes.
+    pub witnesses: SlotSet,
+}
+
+impl Effort {
+    pub fn add(&mut self, other: Effort) {
+        self.rows += other.rows;
+        self.traffic.add(other.traffic);
+        self.rebuilt |= other.rebuilt;
+        self.witnesses = self.witnesses.union(other.witnesses);
+    }
+}

@@ -1,0 +1,251 @@
+//! Seeing a round's tasks through, while peers stall and die and stripes move.
+//!
+//! Each lead is sent its tasks in one batch. If a peer that the batch relies on is found to be out, the same tasks are
+//! dealt out again without it, and whichever ends first counts. The other is dropped whole, so every task is counted
+//! once (invariant 6).
+//!
+//! A slice of a stripe is the same rows in whichever group the stripe is. So a task that fails is asked again by itself,
+//! of the groups that have its stripes by then, and the other tasks keep their work.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use layout::{Slot, SlotSet};
+use net::{Meter, PeerId};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use super::tasks::Pending;
+use super::watch::Watch;
+use super::{Relay, back_off};
+use crate::error::{Failure, unable};
+use crate::merge::Gathered;
+use crate::plan;
+use crate::protocol::{Batch, Finished, Size, Spent};
+
+/// How many times a task is asked again, after every peer that could lead it has failed.
+const RETRIES: u32 = 3;
+/// A task is cut into so many when it has proved long, or has failed more than once.
+const CHUNKS: usize = 8;
+
+pub(super) struct Dispatch<'a> {
+    relay: &'a Relay<'a>,
+    watch: &'a Watch<'a>,
+    meter: Meter,
+    /// The peers of the calls that were cancelled, and whose traffic is therefore not known.
+    cancelled: Mutex<BTreeSet<PeerId>>,
+}
+
+/// What one lead is sent.
+#[derive(Default)]
+struct Assigned {
+    tasks: Vec<Pending>,
+    /// The peers that the tasks rely on and that were not out when they were dealt, the lead first.
+    needs: Vec<PeerId>,
+}
+
+impl<'a> Dispatch<'a> {
+    pub async fn all(relay: &Relay<'_>, tasks: Vec<Pending>, watch: &Watch<'_>) -> Result<Gathered, Failure> {
+        let meter = relay.node.meter(&relay.round.origin);
+        let dispatch = Dispatch { relay, watch, meter, cancelled: Mutex::default() };
+        let gathered = tokio::select! {
+            biased;
+            gathered = dispatch.deal(tasks) => gathered?,
+            refusal = watch.run() => return Err(refusal),
+        };
+        // Small work is done twice as a matter of course, and waiting to count that would undo the gain.
+        if !watch.is_small() {
+            dispatch.count_the_cancelled().await;
+        }
+        Ok(gathered)
+    }
+
+    fn deal(&self, tasks: Vec<Pending>) -> BoxFuture<'_, Result<Gathered, Failure>> {
+        let deal = async move {
+            let mut batches: BTreeMap<PeerId, Assigned> = BTreeMap::new();
+            for task in tasks.into_iter().flat_map(|task| self.without_those_out(task)) {
+                let (lead, others) = self.place(&task);
+                let batch = batches.entry(lead).or_default();
+                for peer in [lead].into_iter().chain(others) {
+                    if !self.watch.is_out(peer) && !batch.needs.contains(&peer) {
+                        batch.needs.push(peer);
+                    }
+                }
+                batch.tasks.push(task);
+            }
+            let races: FuturesUnordered<_> =
+                batches.into_iter().map(|(lead, batch)| self.race(lead, batch)).collect();
+            Gathered::all(races, self.relay.node).await
+        };
+        deal.boxed()
+    }
+
+    /// Tells a task whom to avoid. A large one that needs stand-ins is shared among them.
+    fn without_those_out(&self, mut pending: Pending) -> Vec<Pending> {
+        let net = &self.relay.node.net;
+        let members = Slot::all().zip(pending.task.portion.share.scan.members);
+        let is_out = |peer| self.watch.is_out(peer) || net.is_down(peer) || pending.failed.contains(&peer);
+        let avoid: SlotSet = members.filter(|&(_, peer)| is_out(peer)).map(|(slot, _)| slot).collect();
+        pending.task.portion.avoid = avoid;
+        let lacks_holder = self.relay.holders(&pending.task.portion).iter().any(|slot| avoid.contains(slot));
+        if lacks_holder && !self.watch.is_small() { pending.by_stand_in() } else { vec![pending] }
+    }
+
+    fn leads(&self, pending: &Pending) -> Vec<PeerId> {
+        let (Relay { node, table, .. }, task) = (self.relay, &pending.task);
+        let mut leads =
+            plan::candidates(node, table, &task.portion, self.relay.steps(&task.portion).anchor, task.spread);
+        leads.sort_by_key(|lead| (pending.failed.contains(lead), self.watch.is_out(*lead)));
+        leads
+    }
+
+    /// A task's lead, and the peers that it will ask.
+    fn place(&self, pending: &Pending) -> (PeerId, impl Iterator<Item = PeerId> + use<>) {
+        let (Relay { node, table, .. }, task) = (self.relay, &pending.task);
+        let anchor = self.relay.steps(&task.portion).anchor;
+        let elsewhere = self.relay.families(&task.portion).filter(|&families| !anchor.contains_all(families));
+        let first = |families| plan::candidates(node, table, &task.portion, families, task.spread)[0];
+        (self.leads(pending)[0], Vec::from_iter(elsewhere.map(first)).into_iter())
+    }
+
+    async fn race(&self, lead: PeerId, Assigned { tasks, needs }: Assigned) -> Result<Gathered, Failure> {
+        let needs: Arc<[PeerId]> = needs.into();
+        let reply = {
+            let mut call = pin!(self.call(lead, &tasks, needs.clone()));
+            loop {
+                tokio::select! {
+                    biased;
+                    reply = &mut call => break reply,
+                    () = self.watch.until(&needs, true) => {}
+                }
+                // A lead that is asked twice keeps what it has finished, so its two batches meet in the middle.
+                let mut hedge = self.deal(tasks.iter().rev().cloned().collect());
+                // A holder that is soon back will be done first. Later, the hedge may be.
+                let soon = self.watch.most_work() + self.relay.node.net.patience();
+                tokio::select! {
+                    biased;
+                    reply = &mut call => match reply {
+                        Err(failure) if !failure.ends_the_query() => return hedge.await,
+                        reply => break reply,
+                    },
+                    hedged = &mut hedge => match hedged {
+                        Err(failure) if !matches!(failure, Failure::Data(_)) => break call.await,
+                        hedged => return hedged,
+                    },
+                    () = self.watch.until_back_within(&needs, soon) => {}
+                }
+            }
+        };
+        let Finished { mut gathered, undone, .. } = match reply {
+            Err(failure) if failure.ends_the_query() => return Err(failure),
+            Err(failure) => {
+                let undone = (0..tasks.len()).map(|place| (place, failure.clone())).collect();
+                Finished { undone, ..Finished::default() }
+            }
+            Ok(finished) => finished,
+        };
+        if !undone.is_empty() {
+            let again = self.after_failures(lead, tasks, undone).await?;
+            gathered.add(self.deal(again).await?, self.relay.node).await?;
+        }
+        Ok(gathered)
+    }
+
+    async fn call(&self, lead: PeerId, tasks: &[Pending], needs: Arc<[PeerId]>) -> Result<Finished, Failure> {
+        let Relay { node, round, .. } = self.relay;
+        let mut origin = round.origin;
+        origin.claim.age += self.relay.began.elapsed();
+        origin.claim.cost = self.watch.most_work();
+        let mut tasks: Vec<_> = tasks.iter().map(|pending| pending.task.clone()).collect();
+        tasks.iter_mut().for_each(|task| task.portion.origin = origin);
+
+        let (began, _open) = (Instant::now(), self.watch.open(needs.clone()));
+        let mut unanswered = Unanswered(&self.cancelled, &needs);
+        let batch = Batch { job: round.job.clone(), ask: round.ask.clone(), tasks };
+        let reply = node.net.call_metered(lead, batch, &self.meter).await;
+        unanswered.1 = &[];
+        tracing::trace!(query = origin.claim.query, round = origin.round, %lead, took = ?began.elapsed(), "a batch ended");
+        let mut finished = reply??;
+        self.relay.traffic.lock().add(std::mem::take(&mut finished.traffic));
+        Ok(finished)
+    }
+
+    /// The tasks that stand for those which `lead` did not do.
+    async fn after_failures(
+        &self,
+        lead: PeerId,
+        tasks: Vec<Pending>,
+        undone: Vec<(usize, Failure)>,
+    ) -> Result<Vec<Pending>, Failure> {
+        let mut tasks: Vec<Option<Pending>> = tasks.into_iter().map(Some).collect();
+        let (mut again, mut stuck) = (Vec::new(), Vec::new());
+        for (place, failure) in undone {
+            let task = tasks.get_mut(place).and_then(Option::take);
+            let mut task = task.ok_or_else(|| unable("a lead named a task that it was not given"))?;
+            match task.shortages.judge(failure) {
+                Failure::NotBegun => again.push(task),
+                Failure::Lengthy { stripes } if task.stripes() > 1 => {
+                    task.task.portion.size = Size::Costly;
+                    again.extend(task.in_chunks((stripes / CHUNKS).clamp(1, task.stripes() - 1)));
+                }
+                failure if failure.ends_the_query() => return Err(failure),
+                failure if failure.is_final() => stuck.push((task, failure)),
+                _ => {
+                    task.failed.push(lead);
+                    let leads = self.leads(&task);
+                    if task.failed.contains(&leads[0]) {
+                        let anchor = self.relay.steps(&task.task.portion).anchor;
+                        stuck.push((task, plan::failure_of_all(self.relay.node, &leads, anchor)));
+                    } else {
+                        again.push(task);
+                    }
+                }
+            }
+        }
+        if let Some((task, failure)) = stuck.iter().max_by_key(|(task, _)| task.retries) {
+            if task.retries == RETRIES {
+                return Err(failure.clone());
+            }
+            back_off(task.retries).await;
+        }
+        // A long query outlives many groups, so even a task that did not fail follows its stripes.
+        let view = if stuck.is_empty() {
+            self.relay.present_view().await?
+        } else {
+            self.relay.latest_view().await?
+        };
+        for (mut task, _) in stuck {
+            (task.retries, task.failed) = (task.retries + 1, Vec::new());
+            // Members may lack different stripes, so that none can lead them all.
+            again.extend(task.in_chunks(task.stripes().div_ceil(CHUNKS.pow(task.retries - 1))));
+        }
+        let followed: Result<Vec<_>, _> = again.into_iter().map(|task| task.follow(&view)).collect();
+        Ok(followed?.into_iter().flatten().collect())
+    }
+
+    /// It waits only for peers that are answering, and for no longer than they may take.
+    async fn count_the_cancelled(&self) {
+        let Relay { node, round, traffic, .. } = self.relay;
+        let peers = std::mem::take(&mut *self.cancelled.lock());
+        let ask = async |peer| {
+            if let Ok(Ok(spent)) = node.net.call_metered(peer, Spent(round.origin), &self.meter).await {
+                traffic.lock().add(spent);
+            }
+        };
+        let asked = peers.into_iter().filter(|&peer| !self.watch.is_out(peer)).map(ask);
+        _ = timeout(node.net.patience(), futures::future::join_all(asked)).await;
+    }
+}
+
+/// Notes a call's peers if it is dropped before its reply.
+struct Unanswered<'a>(&'a Mutex<BTreeSet<PeerId>>, &'a [PeerId]);
+
+impl Drop for Unanswered<'_> {
+    fn drop(&mut self) {
+        self.0.lock().extend(self.1);
+    }
+}

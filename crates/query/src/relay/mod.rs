@@ -1,0 +1,186 @@
+//! One cell's part of a round.
+//!
+//! The relay names, from committed state, the stripes that the snapshot sees. A rollup answers for what it can, and
+//! [`scan`] reads the rest. Each part of a stripe goes one way only, so every row is counted once (invariant 6).
+
+mod coded;
+mod dispatch;
+mod scan;
+mod tasks;
+mod watch;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use catalog::{CellId, Stripe, View};
+use futures::stream::FuturesUnordered;
+use layout::{GroupId, Snapshot, StripeName, Summary, Table};
+use net::{PeerId, Request};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::Node;
+use crate::error::{Failure, LostRange, unable};
+use crate::merge::Gathered;
+use crate::plan::{Bounds, Needs, SMALL_STEP, Span, Steps, fits, overlaps};
+use crate::protocol::Round;
+use crate::rollups::{Candidate, Cover};
+use crate::traffic::Traffic;
+
+const BACKOFF: Duration = Duration::from_millis(25);
+
+/// The first retry is at once.
+async fn back_off(tries: u32) {
+    tokio::time::sleep(BACKOFF * ((1 << tries) - 1)).await;
+}
+
+/// A stripe that the snapshot sees.
+#[derive(Clone)]
+pub(crate) struct Wanted {
+    pub name: StripeName,
+    pub summary: Summary,
+    /// See [`Stripe::unchanged_since`].
+    pub since: Snapshot,
+    /// What a rollup answers for.
+    pub hole: Option<Span>,
+    /// Even what the coded route could take of it goes to the tasks.
+    pub uncoded: bool,
+}
+
+impl Wanted {
+    pub fn at(stripe: &Stripe, snapshot: Snapshot) -> Option<Wanted> {
+        let (name, since) = (stripe.name_at(snapshot)?, stripe.unchanged_since(snapshot));
+        Some(Wanted { name, summary: stripe.summary, since, hole: None, uncoded: false })
+    }
+
+    /// Where a rollup leaves edges, the holders are waited for anyway. A few whole stripes besides cost them less than
+    /// fourteen more calls would cost the relay.
+    pub fn leave_few_to_tasks(rest: &mut [Wanted]) {
+        let whole = rest.iter().filter(|stripe| stripe.hole.is_none());
+        let are_few = whole.map(|stripe| stripe.summary.weight).sum::<u64>() < SMALL_STEP;
+        if are_few && rest.iter().any(|stripe| stripe.hole.is_some()) {
+            rest.iter_mut().for_each(|stripe| stripe.uncoded = true);
+        }
+    }
+}
+
+impl Round {
+    pub async fn run(self, node: &Node, _root: PeerId) -> <Self as Request>::Reply {
+        self.relay(node, &node.catalog.view_at(self.snapshot, None).await?).await
+    }
+
+    pub async fn relay(&self, node: &Node, view: &Arc<View>) -> Result<Gathered, Failure> {
+        assert!(view.snapshot() >= self.snapshot, "a relay's view must not be behind the query");
+        let table = view.table_by_id(self.job.table).ok_or(Failure::Dropped)?;
+        if !fits(table, self.job.expressions(), &self.job.ranges) {
+            return Err(unable("a job does not fit its table"));
+        }
+        let _page = if self.ask.page() > 0 { node.pages.acquire().await.ok() } else { None };
+        let relay = Relay::new(node, self, view, table);
+
+        let mut homes: BTreeMap<GroupId, Vec<Wanted>> = BTreeMap::new();
+        let mut groups = BTreeSet::new();
+        for stripe in view.stripes(table.id) {
+            let in_window = |window| stripe.summary.time.is_some_and(|time| overlaps(window, time));
+            if relay.bounds.time.is_none_or(in_window)
+                && let Some(wanted) = Wanted::at(stripe, self.snapshot)
+            {
+                homes.entry(view.home_of(stripe)).or_default().push(wanted);
+                groups.insert(stripe.group);
+            }
+        }
+        let members =
+            groups.into_iter().filter_map(|group| view.group(group)).flat_map(|group| group.members);
+        let peers_asked = members.collect::<BTreeSet<_>>().len() as u64;
+
+        let mut gathered = relay.read(view, &homes).await?;
+        gathered.merge(node).await?;
+        gathered.replies.iter_mut().for_each(|reply| reply.thin(view.cells().len()));
+        gathered.lost = LostRange::coalesce(gathered.lost);
+        let mut traffic = relay.traffic.into_inner();
+        traffic.add(node.traffic(&self.origin));
+        (gathered.report.peers_asked, gathered.report.network_bytes) = (peers_asked, traffic.total());
+        Ok(gathered)
+    }
+
+    fn bounds(&self, table: &Table) -> Bounds {
+        let ranges = || self.job.ranges.iter().copied();
+        let time = ranges().find(|range| Some(range.column) == table.schema.time());
+        let index = ranges().filter(|range| table.schema.index().contains(&range.column)).collect();
+        Bounds { time: time.map(|range| (range.lo, range.hi)), index }
+    }
+}
+
+pub(crate) struct Relay<'a> {
+    pub node: &'a Node,
+    pub round: &'a Round,
+    pub table: &'a Arc<Table>,
+    pub bounds: Bounds,
+    /// The rollups that could serve the job.
+    pub rollups: Vec<Candidate>,
+    cell: CellId,
+    /// Without and with [`Needs::hourly`].
+    steps: [Steps; 2],
+    began: Instant,
+    traffic: Mutex<Traffic>,
+}
+
+impl<'a> Relay<'a> {
+    pub fn new(node: &'a Node, round: &'a Round, view: &View, table: &'a Arc<Table>) -> Self {
+        Relay {
+            node,
+            round,
+            table,
+            bounds: round.bounds(table),
+            rollups: Candidate::all(view, table, round),
+            cell: view.cell(),
+            steps: [false, true]
+                .map(|hourly| Steps::new(&round.job, Needs { schema: &table.schema, hourly })),
+            began: Instant::now(),
+            traffic: Mutex::default(),
+        }
+    }
+
+    /// Reads a rollup for each home where one helps, and the stripes for the rest. If a rollup cannot be read, it begins
+    /// again, and that home's stripes answer for everything.
+    async fn read(&self, view: &View, homes: &BTreeMap<GroupId, Vec<Wanted>>) -> Result<Gathered, Failure> {
+        let unreadable = Mutex::new(BTreeSet::new());
+        loop {
+            let (reads, mut rest) = (FuturesUnordered::new(), Vec::new());
+            let (unreadable, known) = (&unreadable, unreadable.lock().clone());
+            for (home, wanted) in homes {
+                let home = view.group(*home).expect("a stripe's home is in the same view");
+                let Some(cover) = Cover::best(self, view, home, wanted).filter(|_| !known.contains(&home.id))
+                else {
+                    rest.extend_from_slice(wanted);
+                    continue;
+                };
+                let first = rest.len();
+                rest.extend(wanted.iter().filter_map(|stripe| cover.rest_of(stripe)));
+                Wanted::leave_few_to_tasks(&mut rest[first..]);
+                reads.push(async move {
+                    cover.read(self, home).await.inspect_err(|_| _ = unreadable.lock().insert(home.id))
+                });
+            }
+            match tokio::try_join!(Gathered::all(reads, self.node), self.scan(view, rest)) {
+                Ok((mut gathered, rest)) => return gathered.add(rest, self.node).await.map(|()| gathered),
+                Err(failure) if failure.ends_the_query() || *unreadable.lock() == known => {
+                    return Err(failure);
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn present_view(&self) -> Result<Arc<View>, Failure> {
+        Ok(self.node.catalog.cell_view(self.cell, self.round.snapshot).await?)
+    }
+
+    /// With no quorum nothing can move, and lost ranges should be named all the same.
+    async fn latest_view(&self) -> Result<Arc<View>, Failure> {
+        let catalog = &self.node.catalog;
+        let now = catalog.latest().await.unwrap_or(self.round.snapshot).max(self.round.snapshot);
+        Ok(catalog.cell_view(self.cell, now).await?)
+    }
+}

@@ -1,0 +1,199 @@
+//! Cuts what the coded route and the rollups leave of a group's stripes into tasks, and guesses what each costs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use catalog::{Group, View};
+use layout::{FamilySet, PARITY, Slice, SlotSet, StripeName};
+use net::PeerId;
+use rebuild::Scan;
+
+use super::coded::Linear;
+use super::{Relay, Wanted};
+use crate::error::Failure;
+use crate::failover::Shortages;
+use crate::plan::{Grain, Needs, SMALL_STEP, Share, Steps, share_of};
+use crate::protocol::{Portion, Size, Task};
+
+/// About how many rows one task scans. Smaller tasks repeat their keys; larger ones leave cores idle, and their tables
+/// of keys outgrow the caches.
+const TASK_LINES: u64 = 1 << 20;
+/// What a holder spends on a stripe before its first row.
+const FOR_A_STRIPE: Duration = Duration::from_micros(30);
+/// An index, or an end of the window, is taken to leave one line in so many.
+const NARROWED: u64 = 16;
+
+/// A task, and what has become of it so far.
+#[derive(Clone)]
+pub(super) struct Pending {
+    pub task: Task,
+    /// The leads that have failed since the last retry.
+    pub failed: Vec<PeerId>,
+    pub retries: u32,
+    pub shortages: Shortages,
+}
+
+/// A round's tasks.
+#[derive(Default)]
+pub(super) struct Tasks {
+    pub pending: Vec<Pending>,
+    /// For every member of their groups, how long its part should take.
+    pub work: BTreeMap<PeerId, Duration>,
+    sets: u32,
+}
+
+impl Tasks {
+    /// Adds a task for each slice of each part of `wanted`. Returns the numbers of those sets of [`Task::siblings`],
+    /// unless a stripe is in none.
+    pub fn add(
+        &mut self,
+        relay: &Relay,
+        group: &Group,
+        wanted: &[Wanted],
+        linear: Option<&Linear>,
+    ) -> Option<std::ops::Range<u32>> {
+        let by_hour = Needs { schema: &relay.table.schema, hourly: true }.spares_time(&relay.round.job);
+        let lines = |stripe: &&Wanted| relay.lines_left(stripe, linear);
+        let (left, first): (Vec<&Wanted>, _) =
+            (wanted.iter().filter(|stripe| lines(stripe) > 0).collect(), self.sets);
+        // A stripe always goes to the same stand-in, so that what has been rebuilt is found again. A long scan is cut
+        // that way whoever is out, so that a stall changes none of its tasks, and later rounds find their partial results.
+        let classes = if left.iter().map(lines).sum::<u64>() > TASK_LINES { PARITY } else { 1 };
+        let mut alike: BTreeMap<(bool, usize), Vec<&Wanted>> = BTreeMap::new();
+        for &stripe in &left {
+            let class = rebuild::stand_in_of(stripe.name.id) % classes;
+            alike.entry((by_hour && stripe.summary.hourly, class)).or_default().push(stripe);
+        }
+        for (&(hourly, class), stripes) in &alike {
+            for part in even_parts(stripes, lines) {
+                let (share, lines) =
+                    (Arc::new(relay.share(group, part, linear)), part.iter().map(lines).sum());
+                let cost = relay.cost(lines, part.len());
+                let size = if lines < SMALL_STEP { Size::Small } else { Size::Large };
+                group.members.iter().for_each(|&peer| _ = self.work.entry(peer).or_default());
+                for slice in Slice::all() {
+                    let (origin, share, avoid) = (relay.round.origin, share.clone(), SlotSet::EMPTY);
+                    let portion = Portion { origin, share, slice, hourly, avoid, size };
+                    let holders = relay.holders(&portion);
+                    for slot in holders.iter() {
+                        *self.work.entry(portion.share.scan.member(slot)).or_default() +=
+                            cost / holders.len() as u32;
+                    }
+                    let spread = if classes > 1 { class } else { slice.0.into() };
+                    let task = Task { portion, spread, siblings: Some(self.sets) };
+                    self.pending.push(Pending {
+                        task,
+                        failed: Vec::new(),
+                        retries: 0,
+                        shortages: <_>::default(),
+                    });
+                }
+                self.sets += 1;
+            }
+        }
+        (left.len() == wanted.len()).then_some(first..self.sets)
+    }
+}
+
+impl Relay<'_> {
+    pub(super) fn steps(&self, portion: &Portion) -> &Steps {
+        &self.steps[usize::from(portion.hourly)]
+    }
+
+    /// What each of a task's steps reads.
+    pub(super) fn families(&self, portion: &Portion) -> impl Iterator<Item = FamilySet> {
+        let time = self.table.schema.time().filter(|_| portion.share.cuts.iter().any(|cut| cut.ragged));
+        let trimmed = portion.needs(self.table).families_of(time);
+        self.steps(portion).families().chain([trimmed]).filter(|families| !families.is_empty())
+    }
+
+    pub(super) fn holders(&self, portion: &Portion) -> SlotSet {
+        let families = self.families(portion).fold(FamilySet::default(), FamilySet::union);
+        families.iter().map(|family| self.table.schema.diagonal().holder(family, portion.slice)).collect()
+    }
+
+    /// Only its order of magnitude matters: the queue corrects it by what the work really takes.
+    fn cost(&self, lines: u64, stripes: usize) -> Duration {
+        let (job, steps) = (&self.round.job, &self.steps[0]);
+        let tests: usize =
+            steps.safe.iter().chain(&steps.risky).map(|test| test.ranges.len() + test.filters.len()).sum();
+        let folds = 6 * job.keys.len() + 3 * job.measures.len();
+        let nanos = if tests == 0 { folds } else { 2 + folds / 4 };
+        let lines = if self.bounds.index.is_empty() { lines } else { lines / NARROWED };
+        Duration::from_nanos(lines * nanos as u64) + FOR_A_STRIPE * stripes as u32
+    }
+
+    /// About how many of a stripe's lines are left to the tasks. Zero only if none can be.
+    fn lines_left(&self, stripe: &Wanted, linear: Option<&Linear>) -> u64 {
+        let (lines, cut) = (stripe.summary.weight, self.cut(stripe));
+        let within = |span| share_of(lines, stripe.summary.time, span);
+        match linear {
+            Some(linear) if linear.grain == Grain::Hour && !stripe.summary.hourly => lines,
+            _ if cut.hole.is_some() => within(self.bounds.time).saturating_sub(within(cut.hole)) + 1,
+            Some(_) if self.bounds.index.is_empty() => u64::from(cut.ragged) * (lines / NARROWED + 1),
+            _ => lines,
+        }
+    }
+}
+
+impl Pending {
+    pub fn stripes(&self) -> usize {
+        self.task.portion.share.cuts.len()
+    }
+
+    pub fn in_chunks(&self, stripes: usize) -> Vec<Pending> {
+        self.split(|place, _| place / stripes).map(|(_, part)| part).collect()
+    }
+
+    pub fn by_stand_in(&self) -> Vec<Pending> {
+        let parts = self.split(|_, name| rebuild::stand_in_of(name.id));
+        parts.map(|(spread, part)| Pending { task: Task { spread, ..part.task }, ..part }).collect()
+    }
+
+    /// The same rows, in the groups where `view` has them.
+    pub fn follow(&self, view: &View) -> Result<Vec<Pending>, Failure> {
+        let moved = |(group, mut part): (Option<_>, Pending)| {
+            let group = group.and_then(|group| view.group(group)).ok_or(Failure::Dropped)?;
+            if group.id != part.task.portion.share.scan.group {
+                let scan = &mut Arc::make_mut(&mut part.task.portion.share).scan;
+                (scan.group, scan.members, part.task.siblings) = (group.id, group.members, None);
+            }
+            Ok(part)
+        };
+        self.split(|_, name| view.stripe(name.id).map(|stripe| stripe.group)).map(moved).collect()
+    }
+
+    /// A task for the stripes of each key.
+    fn split<K: Ord>(&self, key: impl Fn(usize, &StripeName) -> K) -> impl Iterator<Item = (K, Pending)> {
+        let whole = &self.task.portion.share;
+        let mut parts: BTreeMap<K, Vec<usize>> = BTreeMap::new();
+        for (place, name) in whole.scan.stripes.iter().enumerate() {
+            parts.entry(key(place, name)).or_default().push(place);
+        }
+        parts.into_iter().map(move |(key, places)| {
+            let mut part = self.clone();
+            if places.len() < self.stripes() {
+                let (stripes, cuts) =
+                    places.iter().map(|&at| (whole.scan.stripes[at], whole.cuts[at])).unzip();
+                let scan = Scan { stripes, ..whole.scan };
+                let share = Share { scan, cuts, bounds: whole.bounds.clone(), coded: whole.coded };
+                (part.task.portion.share, part.task.siblings) = (Arc::new(share), None);
+            }
+            (key, part)
+        })
+    }
+}
+
+/// Runs of `items` whose weights are about equal, and as near to [`TASK_LINES`] as can be.
+fn even_parts<T>(items: &[T], weight: impl Fn(&T) -> u64) -> impl Iterator<Item = &[T]> {
+    let total: u64 = items.iter().map(&weight).sum();
+    let each = total.div_ceil(((total + TASK_LINES / 2) / TASK_LINES).max(1));
+    let mut filled = 0;
+    items.split_inclusive(move |item| {
+        filled += weight(item);
+        let full = filled >= each;
+        filled %= each;
+        full
+    })
+}

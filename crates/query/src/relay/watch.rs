@@ -1,0 +1,142 @@
+//! Watches the peers that a round relies on, and says which to do without.
+//!
+//! This is the only place where a query hedges a holder. It pings, and [`flow::Hedge`] decides.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flow::{Hedge, Progress};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use net::{Net, PeerId};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::error::Failure;
+use crate::protocol::Round;
+
+pub(super) struct Watch<'a> {
+    net: &'a Net,
+    round: &'a Round,
+    began: Instant,
+    members: Vec<PeerId>,
+    hedge: Mutex<Hedge<PeerId>>,
+    /// Every call of the round so far, with the peers that it relies on while it is open.
+    calls: Mutex<Vec<Option<Arc<[PeerId]>>>>,
+    out: watch::Sender<BTreeSet<PeerId>>,
+}
+
+/// A call counts as open until this is dropped.
+pub(super) struct Open<'a>(&'a Watch<'a>, usize);
+
+impl Drop for Open<'_> {
+    fn drop(&mut self) {
+        self.0.calls.lock()[self.1] = None;
+    }
+}
+
+impl<'a> Watch<'a> {
+    /// `work` has every member of the round's groups. Fails if a new query should not begin.
+    pub fn begin(net: &'a Net, round: &'a Round, work: BTreeMap<PeerId, Duration>) -> Result<Self, Failure> {
+        let (began, members) = (Instant::now(), Vec::from_iter(work.keys().copied()));
+        let hedge = Mutex::new(Hedge::new(work, began.into_std()));
+        let watch = Watch { net, round, began, members, hedge, calls: Mutex::default(), out: <_>::default() };
+        watch.admit()?;
+        // These share their writes with the requests.
+        watch.members.iter().for_each(|&peer| net.ping(peer, Duration::ZERO));
+        watch.judge();
+        Ok(watch)
+    }
+
+    pub fn most_work(&self) -> Duration {
+        self.hedge.lock().most_work()
+    }
+
+    pub fn is_small(&self) -> bool {
+        self.hedge.lock().is_small()
+    }
+
+    pub fn is_out(&self, peer: PeerId) -> bool {
+        self.out.borrow().contains(&peer) || self.round.bypassed.contains(&peer)
+    }
+
+    pub fn open(&'a self, needs: Arc<[PeerId]>) -> Open<'a> {
+        let mut calls = self.calls.lock();
+        calls.push(Some(needs));
+        Open(self, calls.len() - 1)
+    }
+
+    /// Resolves when some of `peers` are out, or when none is.
+    pub async fn until(&self, peers: &[PeerId], are_out: bool) {
+        let holds = |out: &BTreeSet<PeerId>| peers.iter().any(|peer| out.contains(peer)) == are_out;
+        _ = self.out.subscribe().wait_for(holds).await;
+    }
+
+    /// Runs for as long as the round does. It ends only to refuse a query that has just begun.
+    pub async fn run(&self) -> Failure {
+        let answered = |peer| self.net.answered(peer);
+        let mut pings: FuturesUnordered<_> = self.members.iter().copied().map(answered).collect();
+        let mut pinged = self.began;
+        loop {
+            let gap = self.net.ping_gap(self.began.elapsed()) * 2;
+            let pause =
+                if pings.is_empty() { gap.saturating_sub(pinged.elapsed()) } else { self.net.patience() / 4 };
+            tokio::select! {
+                biased;
+                Some(()) = pings.next() => {}
+                () = sleep(pause) => {}
+            }
+            // Answers that lie unread must not count as missing.
+            tokio::task::yield_now().await;
+            while let Some(Some(())) = pings.next().now_or_never() {}
+            if pinged == self.began
+                && let Err(refusal) = self.admit()
+            {
+                return refusal;
+            }
+            self.judge();
+            if pinged.elapsed() >= gap {
+                let awaited: BTreeSet<PeerId> =
+                    self.open_calls().iter().flat_map(|needs| needs.iter().copied()).collect();
+                awaited.iter().for_each(|&peer| self.net.ping(peer, Duration::ZERO));
+                (pings, pinged) = (awaited.into_iter().map(answered).collect(), Instant::now());
+            }
+        }
+    }
+
+    /// Never resolves if `span` passes first.
+    pub async fn until_back_within(&self, peers: &[PeerId], span: Duration) {
+        let began = Instant::now();
+        self.until(peers, false).await;
+        if began.elapsed() > span {
+            pending().await
+        }
+    }
+
+    /// A query that has been let in is not given up halfway.
+    fn admit(&self) -> Result<(), Failure> {
+        let origin = &self.round.origin;
+        let is_new = origin.round == 0 && !origin.options.background;
+        if is_new && !self.net.usual().load.admits(self.is_small()) { Err(Failure::Busy) } else { Ok(()) }
+    }
+
+    fn open_calls(&self) -> Vec<Arc<[PeerId]>> {
+        self.calls.lock().iter().flatten().cloned().collect()
+    }
+
+    fn judge(&self) {
+        let options = self.round.origin.options;
+        if options.no_hedges {
+            return;
+        }
+        let (calls, made) = (self.open_calls(), self.calls.lock().len());
+        let open: Vec<&[PeerId]> = calls.iter().map(|needs| &**needs).collect();
+        let progress = Progress { made, open: &open, is_awaited: !options.background };
+        let (now, usual) = (Instant::now().into_std(), self.net.usual());
+        let out = self.hedge.lock().judge(now, &usual, &progress, |peer| self.net.estimate(peer));
+        self.out.send_if_modified(|known| std::mem::replace(known, out) != *known);
+    }
+}
