@@ -1,9 +1,10 @@
 //! Replies on their way up to the root, merged often enough that their memory stays bounded.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::task::Poll;
 
-use aggregate::Reply;
+use aggregate::{Ask, Reply};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, poll};
 use host::Priority;
@@ -90,6 +91,17 @@ impl Gathered {
         }
         if self.bytes() > MERGED_BYTES {
             return Err(aggregate::Error::TooLarge.into());
+        }
+        Ok(())
+    }
+
+    /// Like [`Gathered::merge`], for a reply to `ask` that is one of so many.
+    pub async fn merge_among(&mut self, node: &Node, ask: &Arc<Ask>, among: usize) -> Result<(), Failure> {
+        self.merge(node).await?;
+        if let Some(mut reply) = self.replies.pop_if(|reply| reply.bytes() >= INLINE_BYTES) {
+            let ask = ask.clone();
+            let share = move || reply.share(&ask, among).map(|()| reply);
+            self.replies.push(node.host.compute(Priority::Urgent, share).await?);
         }
         Ok(())
     }

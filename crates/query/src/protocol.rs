@@ -97,6 +97,8 @@ pub(crate) struct Batch {
     pub job: Arc<Job>,
     pub ask: Arc<Ask>,
     pub tasks: Vec<Task>,
+    /// About how many replies the relay must take in at once.
+    pub leads: usize,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -277,6 +277,13 @@ pub(super) fn thin(reply: &mut Reply, among: usize) {
     cut_down(reply, 2 * share(WHOLE_MERGED_BYTES), named.unwrap_or(MOST_MERGED));
 }
 
+/// A lead's tasks have few leaders in common, or all. Either way little is forgotten, next to their slacks.
+pub(super) fn share(reply: &mut Reply, among: usize) {
+    let Some(Standings { ask, .. }) = reply.standings else { return };
+    let named = (ask.depth.saturating_mul(MERGED_DEPTHS) / among.max(1)).max(ask.depth.saturating_mul(2));
+    cut_down(reply, (WHOLE_MERGED_BYTES / among.max(1)).max(2 * WHOLE_TASK_BYTES), named.min(MOST_MERGED));
+}
+
 fn cut_down(reply: &mut Reply, whole_bytes: usize, named: usize) {
     let Some(standings) = &mut reply.standings else { return };
     if reply.partial.bytes() > whole_bytes {

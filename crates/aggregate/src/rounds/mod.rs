@@ -173,7 +173,13 @@ impl Reply {
         Ok(merged)
     }
 
-    /// Makes it fit to be one of so many that a single peer merges.
+    /// Makes a lead's reply to `ask` fit to be one of so many that a relay merges.
+    pub fn share(&mut self, ask: &Ask, among: usize) -> Result<()> {
+        leaders::share(self, among);
+        pages::share(self, among, ask.page())
+    }
+
+    /// Makes a cell's reply fit to be one of so many that the root merges.
     pub fn thin(&mut self, among: usize) {
         leaders::thin(self, among);
     }

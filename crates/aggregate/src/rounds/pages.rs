@@ -97,9 +97,9 @@ fn shorten(mut chosen: Vec<(u32, u64)>, last: &mut u64, bytes_each: usize, room:
     chosen.into_iter().map(|(row, _)| row).collect()
 }
 
-/// The room for `bytes` in a task's reply to the `page`th question.
-fn room(page: usize, bytes: usize) -> usize {
-    if page == 0 && bytes > TASK_BYTES { TASK_BYTES / FIRST_PAGE_PARTS } else { TASK_BYTES }
+/// The room for `bytes` in a reply to the `page`th question, which may have `most`.
+fn room(page: usize, bytes: usize, most: usize) -> usize {
+    if page == 0 && bytes > most { most / FIRST_PAGE_PARTS } else { most }
 }
 
 /// Of some entries of a tally. A group that it should not have is noticed where the entry is used.
@@ -122,7 +122,7 @@ pub(super) fn light_bytes(partial: &Partial, job: &Job) -> usize {
 pub(super) fn of_groups(partial: &Partial, job: &Job, groups: &Groups, page: usize) -> Result<Reply> {
     let (bytes_each, mut last) = (light_bytes(partial, job) / partial.len(), groups.range.last);
     let chosen = groups.select(&partial.keys);
-    let room = room(page, chosen.len() * bytes_each);
+    let room = room(page, chosen.len() * bytes_each, TASK_BYTES);
     let chosen = shorten(chosen, &mut last, bytes_each, room);
     let page = partial.take(&chosen, |measure| job.measures[measure].kind.is_light())?;
     Ok(Reply { cut: Some((Axis::Keys, last)), ..page.into() })
@@ -148,7 +148,7 @@ pub(super) fn of_values(
     let hashes = value_hashes(&likely, 0..likely.groups.len(), &key_hashes);
     let chosen: Vec<_> = (0..).zip(hashes).filter(|&(_, hash)| values.contains(hash)).collect();
     let bytes_each = tally.bytes() / len.max(1);
-    let room = room(page, chosen.len() * bytes_each);
+    let room = room(page, chosen.len() * bytes_each, TASK_BYTES);
     let chosen = shorten(chosen, &mut last, bytes_each, room);
     Ok(Reply { cut: Some((Axis::Values, last)), ..partial.only(likely.entries(&chosen)).into() })
 }
@@ -156,9 +156,19 @@ pub(super) fn of_values(
 /// Drops what lies beyond a merged page's cut, which not every task has counted, and cuts it again
 /// if it is too large.
 pub(super) fn trim(reply: &mut Reply) -> Result<()> {
+    cut_to(reply, MERGED_BYTES)
+}
+
+/// So many pages that arrive together take about as much as two merged ones.
+pub(super) fn share(reply: &mut Reply, among: usize, page: usize) -> Result<()> {
+    let most = (2 * MERGED_BYTES / among.max(1)).max(TASK_BYTES / 2);
+    cut_to(reply, room(page, reply.partial.bytes(), most))
+}
+
+fn cut_to(reply: &mut Reply, room: usize) -> Result<()> {
     let (Some((axis, last)), partial) = (&mut reply.cut, &reply.partial) else { return Ok(()) };
     let bytes = partial.bytes();
-    if partial.is_empty() || (*last == u64::MAX && bytes <= MERGED_BYTES) {
+    if partial.is_empty() || (*last == u64::MAX && bytes <= room) {
         return Ok(());
     }
     let hashes = match axis {
@@ -170,7 +180,7 @@ pub(super) fn trim(reply: &mut Reply) -> Result<()> {
         }
     };
     let counted = (0..).zip(hashes.iter().copied()).filter(|&(_, hash)| hash <= *last).collect();
-    let chosen = shorten(counted, last, bytes / hashes.len().max(1), MERGED_BYTES);
+    let chosen = shorten(counted, last, bytes / hashes.len().max(1), room);
     if chosen.len() < hashes.len() {
         reply.partial = match axis {
             Axis::Keys => partial.take(&chosen, |_| true)?,

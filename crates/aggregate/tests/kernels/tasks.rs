@@ -237,6 +237,9 @@ impl Scatter for Tasks<'_> {
                 return Ok(merged);
             }
             let mut merged = merged;
+            if replies.len() % 5 == 0 {
+                merged.share(&ask, 140)?;
+            }
             merged.thin(if random.random_ratio(1, 4) { 64 } else { 1 });
             replies.push(merged);
         }

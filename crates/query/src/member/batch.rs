@@ -16,14 +16,18 @@ use crate::report::{Report, Route};
 
 /// Work that is not handed in dies with its peer. So after this long no task is begun, and the relay asks for the rest.
 const HAND_IN_AFTER: Duration = Duration::from_secs(2);
+/// So many small tasks may be under way in place of a large one.
+const SMALL_FOR_LARGE: u32 = 3;
 
 impl Batch {
     pub async fn run(self, node: &Node, relay: PeerId) -> <Self as Request>::Reply {
         // One more than its cores, as a task also waits for other peers.
-        let (began, large_tasks) = (Instant::now(), Semaphore::new(node.host.cores() + 1));
+        let (began, permits) =
+            (Instant::now(), Semaphore::new((node.host.cores() + 1) * SMALL_FOR_LARGE as usize));
         let lead = async |place: usize, task: &Task| {
-            let is_large = task.portion.size != Size::Small;
-            let _permit = if is_large { large_tasks.acquire().await.ok() } else { None };
+            let _permits = permits
+                .acquire_many(if task.portion.size == Size::Small { 1 } else { SMALL_FOR_LARGE })
+                .await;
             if place > 0 && began.elapsed() > HAND_IN_AFTER {
                 return (place, Err(Failure::NotBegun));
             }
@@ -51,7 +55,7 @@ impl Batch {
                 Err(failure) => finished.undone.push((place, failure)),
             }
         }
-        finished.gathered.merge(node).await?;
+        finished.gathered.merge_among(node, &self.ask, self.leads).await?;
         self.tasks.first().inspect(|task| finished.traffic.add(node.traffic(&task.portion.origin)));
         Ok(finished)
     }

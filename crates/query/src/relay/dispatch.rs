@@ -165,7 +165,8 @@ impl<'a> Dispatch<'a> {
 
         let (began, _open) = (Instant::now(), self.watch.open(needs.clone()));
         let mut unanswered = Unanswered(&self.cancelled, &needs);
-        let batch = Batch { job: round.job.clone(), ask: round.ask.clone(), tasks };
+        let batch =
+            Batch { job: round.job.clone(), ask: round.ask.clone(), tasks, leads: self.watch.members() };
         let reply = node.net.call_metered(lead, batch, &self.meter).await;
         unanswered.1 = &[];
         tracing::trace!(query = origin.claim.query, round = origin.round, %lead, took = ?began.elapsed(), "a batch ended");

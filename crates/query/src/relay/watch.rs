@@ -51,6 +51,10 @@ impl<'a> Watch<'a> {
         Ok(watch)
     }
 
+    pub fn members(&self) -> usize {
+        self.members.len()
+    }
+
     pub fn most_work(&self) -> Duration {
         self.hedge.lock().most_work()
     }
