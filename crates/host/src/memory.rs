@@ -106,10 +106,14 @@ impl Memory {
 
     /// Like [`Memory::try_room`], and keeps the room from others. Drop the result once the memory has been taken.
     pub fn try_reserve(&self, bytes: usize) -> Result<Reservation, NoRoom> {
-        self.try_room(bytes)?;
+        self.try_room(bytes).map(|()| self.reserve(bytes))
+    }
+
+    /// Keeps room from others, whether or not there is any.
+    pub fn reserve(&self, bytes: usize) -> Reservation {
         let bytes = self.at_most(bytes);
         self.0.reserved.fetch_add(bytes, Relaxed);
-        Ok(Reservation(self.clone(), bytes))
+        Reservation(self.clone(), bytes)
     }
 
     /// Waits for other work to end, if need be. Whoever holds much meanwhile should have little `patience`.

@@ -21,16 +21,19 @@ pub(crate) const PAGES_AT_ONCE: usize = 2;
 const MOST_WAIT: Duration = Duration::from_secs(5);
 
 pub(crate) async fn to_begin(node: &Node) -> Result<(), Failure> {
-    to_go_on(node, TASK_BYTES).await
+    Ok(node.host.memory().room(TASK_BYTES, MOST_WAIT).await?)
 }
 
-pub(crate) async fn to_go_on(node: &Node, bytes: usize) -> Result<(), Failure> {
-    Ok(node.host.memory().room(bytes, MOST_WAIT).await?)
+/// A permit for work that takes its memory in one go. Many queries may be about to, so asking is not enough.
+pub(crate) async fn to_go_on(node: &Node, bytes: usize) -> Result<Reservation, Failure> {
+    node.host.memory().room(bytes, MOST_WAIT).await?;
+    Ok(node.host.memory().reserve(bytes))
 }
 
 /// For work after which more is freed than it takes. It is never refused, and waits only a little.
-pub(crate) async fn to_finish(node: &Node, bytes: usize) {
+pub(crate) async fn to_finish(node: &Node, bytes: usize) -> Reservation {
     _ = node.host.memory().room(bytes, MOST_WAIT / 20).await;
+    node.host.memory().reserve(bytes)
 }
 
 /// For the states that a fold over so many `stripes` will send, which are here three times over while they are read.

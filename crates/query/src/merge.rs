@@ -80,7 +80,7 @@ impl Gathered {
         if self.replies.len() > 1 {
             let small = self.bytes() < INLINE_BYTES;
             // The merged reply, and a table of its keys.
-            memory::to_go_on(node, self.bytes() * 3 / 2).await?;
+            let _permit = memory::to_go_on(node, self.bytes() * 3 / 2).await?;
             let replies = std::mem::take(&mut self.replies);
             let merge = move || Reply::merge(replies);
             self.replies.push(if small {

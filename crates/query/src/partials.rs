@@ -61,7 +61,7 @@ pub(crate) async fn answer(
     let reply = if bytes < INLINE_BYTES {
         answer()
     } else {
-        memory::to_finish(node, bytes / 2).await;
+        let _permit = memory::to_finish(node, bytes / 2).await;
         node.host.compute(Priority::Urgent, answer).await
     };
     Ok(Done { value: reply?, effort })
