@@ -11,6 +11,7 @@ mod disk;
 mod machine;
 mod memory;
 mod network;
+mod permits;
 mod pool;
 mod thread;
 mod watched;
@@ -29,6 +30,7 @@ pub use flow::Priority;
 pub use machine::{Job, LocalMachine, Machine};
 pub use memory::{Cache, Memory, MemoryUsage, NoRoom, Reservation};
 pub use network::{Listener, Network, Stream, Tcp};
+pub use permits::Permit;
 pub use pool::give_way;
 
 pub const TICK: Duration = Duration::from_secs(1);
@@ -40,6 +42,7 @@ pub struct Host {
     network: Arc<dyn Network>,
     machine: Arc<dyn Machine>,
     memory: Memory,
+    permits: permits::Permits,
     read_waits: Arc<watched::Waits>,
     first_tick: Instant,
 }
@@ -48,7 +51,15 @@ impl Host {
     pub fn new(disk: Arc<dyn Disk>, network: Arc<dyn Network>, machine: Arc<dyn Machine>) -> Self {
         let read_waits = Arc::<watched::Waits>::default();
         let disk = Arc::new(watched::Watched(disk, read_waits.clone()));
-        Self { disk, network, machine, memory: Memory::unlimited(), read_waits, first_tick: Instant::now() }
+        Self {
+            disk,
+            network,
+            machine,
+            memory: Memory::unlimited(),
+            permits: <_>::default(),
+            read_waits,
+            first_tick: Instant::now(),
+        }
     }
 
     pub fn with_memory(self, memory: Memory) -> Self {
@@ -76,7 +87,13 @@ impl Host {
 
     pub fn load(&self) -> flow::Load {
         let wait = |tier| self.machine.queue_wait(tier);
-        flow::Load { short: wait(flow::Tier::Short), long: wait(flow::Tier::Long), disk: self.read_waits() }
+        let long = wait(flow::Tier::Long).max(self.permits.wait());
+        flow::Load { short: wait(flow::Tier::Short), long, disk: self.read_waits() }
+    }
+
+    /// Waits until a scan may begin to take memory.
+    pub async fn scan_permit(&self, claim: flow::Claim) -> Permit {
+        self.permits.take(claim).await
     }
 
     pub fn network(&self) -> &Arc<dyn Network> {

@@ -95,7 +95,7 @@ impl Failure {
 
 impl From<aggregate::Error> for Failure {
     fn from(error: aggregate::Error) -> Self {
-        if error == aggregate::Error::NoRoom { Self::Cramped } else { Self::Data(error) }
+        if error == aggregate::Error::NoRoom { Self::NoMemory } else { Self::Data(error) }
     }
 }
 

@@ -52,7 +52,7 @@ struct Producers {
     stage: Arc<Stage>,
     loader: Loader,
     turns: Semaphore,
-    /// Rows a second, of all switches on all machines.
+    /// Rows a second, if all switches on all machines sent.
     rate: f64,
     period: Duration,
 }
@@ -62,12 +62,16 @@ pub async fn produce(
     stage: &Arc<Stage>,
     loader: Loader,
     switches: impl Iterator<Item = u16>,
+    producers: u16,
     rate: u64,
     period: Duration,
 ) -> (Receipts, Sent) {
     let (stage, turns) = (stage.clone(), Semaphore::new(MOST_IN_FLIGHT));
-    let producers = Arc::new(Producers { stage, loader, turns, rate: rate as f64, period });
-    let switches: JoinSet<_> = switches.filter(|_| rate > 0).map(|id| producers.clone().switch(id)).collect();
+    let sends = |&id: &u16| (u32::from(id) * u32::from(producers)) % u32::from(SWITCHES) < producers.into();
+    let share: f64 = (0..SWITCHES).filter(sends).map(|id| loader.world.share(Switches::only(id))).sum();
+    let producers = Arc::new(Producers { stage, loader, turns, rate: rate as f64 / share, period });
+    let switches: JoinSet<_> =
+        switches.filter(|id| rate > 0 && sends(id)).map(|id| producers.clone().switch(id)).collect();
     let (receipts, sent): (Vec<_>, Vec<_>) = switches.join_all().await.into_iter().unzip();
     (receipts.into_iter().collect(), sent.into_iter().collect())
 }

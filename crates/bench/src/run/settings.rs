@@ -8,6 +8,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 use crate::error::Error;
+use crate::logs::SWITCHES;
 use crate::mix::{QUERIES, Query};
 
 #[derive(Clone, Debug, clap::Args, Serialize)]
@@ -100,6 +101,9 @@ pub struct Settings {
     /// Rows a second that are appended meanwhile
     #[arg(long, value_name = "ROWS", default_value = "120k", value_parser = count, help_heading = "Load")]
     pub append_rate: u64,
+    /// How many of the 9,000 switches send them, spread evenly over the peers
+    #[arg(long, default_value_t = SWITCHES, value_parser = clap::value_parser!(u16).range(1..=i64::from(SWITCHES)), help_heading = "Load")]
+    pub producers: u16,
     /// How often each producer sends
     #[arg(long, value_name = "MS", default_value_t = 5_000, value_parser = clap::value_parser!(u64).range(10..), help_heading = "Load")]
     pub period_ms: u64,

@@ -99,7 +99,7 @@ impl Run {
             self.progress.begin("last appends", 0);
             (asked, self.monitor.lap(), self.watch.since(began), heard)
         };
-        let appending = producers::produce(&stage, loader, own_switches, rate, period);
+        let appending = producers::produce(&stage, loader, own_switches, settings.producers, rate, period);
         let troubling =
             faults::trouble(&stage, &self.cluster, own_peers.clone(), schedule.into_iter().flatten());
         let losing = faults::trouble(&stage, &self.cluster, own_peers, losses.into_iter());

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use crate::Node;
 use crate::error::Failure;
 use crate::merge::Gathered;
-use crate::protocol::{Batch, Done, Finished, Size, Task};
+use crate::protocol::{Batch, Done, Finished, Portion, Size, Task};
 use crate::report::{Report, Route};
 
 /// Work that is not handed in dies with its peer. So after this long no task is begun, and the relay asks for the rest.
@@ -28,6 +28,9 @@ impl Batch {
             let _permits = permits
                 .acquire_many(if task.portion.size == Size::Small { 1 } else { SMALL_FOR_LARGE })
                 .await;
+            let Portion { origin, size, .. } = task.portion;
+            let holds_much = size != Size::Small && !origin.options.background;
+            let _memory = if holds_much { Some(node.host.scan_permit(origin.claim).await) } else { None };
             if place > 0 && began.elapsed() > HAND_IN_AFTER {
                 return (place, Err(Failure::NotBegun));
             }

@@ -8,7 +8,6 @@
 //! of the groups that have its stripes by then, and the other tasks keep their work.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::pin::pin;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -115,15 +114,19 @@ impl<'a> Dispatch<'a> {
     async fn race(&self, lead: PeerId, Assigned { tasks, needs }: Assigned) -> Result<Gathered, Failure> {
         let needs: Arc<[PeerId]> = needs.into();
         let reply = {
-            let mut call = pin!(self.call(lead, &tasks, needs.clone()));
+            let mut call = self.call(lead, &tasks, needs.clone()).boxed();
             loop {
                 tokio::select! {
                     biased;
                     reply = &mut call => break reply,
                     () = self.watch.until(&needs, true) => {}
                 }
-                // A lead that is asked twice keeps what it has finished, so its two batches meet in the middle.
-                let mut hedge = self.deal(tasks.iter().rev().cloned().collect());
+                let mut hedge = self.deal(tasks.clone());
+                // Tasks that wait in vain would keep their lead's permits. It still has those that it has finished.
+                if !self.watch.is_small() && !self.watch.is_out(lead) {
+                    drop(call);
+                    return hedge.await;
+                }
                 // A holder that is soon back will be done first. Later, the hedge may be.
                 let soon = self.watch.most_work() + self.relay.node.net.patience();
                 tokio::select! {

@@ -1,0 +1,82 @@
+//! Bounds how many scans hold memory at once, also while they wait for other peers.
+//!
+//! Without it, every query of a burst would build its tables, and none would have room to finish. Permits go out in the
+//! [`Queue`]'s order. Whoever has one must not wait for another, here or on any peer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flow::{Claim, Priority, Queue, Tier};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+const PERMITS: usize = 6;
+
+#[derive(Clone, Default)]
+pub(crate) struct Permits(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    taken: usize,
+    waiting: Queue<oneshot::Sender<Permit>>,
+}
+
+/// Given back when it is dropped.
+pub struct Permit(Option<Permits>);
+
+impl Permits {
+    pub(crate) async fn take(&self, claim: Claim) -> Permit {
+        let (give, given) = oneshot::channel();
+        self.0.lock().waiting.push(Priority::Scan(claim), give, Instant::now().into_std());
+        self.hand_out();
+        given.await.expect("a waiter stays in the queue until it is served")
+    }
+
+    pub(crate) fn wait(&self) -> Duration {
+        self.0.lock().waiting.wait(Tier::Long, Instant::now().into_std())
+    }
+
+    fn hand_out(&self) {
+        let mut state = self.0.lock();
+        while state.taken < PERMITS
+            && let Some((waiter, _)) = state.waiting.pop(Tier::Long)
+        {
+            match waiter.send(Permit(Some(self.clone()))) {
+                Ok(()) => state.taken += 1,
+                Err(mut unwanted) => unwanted.0 = None,
+            }
+        }
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        if let Some(permits) = self.0.take() {
+            permits.0.lock().taken -= 1;
+            permits.hand_out();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_free_permit_goes_to_the_cheapest_query_that_still_waits() {
+        let permits = Permits::default();
+        let take =
+            |query| permits.take(Claim { query, age: Duration::ZERO, cost: Duration::from_secs(query) });
+        let mut taken = join_all((0..PERMITS).map(|_| take(0))).await;
+        let [mut dear, mut cheap, mut gone] = [300, 200, 100].map(|query| take(query).boxed());
+        assert!([&mut dear, &mut cheap, &mut gone].into_iter().all(|take| take.now_or_never().is_none()));
+        drop((gone, taken.pop()));
+        assert!((&mut dear).now_or_never().is_none());
+        drop(cheap.await);
+        dear.await;
+    }
+}
