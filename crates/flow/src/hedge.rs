@@ -5,8 +5,8 @@
 //!
 //! - **It does not answer.** Its work must still be done, so this takes no budget. The costlier the rebuild, the longer
 //!   the wait to be sure.
-//! - **The work is small.** Then nobody is waited for: once all but a few have answered, those few are done without.
-//!   No timer is involved. If they answer after all, they are taken back.
+//! - **The work is small.** Once all but a few have answered, those few get only as long as rebuilding would take, and
+//!   for a trifle no time at all. If they answer after all, they are taken back.
 //! - **It answers, but is slow.** Its disk is, or the round has waited for it alone as long as rebuilding would take.
 //!   These hedges come out of a budget, or they would feed an overload.
 
@@ -21,6 +21,8 @@ const REBUILDING: u32 = 3;
 const BUDGET: u32 = 10;
 /// A round is small if no peer has more work in it.
 const SMALL: Duration = Duration::from_millis(5);
+/// Work of no more than this is done twice rather than waited for at all.
+const TRIFLE: Duration = Duration::from_millis(1);
 /// The longest that silence is borne for the sake of a costly rebuild.
 const MOST_GRACE: Duration = Duration::from_millis(100);
 /// A disk may hang for ever, so one that is still slow after this needs no budget.
@@ -81,7 +83,7 @@ impl<P: Ord + Copy> Hedge<P> {
 
         let borne = usual.timeout + (self.most / 2).min(MOST_GRACE);
         let mut out = those(&|peer| peer.lag > borne);
-        if self.is_small() && progress.is_awaited {
+        if progress.is_awaited && now - self.began >= self.most.saturating_sub(TRIFLE) * REBUILDING {
             let unheard = those(&|peer| peer.heard.is_none_or(|heard| heard < self.began));
             out.extend(Some(unheard).filter(|unheard| unheard.len() <= few(peers.len())).unwrap_or_default());
         }

@@ -10,7 +10,7 @@ use layout::{Family, Part, Position, Slice, Slot, Symbols};
 use pack::Packed;
 
 use crate::describe::Shape;
-use crate::gather::Errand;
+use crate::gather::{Errand, Purpose};
 use crate::lanes::{Lanes, Pick, Want, Width};
 use crate::scan::{ByStripe, Stamp, digest_of};
 use crate::{Context, ReadError, Reader, Result};
@@ -58,7 +58,7 @@ impl Reader {
     pub(crate) async fn decode(&self, order: Order, errand: &Errand) -> Result<Vec<Vec<Symbols>>> {
         let slots = order.sources(order.context.scan.slot_of(self.net.me()));
         let Order { context: Context { scan, table, view }, family, target, shapes, wants } = order;
-        let request = Lanes { scan, wants: Arc::new(wants), repair: errand.repair };
+        let request = Lanes { scan, wants: Arc::new(wants), purpose: errand.purpose };
         let (scan, asked) = (&request.scan, digest_of(&request));
 
         let mut inputs: Vec<Vec<Input>> = shapes.iter().map(|_| Vec::new()).collect();
@@ -79,8 +79,11 @@ impl Reader {
             return Err(ReadError::TooFew { reachable: fewest(&inputs) as u8 });
         }
 
-        let (wants, names, may_stash) =
-            (request.wants.clone(), scan.stripes.clone(), !errand.repair && self.stash.is_on());
+        let (wants, names, may_stash) = (
+            request.wants.clone(),
+            scan.stripes.clone(),
+            errand.purpose != Purpose::Repair && self.stash.is_on(),
+        );
         let decode = move || {
             let (mut rebuilt, mut lasting) = (Vec::new(), Vec::new());
             for (stripe, inputs) in inputs.iter().enumerate() {
@@ -102,7 +105,8 @@ impl Reader {
             }
             Ok::<_, ReadError>((rebuilt, lasting))
         };
-        let (rebuilt, lasting) = self.host.compute(errand.priority(), decode).await?;
+        let (rebuilt, lasting) = self.host.compute(errand.purpose.priority(), decode).await?;
+        errand.missed.lock().extend(lasting.iter().map(|((.., column), _)| column));
         self.stash.offer(lasting);
         Ok(rebuilt)
     }

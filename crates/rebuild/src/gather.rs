@@ -2,12 +2,16 @@
 //!
 //! A call that has been hedged goes on, as a peer that only seemed frozen may yet be the tenth.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{FutureExt, StreamExt};
-use layout::{Slot, SlotSet};
+use layout::{ColumnId, Slot, SlotSet};
 use net::{Health, Meter, Net, PeerId, Request};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{Reader, Scan};
@@ -23,14 +27,25 @@ pub(crate) struct Errand {
     /// Members that are thought to be out. They are asked last.
     pub avoid: SlotSet,
     pub meter: Meter,
-    /// Repair goes behind queries, and keeps out of their cache.
-    pub repair: bool,
+    pub purpose: Purpose,
+    /// The columns that were rebuilt whole for it, because the stash lacked them.
+    pub missed: Arc<Mutex<BTreeSet<ColumnId>>>,
 }
 
-impl Errand {
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    #[default]
+    Query,
+    /// It goes behind queries.
+    Prefetch,
+    /// It goes behind queries, and keeps out of their caches.
+    Repair,
+}
+
+impl Purpose {
     /// A query waits longest for what is rebuilt, and only a few short batches are under way at once.
-    pub fn priority(&self) -> host::Priority {
-        if self.repair { host::Priority::Background } else { host::Priority::Urgent }
+    pub fn priority(self) -> host::Priority {
+        if self == Purpose::Query { host::Priority::Urgent } else { host::Priority::Background }
     }
 }
 

@@ -4,13 +4,13 @@
 
 use std::sync::Arc;
 
-use host::Priority;
 use layout::{ColumnId, Directory, Lane, Part, Schema, Symbols, Type};
 use net::{PeerId, Request};
 use pack::{Packed, Selection};
 use serde::{Deserialize, Serialize};
 use store::Fragment;
 
+use crate::gather::Purpose;
 use crate::scan::{ByStripe, Stamp, Stamped, digest_of};
 use crate::{Reader, Scan};
 
@@ -117,7 +117,7 @@ pub(crate) struct Lanes {
     pub scan: Scan,
     /// One for each stripe.
     pub wants: Arc<Vec<Want>>,
-    pub repair: bool,
+    pub purpose: Purpose,
 }
 
 impl Request for Lanes {
@@ -136,7 +136,7 @@ impl Reader {
         context.check_seat(from, |seat| seat.is_some_and(|slot| seat == mine || may_decode(slot)))?;
 
         let fragments: Vec<_> = self.own_fragments(&context).collect();
-        let priority = if request.repair { Priority::Background } else { Priority::Urgent };
+        let priority = request.purpose.priority();
         let read = move || {
             let asked = digest_of(&request);
             let part = |(fragment, want): (Option<Fragment>, &Want)| {

@@ -14,6 +14,7 @@ mod describe;
 mod gather;
 mod hop;
 mod lanes;
+mod prefetch;
 mod repair;
 mod ring;
 mod scan;
@@ -35,12 +36,13 @@ use store::{Fragment, FragmentError, Store};
 use tokio::sync::Semaphore;
 
 pub use scan::Scan;
-pub use show::{is_kept, stand_in_of};
+pub use show::{is_dense, stand_in_of};
 pub use sight::sees;
 pub use slice::{Opened, SliceData};
 
-/// How many batches a peer rebuilds at once. With the size of a batch, it bounds their memory.
-const BATCHES_AT_ONCE: usize = 6;
+/// How many batches a peer rebuilds at once. More would queue on its link, ahead of pings and of other queries' calls:
+/// it would then look like a straggler itself, and be rebuilt in turn.
+const BATCHES_AT_ONCE: usize = 2;
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -108,6 +110,7 @@ pub struct Reader {
     store: Store,
     cache: Arc<cache::Cache>,
     stash: Arc<stash::Stash>,
+    prefetch: Arc<prefetch::Prefetch>,
     masks: Arc<ring::Masks>,
     batches: Arc<Semaphore>,
 }
@@ -133,11 +136,22 @@ impl Reader {
         let (batches, stash) =
             (Arc::new(Semaphore::new(BATCHES_AT_ONCE)), stash::Stash::start(host.clone(), stash_bytes));
         let cache = host.memory().enrol(cache::Cache::default());
-        let reader = Reader { host, net, catalog, store, cache, stash, masks: Arc::default(), batches };
+        let reader = Reader {
+            host,
+            net,
+            catalog,
+            store,
+            cache,
+            stash,
+            prefetch: Arc::default(),
+            masks: Arc::default(),
+            batches,
+        };
         reader.serve(Reader::serve_describe);
         reader.serve(Reader::serve_stored_as);
         reader.serve(Reader::serve_lanes);
         reader.serve(Reader::serve_show);
+        reader.serve(Reader::serve_advice);
         reader.serve(Reader::serve_hop);
         reader.serve(Reader::serve_mask);
         reader

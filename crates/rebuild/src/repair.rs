@@ -14,7 +14,7 @@ use store::Whole;
 
 use crate::decode::Order;
 use crate::describe::{Description, Shape};
-use crate::gather::Errand;
+use crate::gather::{Errand, Purpose};
 use crate::lanes::{Lanes, Want};
 use crate::scan::{ByStripe, Stamp, digest_of};
 use crate::show::{Show, Shown};
@@ -40,7 +40,7 @@ impl Reader {
         let scan = Scan { snapshot: from.snapshot.max(self.catalog.view().snapshot()), ..from.clone() };
         let context = self.context(&scan, None).await?;
         context.check_seat(self.net.me(), |seat| seat == Some(slot))?;
-        let errand = Errand { repair: true, ..Errand::default() };
+        let errand = Errand { purpose: Purpose::Repair, ..Errand::default() };
         let (context, description) = self.describe_whole(context, &errand).await?;
         let Some(Description { directory, manifest: Some(manifest) }) = description else {
             return Err(ReadError::Inconsistent);
@@ -111,7 +111,16 @@ impl Reader {
             return self.rebuild(order, errand, false).await?.concat().pop().ok_or(ReadError::Inconsistent);
         };
         let (columns, rows, avoid) = (vec![column], Arc::new(vec![None]), errand.avoid);
-        let request = Show { scan: scan.clone(), slice, columns, rows, excepted: false, avoid, repair: true };
+        let request = Show {
+            scan: scan.clone(),
+            slice,
+            columns,
+            rows,
+            excepted: false,
+            avoid,
+            purpose: errand.purpose,
+            since: None,
+        };
         match self.show(context, errand, request, &shapes).await?.0.into_iter().flatten().next() {
             Some(Shown::Lanes(symbols)) => Ok(symbols),
             _ => Err(ReadError::Inconsistent),
@@ -129,7 +138,7 @@ impl Reader {
         if scan.member(slot) == self.net.me() || self.doubts(scan, errand, slot) {
             return None;
         }
-        let request = Lanes { scan: scan.clone(), wants: Arc::new(wants), repair: true };
+        let request = Lanes { scan: scan.clone(), wants: Arc::new(wants), purpose: errand.purpose };
         let expected = Stamp::new(scan.group, slot, digest_of(&request), &scan.stripes[0], shape.lines());
         let reply: ByStripe<_> =
             crate::gather::patient_call(&self.net, scan.member(slot), request, &errand.meter).await?;

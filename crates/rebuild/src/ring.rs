@@ -172,6 +172,6 @@ impl Ring<'_> {
             };
             width.words(&sum.words).zip(width.words(&mask)).map(symbol).collect::<Option<_>>()
         };
-        host.compute(self.errand.priority(), unmask).await.map(Ok).ok_or(ReadError::Inconsistent)
+        host.compute(self.errand.purpose.priority(), unmask).await.map(Ok).ok_or(ReadError::Inconsistent)
     }
 }

@@ -2,27 +2,19 @@
 
 use std::sync::Arc;
 
-use host::Priority;
 use layout::{ColumnId, Digest, Slice, Slot, StripeId, Symbols, Values};
 use net::{PeerId, Request};
 use pack::Selection;
 use serde::{Deserialize, Serialize};
 
 use crate::describe::Shape;
-use crate::gather::Errand;
+use crate::gather::{Errand, Purpose};
 use crate::lanes::picked;
 use crate::scan::{Stamp, Stamped, digest_of};
 use crate::{Context, ReadError, Reader, Result, Scan};
 
 /// From one line in this many, whole lanes travel as they are stored, and are worth keeping.
-const DENSE: usize = 4;
-/// Strings on a heap can only be rebuilt by whole zones, so far fewer of them need nearly all of a lane.
-const DENSE_STRINGS: usize = 16;
-
-/// Whether a stand-in keeps what it rebuilds for these rows, whatever the column.
-pub fn is_kept(rows: &Selection) -> bool {
-    is_dense(rows, false)
-}
+const DENSE: usize = 16;
 
 /// Which of a family's parity slots stands in for a stripe, and if it is out, the next. It is the same for every
 /// query and every slice, so that what was kept from one rebuild is found by the next.
@@ -30,8 +22,9 @@ pub fn stand_in_of(stripe: StripeId) -> usize {
     Digest::EMPTY.mix(stripe.0).0 as usize % layout::PARITY
 }
 
-pub(crate) fn is_dense(rows: &Selection, has_strings: bool) -> bool {
-    rows.count() * if has_strings { DENSE_STRINGS } else { DENSE } >= rows.len()
+/// Whether a stand-in fetches and keeps whole columns for these rows.
+pub fn is_dense(rows: &Selection) -> bool {
+    rows.count() * DENSE >= rows.len()
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -45,7 +38,9 @@ pub(crate) struct Show {
     /// The asker's expression names every family: the exception to invariant 1.
     pub excepted: bool,
     pub avoid: layout::SlotSet,
-    pub repair: bool,
+    pub purpose: Purpose,
+    /// When the oldest stripe ends that the asker is reading, in this batch or another.
+    pub since: Option<i64>,
 }
 
 /// One column of one stripe.
@@ -145,7 +140,7 @@ impl Reader {
             context.check_sight(from, request.slice, families)?;
         }
         let (asked, group) = (digest_of(&request), request.scan.group);
-        let errand = Errand { avoid: request.avoid, repair: request.repair, ..Errand::default() };
+        let errand = Errand { avoid: request.avoid, purpose: request.purpose, ..Errand::default() };
 
         let stripes = if slot == diagonal.holder(family, request.slice) {
             let fragments: Vec<_> = self.own_fragments(&context).collect();
@@ -158,11 +153,13 @@ impl Reader {
                 };
                 fragments.into_iter().zip(request.rows.iter()).map(part).collect()
             };
-            self.host.compute(if errand.repair { Priority::Background } else { Priority::Urgent }, read).await
+            self.host.compute(errand.purpose.priority(), read).await
         } else if diagonal.may_decode(slot, family) {
             let shapes: Vec<_> =
                 self.shapes(&context, &errand, |_| true).await?.into_iter().flatten().collect();
             let stripes = self.stand_in(&context, &errand, &request, &shapes, from == self.net.me()).await?;
+            let missed = std::mem::take(&mut *errand.missed.lock());
+            self.advise(&context, missed.into_iter().collect(), request.since);
             let stamps = request.scan.stripes.iter().zip(&shapes);
             let stamps = stamps.map(|(name, shape)| Stamp::new(group, slot, asked, name, shape.lines()));
             stamps.zip(stripes).map(|(stamp, shown)| Some(Stamped::new(stamp, shown))).collect()

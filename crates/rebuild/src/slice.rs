@@ -16,7 +16,7 @@ use crate::{BATCHES_AT_ONCE, Context, Local, ReadError, Reader, Result, Scan, WA
 
 /// A batch ends at this many stripes, or once it has this many symbols. A stand-in receives ten times those.
 pub(crate) const BATCH_STRIPES: usize = 64;
-const BATCH_SYMBOLS: usize = 1 << 17;
+const BATCH_SYMBOLS: usize = 1 << 16;
 /// The most that one call may bring here.
 const MOST_BYTES: usize = 128 << 20;
 /// A call goes on only while there is room for about this much more.
@@ -56,7 +56,7 @@ impl Reader {
         if rows.len() != scan.stripes.len() {
             return Err(ReadError::Inconsistent);
         }
-        let errand = Errand { avoid, meter: meter.clone(), repair: false };
+        let errand = Errand { avoid, meter: meter.clone(), ..Errand::default() };
         let shapes = self.shapes(&context, &errand, |stripe| !rows[stripe].is_empty()).await?;
         let (table, fetched, sparse) = (context.table.clone(), BTreeMap::new(), BTreeMap::new());
         let mut data = SliceData { table, slice, shapes, fetched, sparse, rebuilt: false };
@@ -136,7 +136,7 @@ impl SliceData {
             }
             let mut lines = shape.lines();
             // The exception to invariant 1 covers the rows that were asked for, and no others.
-            if excepted || !is_dense(rows, width > columns.len()) {
+            if excepted || !is_dense(rows) {
                 self.sparse.insert(stripe, Selection::from_words(rows.words().to_vec(), lines));
                 lines = rows.count();
             }
@@ -162,6 +162,7 @@ impl SliceData {
         batch: &'b Batch,
         excepted: bool,
     ) -> Result<(&'b Batch, Vec<Vec<Shown>>, bool)> {
+        let since = context.since();
         let context = context.of_stripes(batch.stripes.iter().copied());
         let shapes: Vec<_> = batch.stripes.iter().filter_map(|&stripe| self.shapes[stripe].clone()).collect();
         let request = Show {
@@ -171,7 +172,8 @@ impl SliceData {
             rows: Arc::new(batch.stripes.iter().map(|stripe| self.sparse.get(stripe).cloned()).collect()),
             excepted,
             avoid: errand.avoid,
-            repair: false,
+            purpose: errand.purpose,
+            since,
         };
         let (stripes, rebuilt) = reader.show(&context, errand, request, &shapes).await?;
         Ok((batch, stripes, rebuilt))

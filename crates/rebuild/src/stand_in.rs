@@ -8,13 +8,13 @@ use pack::Selection;
 use crate::cache::Key;
 use crate::decode::Order;
 use crate::describe::Shape;
-use crate::gather::Errand;
+use crate::gather::{Errand, Purpose};
 use crate::lanes::Want;
 use crate::show::{Show, Shown};
 use crate::{BATCHES_AT_ONCE, Context, ReadError, Reader, Result, WAIT_FOR_ROOM};
 
 /// A batch whose replies may take more than this counts as several.
-const TURN_BYTES: usize = 16 << 20;
+const TURN_BYTES: usize = 32 << 20;
 /// One whose replies take less does not wait behind others: it is a dashboard's.
 const SMALL_BYTES: usize = 1 << 20;
 
@@ -57,7 +57,7 @@ impl Reader {
             };
             stripes.into_iter().enumerate().map(stripe).collect()
         };
-        self.host.compute(errand.priority(), cut).await
+        self.host.compute(errand.purpose.priority(), cut).await
     }
 
     /// By stripe, then by column: from the cache or the stash, from another query's rebuild, or rebuilt now.
@@ -76,7 +76,7 @@ impl Reader {
         let mut lacking: BTreeMap<usize, Vec<ColumnId>> = BTreeMap::new();
         for (key, stripe) in keys {
             let cached = match have.remove(&key).or_else(|| self.cache.get(&key)) {
-                None if request.rows[stripe].is_none() && !errand.repair => {
+                None if request.rows[stripe].is_none() && errand.purpose == Purpose::Query => {
                     self.cache.get_or_claim(key).await.map_err(|claim| claims.insert(key, claim)).ok()
                 }
                 cached => cached,
@@ -124,7 +124,7 @@ impl Reader {
         let stash = self.stash.clone();
         let read =
             move || places.into_iter().filter_map(|(key, place)| Some((key, stash.read(place)?))).collect();
-        self.host.compute(errand.priority(), read).await
+        self.host.compute(errand.purpose.priority(), read).await
     }
 
     /// Rebuilds a position here, in the only way that the table's families allow.
@@ -134,17 +134,17 @@ impl Reader {
         errand: &Errand,
         excepted: bool,
     ) -> Result<Vec<Vec<Symbols>>> {
-        // Repair is throttled by its caller, and must not hold a turn while it waits behind queries.
+        // Background work is throttled by its caller, and must not hold a turn while it waits behind queries.
         let bytes = order.bytes_in_flight();
         let turns = bytes.div_ceil(TURN_BYTES).clamp(1, BATCHES_AT_ONCE) as u32;
-        let _turns = if errand.repair || bytes < SMALL_BYTES {
+        let _turns = if errand.purpose != Purpose::Query || bytes < SMALL_BYTES {
             None
         } else {
             self.batches.acquire_many(turns).await.ok()
         };
-        let room = self.host.memory().room(bytes.min(TURN_BYTES), WAIT_FOR_ROOM).await;
+        let room = self.host.memory().room(bytes.min(TURN_BYTES / 2), WAIT_FOR_ROOM).await;
         // No load of queries may stop repair.
-        if room.is_err() && !errand.repair {
+        if room.is_err() && errand.purpose != Purpose::Repair {
             return Err(ReadError::NoRoom);
         }
         match order.context.table.schema.diagonal().families() {

@@ -97,6 +97,15 @@ impl Stash {
         self.budget > 0
     }
 
+    /// Whether there is room for what no query is waiting for.
+    pub fn has_room(&self) -> bool {
+        self.bytes() < self.most_bytes() / 8 * 7
+    }
+
+    fn most_bytes(&self) -> u64 {
+        self.budget.min(self.host.disk().free_bytes().unwrap_or(0) / FREE_FACTOR)
+    }
+
     pub fn bytes(&self) -> u64 {
         self.index.lock().files.values().map(|file| file.bytes).sum()
     }
@@ -149,7 +158,7 @@ impl Stash {
     }
 
     fn make_way(&self, bytes: u64) -> bool {
-        let most = self.budget.min(self.host.disk().free_bytes().unwrap_or(0) / FREE_FACTOR);
+        let most = self.most_bytes();
         if self.bytes() + bytes > most {
             self.remove(|_, file| file.used.elapsed() > IDLE);
         }
