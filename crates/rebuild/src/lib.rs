@@ -36,7 +36,7 @@ use store::{Fragment, FragmentError, Store};
 use tokio::sync::Semaphore;
 
 pub use scan::Scan;
-pub use show::{is_dense, stand_in_of};
+pub use show::{is_kept, stand_in_of};
 pub use sight::sees;
 pub use slice::{Opened, SliceData};
 

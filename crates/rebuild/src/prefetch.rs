@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use catalog::{Stripe, View};
 use layout::{ColumnId, Family, Slice, SlotSet, Table, TableId};
-use net::{PeerId, Request};
+use net::{Health, PeerId, Request};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -22,6 +22,8 @@ use crate::gather::{Errand, Purpose};
 use crate::lanes::Want;
 use crate::{Context, Reader, Result, Scan, stand_in_of};
 
+/// A holder that is back within this was no straggler.
+const LASTING: Duration = Duration::from_millis(500);
 /// For how long the same advice is not given again.
 const REPEAT_AFTER: Duration = Duration::from_secs(20);
 /// Advice that reaches further back is given sooner, but not for every task of one query.
@@ -32,9 +34,9 @@ const REST: u32 = 2;
 /// A stand-in had to rebuild these columns, for stripes that reach back to this time.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Advice {
-    table: TableId,
-    columns: Vec<ColumnId>,
-    since: Option<i64>,
+    pub table: TableId,
+    pub columns: Vec<ColumnId>,
+    pub since: Option<i64>,
 }
 
 impl Request for Advice {
@@ -74,10 +76,14 @@ impl Context {
 }
 
 impl Reader {
-    /// Tells the cell that these columns of a scan had to be rebuilt.
-    pub(crate) fn advise(&self, context: &Context, columns: Vec<ColumnId>, since: Option<i64>) {
-        let Context { scan, view, .. } = context;
-        let mut advice = Advice { table: scan.table, columns, since };
+    /// Tells the cell, unless the `holder` was done without for only a moment.
+    pub(crate) async fn advise(self, mut advice: Advice, holder: PeerId) {
+        self.net.ping(holder, LASTING);
+        sleep(LASTING).await;
+        if self.net.health(holder) == Health::Up {
+            return;
+        }
+        let view = self.catalog.view();
         self.prefetch.0.lock().hear(&mut advice);
         for peer in view.peers_of(view.cell()).filter(|peer| peer.up && !advice.columns.is_empty()) {
             let (net, peer, advice) = (self.net.clone(), peer.id, advice.clone());
@@ -106,7 +112,7 @@ impl Reader {
             state.is_running.then(|| std::mem::take(&mut state.wanted))
         };
         while let Some(wanted) = next() {
-            let mut by_family: BTreeMap<(TableId, Family), Vec<(ColumnId, Option<i64>)>> = BTreeMap::new();
+            let mut by_family: BTreeMap<(TableId, Family), Vec<_>> = BTreeMap::new();
             let view = self.catalog.view();
             for ((table, column), since) in wanted {
                 let Some(family) = view.table_by_id(table).map(|it| it.schema.column(column).family) else {

@@ -10,11 +10,19 @@ use serde::{Deserialize, Serialize};
 use crate::describe::Shape;
 use crate::gather::{Errand, Purpose};
 use crate::lanes::picked;
+use crate::prefetch::Advice;
 use crate::scan::{Stamp, Stamped, digest_of};
 use crate::{Context, ReadError, Reader, Result, Scan};
 
 /// From one line in this many, whole lanes travel as they are stored, and are worth keeping.
-const DENSE: usize = 16;
+const DENSE: usize = 4;
+/// Strings on a heap can only be rebuilt by whole zones, so far fewer of them need nearly all of a lane.
+const DENSE_STRINGS: usize = 16;
+
+/// Whether a stand-in keeps what it rebuilds for these rows, whatever the column.
+pub fn is_kept(rows: &Selection) -> bool {
+    is_dense(rows, false)
+}
 
 /// Which of a family's parity slots stands in for a stripe, and if it is out, the next. It is the same for every
 /// query and every slice, so that what was kept from one rebuild is found by the next.
@@ -22,9 +30,8 @@ pub fn stand_in_of(stripe: StripeId) -> usize {
     Digest::EMPTY.mix(stripe.0).0 as usize % layout::PARITY
 }
 
-/// Whether a stand-in fetches and keeps whole columns for these rows.
-pub fn is_dense(rows: &Selection) -> bool {
-    rows.count() * DENSE >= rows.len()
+pub(crate) fn is_dense(rows: &Selection, has_strings: bool) -> bool {
+    rows.count() * if has_strings { DENSE_STRINGS } else { DENSE } >= rows.len()
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -159,7 +166,16 @@ impl Reader {
                 self.shapes(&context, &errand, |_| true).await?.into_iter().flatten().collect();
             let stripes = self.stand_in(&context, &errand, &request, &shapes, from == self.net.me()).await?;
             let missed = std::mem::take(&mut *errand.missed.lock());
-            self.advise(&context, missed.into_iter().collect(), request.since);
+            if !missed.is_empty() {
+                let advice = Advice {
+                    table: request.scan.table,
+                    columns: Vec::from_iter(missed),
+                    since: request.since,
+                };
+                tokio::spawn(
+                    self.clone().advise(advice, request.scan.member(diagonal.holder(family, request.slice))),
+                );
+            }
             let stamps = request.scan.stripes.iter().zip(&shapes);
             let stamps = stamps.map(|(name, shape)| Stamp::new(group, slot, asked, name, shape.lines()));
             stamps.zip(stripes).map(|(stamp, shown)| Some(Stamped::new(stamp, shown))).collect()

@@ -136,7 +136,7 @@ impl SliceData {
             }
             let mut lines = shape.lines();
             // The exception to invariant 1 covers the rows that were asked for, and no others.
-            if excepted || !is_dense(rows) {
+            if excepted || !is_dense(rows, width > columns.len()) {
                 self.sparse.insert(stripe, Selection::from_words(rows.words().to_vec(), lines));
                 lines = rows.count();
             }

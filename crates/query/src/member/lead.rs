@@ -195,7 +195,7 @@ impl Lead<'_> {
         let holder = |family| self.table.schema.diagonal().holder(family, portion.slice);
         let lacks_holder = families.iter().any(|family| portion.avoid.contains(holder(family)));
         if portion.size == Size::Large && lacks_holder && tally.only.is_none() && !self.job.keys.is_empty() {
-            let dense = |lines| if rebuild::is_dense(lines) { lines.clone() } else { Selection::default() };
+            let dense = |lines| if rebuild::is_kept(lines) { lines.clone() } else { Selection::default() };
             let rows: Rows = Arc::new(rows.iter().map(dense).collect());
             let request = |portion| Prepare { portion, rows: rows.clone(), measures: tally.measures.clone() };
             _ = self.call(families, request).await;
