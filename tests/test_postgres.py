@@ -50,7 +50,7 @@ def test_an_approximate_column_announces_its_bound(session):
     ("SELEKT 1", None, "42601"),
     ("SELECT count(*) FROM nowhere", None, "42P01"),
     ("SELECT * FROM t", None, "0A000"),
-    ("SELECT count(*) FROM t WHERE port = %s", [7], "0A000"),
+    ("SELECT count(*) FROM t WHERE port = %s", [b"bytea"], "0A000"),
 ])
 def test_an_error_has_its_sqlstate_and_the_session_goes_on(session, sql, parameters, state):
     with pytest.raises(psycopg.Error) as caught:

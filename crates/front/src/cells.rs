@@ -8,6 +8,7 @@ use arrow::datatypes::{
     TimestampMicrosecondType,
 };
 use chrono::{DateTime, NaiveDate};
+use sql::{Bound, BoundKind};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Dialect {
@@ -105,6 +106,14 @@ impl<'a> Cell<'a> {
             },
         }
     }
+}
+
+pub fn bound_in_json(bound: Bound) -> serde_json::Value {
+    let kind = match bound.kind {
+        BoundKind::Relative => "relative",
+        BoundKind::Absolute => "absolute",
+    };
+    serde_json::json!({"kind": kind, "error": bound.error, "confidence": bound.confidence})
 }
 
 #[cfg(test)]

@@ -162,6 +162,14 @@ impl Connection {
         }
     }
 
+    /// For one who waits for the client with its rows in memory. The client first gets as long as a slow reader does.
+    pub async fn until_memory_is_short(&self) {
+        sleep(Pace::new(ANSWER_BYTES_PER_SECOND).slack()).await;
+        while !self.is_memory_short() {
+            sleep(RECHECK).await;
+        }
+    }
+
     /// Whether a large append or query might find no room.
     fn is_memory_short(&self) -> bool {
         let usage = self.0.all.memory.usage();

@@ -20,5 +20,6 @@ pub use postgres::serve as serve_postgres;
 
 /// The longest statement, over either protocol.
 const MAX_SQL_BYTES: usize = 1 << 20;
+const MAX_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(24 * 3600);
 /// Any connection may have this much of a request in memory, so a short one never waits for another client.
 const FREE_BYTES: usize = 16 << 10;

@@ -3,15 +3,15 @@
 //! The snapshot is read from the catalog after the statement has arrived, so it covers everything that any
 //! client was told before. Planning overlaps that read, and is done again if it saw a table that has changed.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::View;
 use host::Priority;
 use layout::{Snapshot, Table};
-use parking_lot::Mutex;
 use query::Report;
-use sql::{Output, Planner, SqlError, Statement};
+use sql::{Description, Output, Planner, Session, SqlError, Statement, Tables};
 use tokio::time::{Instant, timeout};
 
 use crate::{Error, Peer, Permit, Role};
@@ -25,11 +25,17 @@ pub struct Options {
     pub snapshot: Option<Snapshot>,
     pub timeout: Duration,
     pub routing: query::Options,
+    pub session: Arc<Session>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { snapshot: None, timeout: Duration::from_secs(30), routing: query::Options::default() }
+        Self {
+            snapshot: None,
+            timeout: Duration::from_secs(30),
+            routing: query::Options::default(),
+            session: Arc::default(),
+        }
     }
 }
 
@@ -40,6 +46,8 @@ pub struct Answer {
     pub command: Option<&'static str>,
     pub output: Output,
     pub stats: Stats,
+    /// Whether it lists tables or columns, as drivers do between the statements of their users.
+    pub reads_catalog: bool,
 }
 
 #[derive(Debug, Default)]
@@ -53,7 +61,13 @@ pub struct Stats {
 
 impl Answer {
     fn done(snapshot: Snapshot, command: &'static str) -> Self {
-        Self { snapshot, command: Some(command), output: Output::default(), stats: Stats::default() }
+        Self {
+            snapshot,
+            command: Some(command),
+            output: Output::default(),
+            stats: Stats::default(),
+            reads_catalog: false,
+        }
     }
 
     fn rows(snapshot: Snapshot, output: Output, report: &Report) -> Self {
@@ -68,20 +82,49 @@ impl Answer {
             peers_asked: report.peers_asked,
             network_bytes: report.network_bytes,
         };
-        Self { snapshot, command: None, output, stats }
+        Self { snapshot, command: None, output, stats, reads_catalog: false }
     }
 }
 
-/// A statement, and what the planner was told about each name that it asked for.
-struct Planned {
-    statement: Result<Statement, SqlError>,
+/// What the planner was told while it made a plan.
+#[derive(Default)]
+struct Told {
     tables: Vec<(String, Option<Arc<Table>>)>,
+    listed_tables: bool,
+    asked_snapshot: bool,
 }
 
-impl Planned {
+impl Told {
     fn holds_in(&self, view: &View) -> bool {
         let id = |table: &Arc<Table>| table.id;
-        self.tables.iter().all(|(name, table)| view.table(name).map(id) == table.as_ref().map(id))
+        let is_same =
+            |(name, table): &(String, Option<_>)| view.table(name).map(id) == table.as_ref().map(id);
+        !self.listed_tables && !self.asked_snapshot && self.tables.iter().all(is_same)
+    }
+}
+
+/// A view as the planner sees it.
+struct Noting {
+    view: Arc<View>,
+    snapshot: Option<Snapshot>,
+    told: RefCell<Told>,
+}
+
+impl Tables for Noting {
+    fn table(&self, name: &str) -> Option<Arc<Table>> {
+        let table = self.view.table(name).cloned();
+        self.told.borrow_mut().tables.push((name.to_owned(), table.clone()));
+        table
+    }
+
+    fn all(&self) -> Vec<Arc<Table>> {
+        self.told.borrow_mut().listed_tables = true;
+        self.view.tables().cloned().collect()
+    }
+
+    fn snapshot(&self) -> Option<Snapshot> {
+        self.told.borrow_mut().asked_snapshot = true;
+        self.snapshot
     }
 }
 
@@ -96,19 +139,35 @@ impl Peer {
         answer.map(|answer| Answer { stats: Stats { elapsed: start.elapsed(), ..answer.stats }, ..answer })
     }
 
-    async fn answer(&self, permit: Permit, text: Arc<str>, options: Options) -> Result<Answer, Error> {
-        let Options { snapshot: at, routing, .. } = options;
+    /// The types of a statement's parameters and columns. Nothing is run.
+    pub async fn describe(&self, permit: Permit, text: &str, options: Options) -> Result<Description, Error> {
         permit.require(Role::Read)?;
         let _running = self.0.statements.try_acquire().map_err(|_| Error::Overloaded)?;
-        let planning = self.plan(text.clone(), self.0.catalog.view());
+        let (text, session, now) = (text.to_owned(), options.session, self.0.host.wall_clock());
+        let describing = async {
+            let view = self.fresh_view().await?;
+            self.confirm(permit)?;
+            let tables = Noting { view, snapshot: None, told: RefCell::default() };
+            let describe = move || Planner::shared().describe(&session, &text, &tables, now);
+            Ok(self.0.host.compute(Priority::Urgent, describe).await?)
+        };
+        timeout(options.timeout, describing).await.unwrap_or(Err(Error::Timeout))
+    }
+
+    async fn answer(&self, permit: Permit, text: Arc<str>, options: Options) -> Result<Answer, Error> {
+        let Options { snapshot: at, routing, session, .. } = options;
+        permit.require(Role::Read)?;
+        let _running = self.0.statements.try_acquire().map_err(|_| Error::Overloaded)?;
+        let planning = self.plan(text.clone(), session.clone(), self.0.catalog.view(), None);
         let latest = self.0.catalog.latest().await?;
         let view = self.0.catalog.view_at(latest, None).await?;
         self.confirm(permit)?;
-        let mut planned = planning.await;
-        if !planned.holds_in(&view) {
-            planned = self.plan(text, view.clone()).await;
+        let snapshot = at.unwrap_or(latest);
+        let (mut statement, mut told) = planning.await;
+        if !told.holds_in(&view) {
+            (statement, told) = self.plan(text, session, view.clone(), Some(snapshot)).await;
         }
-        let (statement, snapshot) = (planned.statement?, at.unwrap_or(latest));
+        let statement = statement?;
         if snapshot > latest {
             return Err(Error::UnknownSnapshot { asked: snapshot.0, latest: latest.0 });
         }
@@ -118,7 +177,7 @@ impl Peer {
         match statement {
             Statement::Query(query) => {
                 let (output, report) = self.0.engine.run(query, snapshot, routing).await?;
-                Ok(Answer::rows(snapshot, output, &report))
+                Ok(Answer { reads_catalog: told.listed_tables, ..Answer::rows(snapshot, output, &report) })
             }
             Statement::Explain { analyze, query } => {
                 let (mut text, mut report) = (query.describe(), Report::default());
@@ -148,16 +207,17 @@ impl Peer {
     }
 
     /// On the compute pool, whose stacks are large, and where a slow plan holds up no ping.
-    fn plan(&self, text: Arc<str>, view: Arc<View>) -> impl Future<Output = Planned> + use<> {
+    fn plan(
+        &self,
+        text: Arc<str>,
+        session: Arc<Session>,
+        view: Arc<View>,
+        snapshot: Option<Snapshot>,
+    ) -> impl Future<Output = (Result<Statement, SqlError>, Told)> + use<> {
         let now = self.0.host.wall_clock();
         self.0.host.compute(Priority::Urgent, move || {
-            let tables = Mutex::new(Vec::new());
-            let find = |name: &str| {
-                let table = view.table(name).cloned();
-                tables.lock().push((name.to_owned(), table.clone()));
-                table
-            };
-            Planned { statement: Planner::shared().plan(&text, &find, now), tables: tables.into_inner() }
+            let tables = Noting { view, snapshot, told: RefCell::default() };
+            (Planner::shared().plan_in(&session, &text, &tables, now), tables.told.take())
         })
     }
 }

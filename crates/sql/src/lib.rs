@@ -4,7 +4,7 @@
 //! A table here is only a schema. No plan that still reads one can run, so raw rows never reach this crate. It
 //! knows nothing of peers, stripes or snapshots either: those are behind [`aggregate::Scatter`].
 //!
-//! A query passes through `syntax`, `bind` (with `context` and `typing`), `cut`, `above` and `run`.
+//! A query passes through `syntax` (with `system`), `bind` (with `context` and `typing`), `cut`, `above` and `run`.
 
 mod above;
 mod algebra;
@@ -19,7 +19,9 @@ mod gather;
 mod output;
 mod planner;
 mod run;
+mod session;
 mod syntax;
+mod system;
 mod top;
 mod typing;
 
@@ -28,3 +30,4 @@ pub use error::SqlError;
 pub use output::{Output, OutputColumn};
 pub use planner::{Planner, Statement, Tables};
 pub use run::Query;
+pub use session::{Description, POSTGRES_VERSION, Parameter, Session, Value};

@@ -4,20 +4,32 @@ use std::sync::{Arc, LazyLock};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use aggregate::Job;
+use arrow::datatypes::DataType;
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
-use layout::{Schema, Table};
+use layout::{Schema, Snapshot, Table};
 
 use crate::above::Above;
 use crate::algebra::Names;
-use crate::bind::Binder;
+use crate::bind::{Binder, Unbound};
 use crate::context::Context;
 use crate::syntax::{Parsed, parse};
 use crate::typing::Budget;
-use crate::{Query, SqlError, cut};
+use crate::{Description, Output, Query, Session, SqlError, cut, output};
 
 /// The tables that a statement may name.
 pub trait Tables {
     fn table(&self, name: &str) -> Option<Arc<Table>>;
+
+    /// What `pg_catalog` lists.
+    fn all(&self) -> Vec<Arc<Table>> {
+        Vec::new()
+    }
+
+    /// The value of `current_snapshot()`, if it is known yet.
+    fn snapshot(&self) -> Option<Snapshot> {
+        None
+    }
 }
 
 impl<F: Fn(&str) -> Option<Arc<Table>>> Tables for F {
@@ -69,7 +81,17 @@ impl Planner {
 
     /// `now` is the value of `now()` throughout the statement.
     pub fn plan(&self, text: &str, tables: &dyn Tables, now: SystemTime) -> Result<Statement, SqlError> {
-        Ok(match parse(text)? {
+        self.plan_in(&Session::default(), text, tables, now)
+    }
+
+    pub fn plan_in(
+        &self,
+        session: &Session,
+        text: &str,
+        tables: &dyn Tables,
+        now: SystemTime,
+    ) -> Result<Statement, SqlError> {
+        Ok(match parse(text, tables, session)?.0 {
             Parsed::Ddl(statement) => statement,
             Parsed::Rollup { name, if_not_exists, query } => Statement::CreateRollup {
                 name,
@@ -83,11 +105,50 @@ impl Planner {
         })
     }
 
+    /// Binds a statement whose parameters have no values yet. It may still be refused once they have.
+    pub fn describe(
+        &self,
+        session: &Session,
+        text: &str,
+        tables: &dyn Tables,
+        now: SystemTime,
+    ) -> Result<Description, SqlError> {
+        let (parsed, arrays) = parse(text, tables, session)?;
+        let is_explained = matches!(parsed, Parsed::Explain { .. });
+        let (Parsed::Query(query) | Parsed::Explain { query, .. }) = parsed else {
+            return Ok(Description::default());
+        };
+        let unbound = Unbound::default();
+        let plan = self.bind(query, tables, now, &Budget::new(), Some(&unbound))?;
+        let columns = match is_explained {
+            true => Output::text("plan", "").columns,
+            false => output::columns(plan.schema(), vec![None; plan.schema().fields().len()]),
+        };
+        let name = |(place, ty)| {
+            let name = if let DataType::Interval(_) = ty { "INTERVAL".into() } else { output::sql_name(&ty) };
+            (place, if arrays.contains(&place) { name + "[]" } else { name })
+        };
+        Ok(Description {
+            parameters: unbound.0.take().into_iter().map(name).collect(),
+            columns: Some(columns),
+        })
+    }
+
     fn query(&self, query: Box<ast::Query>, tables: &dyn Tables, now: SystemTime) -> Result<Query, SqlError> {
+        let budget = &Budget::new();
+        Query::new(cut::cut(self.bind(query, tables, now, budget, None)?, budget)?)
+    }
+
+    fn bind(
+        &self,
+        query: Box<ast::Query>,
+        tables: &dyn Tables,
+        now: SystemTime,
+        budget: &Budget,
+        unbound: Option<&Unbound>,
+    ) -> Result<LogicalPlan, SqlError> {
         let context = Context { state: &self.above.state, tables };
         let now = now.duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64);
-        let (budget, names) = (&Budget::new(), &Names::for_binding());
-        let plan = Binder { context, now, budget, names }.statement(*query)?;
-        Query::new(cut::cut(plan, budget)?)
+        Ok(Binder { context, now, budget, names: &Names::for_binding(), unbound }.statement(*query)?)
     }
 }

@@ -17,15 +17,14 @@ use layout::Snapshot;
 use peer::{Answer, Error, Options, Role};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use sql::{BoundKind, OutputColumn};
+use sql::OutputColumn;
 
 use super::error::Refusal;
 use super::{Bearer, Front};
-use crate::MAX_SQL_BYTES;
-use crate::cells::Cell;
+use crate::cells::{Cell, bound_in_json};
 use crate::connections::{Connection, Stage};
+use crate::{MAX_SQL_BYTES, MAX_TIMEOUT};
 
-const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 const MAX_ANSWER_BYTES: usize = 128 << 20;
 const CHUNK_BYTES: usize = 1 << 20;
 /// Longer answers are written out off the I/O thread.
@@ -79,6 +78,7 @@ impl Question {
                 no_hedges: self.hedges == Some(false),
                 background: false,
             },
+            ..Options::default()
         }
     }
 
@@ -134,11 +134,7 @@ fn render(answer: Answer, memory: &Memory) -> Result<Vec<String>, Error> {
 fn describe(column: &OutputColumn) -> Value {
     let mut description = json!({"name": column.name, "type": column.ty});
     if let Some(bound) = column.bound {
-        let kind = match bound.kind {
-            BoundKind::Relative => "relative",
-            BoundKind::Absolute => "absolute",
-        };
-        description["bound"] = json!({"kind": kind, "error": bound.error, "confidence": bound.confidence});
+        description["bound"] = bound_in_json(bound);
     }
     description
 }

@@ -19,15 +19,28 @@ use crate::cut::reads_rows;
 use crate::syntax::folded;
 
 impl Binder<'_> {
-    pub(super) fn expr(&self, mut written: ast::Expr, scope: &Scope) -> Result<Expr> {
+    pub(super) fn expr(&self, written: ast::Expr, scope: &Scope) -> Result<Expr> {
+        self.expr_as(written, scope, None)
+    }
+
+    /// If it is a parameter without a type, it gets `wanted`.
+    pub(super) fn expr_as(
+        &self,
+        mut written: ast::Expr,
+        scope: &Scope,
+        wanted: Option<&DataType>,
+    ) -> Result<Expr> {
         let mut leaves = Leaves { binder: self, scope, found: BTreeMap::new() };
         if let ControlFlow::Break(error) = written.visit(&mut leaves) {
             return Err(error);
         }
         let fields = leaves.found.iter().map(|(name, (_, ty))| Field::new(name, ty.clone(), true));
         let schema = DFSchema::try_from(Schema::new(fields.collect::<Vec<_>>()))?;
-        let operations =
+        let mut operations =
             SqlToRel::new(&self.context).sql_to_expr(written, &schema, &mut PlannerContext::new())?;
+        if let Some(unbound) = self.unbound {
+            operations = unbound.stand_in(operations, wanted)?;
+        }
         let whole = operations.transform_up(|node| match node {
             Expr::Column(leaf) => self.budget.copy(&leaves.found[&leaf.name].0).map(Transformed::yes),
             Expr::Alias(alias) => Ok(Transformed::yes(*alias.expr)),

@@ -7,6 +7,7 @@
 mod expr;
 mod from;
 mod group;
+mod parameters;
 mod scope;
 mod select;
 mod sets;
@@ -14,6 +15,7 @@ mod window;
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::logical_expr::{Expr, FetchType, Limit, LogicalPlan, SkipType};
 use datafusion::sql::sqlparser::ast::{self, LimitClause, SetExpr};
@@ -23,6 +25,7 @@ use crate::algebra::{self, Names, shown_name};
 use crate::context::Context;
 use crate::syntax::folded;
 use crate::typing::{Budget, type_operator};
+pub(crate) use parameters::Unbound;
 use scope::{Cte, Scope};
 
 pub(crate) struct Binder<'a> {
@@ -31,6 +34,8 @@ pub(crate) struct Binder<'a> {
     pub now: i64,
     pub budget: &'a Budget,
     pub names: &'a Names,
+    /// Present if the statement is only to be described.
+    pub unbound: Option<&'a Unbound>,
 }
 
 fn wrong<T>(why: impl Into<String>) -> Result<T> {
@@ -87,7 +92,8 @@ impl Binder<'_> {
             }
             _ => return unsupported("this form of LIMIT"),
         };
-        let count = |count: Option<_>| count.map(|count| self.expr(count, scope).map(Box::new)).transpose();
+        let rows = |count| self.expr_as(count, scope, Some(&DataType::Int64)).map(Box::new);
+        let count = |count: Option<_>| count.map(rows).transpose();
         let limit = Limit { skip: count(skip)?, fetch: count(fetch)?, input: Arc::new(input) };
         let plan = self.typed(LogicalPlan::Limit(limit))?;
         if let LogicalPlan::Limit(limit) = &plan

@@ -76,6 +76,7 @@ impl Dialect for Bounded {
         fn get_next_precedence(parser: &Parser) -> Option<Result<u8, ParserError>>;
         fn prec_value(precedence: Precedence) -> u8;
         fn allow_extract_single_quotes() -> bool;
+        fn supports_array_typedef_with_brackets() -> bool;
         fn supports_bitwise_shift_operators() -> bool;
         fn supports_comma_separated_trim() -> bool;
         fn supports_empty_projections() -> bool;

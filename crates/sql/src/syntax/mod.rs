@@ -8,10 +8,13 @@ mod ddl;
 mod depth;
 mod dialect;
 mod names;
+mod parameters;
 mod respell;
 mod scalars;
 mod tidy;
 mod tokens;
+
+use std::collections::BTreeSet;
 
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
@@ -19,8 +22,9 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 
-use crate::{SqlError, Statement};
+use crate::{Session, SqlError, Statement, Tables, system};
 pub(crate) use names::default_name;
+pub(crate) use parameters::place as parameter_place;
 
 const MAX_TEXT_BYTES: usize = 1 << 20;
 
@@ -35,20 +39,37 @@ pub(crate) enum Parsed {
     Explain { analyze: bool, query: Box<ast::Query> },
 }
 
-pub(crate) fn parse(text: &str) -> Result<Parsed, SqlError> {
+/// The statement, and the places of the parameters that stand for arrays.
+pub(crate) fn parse(
+    text: &str,
+    tables: &dyn Tables,
+    session: &Session,
+) -> Result<(Parsed, BTreeSet<usize>), SqlError> {
     if text.len() > MAX_TEXT_BYTES {
         return Err(SqlError::TooLarge("the statement is longer than 1 MiB; shorten it".into()));
     }
 
     let tokens =
         Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().map_err(ParserError::from)?;
+    let parameters::Filled { mut tokens, arrays, .. } = parameters::fill(tokens, &session.parameters)?;
+    let names_system = system::is_named_in(&tokens);
+    if names_system {
+        tokens = system::unqualify(tokens);
+    }
     depth::check(&tokens)?;
     let dialect = dialect::Bounded::for_tokens(tokens.len());
     let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens::spell_out(tokens));
-    whole_statement(&mut parser).map_err(|error| match error {
+    let mut parsed = whole_statement(&mut parser).map_err(|error| match error {
         SqlError::BadSql(_) => beyond::construct(&parser.into_tokens()).map_or(error, SqlError::unsupported),
         other => other,
-    })
+    })?;
+    if let Parsed::Rollup { query, .. } | Parsed::Query(query) | Parsed::Explain { query, .. } = &mut parsed {
+        if names_system {
+            system::rewrite(query, tables, session)?;
+        }
+        tidy::tidy(query)?;
+    }
+    Ok((parsed, arrays))
 }
 
 fn whole_statement(parser: &mut Parser) -> Result<Parsed, SqlError> {
@@ -90,9 +111,11 @@ fn query(parser: &mut Parser) -> Result<Box<ast::Query>, SqlError> {
     {
         return Err(SqlError::unsupported(name));
     }
-    let mut query = parser.parse_query()?;
-    tidy::tidy(&mut query)?;
-    Ok(query)
+    Ok(parser.parse_query()?)
+}
+
+pub(crate) fn is_keyword(token: &Token, keywords: &[Keyword]) -> bool {
+    matches!(token, Token::Word(word) if keywords.contains(&word.keyword))
 }
 
 /// An identifier as the catalog knows it: folded to lower case unless it was quoted.

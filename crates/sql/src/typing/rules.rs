@@ -78,6 +78,7 @@ impl Typer<'_> {
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => self.binary(*left, op, *right),
             Expr::Case(case) => self.case(case),
             Expr::ScalarFunction(call) => self.call(call),
+            Expr::InList(test) if test.list.is_empty() => Ok(lit(test.negated)),
             Expr::InList(mut test) => {
                 self.unify([&mut *test.expr].into_iter().chain(&mut test.list).collect())?;
                 self.coerce(Expr::InList(test))

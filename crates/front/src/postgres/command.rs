@@ -1,0 +1,216 @@
+//! The statements that concern only a session: transactions, settings and cursors.
+
+use super::complaint::{Failure, Result, refusal, refuse, state};
+use super::script::Tokens;
+
+/// PostgreSQL cuts names here too.
+const MAX_NAME_CHARS: usize = 63;
+
+/// Settings by their names in lower case, and their new values. `None` is the default.
+pub type Changes = Vec<(String, Option<String>)>;
+
+#[derive(Debug, PartialEq)]
+pub enum Command<'a> {
+    Begin(Changes),
+    Commit,
+    Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
+    Set {
+        changes: Changes,
+        local: bool,
+    },
+    /// Here and below, `None` is `ALL`.
+    Reset(Option<String>),
+    Show(Option<String>),
+    Deallocate(Option<String>),
+    Close(Option<String>),
+    Declare {
+        cursor: String,
+        query: &'a str,
+    },
+    Fetch {
+        cursor: String,
+        rows: usize,
+    },
+    Discard,
+    Unlisten,
+    /// `CREATE` or `ALTER`, for the peer.
+    Define,
+    Drop,
+    /// Anything else, for the peer.
+    Query,
+}
+
+impl<'a> Command<'a> {
+    pub fn read(statement: &'a str) -> Result<Self> {
+        let mut words = Words(Tokens { rest: statement });
+        let first = words.0.next().filter(|first| first.len() <= MAX_NAME_CHARS).unwrap_or_default();
+        let command = match &*first.to_ascii_lowercase() {
+            "begin" | "start" => Self::Begin(words.transaction().modes("")?),
+            "commit" | "end" => words.transaction().ending(Self::Commit),
+            "rollback" | "abort" => match words.transaction().take("to") {
+                true => Self::RollbackTo(words.skip("savepoint").name()?),
+                false => words.ending(Self::Rollback),
+            },
+            "savepoint" => Self::Savepoint(words.name()?),
+            "release" => Self::Release(words.skip("savepoint").name()?),
+            "set" => words.set()?,
+            "reset" => Self::Reset(words.all_or(Words::setting)?),
+            "show" => Self::Show(words.all_or(Words::setting)?),
+            "deallocate" => Self::Deallocate(words.skip("prepare").all_or(Words::name)?),
+            "close" => Self::Close(words.all_or(Words::name)?),
+            "declare" => return words.declare(),
+            "fetch" => words.fetch()?,
+            "discard" if words.take("all") => Self::Discard,
+            "unlisten" if words.take("*") => Self::Unlisten,
+            "create" | "alter" => return Ok(Self::Define),
+            "drop" => return Ok(Self::Drop),
+            _ => return Ok(Self::Query),
+        };
+        if words.is_over() { Ok(command) } else { Err(words.unexpected()) }
+    }
+}
+
+struct Words<'a>(Tokens<'a>);
+
+impl<'a> Words<'a> {
+    fn is_over(&self) -> bool {
+        self.0.clone().next().is_none()
+    }
+
+    fn unexpected(&self) -> Failure {
+        let place = self.0.clone().next().map_or("the end".into(), |token| format!("\"{token:.60}\""));
+        refusal(state::SYNTAX_ERROR, format!("syntax error at {place}"))
+    }
+
+    /// Takes these words, if they come next.
+    fn take(&mut self, words: &str) -> bool {
+        let mut ahead = self.0.clone();
+        let found =
+            words.split(' ').all(|word| ahead.next().is_some_and(|next| next.eq_ignore_ascii_case(word)));
+        if found {
+            self.0 = ahead;
+        }
+        found
+    }
+
+    fn skip(&mut self, words: &str) -> &mut Self {
+        self.take(words);
+        self
+    }
+
+    fn transaction(&mut self) -> &mut Self {
+        self.skip("work").skip("transaction")
+    }
+
+    fn ending(&mut self, command: Command<'a>) -> Command<'a> {
+        self.skip("and no chain");
+        command
+    }
+
+    fn all_or(&mut self, one: fn(&mut Self) -> Result<String>) -> Result<Option<String>> {
+        if self.take("all") { Ok(None) } else { one(self).map(Some) }
+    }
+
+    /// A word in lower case, or what is in quotes.
+    fn word(&mut self) -> Result<String> {
+        let word = self.0.clone().next().and_then(|token| match token.chars().next()? {
+            quote @ ('\'' | '"') => {
+                let inner = token[1..].strip_suffix(quote)?;
+                Some(inner.replace(&String::from_iter([quote; 2]), &quote.to_string()))
+            }
+            first => (first.is_alphanumeric() || first == '_').then(|| token.to_ascii_lowercase()),
+        });
+        let word = word.ok_or_else(|| self.unexpected())?;
+        self.0.next();
+        Ok(word)
+    }
+
+    fn name(&mut self) -> Result<String> {
+        Ok(self.word()?.chars().take(MAX_NAME_CHARS).collect())
+    }
+
+    fn setting(&mut self) -> Result<String> {
+        if self.take("time zone") {
+            return Ok("timezone".into());
+        }
+        if self.take("transaction isolation level") {
+            return Ok("transaction_isolation".into());
+        }
+        let first = self.name()?;
+        Ok(if self.take(".") { format!("{first}.{}", self.name()?) } else { first }.to_ascii_lowercase())
+    }
+
+    fn value(&mut self) -> Result<Option<String>> {
+        if self.take("default") || self.take("local") {
+            return Ok(None);
+        }
+        let mut value = if self.take("-") { "-".to_owned() } else { String::new() } + &self.word()?;
+        while self.take(",") {
+            value = value + ", " + &self.word()?;
+        }
+        Ok(Some(value))
+    }
+
+    fn set(&mut self) -> Result<Command<'a>> {
+        let one = |name: &str, value| vec![(name.to_owned(), value)];
+        if self.take("session characteristics as transaction") {
+            return Ok(Command::Set { changes: self.modes("default_")?, local: false });
+        }
+        if self.take("transaction snapshot") {
+            return Ok(Command::Set { changes: one(super::settings::SNAPSHOT, self.value()?), local: true });
+        }
+        if self.take("transaction") {
+            return Ok(Command::Set { changes: self.modes("")?, local: true });
+        }
+        let local = self.skip("session").take("local");
+        let name = if self.take("names") { "client_encoding".into() } else { self.setting()? };
+        Ok(Command::Set { changes: one(&name, self.skip("to").skip("=").value()?), local })
+    }
+
+    /// `ISOLATION LEVEL ...` and `READ ONLY`, as the settings that they stand for.
+    fn modes(&mut self, prefix: &str) -> Result<Changes> {
+        let (mut isolation, mut read_only) = (None, None);
+        while !self.skip(",").is_over() {
+            if self.take("isolation level") {
+                let level = super::settings::ISOLATION_LEVELS.iter().find(|level| self.take(level));
+                isolation = Some(*level.ok_or_else(|| self.unexpected())?);
+            } else if self.take("read only") {
+                read_only = Some("on");
+            } else if self.take("read write") {
+                read_only = Some("off");
+            } else if !self.take("deferrable") && !self.take("not deferrable") {
+                return Err(self.unexpected());
+            }
+        }
+        let change = |(name, value): (&str, Option<&str>)| {
+            Some((format!("{prefix}transaction_{name}"), Some(value?.into())))
+        };
+        Ok([("isolation", isolation), ("read_only", read_only)].into_iter().filter_map(change).collect())
+    }
+
+    fn declare(&mut self) -> Result<Command<'a>> {
+        let cursor = self.name()?;
+        if !self.skip("insensitive").skip("no scroll").take("cursor")
+            || !self.skip("without hold").take("for")
+        {
+            return refuse(
+                state::FEATURE_NOT_SUPPORTED,
+                "the only kind of cursor is DECLARE name CURSOR FOR query",
+            );
+        }
+        Ok(Command::Declare { cursor, query: self.0.rest })
+    }
+
+    fn fetch(&mut self) -> Result<Command<'a>> {
+        let count = self.skip("next").skip("forward").0.clone().next().and_then(|count| count.parse().ok());
+        let rows = match count {
+            Some(rows @ 1..) => self.0.next().map_or(0, |_| rows),
+            _ if self.take("all") => usize::MAX,
+            _ => 1,
+        };
+        Ok(Command::Fetch { rows, cursor: self.skip("from").skip("in").name()? })
+    }
+}

@@ -1,0 +1,133 @@
+//! Errors and notices in PostgreSQL's terms.
+
+use std::io;
+
+use peer::{Error, LostRange};
+use pgwire::error::ErrorInfo;
+use pgwire::messages::PgWireBackendMessage as Backend;
+
+use crate::cells::{Cell, Dialect};
+
+/// A message may quote what the client sent.
+const MAX_MESSAGE_CHARS: usize = 2000;
+
+/// The SQLSTATEs that this port itself gives, under PostgreSQL's names for them.
+pub mod state {
+    pub const SUCCESSFUL_COMPLETION: &str = "00000";
+    pub const WARNING: &str = "01000";
+    pub const PROTOCOL_VIOLATION: &str = "08P01";
+    pub const FEATURE_NOT_SUPPORTED: &str = "0A000";
+    pub const CHARACTER_NOT_IN_REPERTOIRE: &str = "22021";
+    pub const INVALID_PARAMETER_VALUE: &str = "22023";
+    pub const INVALID_BINARY_REPRESENTATION: &str = "22P03";
+    pub const ACTIVE_SQL_TRANSACTION: &str = "25001";
+    pub const READ_ONLY_SQL_TRANSACTION: &str = "25006";
+    pub const NO_ACTIVE_SQL_TRANSACTION: &str = "25P01";
+    pub const IN_FAILED_SQL_TRANSACTION: &str = "25P02";
+    pub const INVALID_SQL_STATEMENT_NAME: &str = "26000";
+    pub const INVALID_AUTHORIZATION_SPECIFICATION: &str = "28000";
+    pub const INVALID_PASSWORD: &str = "28P01";
+    pub const INVALID_CURSOR_NAME: &str = "34000";
+    pub const INVALID_SAVEPOINT_SPECIFICATION: &str = "3B001";
+    pub const INVALID_CATALOG_NAME: &str = "3D000";
+    pub const SYNTAX_ERROR: &str = "42601";
+    pub const UNDEFINED_OBJECT: &str = "42704";
+    pub const DUPLICATE_CURSOR: &str = "42P03";
+    pub const DUPLICATE_PREPARED_STATEMENT: &str = "42P05";
+    pub const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
+    pub const CANT_CHANGE_RUNTIME_PARAM: &str = "55P02";
+    pub const QUERY_CANCELED: &str = "57014";
+    pub const INTERNAL_ERROR: &str = "XX000";
+}
+
+#[derive(Debug)]
+pub enum Failure {
+    /// The client is told, and may go on.
+    Refused(Complaint),
+    Disconnected(io::Error),
+}
+
+pub type Result<T> = std::result::Result<T, Failure>;
+
+#[derive(Debug)]
+pub struct Complaint {
+    sqlstate: &'static str,
+    message: String,
+    detail: Option<String>,
+}
+
+pub fn refuse<T>(sqlstate: &'static str, message: impl Into<String>) -> Result<T> {
+    Err(refusal(sqlstate, message))
+}
+
+pub fn refusal(sqlstate: &'static str, message: impl Into<String>) -> Failure {
+    Failure::Refused(Complaint::new(sqlstate, message))
+}
+
+impl Complaint {
+    pub fn new(sqlstate: &'static str, message: impl Into<String>) -> Self {
+        Self { sqlstate, message: message.into(), detail: None }
+    }
+
+    /// `severity` is `FATAL` if the connection ends, or else `ERROR`.
+    pub fn error(self, severity: &str) -> Backend {
+        Backend::ErrorResponse(self.info(severity).into())
+    }
+
+    /// `severity` is `WARNING` or `NOTICE`.
+    pub fn notice(self, severity: &str) -> Backend {
+        Backend::NoticeResponse(self.info(severity).into())
+    }
+
+    fn info(self, severity: &str) -> ErrorInfo {
+        // A NUL would end the message early, and the client would lose its place in the stream.
+        let message = self.message.chars().take(MAX_MESSAGE_CHARS).collect::<String>().replace('\0', " ");
+        let mut info = ErrorInfo::new(severity.into(), self.sqlstate.into(), message);
+        (info.detail, info.severity_nonlocalized) = (self.detail, Some(severity.into()));
+        info
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Disconnected(error)
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        let mut complaint = Complaint::new(sqlstate(&error), error.to_string());
+        if let Error::RangeUnavailable(ranges) = &error {
+            complaint.detail = Some(ranges.iter().map(describe_range).collect::<Vec<_>>().join("\n"));
+        }
+        Self::Refused(complaint)
+    }
+}
+
+fn sqlstate(error: &Error) -> &'static str {
+    match error {
+        Error::BadRequest(_)
+        | Error::BadRows(_)
+        | Error::UnknownSnapshot { .. }
+        | Error::LostSnapshot(_)
+        | Error::StaleSequence { .. } => "22023",
+        Error::BadSql(_) => "42601",
+        Error::Unsupported(_) | Error::RawRows(_) => "0A000",
+        Error::Unauthorized => "28P01",
+        Error::Forbidden => "42501",
+        Error::UnknownTable(_) => "42P01",
+        Error::TooLarge(_) | Error::TooManyProducers => "54000",
+        Error::Overloaded => "53000",
+        Error::RangeUnavailable(_) => "58030",
+        Error::TooFewPeers | Error::NoMeetingPlace | Error::NoQuorum => "57P03",
+        Error::Timeout => "57014",
+    }
+}
+
+fn describe_range(range: &LostRange) -> String {
+    let text = |micros| Cell::Timestamp(micros).text(Dialect::Postgres);
+    let span = range
+        .time
+        .map_or("without a time".into(), |(from, to)| format!("from {} to {}", text(from), text(to)));
+    format!("Rows of {} {span} have {} fragments within reach.", range.table, range.reachable)
+}

@@ -1,0 +1,309 @@
+//! The extended query protocol: prepared statements, and portals, which are statements with their parameters.
+//!
+//! A prepared statement is only its text. It is planned each time that it runs, with its parameters as constants, so no
+//! plan can outlive a table. A portal runs when it is first described or executed, and then holds its rows.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use pgwire::api::Type;
+use pgwire::messages::PgWireBackendMessage as Backend;
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::{BindComplete, CloseComplete, ParseComplete, PortalSuspended};
+use sql::{OutputColumn, Parameter, Value};
+
+use super::command::Command;
+use super::complaint::{Failure, Result, refusal, refuse, state};
+use super::rows::{self, Formats, Rows};
+use super::script;
+use super::session::Session;
+use super::statement::Outcome;
+use super::values::{self, postgres_type};
+use super::wire::{Fields, malformed};
+
+/// For a session's statements, and again for its portals without their rows.
+const MAX_KEPT_BYTES: usize = 4 << 20;
+const MAX_PORTALS: usize = 64;
+/// What a statement, a parameter or a column takes beside its text.
+const OVERHEAD_BYTES: usize = 64;
+
+#[derive(Clone)]
+struct Prepared {
+    text: Arc<str>,
+    parameter_types: Vec<u32>,
+    /// The types of its columns, if the client was told them. It will read its rows by those.
+    promised: Option<Arc<[Type]>>,
+}
+
+struct Portal {
+    progress: Progress,
+    formats: Formats,
+    bytes: usize,
+}
+
+enum Progress {
+    Bound(Prepared, Vec<Parameter>),
+    Ran(Outcome),
+}
+
+/// A session's statements and portals, by their names. A cursor is a portal.
+#[derive(Default)]
+pub struct Kept {
+    statements: BTreeMap<String, Prepared>,
+    statement_bytes: usize,
+    portals: BTreeMap<String, Portal>,
+}
+
+fn no_statement(name: &str) -> Failure {
+    refusal(state::INVALID_SQL_STATEMENT_NAME, format!("there is no prepared statement \"{name}\""))
+}
+
+fn no_portal(name: &str) -> Failure {
+    refusal(state::INVALID_CURSOR_NAME, format!("there is no portal or cursor \"{name}\""))
+}
+
+fn types_of(columns: &[OutputColumn]) -> Arc<[Type]> {
+    columns.iter().map(|column| postgres_type(&column.ty).clone()).collect()
+}
+
+impl Prepared {
+    fn bytes(&self) -> usize {
+        let promised = self.promised.as_deref().map_or(0, size_of_val);
+        OVERHEAD_BYTES + self.text.len() + size_of_val(&self.parameter_types[..]) + promised
+    }
+}
+
+impl Kept {
+    pub fn bytes(&self) -> usize {
+        self.statement_bytes + self.portals.values().map(|portal| portal.bytes).sum::<usize>()
+    }
+
+    pub fn has_rows(&self) -> bool {
+        let has_rows = |portal: &Portal| matches!(&portal.progress, Progress::Ran(Outcome::Rows(rows)) if !rows.is_empty());
+        self.portals.values().any(has_rows)
+    }
+
+    fn statement(&self, name: &str) -> Result<Prepared> {
+        self.statements.get(name).cloned().ok_or_else(|| no_statement(name))
+    }
+
+    fn prepare(&mut self, name: &str, statement: Prepared) -> Result<()> {
+        self.forget(name);
+        if self.statement_bytes + name.len() + statement.bytes() > MAX_KEPT_BYTES {
+            return refuse(
+                state::PROGRAM_LIMIT_EXCEEDED,
+                "there are too many prepared statements; deallocate some",
+            );
+        }
+        self.statement_bytes += name.len() + statement.bytes();
+        self.statements.insert(name.into(), statement);
+        Ok(())
+    }
+
+    fn forget(&mut self, name: &str) -> bool {
+        let forgotten = self.statements.remove(name);
+        forgotten.inspect(|statement| self.statement_bytes -= name.len() + statement.bytes()).is_some()
+    }
+
+    pub fn deallocate(&mut self, name: &str) -> Result<()> {
+        if self.forget(name) { Ok(()) } else { Err(no_statement(name)) }
+    }
+
+    pub fn deallocate_all(&mut self) {
+        (self.statements, self.statement_bytes) = Default::default();
+    }
+
+    /// Only the portal without a name may be replaced.
+    fn open(&mut self, name: String, mut portal: Portal) -> Result<()> {
+        if name.is_empty() {
+            self.portals.remove("");
+        } else if self.portals.contains_key(&name) {
+            return refuse(
+                state::DUPLICATE_CURSOR,
+                format!("the portal or cursor \"{name}\" is open already"),
+            );
+        }
+        portal.bytes += name.len() + portal.formats.bytes();
+        if self.portals.len() >= MAX_PORTALS
+            || self.bytes() - self.statement_bytes + portal.bytes > MAX_KEPT_BYTES
+        {
+            return refuse(state::PROGRAM_LIMIT_EXCEEDED, "too many portals or cursors are open; close some");
+        }
+        self.portals.insert(name, portal);
+        Ok(())
+    }
+
+    pub fn declare(&mut self, name: String, rows: Rows) -> Result<()> {
+        let bytes = rows.columns.iter().map(|column| OVERHEAD_BYTES + column.name.len()).sum();
+        self.open(
+            name,
+            Portal { progress: Progress::Ran(Outcome::Rows(rows)), formats: Formats::default(), bytes },
+        )
+    }
+
+    pub fn cursor(&mut self, name: &str) -> Result<&mut Rows> {
+        match self.portals.get_mut(name) {
+            Some(Portal { progress: Progress::Ran(Outcome::Rows(rows)), .. }) => Ok(rows),
+            _ => Err(no_portal(name)),
+        }
+    }
+
+    pub fn close_cursor(&mut self, name: &str) -> Result<()> {
+        self.portals.remove(name).map(drop).ok_or_else(|| no_portal(name))
+    }
+
+    pub fn close_portals(&mut self) {
+        self.portals.clear();
+    }
+}
+
+fn bytes_of(parameter: &Parameter) -> usize {
+    let texts = match &parameter.value {
+        Value::Text(text) => text.len(),
+        Value::Array(texts) => {
+            texts.iter().map(|text| size_of_val(text) + text.as_ref().map_or(0, String::len)).sum()
+        }
+        Value::Null | Value::Unbound => 0,
+    };
+    size_of::<Parameter>() + texts
+}
+
+impl Session<'_> {
+    pub fn parse(&mut self, mut fields: Fields) -> Result<()> {
+        let (name, text, mut parameter_types) = (fields.text()?, fields.text()?, fields.list(Fields::u32)?);
+        fields.end()?;
+        if !name.is_empty() && self.kept.statements.contains_key(name) {
+            return refuse(state::DUPLICATE_PREPARED_STATEMENT, format!("\"{name}\" is prepared already"));
+        }
+        self.kept.forget(name);
+        let mut statements = script::statements(text);
+        let (text, None) = (statements.next().unwrap_or_default(), statements.next()) else {
+            return refuse(state::SYNTAX_ERROR, "prepare one statement at a time");
+        };
+        parameter_types.resize(parameter_types.len().max(script::parameter_count(text)), 0);
+        self.kept.prepare(name, Prepared { text: text.into(), parameter_types, promised: None })?;
+        self.wire.put(Backend::ParseComplete(ParseComplete::new()));
+        Ok(())
+    }
+
+    pub fn bind(&mut self, mut fields: Fields) -> Result<()> {
+        let (name, statement) = (fields.text()?, self.kept.statement(fields.text()?)?);
+        let (sent_as, sent) = (Formats::read(&mut fields)?, fields.list(Fields::value)?);
+        let (formats, types) = (Formats::read(&mut fields)?, &statement.parameter_types);
+        fields.end()?;
+        sent_as.check(sent.len())?;
+        if sent.len() != types.len() {
+            let advice = format!("the statement takes {} parameter(s), and got {}", types.len(), sent.len());
+            return refuse(state::PROTOCOL_VIOLATION, advice);
+        }
+        let parameter = |(place, bytes)| values::parameter(types[place], sent_as.is_binary(place), bytes);
+        let parameters = sent.into_iter().enumerate().map(parameter).collect::<Result<Vec<_>>>()?;
+        let bytes = statement.bytes() + parameters.iter().map(bytes_of).sum::<usize>();
+        self.kept
+            .open(name.into(), Portal { progress: Progress::Bound(statement, parameters), formats, bytes })?;
+        self.wire.put(Backend::BindComplete(BindComplete::new()));
+        Ok(())
+    }
+
+    pub async fn describe(&mut self, mut fields: Fields<'_>) -> Result<()> {
+        let (kind, name) = (fields.array()?, fields.text()?);
+        fields.end()?;
+        let rows = match &kind {
+            b"S" => self.describe_statement(name).await?,
+            b"P" => self.describe_portal(name).await?,
+            _ => return Err(malformed()),
+        };
+        self.wire.put(rows.unwrap_or(Backend::NoData(NoData::new())));
+        Ok(())
+    }
+
+    async fn describe_statement(&mut self, name: &str) -> Result<Option<Backend>> {
+        let mut statement = self.kept.statement(name)?;
+        let unbound =
+            statement.parameter_types.iter().map(|&oid| values::unbound(oid)).collect::<Result<_>>()?;
+        let description = self.foresee(&statement.text, unbound).await?;
+        for (place, oid) in statement.parameter_types.iter_mut().enumerate() {
+            if values::is_unspecified(*oid) {
+                let found = description.parameters.get(&place).map_or(&Type::TEXT, |ty| postgres_type(ty));
+                // Clients know arrays of TEXT without asking about them.
+                *oid = if *found == Type::VARCHAR_ARRAY { Type::TEXT_ARRAY.oid() } else { found.oid() };
+            }
+        }
+        statement.promised = description.columns.as_deref().map(types_of);
+        let parameters = ParameterDescription::new(statement.parameter_types.clone());
+        self.kept.prepare(name, statement)?;
+        self.wire.put(Backend::ParameterDescription(parameters));
+        Ok(description.columns.map(|columns| rows::describe(&columns, &Formats::default())))
+    }
+
+    async fn describe_portal(&mut self, name: &str) -> Result<Option<Backend>> {
+        let portal = self.kept.portals.get(name).ok_or_else(|| no_portal(name))?;
+        if let Progress::Bound(statement, _) = &portal.progress {
+            // Whatever changes something waits until it is executed.
+            let command = self.command(&statement.text)?;
+            if !matches!(command, Command::Query | Command::Show(_) | Command::Fetch { .. }) {
+                return Ok(None);
+            }
+        }
+        let (outcome, portal) = self.take_outcome(name).await?;
+        let rows = match &outcome {
+            Outcome::Rows(rows) => Some(rows::describe(&rows.columns, &portal.formats)),
+            Outcome::Done(_) => None,
+        };
+        self.kept.portals.insert(name.into(), Portal { progress: Progress::Ran(outcome), ..portal });
+        Ok(rows)
+    }
+
+    pub async fn execute(&mut self, mut fields: Fields<'_>) -> Result<()> {
+        let (name, limit) = (fields.text()?, fields.u32()? as i32);
+        fields.end()?;
+        let (mut rows, portal) = match self.take_outcome(name).await? {
+            (Outcome::Rows(rows), portal) => (rows, portal),
+            (Outcome::Done(tag), _) => {
+                self.complete(tag.map(String::from));
+                return Ok(());
+            }
+        };
+        self.check_transaction()?;
+        let first = rows.take(if limit > 0 { limit as usize } else { usize::MAX });
+        let tag = first.send(&mut self.wire, &portal.formats).await?;
+        match rows.is_empty() {
+            true => self.complete(Some(tag)),
+            false => self.wire.put(Backend::PortalSuspended(PortalSuspended::new())),
+        }
+        self.kept
+            .portals
+            .insert(name.into(), Portal { progress: Progress::Ran(Outcome::Rows(rows)), ..portal });
+        Ok(())
+    }
+
+    /// Takes a portal out, and runs it unless it has run.
+    async fn take_outcome(&mut self, name: &str) -> Result<(Outcome, Portal)> {
+        let mut portal = self.kept.portals.remove(name).ok_or_else(|| no_portal(name))?;
+        let (statement, parameters) =
+            match std::mem::replace(&mut portal.progress, Progress::Ran(Outcome::Done(None))) {
+                Progress::Ran(outcome) => return Ok((outcome, portal)),
+                Progress::Bound(statement, parameters) => (statement, parameters),
+            };
+        let outcome = self.run(&statement.text, parameters).await?;
+        if let (Outcome::Rows(rows), Some(promised)) = (&outcome, statement.promised)
+            && types_of(&rows.columns) != promised
+        {
+            // Drivers know these words, and prepare the statement again.
+            return refuse(state::FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+        }
+        Ok((outcome, portal))
+    }
+
+    pub fn close(&mut self, mut fields: Fields) -> Result<()> {
+        let (kind, name) = (fields.array()?, fields.text()?);
+        fields.end()?;
+        match &kind {
+            b"S" => drop(self.kept.forget(name)),
+            b"P" => drop(self.kept.portals.remove(name)),
+            _ => return Err(malformed()),
+        }
+        self.wire.put(Backend::CloseComplete(CloseComplete::new()));
+        Ok(())
+    }
+}

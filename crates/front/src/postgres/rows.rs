@@ -1,0 +1,170 @@
+//! An answer's rows on their way to the client. Each batch is freed once it has been sent.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use bytes::{BufMut, BytesMut};
+use pgwire::api::Type;
+use pgwire::messages::PgWireBackendMessage as Backend;
+use pgwire::messages::data::{DataRow, FieldDescription, RowDescription};
+use sql::{Output, OutputColumn};
+
+use super::complaint::{Result, refuse, state};
+use super::values::{postgres_type, put_binary};
+use super::wire::{Fields, Wire, malformed};
+use crate::cells::{Cell, Dialect};
+
+/// PostgreSQL's own limit, which its clients count on.
+const MAX_COLUMNS: usize = 1664;
+
+/// Which values are binary: none if it is empty, and all alike if it has one entry.
+#[derive(Clone, Default)]
+pub struct Formats(Vec<bool>);
+
+impl Formats {
+    pub fn read(fields: &mut Fields) -> Result<Self> {
+        let is_binary = |fields: &mut Fields| match fields.u16()? {
+            code @ (0 | 1) => Ok(code == 1),
+            _ => Err(malformed()),
+        };
+        fields.list(is_binary).map(Self)
+    }
+
+    pub fn check(&self, values: usize) -> Result<()> {
+        if self.0.len() <= 1 || self.0.len() == values { Ok(()) } else { Err(malformed()) }
+    }
+
+    pub fn is_binary(&self, place: usize) -> bool {
+        *self.0.get(place).or(self.0.first()).unwrap_or(&false)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+}
+
+pub struct Rows {
+    pub columns: Vec<OutputColumn>,
+    batches: VecDeque<RecordBatch>,
+    /// `SELECT`, `FETCH` or `SHOW`.
+    verb: &'static str,
+}
+
+impl Rows {
+    pub fn new(Output { columns, batches }: Output) -> Self {
+        Self {
+            columns,
+            batches: batches.into_iter().filter(|batch| batch.num_rows() > 0).collect(),
+            verb: "SELECT",
+        }
+    }
+
+    /// The answer to `SHOW`: columns of text, by their names.
+    pub fn shown(columns: Vec<(&str, Vec<String>)>) -> Self {
+        let column = |name: &str| OutputColumn { name: name.into(), ty: "VARCHAR".into(), bound: None };
+        let described = columns.iter().map(|(name, _)| column(name)).collect();
+        let arrays =
+            columns.into_iter().map(|(name, texts)| (name, Arc::new(StringArray::from(texts)) as ArrayRef));
+        let batch = RecordBatch::try_from_iter(arrays).expect("the columns have one length");
+        Self { columns: described, batches: [batch].into(), verb: "SHOW" }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    /// Takes off the first rows.
+    pub fn take(&mut self, mut rows: usize) -> Self {
+        let mut batches = VecDeque::new();
+        while rows > 0
+            && let Some(batch) = self.batches.pop_front()
+        {
+            let taken = rows.min(batch.num_rows());
+            if taken < batch.num_rows() {
+                self.batches.push_front(batch.slice(taken, batch.num_rows() - taken));
+            }
+            batches.push_back(batch.slice(0, taken));
+            rows -= taken;
+        }
+        Self { columns: self.columns.clone(), batches, verb: self.verb }
+    }
+
+    pub fn fetched(self) -> Self {
+        Self { verb: "FETCH", ..self }
+    }
+
+    /// Gives the tag that completes the statement.
+    pub async fn send(self, wire: &mut Wire, formats: &Formats) -> Result<String> {
+        formats.check(self.columns.len())?;
+        let binary = |(place, column): (usize, &OutputColumn)| {
+            formats.is_binary(place).then(|| postgres_type(&column.ty))
+        };
+        let (binary_types, mut sent): (Vec<_>, _) =
+            (self.columns.iter().enumerate().map(binary).collect(), 0);
+        for batch in self.batches {
+            for row in 0..batch.num_rows() {
+                wire.put(Backend::DataRow(data_row(&batch, row, &binary_types)));
+                wire.make_room().await?;
+            }
+            sent += batch.num_rows();
+        }
+        Ok(if self.verb == "SHOW" { self.verb.into() } else { format!("{} {sent}", self.verb) })
+    }
+}
+
+pub fn check_width(columns: &[OutputColumn]) -> Result<()> {
+    if columns.len() > MAX_COLUMNS {
+        return refuse(
+            state::PROGRAM_LIMIT_EXCEEDED,
+            format!("an answer may have {MAX_COLUMNS} columns; ask for fewer"),
+        );
+    }
+    Ok(())
+}
+
+pub fn describe(columns: &[OutputColumn], formats: &Formats) -> Backend {
+    let field = |(place, column): (usize, &OutputColumn)| {
+        let ty = postgres_type(&column.ty);
+        let size = match *ty {
+            Type::BOOL => 1,
+            Type::INT2 => 2,
+            Type::INT4 | Type::DATE => 4,
+            Type::INT8 | Type::FLOAT8 | Type::TIMESTAMP => 8,
+            _ => -1,
+        };
+        let modifier = digits(&column.ty).map_or(-1, |(precision, scale)| (precision << 16 | scale) + 4);
+        let name = column.name.replace('\0', " ");
+        FieldDescription::new(name, 0, 0, ty.oid(), size, modifier, formats.is_binary(place).into())
+    };
+    Backend::RowDescription(RowDescription::new(columns.iter().enumerate().map(field).collect()))
+}
+
+/// The precision and scale of a type that is sent as a NUMERIC.
+fn digits(ty: &str) -> Option<(i32, i32)> {
+    if ty == "HUGEINT" {
+        return Some((38, 0));
+    }
+    let (precision, scale) = ty.strip_prefix("DECIMAL(")?.strip_suffix(')')?.split_once(", ")?;
+    Some((precision.parse().ok()?, scale.parse().ok()?))
+}
+
+fn data_row(batch: &RecordBatch, row: usize, binary_types: &[Option<&Type>]) -> DataRow {
+    let (mut data, mut text) = (BytesMut::new(), String::new());
+    for (array, binary_type) in batch.columns().iter().zip(binary_types) {
+        // The length of a NULL, until there is another.
+        data.put_i32(-1);
+        let (Some(cell), start) = (Cell::at(array, row), data.len()) else { continue };
+        match binary_type {
+            Some(ty) => put_binary(cell, ty, &mut data),
+            None => {
+                text.clear();
+                cell.push(Dialect::Postgres, &mut text);
+                data.put_slice(text.as_bytes());
+            }
+        }
+        let length = (data.len() - start) as u32;
+        data[start - 4..start].copy_from_slice(&length.to_be_bytes());
+    }
+    DataRow::new(data, batch.num_columns() as i16)
+}

@@ -1,0 +1,178 @@
+//! A client that has logged in: its requests one after another, and the simple query protocol.
+//!
+//! All that a session keeps between requests is bounded. Statements and savepoints count as the connection's buffers.
+//! Rows that wait for a client are like an answer that it reads slowly: if memory is short, the connection is closed.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use layout::Snapshot;
+use peer::Permit;
+use pgwire::api::ConnectionHandle;
+use pgwire::messages::PgWireBackendMessage as Backend;
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery};
+use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
+
+use super::complaint::{Failure, Result, refuse, state};
+use super::extended::Kept;
+use super::rows::{self, Formats};
+use super::settings::{self, BOUNDS, SNAPSHOT, Settings};
+use super::statement::Outcome;
+use super::transaction::State;
+use super::wire::{Fields, Wire, malformed};
+use super::{Port, script};
+use crate::MAX_SQL_BYTES;
+use crate::connections::Stage;
+
+pub struct Session<'a> {
+    pub port: &'a Port,
+    pub wire: Wire,
+    pub permit: Permit,
+    pub state: State,
+    pub kept: Kept,
+    /// The snapshot of the last answer, and its bounds in JSON.
+    pub last_answer: Option<(Snapshot, String)>,
+    canceller: Arc<ConnectionHandle>,
+    /// The settings as the client last heard of them.
+    reported: BTreeMap<&'static str, String>,
+}
+
+impl<'a> Session<'a> {
+    pub async fn serve(port: &'a Port, wire: Wire, permit: Permit, settings: Settings) -> io::Result<()> {
+        wire.connection.showed_token();
+        let key = port.host.random();
+        let (pid, secret) = ((key >> 33) as i32, SecretKey::I32(key as i32));
+        let (canceller, _registered) = port.sessions.register(pid, secret.clone());
+        let (state, kept, reported) = (State::new(settings), Kept::default(), BTreeMap::new());
+        let mut session = Self { port, wire, permit, state, kept, last_answer: None, canceller, reported };
+        session.wire.put(Backend::Authentication(Authentication::Ok));
+        session.wire.put(Backend::BackendKeyData(BackendKeyData::new(pid, secret)));
+        match session.requests().await {
+            Ok(()) => Ok(()),
+            Err(failure) => session.wire.hang_up(failure).await,
+        }
+    }
+
+    async fn requests(&mut self) -> Result<()> {
+        self.ready().await?;
+        // After an error, the rest of an extended query is ignored.
+        let mut is_skipping = false;
+        loop {
+            let (tag, body) = self.next_request().await?;
+            let fields = Fields(&body);
+            let outcome = match tag {
+                b'X' => return Ok(()),
+                b'S' => Ok(()),
+                b'H' => Ok(self.wire.flush().await?),
+                b'Q' | b'P' | b'B' | b'D' | b'E' | b'C' if is_skipping => continue,
+                b'Q' => self.simple_query(fields).await,
+                b'P' => self.parse(fields),
+                b'B' => self.bind(fields),
+                b'D' => self.describe(fields).await,
+                b'E' => self.execute(fields).await,
+                b'C' => self.close(fields),
+                _ => return Err(malformed()),
+            };
+            if let Err(failure) = outcome {
+                let Failure::Refused(complaint) = failure else { return Err(failure) };
+                self.state.fail();
+                self.wire.put(complaint.error("ERROR"));
+                self.wire.flush().await?;
+                is_skipping = true;
+            }
+            if matches!(tag, b'S' | b'Q') {
+                is_skipping = false;
+                self.ready().await?;
+            }
+        }
+    }
+
+    async fn next_request(&mut self) -> Result<(u8, Vec<u8>)> {
+        self.wire.make_room().await?;
+        let bounds = self.last_answer.as_ref().map_or(0, |(_, bounds)| bounds.len());
+        self.wire.rest(self.kept.bytes() + self.state.bytes() + bounds);
+        let connection = self.wire.connection.clone();
+        tokio::select! {
+            biased;
+            request = self.wire.receive(MAX_SQL_BYTES) => request,
+            () = connection.until_memory_is_short(), if self.kept.has_rows() => Err(peer::Error::Overloaded.into()),
+        }
+    }
+
+    async fn ready(&mut self) -> io::Result<()> {
+        if !self.state.is_in_transaction() {
+            self.state.settings.end_transaction();
+            self.kept.close_portals();
+        }
+        for name in settings::reported_names() {
+            let value = self.show(name);
+            if self.reported.get(name) != Some(&value) {
+                self.wire.put(Backend::ParameterStatus(ParameterStatus::new(name.into(), value.clone())));
+                self.reported.insert(name, value);
+            }
+        }
+        self.wire.put(Backend::ReadyForQuery(ReadyForQuery::new(self.state.status())));
+        self.wire.flush().await
+    }
+
+    /// A setting's value, by its proper name.
+    pub fn show(&self, name: &str) -> String {
+        let last = self.last_answer.as_ref();
+        match (name, self.state.snapshot().or(last.map(|(snapshot, _)| *snapshot)), last) {
+            (SNAPSHOT, Some(snapshot), _) => snapshot.0.to_string(),
+            (BOUNDS, _, Some((_, bounds))) => bounds.clone(),
+            _ => self.state.settings.get(name).into(),
+        }
+    }
+
+    async fn simple_query(&mut self, mut fields: Fields<'_>) -> Result<()> {
+        let text = fields.text()?;
+        fields.end()?;
+        let mut statements = script::statements(text).peekable();
+        if statements.peek().is_none() {
+            self.complete(None);
+        }
+        for statement in statements {
+            let tag = match self.run(statement, Vec::new()).await? {
+                Outcome::Done(tag) => tag.map(String::from),
+                Outcome::Rows(rows) => {
+                    self.wire.put(rows::describe(&rows.columns, &Formats::default()));
+                    Some(rows.send(&mut self.wire, &Formats::default()).await?)
+                }
+            };
+            self.complete(tag);
+            self.wire.make_room().await?;
+        }
+        Ok(())
+    }
+
+    /// An empty statement has no tag.
+    pub fn complete(&mut self, tag: Option<String>) {
+        self.wire.put(match tag {
+            Some(tag) => Backend::CommandComplete(CommandComplete::new(tag)),
+            None => Backend::EmptyQueryResponse(EmptyQueryResponse::new()),
+        });
+    }
+
+    /// Waits for the peer's work, and drops it if the client cancels it or goes away.
+    pub async fn attend<T>(
+        &mut self,
+        work: impl Future<Output = std::result::Result<T, peer::Error>>,
+    ) -> Result<T> {
+        let cancelled = self.canceller.start_query().await;
+        self.wire.connection.enter(Stage::Working);
+        let outcome = tokio::select! {
+            outcome = AssertUnwindSafe(Box::pin(work)).catch_unwind() => match outcome {
+                Ok(outcome) => outcome.map_err(Failure::from),
+                Err(_) => refuse(state::INTERNAL_ERROR, "this met a bug; report it with the peer's log"),
+            },
+            _ = cancelled => refuse(state::QUERY_CANCELED, "the statement was cancelled"),
+            error = self.wire.hung_up() => Err(error.into()),
+        };
+        self.wire.connection.enter(Stage::Waiting);
+        outcome
+    }
+}

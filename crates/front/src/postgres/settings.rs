@@ -1,0 +1,213 @@
+//! What `SET` changes and `SHOW` shows.
+//!
+//! A setting takes only values that it honours: `SET TIME ZONE 'Europe/Oslo'` is refused, since times would still be in UTC.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use layout::Snapshot;
+
+use super::complaint::{Result, refusal, refuse, state};
+use crate::MAX_TIMEOUT;
+
+pub const SNAPSHOT: &str = "shardcount.snapshot";
+pub const BOUNDS: &str = "shardcount.bounds";
+pub const ISOLATION: &str = "transaction_isolation";
+pub const READ_ONLY: &str = "transaction_read_only";
+pub const ISOLATION_LEVELS: [&str; 4] =
+    ["read committed", "read uncommitted", "repeatable read", "serializable"];
+const MAX_VALUE_BYTES: usize = 128;
+
+enum Takes {
+    Nothing,
+    /// It changes no answer.
+    Anything,
+    /// Other spellings of its default, in lower case and without punctuation.
+    Only(&'static [&'static str]),
+    OneOf(&'static [&'static str]),
+    Switch,
+    Duration,
+    Snapshot,
+    /// A list that has `public`, the only schema with tables.
+    Path,
+}
+
+/// Its name, its default, and whether the client is told of each change.
+type Definition = (&'static str, &'static str, bool, Takes);
+
+const SERVER_VERSION: &str = concat!("16.0 (Shardcount ", env!("CARGO_PKG_VERSION"), ")");
+const _: () = assert!(sql::POSTGRES_VERSION == 16);
+
+static DEFINITIONS: [Definition; 27] = [
+    ("application_name", "", true, Takes::Anything),
+    ("bytea_output", "hex", false, Takes::Anything),
+    ("client_encoding", "UTF8", true, Takes::Only(&["utf8", "unicode", "sqlascii"])),
+    ("client_min_messages", "notice", false, Takes::Anything),
+    ("DateStyle", "ISO, MDY", true, Takes::Only(&["iso", "isomdy", "isoymd", "isodmy"])),
+    ("default_table_access_method", "", false, Takes::Nothing),
+    ("default_transaction_isolation", ISOLATION_LEVELS[0], false, Takes::OneOf(&ISOLATION_LEVELS)),
+    ("default_transaction_read_only", "off", true, Takes::Switch),
+    ("extra_float_digits", "1", false, Takes::Anything),
+    ("in_hot_standby", "off", true, Takes::Nothing),
+    ("integer_datetimes", "on", true, Takes::Nothing),
+    ("IntervalStyle", "postgres", true, Takes::Only(&["postgres"])),
+    ("jit", "off", false, Takes::Switch),
+    ("lock_timeout", "0", false, Takes::Duration),
+    ("max_identifier_length", "63", false, Takes::Nothing),
+    ("search_path", "\"$user\", public", false, Takes::Path),
+    ("server_encoding", "UTF8", true, Takes::Nothing),
+    ("server_version", SERVER_VERSION, true, Takes::Nothing),
+    ("server_version_num", "160000", false, Takes::Nothing),
+    ("session_authorization", "admin", true, Takes::Nothing),
+    (BOUNDS, "{}", false, Takes::Nothing),
+    (SNAPSHOT, "", true, Takes::Snapshot),
+    ("standard_conforming_strings", "on", true, Takes::Only(&["on", "true"])),
+    ("statement_timeout", "30s", false, Takes::Duration),
+    ("TimeZone", "UTC", true, Takes::Only(&["utc", "etcutc", "gmt", "0", "0000"])),
+    (ISOLATION, ISOLATION_LEVELS[0], false, Takes::OneOf(&ISOLATION_LEVELS)),
+    (READ_ONLY, "off", false, Takes::Switch),
+];
+
+type Values = BTreeMap<&'static str, String>;
+
+/// Three layers over the defaults.
+#[derive(Clone, Default)]
+pub struct Settings {
+    /// What `RESET` goes back to.
+    startup: Values,
+    session: Values,
+    /// Until the transaction ends.
+    local: Values,
+}
+
+fn definition(name: &str) -> Result<&'static Definition> {
+    let found = DEFINITIONS.iter().find(|(known, ..)| known.eq_ignore_ascii_case(name));
+    found.ok_or_else(|| refusal(state::UNDEFINED_OBJECT, format!("there is no setting {name}; see SHOW ALL")))
+}
+
+/// As it is spelt in answers.
+pub fn proper_name(name: &str) -> Result<&'static str> {
+    Ok(definition(name)?.0)
+}
+
+pub fn names() -> impl Iterator<Item = &'static str> {
+    DEFINITIONS.iter().map(|(name, ..)| *name)
+}
+
+pub fn reported_names() -> impl Iterator<Item = &'static str> {
+    DEFINITIONS.iter().filter(|(_, _, is_reported, _)| *is_reported).map(|(name, ..)| *name)
+}
+
+fn checked((name, default, _, takes): &Definition, value: &str) -> Result<String> {
+    let lower = value.to_ascii_lowercase();
+    let bare: String = lower.chars().filter(char::is_ascii_alphanumeric).collect();
+    let accepted = match takes {
+        Takes::Nothing => {
+            return refuse(state::CANT_CHANGE_RUNTIME_PARAM, format!("{name} cannot be changed"));
+        }
+        Takes::Only(spellings) if spellings.contains(&&*bare) => Some(*default),
+        Takes::Only(_) => {
+            return refuse(state::FEATURE_NOT_SUPPORTED, format!("{name} can only be {default}"));
+        }
+        Takes::Anything => Some(&value[..value.floor_char_boundary(MAX_VALUE_BYTES)]),
+        Takes::OneOf(values) => values.iter().copied().find(|known| *known == lower),
+        Takes::Switch if ["on", "true", "yes", "1"].contains(&&*lower) => Some("on"),
+        Takes::Switch => ["off", "false", "no", "0"].contains(&&*lower).then_some("off"),
+        Takes::Duration => duration(value).map(|_| value),
+        Takes::Snapshot => (value.is_empty() || value.parse::<u64>().is_ok()).then_some(value),
+        Takes::Path => {
+            lower.split(',').any(|schema| schema.trim_matches([' ', '"']) == "public").then_some(value)
+        }
+    };
+    let accepted = accepted.filter(|value| value.len() <= MAX_VALUE_BYTES).map(String::from);
+    accepted.ok_or_else(|| refusal(state::INVALID_PARAMETER_VALUE, format!("{name} cannot be '{value:.60}'")))
+}
+
+/// Such as `90s`. A bare number is milliseconds.
+fn duration(text: &str) -> Option<Duration> {
+    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let seconds = match unit.trim() {
+        "" | "ms" => 0.001,
+        "s" => 1.0,
+        "min" => 60.0,
+        "h" => 3600.0,
+        "d" => 86_400.0,
+        _ => return None,
+    };
+    Duration::try_from_secs_f64(number.trim().parse::<f64>().ok()? * seconds).ok()
+}
+
+impl Settings {
+    /// From the parameters of a connection, among which `options` holds more, as in `-c name=value`.
+    pub fn at_startup(parameters: &[(&str, &str)]) -> Result<Self> {
+        let mut settings = Self::default();
+        for &(name, value) in parameters {
+            match &*name.to_ascii_lowercase() {
+                // Drivers send their machine's zone unasked. They are told that it is UTC.
+                "user" | "database" | "timezone" => {}
+                "options" => {
+                    for option in
+                        value.replace("\\ ", "\t").split(' ').filter(|word| !["", "-c"].contains(word))
+                    {
+                        let option =
+                            option.strip_prefix("--").or(option.strip_prefix("-c")).unwrap_or(option);
+                        let (name, value) = option.split_once('=').unwrap_or((option, ""));
+                        settings.set(name, Some(&value.replace('\t', " ")), false)?;
+                    }
+                }
+                _ => settings.set(name, Some(value), false)?,
+            }
+        }
+        Ok(Self { startup: settings.session, ..Self::default() })
+    }
+
+    /// `None` is the default.
+    pub fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
+        let definition @ &(name, default, ..) = definition(name)?;
+        let value = checked(definition, value.unwrap_or(self.startup.get(name).map_or(default, |it| it)))?;
+        self.local.remove(name);
+        let layer =
+            if local || [ISOLATION, READ_ONLY].contains(&name) { &mut self.local } else { &mut self.session };
+        layer.insert(name, value);
+        Ok(())
+    }
+
+    pub fn reset_all(&mut self) {
+        self.session.clear();
+        self.local.retain(|name, _| [ISOLATION, READ_ONLY].contains(name));
+    }
+
+    /// Changes to the defaults no longer reach this transaction.
+    pub fn begin_transaction(&mut self) {
+        for name in [ISOLATION, READ_ONLY] {
+            self.local.insert(name, self.get(name).to_owned());
+        }
+    }
+
+    pub fn end_transaction(&mut self) {
+        self.local.clear();
+    }
+
+    /// By its proper name.
+    pub fn get(&self, name: &str) -> &str {
+        match [&self.local, &self.session, &self.startup].into_iter().find_map(|layer| layer.get(name)) {
+            Some(value) => value,
+            None if [ISOLATION, READ_ONLY].contains(&name) => self.get(&format!("default_{name}")),
+            None => definition(name).expect("the name is one of ours").1,
+        }
+    }
+
+    pub fn pinned_snapshot(&self) -> Option<Snapshot> {
+        self.get(SNAPSHOT).parse().ok().map(Snapshot)
+    }
+
+    pub fn timeout(&self) -> Duration {
+        let timeout = duration(self.get("statement_timeout")).filter(|timeout| !timeout.is_zero());
+        timeout.unwrap_or(MAX_TIMEOUT).min(MAX_TIMEOUT)
+    }
+
+    /// At most.
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + (self.startup.len() + self.session.len() + self.local.len()) * 2 * MAX_VALUE_BYTES
+    }
+}

@@ -1,0 +1,198 @@
+//! Runs one statement, however it came.
+
+use std::sync::Arc;
+
+use layout::Snapshot;
+use peer::{Answer, Options};
+use serde_json::{Map, Value};
+use sql::{BoundKind, Description, OutputColumn, Parameter};
+
+use super::command::Command;
+use super::complaint::{Complaint, Result, refuse, state};
+use super::rows::{Rows, check_width};
+use super::script;
+use super::session::Session;
+use super::settings;
+use crate::cells::bound_in_json;
+
+pub enum Outcome {
+    /// With its tag, unless the statement was empty.
+    Done(Option<&'static str>),
+    Rows(Rows),
+}
+
+impl Session<'_> {
+    pub async fn run(&mut self, text: &str, parameters: Vec<Parameter>) -> Result<Outcome> {
+        if script::statements(text).next().is_none() {
+            return Ok(Outcome::Done(None));
+        }
+        let tag = match self.command(text)? {
+            Command::Query => return self.query(text, parameters).await.map(Outcome::Rows),
+            Command::Show(name) => return self.shown(name).map(Outcome::Rows),
+            Command::Fetch { cursor, rows } => {
+                return Ok(Outcome::Rows(self.kept.cursor(&cursor)?.take(rows).fetched()));
+            }
+            command @ (Command::Define | Command::Drop) => {
+                self.state.allow_definition(command == Command::Drop)?;
+                let answer = self.ask(text, parameters, None).await?;
+                self.state.note_definition();
+                self.note_answer(&answer);
+                return Ok(Outcome::Done(answer.command));
+            }
+            Command::Declare { cursor, query } => {
+                self.state.require_transaction()?;
+                if Command::read(query)? != Command::Query {
+                    return refuse(state::SYNTAX_ERROR, "a cursor is declared for a query");
+                }
+                let rows = self.query(query, parameters).await?;
+                self.kept.declare(cursor, rows)?;
+                "DECLARE CURSOR"
+            }
+            command => self.change(command)?,
+        };
+        Ok(Outcome::Done(Some(tag)))
+    }
+
+    /// What [`Self::run`] would take and give.
+    pub async fn foresee(&mut self, text: &str, parameters: Vec<Parameter>) -> Result<Description> {
+        if script::statements(text).next().is_none() {
+            return Ok(Description::default());
+        }
+        let (port, permit, options) = (self.port, self.permit, self.options(parameters, None));
+        let only = |columns| Description { columns: Some(columns), ..Description::default() };
+        let description = match self.command(text)? {
+            Command::Query => self.attend(port.peer.describe(permit, text, options)).await?,
+            Command::Declare { query, .. } => Description {
+                columns: None,
+                ..self.attend(port.peer.describe(permit, query, options)).await?
+            },
+            Command::Show(name) => only(self.shown(name)?.columns),
+            Command::Fetch { cursor, .. } => only(self.kept.cursor(&cursor)?.columns.clone()),
+            _ => Description::default(),
+        };
+        check_width(description.columns.as_deref().unwrap_or_default()).map(|()| description)
+    }
+
+    /// Reads a statement, if the session may run it now.
+    pub fn command<'t>(&self, text: &'t str) -> Result<Command<'t>> {
+        let command = Command::read(text)?;
+        if !matches!(command, Command::Commit | Command::Rollback | Command::RollbackTo(_)) {
+            self.check_transaction()?;
+        }
+        Ok(command)
+    }
+
+    pub fn check_transaction(&self) -> Result<()> {
+        if self.state.has_failed() {
+            let advice = "the transaction has failed, and takes no statement until it is rolled back";
+            return refuse(state::IN_FAILED_SQL_TRANSACTION, advice);
+        }
+        Ok(())
+    }
+
+    /// Carries out a command that gives no rows and needs no peer, and gives its tag.
+    fn change(&mut self, command: Command) -> Result<&'static str> {
+        let (state, kept) = (&mut self.state, &mut self.kept);
+        let (tag, warning) = match command {
+            Command::Begin(modes) => {
+                let warning = state.begin();
+                state.set(&modes, true).map(|()| ("BEGIN", warning))?
+            }
+            Command::Commit | Command::Rollback => {
+                kept.close_portals();
+                let commit = command == Command::Commit && !state.has_failed();
+                (if commit { "COMMIT" } else { "ROLLBACK" }, state.end(commit))
+            }
+            Command::Savepoint(name) => state.save(name).map(|()| ("SAVEPOINT", None))?,
+            Command::Release(name) => state.release(&name).map(|()| ("RELEASE", None))?,
+            Command::RollbackTo(name) => ("ROLLBACK", state.roll_back_to(&name)?),
+            Command::Set { changes, local } => state.set(&changes, local).map(|()| ("SET", None))?,
+            Command::Reset(Some(name)) => state.set(&vec![(name, None)], false).map(|()| ("RESET", None))?,
+            Command::Reset(None) => {
+                state.settings.reset_all();
+                ("RESET", None)
+            }
+            Command::Deallocate(Some(name)) => kept.deallocate(&name).map(|()| ("DEALLOCATE", None))?,
+            Command::Deallocate(None) => {
+                kept.deallocate_all();
+                ("DEALLOCATE ALL", None)
+            }
+            Command::Close(Some(name)) => kept.close_cursor(&name).map(|()| ("CLOSE CURSOR", None))?,
+            Command::Close(None) => {
+                kept.close_portals();
+                ("CLOSE CURSOR ALL", None)
+            }
+            Command::Discard if state.is_in_transaction() => {
+                return refuse(state::ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction");
+            }
+            Command::Discard => {
+                state.settings.reset_all();
+                (*kept, self.last_answer) = Default::default();
+                ("DISCARD ALL", None)
+            }
+            Command::Unlisten => ("UNLISTEN", None),
+            other => unreachable!("the caller runs {other:?}"),
+        };
+        if let Some(warning) = warning {
+            self.wire.put(warning.notice("WARNING"));
+        }
+        Ok(tag)
+    }
+
+    fn shown(&self, name: Option<String>) -> Result<Rows> {
+        let Some(name) = name else {
+            let (names, values) = settings::names().map(|name| (name.to_owned(), self.show(name))).unzip();
+            return Ok(Rows::shown(vec![("name", names), ("setting", values)]));
+        };
+        let name = settings::proper_name(&name)?;
+        Ok(Rows::shown(vec![(name, vec![self.show(name)])]))
+    }
+
+    async fn query(&mut self, text: &str, parameters: Vec<Parameter>) -> Result<Rows> {
+        let answer = self.ask(text, parameters, self.state.snapshot()).await?;
+        check_width(&answer.output.columns)?;
+        self.state.note_read(answer.snapshot);
+        if !answer.reads_catalog {
+            self.note_answer(&answer);
+        }
+        Ok(Rows::new(answer.output))
+    }
+
+    /// The peer checks the token again, since it may be revoked while its session lasts.
+    async fn ask(
+        &mut self,
+        text: &str,
+        parameters: Vec<Parameter>,
+        snapshot: Option<Snapshot>,
+    ) -> Result<Answer> {
+        let (port, permit, options) = (self.port, self.permit, self.options(parameters, snapshot));
+        self.attend(port.peer.sql(permit, text, options)).await
+    }
+
+    fn options(&self, parameters: Vec<Parameter>, snapshot: Option<Snapshot>) -> Options {
+        let settings = settings::names().map(|name| (name.to_ascii_lowercase(), self.show(name))).collect();
+        let session = Arc::new(sql::Session { parameters, settings });
+        Options { snapshot, timeout: self.state.settings.timeout(), session, ..Options::default() }
+    }
+
+    fn note_answer(&mut self, answer: &Answer) {
+        let columns = &answer.output.columns;
+        columns.iter().filter_map(notice_of_bound).for_each(|notice| self.wire.put(notice.notice("NOTICE")));
+        let bounds =
+            columns.iter().filter_map(|column| Some((column.name.clone(), bound_in_json(column.bound?))));
+        self.last_answer = Some((answer.snapshot, Value::Object(Map::from_iter(bounds)).to_string()));
+    }
+}
+
+fn notice_of_bound(column: &OutputColumn) -> Option<Complaint> {
+    let bound = column.bound?;
+    let error = match bound.kind {
+        BoundKind::Relative => format!("{}%", (bound.error * 100.0) as f32),
+        BoundKind::Absolute => bound.error.to_string(),
+    };
+    let message = format!(
+        "{} is approximate: within {error} of the truth, at confidence {}",
+        column.name, bound.confidence
+    );
+    Some(Complaint::new(state::SUCCESSFUL_COMPLETION, message))
+}

@@ -1,0 +1,192 @@
+//! Transactions, and the snapshot that each statement reads.
+//!
+//! Nothing is written through this port but DDL, which takes effect at once. So a transaction holds no lock and nothing in
+//! the cluster: it is the settings to go back to and, under `REPEATABLE READ`, the snapshot of its first query. A
+//! transaction that only reads one snapshot is also serializable.
+
+use layout::Snapshot;
+use pgwire::messages::response::TransactionStatus;
+
+use super::command::Changes;
+use super::complaint::{Complaint, Result, refusal, refuse, state};
+use super::settings::{ISOLATION, READ_ONLY, SNAPSHOT, Settings};
+
+const MAX_SAVEPOINTS: usize = 256;
+
+pub struct State {
+    pub settings: Settings,
+    transaction: Option<Transaction>,
+}
+
+struct Transaction {
+    settings_before: Settings,
+    savepoints: Vec<(String, Settings)>,
+    has_read: bool,
+    /// What all its queries read, if they read the same.
+    snapshot: Option<Snapshot>,
+    has_defined: bool,
+    has_failed: bool,
+}
+
+impl State {
+    pub fn new(settings: Settings) -> Self {
+        Self { settings, transaction: None }
+    }
+
+    pub fn status(&self) -> TransactionStatus {
+        match &self.transaction {
+            None => TransactionStatus::Idle,
+            Some(Transaction { has_failed: false, .. }) => TransactionStatus::Transaction,
+            Some(_) => TransactionStatus::Error,
+        }
+    }
+
+    pub fn is_in_transaction(&self) -> bool {
+        self.transaction.is_some()
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.status() == TransactionStatus::Error
+    }
+
+    pub fn fail(&mut self) {
+        if let Some(transaction) = &mut self.transaction {
+            transaction.has_failed = true;
+        }
+    }
+
+    /// Gives a warning, if there is cause. So does [`Self::end`].
+    pub fn begin(&mut self) -> Option<Complaint> {
+        if self.is_in_transaction() {
+            return Some(Complaint::new(
+                state::ACTIVE_SQL_TRANSACTION,
+                "a transaction is already in progress",
+            ));
+        }
+        self.transaction = Some(Transaction {
+            settings_before: self.settings.clone(),
+            savepoints: Vec::new(),
+            has_read: false,
+            snapshot: None,
+            has_defined: false,
+            has_failed: false,
+        });
+        self.settings.begin_transaction();
+        None
+    }
+
+    pub fn end(&mut self, commit: bool) -> Option<Complaint> {
+        let Some(transaction) = self.transaction.take() else {
+            return Some(Complaint::new(state::NO_ACTIVE_SQL_TRANSACTION, "no transaction is in progress"));
+        };
+        let warning = if commit { None } else { transaction.warning_of_rollback() };
+        if !commit {
+            self.settings = transaction.settings_before;
+        }
+        self.settings.end_transaction();
+        warning
+    }
+
+    pub fn save(&mut self, name: String) -> Result<()> {
+        let settings = self.settings.clone();
+        let savepoints = &mut self.open()?.savepoints;
+        if savepoints.len() == MAX_SAVEPOINTS {
+            return refuse(state::PROGRAM_LIMIT_EXCEEDED, "there are too many savepoints; release some");
+        }
+        savepoints.push((name, settings));
+        Ok(())
+    }
+
+    pub fn release(&mut self, name: &str) -> Result<()> {
+        let transaction = self.open()?;
+        transaction.savepoints.truncate(transaction.savepoint(name)?);
+        Ok(())
+    }
+
+    pub fn roll_back_to(&mut self, name: &str) -> Result<Option<Complaint>> {
+        let transaction = self.open()?;
+        let place = transaction.savepoint(name)?;
+        transaction.savepoints.truncate(place + 1);
+        transaction.has_failed = false;
+        let warning = transaction.warning_of_rollback();
+        self.settings = transaction.savepoints[place].1.clone();
+        Ok(warning)
+    }
+
+    pub fn require_transaction(&mut self) -> Result<()> {
+        self.open().map(drop)
+    }
+
+    fn open(&mut self) -> Result<&mut Transaction> {
+        let advice = "this works only in a transaction; BEGIN one";
+        self.transaction.as_mut().ok_or_else(|| refusal(state::NO_ACTIVE_SQL_TRANSACTION, advice))
+    }
+
+    pub fn set(&mut self, changes: &Changes, local: bool) -> Result<()> {
+        for (name, value) in changes {
+            let is_settled = |transaction: &Transaction| match name.as_str() {
+                ISOLATION => transaction.has_read,
+                SNAPSHOT => transaction.snapshot.is_some(),
+                _ => false,
+            };
+            if self.transaction.as_ref().is_some_and(is_settled) {
+                let advice = format!("set {name} before the transaction's first query");
+                return refuse(state::ACTIVE_SQL_TRANSACTION, advice);
+            }
+            self.settings.set(name, value.as_deref(), local)?;
+        }
+        Ok(())
+    }
+
+    /// What the next query must read. `None` is the latest.
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        let own = self.transaction.as_ref().and_then(|transaction| transaction.snapshot);
+        own.or(self.settings.pinned_snapshot())
+    }
+
+    pub fn note_read(&mut self, snapshot: Snapshot) {
+        let Some(transaction) = &mut self.transaction else { return };
+        transaction.has_read = true;
+        if matches!(self.settings.get(ISOLATION), "repeatable read" | "serializable") {
+            transaction.snapshot.get_or_insert(snapshot);
+        }
+    }
+
+    /// Whoever drops a table in a transaction may count on `ROLLBACK`, and would lose its rows for good.
+    pub fn allow_definition(&self, is_drop: bool) -> Result<()> {
+        if self.settings.get(READ_ONLY) == "on" {
+            return refuse(state::READ_ONLY_SQL_TRANSACTION, "a read-only transaction can only query");
+        }
+        if is_drop && self.is_in_transaction() {
+            let advice =
+                "DROP cannot be rolled back, so it cannot run inside a transaction; turn on autocommit";
+            return refuse(state::ACTIVE_SQL_TRANSACTION, advice);
+        }
+        Ok(())
+    }
+
+    pub fn note_definition(&mut self) {
+        if let Some(transaction) = &mut self.transaction {
+            transaction.has_defined = true;
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        let savepoints = self.transaction.iter().flat_map(|transaction| &transaction.savepoints);
+        savepoints.map(|(name, settings)| name.len() + settings.bytes()).sum()
+    }
+}
+
+impl Transaction {
+    fn savepoint(&self, name: &str) -> Result<usize> {
+        let place = self.savepoints.iter().rposition(|(known, _)| known == name);
+        place.ok_or_else(|| {
+            refusal(state::INVALID_SAVEPOINT_SPECIFICATION, format!("there is no savepoint {name}"))
+        })
+    }
+
+    fn warning_of_rollback(&self) -> Option<Complaint> {
+        let warning = "this transaction's DDL took effect at once, and is not rolled back";
+        self.has_defined.then(|| Complaint::new(state::WARNING, warning))
+    }
+}

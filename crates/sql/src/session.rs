@@ -1,0 +1,43 @@
+//! What a client sends beside a statement's text: the values of `$1`, `$2`, ..., and its settings.
+
+use std::collections::BTreeMap;
+
+use crate::OutputColumn;
+
+/// The version of PostgreSQL whose behaviour clients should expect.
+pub const POSTGRES_VERSION: u32 = 16;
+
+#[derive(Clone, Debug, Default)]
+pub struct Session {
+    pub parameters: Vec<Parameter>,
+    /// For `current_setting`, by their names in lower case.
+    pub settings: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Parameter {
+    /// The SQL name of its type, or of its elements'. Without one it is like a literal in quotes, and takes the type
+    /// of what it meets.
+    pub ty: Option<&'static str>,
+    pub value: Value,
+}
+
+#[derive(Clone, Debug)]
+pub enum Value {
+    /// The statement is only to be described.
+    Unbound,
+    Null,
+    /// As it would be written in quotes.
+    Text(String),
+    /// For `= ANY($1)`.
+    Array(Vec<Option<String>>),
+}
+
+/// What is known of a statement before its parameters have values.
+#[derive(Clone, Debug, Default)]
+pub struct Description {
+    /// The SQL types that parameters without one were found to need, by their places from 0. An array's ends in `[]`.
+    pub parameters: BTreeMap<usize, String>,
+    /// `None` if it gives no rows.
+    pub columns: Option<Vec<OutputColumn>>,
+}

@@ -1,0 +1,93 @@
+//! Simplifies a `SELECT` that can have no row, because it reads a system table that is always empty.
+//!
+//! Clients ask about indexes, defaults and policies with arrays, JSON and functions that do not exist here. With no
+//! row, none of that would ever be evaluated, so it is dropped, and only the names of the columns remain.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    Expr, GroupByExpr, JoinOperator, Query, Select, SelectItem, SetExpr, TableFactor, TableWithJoins, Value,
+    Visit, Visitor,
+};
+
+use super::functions::{name_of, null};
+
+fn never() -> Expr {
+    Expr::value(Value::Boolean(false))
+}
+
+/// Whether it is of the form `SELECT ... WHERE false`, which [`simplify`] leaves.
+pub(super) fn is_empty(query: &Query) -> bool {
+    matches!(&*query.body, SetExpr::Select(select)
+        if select.from.is_empty() && select.selection == Some(never()) && !always_has_a_row(select))
+}
+
+/// Its subqueries have been simplified.
+pub(super) fn simplify(select: &mut Select) {
+    let is_named = |item: &SelectItem| matches!(item, SelectItem::ExprWithAlias { .. });
+    if !select.from.iter().any(joins_nothing)
+        || always_has_a_row(select)
+        || !select.projection.iter().all(is_named)
+    {
+        return;
+    }
+    for item in &mut select.projection {
+        if let SelectItem::ExprWithAlias { expr, .. } = item {
+            *expr = null();
+        }
+    }
+    (select.from, select.selection, select.distinct) = (Vec::new(), Some(never()), None);
+    (select.group_by, select.having) = (GroupByExpr::Expressions(Vec::new(), Vec::new()), None);
+}
+
+fn joins_nothing(item: &TableWithJoins) -> bool {
+    let is_nothing = |factor: &TableFactor| match factor {
+        TableFactor::Derived { subquery, .. } => is_empty(subquery),
+        TableFactor::NestedJoin { table_with_joins, .. } => joins_nothing(table_with_joins),
+        _ => false,
+    };
+    item.joins.iter().fold(is_nothing(&item.relation), |left, join| match join.join_operator {
+        JoinOperator::Join(_) | JoinOperator::Inner(_) | JoinOperator::CrossJoin(_) => {
+            left || is_nothing(&join.relation)
+        }
+        JoinOperator::Left(_) | JoinOperator::LeftOuter(_) => left,
+        _ => false,
+    })
+}
+
+/// An aggregate without keys has a row even if its input has none.
+fn always_has_a_row(select: &Select) -> bool {
+    let is_key =
+        |key: &Expr| matches!(key, Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Value(_));
+    let has_keys = matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.iter().any(is_key));
+    !has_keys
+        && (select.having.is_some() || select.projection.visit(&mut FindAggregate::default()).is_break())
+}
+
+#[derive(Default)]
+struct FindAggregate {
+    subqueries: usize,
+}
+
+impl Visitor for FindAggregate {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+        self.subqueries += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &Query) -> ControlFlow<()> {
+        self.subqueries -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        let known = crate::Planner::shared().above.state.aggregate_functions();
+        let is_aggregate = |name: String| name.ends_with("_agg") || known.contains_key(&name);
+        match self.subqueries == 0 && name_of(expr).is_some_and(is_aggregate) {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        }
+    }
+}

@@ -1,0 +1,273 @@
+//! The functions and casts of PostgreSQL's catalog, each as the plain expression that it amounts to here.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    AccessExpr, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Select,
+    SelectItem, Subscript, TableFactor, Value, visit_expressions_mut,
+};
+use itertools::Itertools;
+
+use super::views::{TYPES, oid};
+use super::{Rewriter, empty, quoted};
+use crate::syntax::{folded, parameter_place};
+use crate::{POSTGRES_VERSION, SqlError};
+
+/// Names, and what a call of any of them means. `$1` is its first argument.
+const PLAIN: [(&str, &str); 7] = [
+    ("current_database current_catalog", "'shardcount'"),
+    ("current_schema", "'public'"),
+    ("current_user session_user current_role user pg_get_userbyid", "'admin'"),
+    ("pg_table_is_visible pg_type_is_visible", "true"),
+    ("pg_encoding_to_char", "'UTF8'"),
+    ("pg_is_in_recovery", "false"),
+    // There are no comments, defaults, constraints or locks, and the catalog does not know a table's size.
+    (
+        "obj_description col_description shobj_description pg_get_expr pg_get_constraintdef pg_size_pretty \
+         pg_advisory_unlock_all",
+        "NULL::text",
+    ),
+];
+const COMPUTED: &str = "version current_setting current_snapshot format_type quote_ident to_regclass to_regtype regclass regtype";
+
+/// The words that cannot name a column without quotes.
+const RESERVED: &str = "all|analyse|analyze|and|any|array|as|asc|asymmetric|authorization|between|bigint|binary|bit|\
+    boolean|both|case|cast|char|character|check|coalesce|collate|collation|column|concurrently|constraint|create|cross|\
+    current_[a-z]+|dec|decimal|default|deferrable|desc|distinct|do|else|end|except|exists|extract|false|fetch|float|for|\
+    foreign|freeze|from|full|grant|greatest|group|grouping|having|ilike|in|initially|inner|int|integer|intersect|\
+    interval|into|is|isnull|join|lateral|leading|least|left|like|limit|localtime|localtimestamp|natural|none|not|\
+    notnull|null|nullif|numeric|offset|on|only|or|order|out|outer|overlaps|overlay|placing|position|precision|primary|\
+    real|references|returning|right|row|select|session_user|similar|smallint|some|substring|symmetric|table|then|time|\
+    timestamp|to|trailing|trim|true|union|unique|user|using|values|varchar|variadic|verbose|when|where|window|with";
+
+fn plain(name: &str) -> Option<&'static str> {
+    PLAIN.iter().find(|(names, _)| names.split(' ').any(|known| known == name)).map(|(_, sql)| *sql)
+}
+
+pub(super) fn exists(name: &str) -> bool {
+    plain(name).is_some() || COMPUTED.split(' ').any(|known| known == name)
+}
+
+pub(super) fn null() -> Expr {
+    Expr::value(Value::Null)
+}
+
+pub(super) fn name_of(call: &Expr) -> Option<String> {
+    let Expr::Function(function) = call else { return None };
+    let [name] = &function.name.0[..] else { return None };
+    name.as_ident().map(folded)
+}
+
+fn arguments(call: &Expr) -> Vec<&Expr> {
+    let Expr::Function(function) = call else { return Vec::new() };
+    let FunctionArguments::List(list) = &function.args else { return Vec::new() };
+    let plain = list.args.iter().map_while(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+        _ => None,
+    });
+    plain.collect()
+}
+
+/// The value of a constant string, which may have been cast and concatenated.
+fn constant(expr: &Expr) -> Option<String> {
+    match expr {
+        Expr::Value(value) if let Value::SingleQuotedString(text) = &value.value => Some(text.clone()),
+        Expr::Cast { expr, data_type: DataType::Text | DataType::Varchar(None), .. } | Expr::Nested(expr) => {
+            constant(expr)
+        }
+        Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right }
+            if !matches!(**left, Expr::BinaryOp { .. }) =>
+        {
+            Some(constant(left)? + &constant(right)?)
+        }
+        _ => None,
+    }
+}
+
+/// The parts of a name such as `public."My Table"`.
+fn parts(name: &str) -> Vec<String> {
+    let mut in_quotes = false;
+    let parts = name.split(|character| {
+        in_quotes ^= character == '"';
+        character == '.' && !in_quotes
+    });
+    let read = |part: &str| match part.trim().strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
+        Some(exact) => exact.replace("\"\"", "\""),
+        None => part.trim().to_ascii_lowercase(),
+    };
+    parts.map(read).collect()
+}
+
+/// The parts that a call of `parse_ident` gives.
+fn parsed_name(expr: &Expr) -> Option<Vec<String>> {
+    match expr {
+        Expr::Nested(inner) => parsed_name(inner),
+        call if name_of(call)? == "parse_ident" => Some(parts(&constant(arguments(call).first()?)?)),
+        _ => None,
+    }
+}
+
+fn type_name() -> String {
+    let cases = TYPES.iter().map(|(oid, _, _, name)| format!("WHEN {oid} THEN '{name}'")).join(" ");
+    format!("CASE $1 {cases} END")
+}
+
+fn type_oid(name: &str) -> String {
+    let name = parts(name).pop().unwrap_or_default();
+    let found = TYPES.iter().find(|(_, _, short, long)| name == *short || name == *long);
+    found.map_or("NULL::bigint".into(), |(oid, ..)| oid.to_string())
+}
+
+/// The pattern with `\` as its escape.
+fn with_backslash(pattern: &str, escape: &str) -> String {
+    let mut is_escaped = false;
+    let respell = |character: char| match (std::mem::take(&mut is_escaped), character) {
+        (false, _) if escape.starts_with(character) => {
+            is_escaped = true;
+            "\\".into()
+        }
+        (false, '\\') => "\\\\".into(),
+        _ => character.to_string(),
+    };
+    pattern.chars().map(respell).collect()
+}
+
+impl Rewriter<'_> {
+    /// Its operands have been rewritten.
+    pub(super) fn expr(&mut self, expr: &mut Expr) -> Result<(), SqlError> {
+        let (sql, operands) = match &mut *expr {
+            Expr::Subquery(query) if empty::is_empty(query) => (Some("NULL".into()), Vec::new()),
+            Expr::Identifier(name) if name.quote_style.is_none() && folded(name) == "current_schema" => {
+                (plain("current_schema").map(String::from), Vec::new())
+            }
+            Expr::Like { pattern, escape_char, .. } => {
+                if let (Some(text), Some(escape)) = (constant(pattern), escape_char.as_ref()) {
+                    let text = with_backslash(&text, &escape.value.clone().into_string().unwrap_or_default());
+                    (**pattern, *escape_char) = (Expr::value(Value::SingleQuotedString(text)), None);
+                }
+                return Ok(());
+            }
+            Expr::CompoundFieldAccess { root, access_chain } => {
+                (part_of_name(root, access_chain), Vec::new())
+            }
+            Expr::Cast { expr, data_type, .. } => (self.cast(expr, data_type)?, vec![&**expr]),
+            call => match name_of(call) {
+                Some(name) => (self.call(&name, &arguments(call))?, arguments(call)),
+                None => return Ok(()),
+            },
+        };
+        if let Some(sql) = sql {
+            *expr = self.instantiate(&sql, &operands)?;
+        }
+        Ok(())
+    }
+
+    fn instantiate(&mut self, sql: &str, operands: &[&Expr]) -> Result<Expr, SqlError> {
+        let mut expr = self.parse(sql, |parser| parser.parse_expr())?;
+        let outcome = visit_expressions_mut(&mut expr, |node| {
+            let Expr::Value(value) = node else { return ControlFlow::Continue(()) };
+            let Value::Placeholder(name) = &value.value else { return ControlFlow::Continue(()) };
+            let Some(&operand) = parameter_place(name).and_then(|place| operands.get(place)) else {
+                return ControlFlow::Break(SqlError::BadSql("a function has too few arguments".into()));
+            };
+            super::flow(self.spend(operand.to_string().len()).map(|()| *node = operand.clone()))
+        });
+        outcome.break_value().map_or(Ok(expr), Err)
+    }
+
+    fn call(&self, name: &str, arguments: &[&Expr]) -> Result<Option<String>, SqlError> {
+        Ok(Some(match (name, arguments.first().and_then(|first| constant(first))) {
+            ("version", _) => {
+                format!("'PostgreSQL {POSTGRES_VERSION}.0 (Shardcount {})'", env!("CARGO_PKG_VERSION"))
+            }
+            ("current_snapshot", _) => match self.tables.snapshot() {
+                Some(snapshot) => snapshot.0.to_string(),
+                None => "NULL::bigint".into(),
+            },
+            ("current_setting", Some(setting)) => match self.session.settings.get(&setting.to_lowercase()) {
+                Some(value) => quoted(value),
+                None if arguments.len() > 1 => "NULL::text".into(),
+                None => return Err(SqlError::BadSql(format!("there is no setting {setting:.60}"))),
+            },
+            ("format_type", _) => format!(
+                "{} || CASE WHEN $2::int >= 4 THEN '(' || ($2::int - 4) / 65536 || ',' || ($2::int - 4) % 65536 || ')' ELSE '' END",
+                type_name()
+            ),
+            ("quote_ident", _) => format!(
+                r#"CASE WHEN $1 ~ '^[a-z_][a-z0-9_]*$' AND $1 !~ '^({RESERVED})$' THEN $1 ELSE '"' || replace($1, '"', '""') || '"' END"#
+            ),
+            ("to_regclass", Some(table)) => self.table_oid(&table).unwrap_or("NULL::bigint".into()),
+            ("to_regtype", Some(ty)) => type_oid(&ty),
+            ("array_length", _) if let Some(parts) = arguments.first().and_then(|name| parsed_name(name)) => {
+                parts.len().to_string()
+            }
+            ("array_length" | "array_to_string", _)
+                if arguments.first().is_some_and(|it| is_null_array(it)) =>
+            {
+                "NULL".into()
+            }
+            _ => return Ok(plain(name).map(String::from)),
+        }))
+    }
+
+    fn table_oid(&self, name: &str) -> Option<String> {
+        match &parts(name).iter().map(String::as_str).collect_vec()[..] {
+            [digits] if digits.parse::<u32>().is_ok() => Some((*digits).into()),
+            // Only ever compared with the columns of empty tables.
+            ["pg_catalog", _] | ["pg_class"] => Some("0".into()),
+            [name] | ["public", name] => self.tables.table(name).map(|table| oid(&table).to_string()),
+            _ => None,
+        }
+    }
+
+    /// A name becomes the number of what it names, and a number the name.
+    fn cast(&self, value: &Expr, ty: &DataType) -> Result<Option<String>, SqlError> {
+        Ok(Some(match (&*ty.to_string().to_ascii_lowercase(), constant(value)) {
+            ("oid", _) => "$1::bigint".into(),
+            ("name" | "\"char\"", _) => "$1::text".into(),
+            ("regtype", Some(name)) => type_oid(&name),
+            ("regtype", None) => type_name(),
+            ("regclass", Some(name)) => self.table_oid(&name).ok_or(SqlError::UnknownTable(name))?,
+            ("regclass", None) => {
+                let tables = self.tables.all();
+                let cases =
+                    tables.iter().map(|table| format!("WHEN {} THEN {}", oid(table), quoted(&table.name)));
+                format!("CASE $1 WHEN 0 THEN '-' {} END", cases.format(" "))
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    /// Grafana lists the schemas of the search path by splitting the setting into an array. There is only one.
+    pub(super) fn search_path(&self, select: &mut Select) {
+        let Some(path) = self.session.settings.get("search_path") else { return };
+        let splits_path = |factor: &TableFactor| {
+            matches!(factor, TableFactor::Table { name, args: Some(list), .. }
+                if name.to_string().eq_ignore_ascii_case("string_to_array")
+                    && matches!(list.args.first(), Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(first)))
+                        if constant(first).as_ref() == Some(path)))
+        };
+        if select.from.len() == 2
+            && splits_path(&select.from[1].relation)
+            && let [SelectItem::ExprWithAlias { expr: schema @ Expr::Case { .. }, .. }] =
+                &mut select.projection[..]
+        {
+            *schema = Expr::value(Value::SingleQuotedString("public".into()));
+            select.from.clear();
+        }
+    }
+}
+
+/// `(parse_ident('a.b'))[2]`.
+fn part_of_name(array: &Expr, access: &[AccessExpr]) -> Option<String> {
+    let [AccessExpr::Subscript(Subscript::Index { index })] = access else { return None };
+    let place = index.to_string().parse::<usize>().ok()?.checked_sub(1)?;
+    Some(parsed_name(array)?.get(place).map_or("NULL::text".into(), |part| quoted(part)))
+}
+
+/// The catalog's only arrays are lists of options and of privileges, and they are all NULL.
+fn is_null_array(expr: &Expr) -> bool {
+    let first = if let Expr::BinaryOp { left, .. } = expr { left } else { expr };
+    let Expr::CompoundIdentifier(path) = first else { return false };
+    path.last().is_some_and(|name| name.value.ends_with("acl") || name.value == "reloptions")
+}

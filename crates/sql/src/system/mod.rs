@@ -1,0 +1,141 @@
+//! `pg_catalog` and `information_schema`, and the functions that tell a client about its session.
+//!
+//! They are rewritten into plain SQL before anything is bound: a system table into a view over `VALUES` (`views`), and a
+//! function into an expression (`functions`). So they are run, checked and limited like any other query, and can
+//! reach no row of a table. A statement that names none of them is not touched.
+
+mod empty;
+mod functions;
+mod views;
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    Expr, Ident, Query, Select, SelectItem, TableFactor, VisitMut, VisitorMut,
+};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+
+use crate::syntax::{default_name, folded, is_keyword};
+use crate::{Session, SqlError, Tables};
+
+/// How much SQL the rewriting of one statement may write.
+const MAX_WRITTEN_BYTES: usize = 1 << 20;
+
+/// Whether a statement may have anything to rewrite.
+pub(crate) fn is_named_in(tokens: &[TokenWithSpan]) -> bool {
+    tokens.iter().any(|next| {
+        let Token::Word(word) = &next.token else { return false };
+        let name = word.value.to_ascii_lowercase();
+        name.starts_with("pg_") || name == "information_schema" || functions::exists(&name)
+    })
+}
+
+/// Drops `pg_catalog.`, where all that is built in lives, and `COLLATE`s that ask for the one order there is.
+pub(crate) fn unqualify(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let is_word = |token: &TokenWithSpan, text: &str| matches!(&token.token, Token::Word(word) if word.value.eq_ignore_ascii_case(text));
+    let mut kept: Vec<TokenWithSpan> = Vec::new();
+    for next in tokens.into_iter().filter(|next| !matches!(next.token, Token::Whitespace(_))) {
+        match &kept[..] {
+            [.., schema] if next.token == Token::Period && is_word(schema, "pg_catalog") => drop(kept.pop()),
+            [.., collate]
+                if is_keyword(&collate.token, &[Keyword::COLLATE])
+                    && (is_word(&next, "default") || is_word(&next, "C")) =>
+            {
+                kept.pop();
+            }
+            [.., word, _, operator]
+                if next.token == Token::RParen && is_keyword(&word.token, &[Keyword::OPERATOR]) =>
+            {
+                kept.splice(kept.len() - 3.., [operator.clone()]);
+            }
+            _ => kept.push(next),
+        }
+    }
+    kept
+}
+
+pub(crate) fn rewrite(query: &mut Query, tables: &dyn Tables, session: &Session) -> Result<(), SqlError> {
+    let mut rewriter = Rewriter { tables, session, ctes: BTreeSet::new(), written: 0 };
+    query.visit(&mut rewriter).break_value().map_or(Ok(()), Err)
+}
+
+struct Rewriter<'a> {
+    tables: &'a dyn Tables,
+    session: &'a Session,
+    /// They hide system tables of the same name.
+    ctes: BTreeSet<String>,
+    written: usize,
+}
+
+impl Rewriter<'_> {
+    fn spend(&mut self, bytes: usize) -> Result<(), SqlError> {
+        aggregate::checkpoint(bytes * size_of::<Token>())?;
+        self.written += bytes;
+        if self.written > MAX_WRITTEN_BYTES { Err(SqlError::too_complex()) } else { Ok(()) }
+    }
+
+    fn parse<T>(
+        &mut self,
+        sql: &str,
+        part: impl FnOnce(&mut Parser) -> Result<T, ParserError>,
+    ) -> Result<T, SqlError> {
+        self.spend(sql.len())?;
+        Ok(part(&mut Parser::new(&PostgreSqlDialect {}).try_with_sql(sql)?)?)
+    }
+}
+
+fn flow(outcome: Result<(), SqlError>) -> ControlFlow<SqlError> {
+    outcome.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+}
+
+/// A string as SQL writes it.
+fn quoted(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+impl VisitorMut for Rewriter<'_> {
+    type Break = SqlError;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<SqlError> {
+        let ctes = query.with.iter().flat_map(|with| &with.cte_tables);
+        self.ctes.extend(ctes.map(|cte| folded(&cte.alias.name)));
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<SqlError> {
+        if empty::is_empty(query) {
+            query.order_by = None;
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// A column is named after the function that the client wrote.
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<SqlError> {
+        for item in &mut select.projection {
+            if let SelectItem::UnnamedExpr(expr) = item {
+                let alias = Ident::with_quote('"', default_name(expr));
+                let expr = std::mem::replace(expr, functions::null());
+                *item = SelectItem::ExprWithAlias { expr, alias };
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<SqlError> {
+        self.search_path(select);
+        empty::simplify(select);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<SqlError> {
+        flow(self.view(factor))
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<SqlError> {
+        flow(self.expr(expr))
+    }
+}

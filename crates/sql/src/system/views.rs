@@ -1,0 +1,103 @@
+//! The system tables: views in `views.sql`, over two lists that are written out from the catalog.
+
+use datafusion::sql::sqlparser::ast::{Ident, TableAlias, TableFactor};
+use itertools::Itertools;
+use layout::{Table, Type};
+
+use super::{Rewriter, quoted};
+use crate::SqlError;
+use crate::syntax::folded;
+
+/// Where PostgreSQL's numbers for a user's objects begin.
+const FIRST_OID: u64 = 16_384;
+
+/// The number of each type that a client can meet, its array's, and its short and long name.
+pub(super) const TYPES: [(u32, u32, &str, &str); 10] = [
+    (16, 1000, "bool", "boolean"),
+    (20, 1016, "int8", "bigint"),
+    (21, 1005, "int2", "smallint"),
+    (23, 1007, "int4", "integer"),
+    (25, 1009, "text", "text"),
+    (701, 1022, "float8", "double precision"),
+    (1043, 1015, "varchar", "character varying"),
+    (1082, 1182, "date", "date"),
+    (1114, 1115, "timestamp", "timestamp without time zone"),
+    (1700, 1231, "numeric", "numeric"),
+];
+
+pub(super) fn oid(table: &Table) -> u64 {
+    FIRST_OID + table.id.0
+}
+
+/// Its number in [`TYPES`], and PostgreSQL's modifier.
+fn postgres_type(ty: Type) -> (u32, i32) {
+    let oid = match ty {
+        Type::Decimal { precision, scale } => {
+            return (1700, (i32::from(precision) << 16 | i32::from(scale)) + 4);
+        }
+        Type::Boolean => 16,
+        Type::SmallInt => 21,
+        Type::Int => 23,
+        Type::BigInt => 20,
+        Type::Double => 701,
+        Type::Varchar => 1043,
+        Type::Date => 1082,
+        Type::Timestamp => 1114,
+    };
+    (oid, -1)
+}
+
+/// The first row gives the types, also where there is no other, and is left out.
+fn list(columns: &str, example: &str, rows: impl Iterator<Item = String>) -> String {
+    let rows = rows.map(|row| format!(",({row})")).join("");
+    format!("SELECT * FROM (VALUES ({example}){rows}) AS list ({columns}) WHERE oid > 0")
+}
+
+fn columns_of(table: &Table) -> impl Iterator<Item = String> {
+    (1..).zip(table.schema.columns()).map(|(place, column)| {
+        let (ty, modifier) = postgres_type(column.ty);
+        format!("{},{place},{},{ty},{modifier},{}", oid(table), quoted(&column.name), column.nullable)
+    })
+}
+
+impl Rewriter<'_> {
+    fn definition(&self, name: &str) -> Option<String> {
+        Some(match name {
+            "pg_shardcount_tables" => {
+                let row = |table: &Table| format!("{},{}", oid(table), quoted(&table.name));
+                list("oid, name", "0,''", self.tables.all().iter().map(|table| row(table)))
+            }
+            "pg_shardcount_columns" => {
+                let tables = self.tables.all();
+                let rows = tables.iter().flat_map(|table| columns_of(table));
+                list("oid, place, name, type, modifier, nullable", "0,0,'',0,0,true", rows)
+            }
+            "pg_shardcount_types" => {
+                let rows = TYPES.iter().map(|(oid, array, name, _)| format!("{oid},{array},'{name}'"));
+                list("oid, array_oid, name", "0,0,''", rows)
+            }
+            _ => {
+                let (_, rest) = include_str!("views.sql").split_once(&format!("\nCREATE VIEW {name} AS"))?;
+                rest.split_once(';')?.0.to_owned()
+            }
+        })
+    }
+
+    /// Writes a system table's definition in its place.
+    pub(super) fn view(&mut self, factor: &mut TableFactor) -> Result<(), SqlError> {
+        let TableFactor::Table { name, alias, args: None, sample, .. } = factor else { return Ok(()) };
+        let path: Vec<_> = name.0.iter().filter_map(|part| part.as_ident().map(folded)).collect();
+        let (whole, Some(last)) = (path.join("."), path.last()) else { return Ok(()) };
+        if self.ctes.contains(&whole) || self.tables.table(&whole).is_some() {
+            return Ok(());
+        }
+        let Some(sql) = self.definition(&whole) else { return Ok(()) };
+        let name = Ident::with_quote('"', last);
+        let alias =
+            alias.take().unwrap_or(TableAlias { explicit: true, name, columns: Vec::new(), at: None });
+        let subquery = self.parse(&sql, |parser| parser.parse_query())?;
+        *factor =
+            TableFactor::Derived { lateral: false, subquery, alias: Some(alias), sample: sample.take() };
+        Ok(())
+    }
+}

@@ -1,0 +1,84 @@
+-- The parts of PostgreSQL's catalog that clients read. There is one database, one schema, and one owner.
+-- views.rs writes the three lists named pg_shardcount_*.
+
+CREATE VIEW pg_class AS
+SELECT oid, name AS relname, 2200 AS relnamespace, 10 AS relowner, 'r' AS relkind, 'p' AS relpersistence,
+       'd' AS relreplident, 0 AS relam, 0 AS reltype, 0 AS reloftype, 0 AS reltablespace, 0 AS reltoastrelid,
+       0 AS relchecks, -1 AS reltuples, false AS relhasindex, false AS relhasrules, false AS relhastriggers,
+       false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity, false AS relispartition,
+       NULL::text AS reloptions, NULL::text AS relacl, NULL::text AS relpartbound
+FROM pg_shardcount_tables;
+
+CREATE VIEW pg_attribute AS
+SELECT oid AS attrelid, name AS attname, place AS attnum, type AS atttypid, modifier AS atttypmod,
+       NOT nullable AS attnotnull, false AS atthasdef, false AS attisdropped, 0 AS attcollation, -1 AS attstattarget,
+       '' AS attidentity, '' AS attgenerated, '' AS attcompression, 'p' AS attstorage, NULL::text AS attacl
+FROM pg_shardcount_columns;
+
+CREATE VIEW pg_type AS
+SELECT oid, name AS typname, array_oid AS typarray, 11 AS typnamespace, 10 AS typowner, 'b' AS typtype, ',' AS typdelim,
+       0 AS typelem, 0 AS typrelid, 0 AS typbasetype, 0 AS typcollation, -1 AS typtypmod, false AS typnotnull,
+       NULL::text AS typdefault
+FROM pg_shardcount_types;
+
+CREATE VIEW pg_namespace AS
+SELECT oid, nspname, 10 AS nspowner, NULL::text AS nspacl
+FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (13000, 'information_schema')) AS list (oid, nspname);
+
+CREATE VIEW pg_database AS
+SELECT 1 AS oid, current_database() AS datname, 10 AS datdba, 6 AS encoding, 'c' AS datlocprovider, 'C' AS datcollate,
+       'C' AS datctype, true AS datallowconn, false AS datistemplate, NULL::text AS daticulocale,
+       NULL::text AS daticurules, NULL::text AS datacl;
+
+CREATE VIEW pg_tables AS
+SELECT 'public' AS schemaname, name AS tablename, 'admin' AS tableowner, NULL::text AS tablespace, false AS hasindexes,
+       false AS hasrules, false AS hastriggers, false AS rowsecurity
+FROM pg_shardcount_tables;
+
+CREATE VIEW information_schema.schemata AS
+SELECT current_database() AS catalog_name, nspname AS schema_name, 'admin' AS schema_owner FROM pg_namespace;
+
+CREATE VIEW information_schema.tables AS
+SELECT current_database() AS table_catalog, 'public' AS table_schema, name AS table_name, 'BASE TABLE' AS table_type,
+       'NO' AS is_insertable_into
+FROM pg_shardcount_tables;
+
+CREATE VIEW information_schema.columns AS
+SELECT current_database() AS table_catalog, 'public' AS table_schema, t.name AS table_name, c.name AS column_name,
+       place AS ordinal_position, NULL::text AS column_default,
+       CASE WHEN nullable THEN 'YES' ELSE 'NO' END AS is_nullable, format_type(type, NULL) AS data_type,
+       NULL::int AS character_maximum_length,
+       CASE y.name WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float8' THEN 53
+                   WHEN 'numeric' THEN (modifier - 4) / 65536 END AS numeric_precision,
+       CASE WHEN y.name LIKE 'int_' THEN 0 WHEN y.name = 'numeric' THEN (modifier - 4) % 65536 END AS numeric_scale,
+       CASE y.name WHEN 'date' THEN 0 WHEN 'timestamp' THEN 6 END AS datetime_precision, y.name AS udt_name
+FROM pg_shardcount_columns c JOIN pg_shardcount_tables t ON t.oid = c.oid JOIN pg_shardcount_types y ON y.oid = type;
+
+-- Things of which there are none. They need only the columns that outer joins ask for: see empty.rs.
+
+CREATE VIEW pg_am AS SELECT 0 AS oid, '' AS amname WHERE false;
+CREATE VIEW pg_attrdef AS SELECT 0 AS oid, 0 AS adrelid, 0 AS adnum, '' AS adbin WHERE false;
+CREATE VIEW pg_collation AS SELECT 0 AS oid, '' AS collname, 0 AS collnamespace WHERE false;
+CREATE VIEW pg_constraint AS
+SELECT 0 AS oid, '' AS conname, '' AS contype, 0 AS conrelid, 0 AS confrelid, 0 AS conindid, 0 AS contypid WHERE false;
+CREATE VIEW pg_description AS SELECT 0 AS objoid, 0 AS classoid, 0 AS objsubid, '' AS description WHERE false;
+CREATE VIEW pg_enum AS SELECT 0 AS oid, 0 AS enumtypid, '' AS enumlabel WHERE false;
+CREATE VIEW pg_extension AS SELECT 0 AS oid, '' AS extname, '' AS extversion WHERE false;
+CREATE VIEW pg_index AS SELECT 0 AS indexrelid, 0 AS indrelid WHERE false;
+CREATE VIEW pg_inherits AS SELECT 0 AS inhrelid, 0 AS inhparent WHERE false;
+CREATE VIEW pg_matviews AS SELECT '' AS schemaname, '' AS matviewname WHERE false;
+CREATE VIEW pg_opclass AS SELECT 0 AS oid, '' AS opcname WHERE false;
+CREATE VIEW pg_policy AS SELECT 0 AS oid, '' AS polname, 0 AS polrelid WHERE false;
+CREATE VIEW pg_publication AS SELECT 0 AS oid, '' AS pubname WHERE false;
+CREATE VIEW pg_publication_namespace AS SELECT 0 AS oid, 0 AS pnpubid, 0 AS pnnspid WHERE false;
+CREATE VIEW pg_publication_rel AS SELECT 0 AS oid, 0 AS prpubid, 0 AS prrelid WHERE false;
+CREATE VIEW pg_sequence AS SELECT 0 AS seqrelid WHERE false;
+CREATE VIEW pg_statistic_ext AS SELECT 0 AS oid, '' AS stxname, 0 AS stxrelid WHERE false;
+CREATE VIEW pg_tablespace AS SELECT 0 AS oid, '' AS spcname WHERE false;
+CREATE VIEW pg_trigger AS SELECT 0 AS oid, '' AS tgname, 0 AS tgrelid WHERE false;
+CREATE VIEW pg_views AS SELECT '' AS schemaname, '' AS viewname WHERE false;
+CREATE VIEW information_schema.views AS SELECT '' AS table_schema, '' AS table_name WHERE false;
+CREATE VIEW information_schema.table_constraints AS
+SELECT '' AS constraint_name, '' AS table_schema, '' AS table_name, '' AS constraint_type WHERE false;
+CREATE VIEW information_schema.key_column_usage AS
+SELECT '' AS constraint_name, '' AS table_schema, '' AS table_name, '' AS column_name WHERE false;
