@@ -68,14 +68,14 @@ def engine(cluster, oracle, request):
     engine.dispose()
 
 
-@pytest.mark.parametrize("binary", [False, True])
+@pytest.mark.parametrize("in_binary", [False, True])
 @pytest.mark.parametrize("sql, parameters", QUESTIONS + LISTS)
-def test_psycopg_gets_postgresqls_answers(cluster, oracle, sql, parameters, binary):
+def test_psycopg_gets_postgresqls_answers(cluster, oracle, sql, parameters, in_binary):
     expected = oracle.execute(sql, parameters).fetchall()
     with log_in(cluster, autocommit=False) as session:
-        sql = sql.replace("%s", "%b" if binary and [[]] != parameters else "%t")
+        sql = sql.replace("%s", "%b" if in_binary and [[]] != parameters else "%t")
         for prepare in (False, True, True):
-            assert repr(session.execute(sql, parameters, binary=binary, prepare=prepare).fetchall()) == repr(expected)
+            assert repr(session.execute(sql, parameters, binary=in_binary, prepare=prepare).fetchall()) == repr(expected)
         session.rollback()
 
 

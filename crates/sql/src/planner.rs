@@ -125,7 +125,11 @@ impl Planner {
             false => output::columns(plan.schema(), vec![None; plan.schema().fields().len()]),
         };
         let name = |(place, ty)| {
-            let name = if let DataType::Interval(_) = ty { "INTERVAL".into() } else { output::sql_name(&ty) };
+            let name = match ty {
+                DataType::Interval(_) => "INTERVAL".into(),
+                DataType::Time64(_) => "TIME".into(),
+                _ => output::sql_name(&ty),
+            };
             (place, if arrays.contains(&place) { name + "[]" } else { name })
         };
         Ok(Description {
