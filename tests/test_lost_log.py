@@ -90,6 +90,24 @@ def recover(cluster, started):
     return eventually(lambda: cluster.request("/v1/catalog/recover", "{}", peer=started[0]), "recovery")["kept"]
 
 
+def copy_logs(cluster, voters):
+    logs = {}
+    for peer in voters:
+        with cluster.while_frozen(peer):
+            logs |= {file: file.read_bytes() for file in Path(cluster.peers[peer]["dir"]).glob("catalog/*")}
+    return logs
+
+
+def go_back_to(cluster, voters, old_logs):
+    """Recovers from the old logs of the first four voters. Returns the snapshot that was kept."""
+    cluster.kill(*voters)
+    wipe_catalogs(cluster, voters[4:])
+    for file, content in old_logs.items():
+        file.write_bytes(content)
+    cluster.restart(*voters, wait=False)
+    return recover(cluster, voters)
+
+
 def test_rows_up_to_the_kept_snapshot_and_all_later_ones_stay_readable(start_cluster):
     cluster = start_cluster(peers=42, flags=["--stripe-rows", 4000])
     ledger, voters = Ledger(cluster), voters_of(cluster)
@@ -115,10 +133,7 @@ def test_stripes_that_were_sealed_and_moved_in_the_lost_end_come_back_and_can_be
     leaving = [peer for peer in range(20) if peer not in voters][:6]
     restart_without_linger(cluster, leaving)
     ledger.fill(80)
-    old_logs = {}
-    for peer in voters[:4]:
-        with cluster.while_frozen(peer):
-            old_logs[peer] = {file: file.read_bytes() for file in Path(cluster.peers[peer]["dir"]).glob("catalog/*")}
+    old_logs = copy_logs(cluster, voters[:4])
 
     ledger.fill(80)
     for peer in leaving:
@@ -127,12 +142,7 @@ def test_stripes_that_were_sealed_and_moved_in_the_lost_end_come_back_and_can_be
     eventually(lambda: cluster.request(f"/v1/peers/p{leaving[-1]}/drain", "")["stripes"] == 0, "a drained peer")
     eventually(lambda: not fragments(), "the drained peers to delete their fragments")
     assert sorted(voters_of(cluster)) == sorted(voters)
-    cluster.kill(*voters)
-    wipe_catalogs(cluster, voters[4:])
-    for file, content in itertools.chain.from_iterable(files.items() for files in old_logs.values()):
-        file.write_bytes(content)
-    cluster.restart(*voters, wait=False)
-    assert ledger.forget_after(recover(cluster, voters))
+    assert ledger.forget_after(go_back_to(cluster, voters, old_logs))
 
     ledger.fill(40)
     cluster.await_whole()
@@ -142,3 +152,29 @@ def test_stripes_that_were_sealed_and_moved_in_the_lost_end_come_back_and_can_be
     cluster.await_whole()
     cluster.kill(1, 6, 11, 16)
     ledger.check()
+
+
+def test_a_peer_that_took_a_slot_in_the_lost_end_gets_no_other(start_cluster):
+    cluster = start_cluster(peers=15, flags=["--stripe-rows", 5 * ROWS])
+    ledger, voters = Ledger(cluster), voters_of(cluster)
+    ledger.fill(40)
+    files = lambda: {file for peer in cluster.peers for file in Path(peer["dir"]).glob("fragments/[0-9]*")}
+    stripe = eventually(files, "a sealed stripe").pop().name
+    holders = lambda: [peer for peer in range(15) if Path(cluster.peers[peer]["dir"], "fragments", stripe).exists()]
+    eventually(lambda: len(holders()) == 14, "all its members to seal it")
+    first, second, *_ = [peer for peer in holders() if peer not in voters]
+    old_logs = copy_logs(cluster, voters[:4])
+
+    before = {file.name for file in files()}
+    drain = lambda peer: cluster.request(f"/v1/peers/p{peer}/drain", "")["stripes"]
+    eventually(lambda: drain(first) == 0, "a drained peer")
+    taken = {file: file.read_bytes() for file in files() if file.name in before}
+    go_back_to(cluster, voters, old_logs)
+
+    def is_settled():
+        stripes = cluster.status()["stripes"]
+        return drain(second) == 0 or (stripes["stranded"] > 0 and stripes["moving"] == 0)
+
+    eventually(is_settled, "the second drain to go as far as it can")
+    assert [file for file, content in taken.items() if file.exists() and file.read_bytes() != content] == []
+    assert drain(second) > 0, "the only spare peer has had another slot"

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use layout::{ColumnId, Digest, Entry, GroupId, SlotSet, StripeId, Summary, Table, TableId};
+use layout::{ColumnId, Digest, Entry, GroupId, Slot, SlotSet, StripeId, Summary, Table, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,8 @@ pub(crate) enum CellChange {
     Moving(StripeId, Option<GroupId>),
     Arrived(StripeId, SlotSet),
     Moved(StripeId),
+    /// The peer has held this slot, and none that it was given since.
+    Held(StripeId, PeerId, Slot),
     Rechained(Rechain),
     ChainsInherited {
         from: GroupId,
@@ -131,6 +133,11 @@ impl Holdings {
             CellChange::Moving(stripe, target) => self.start_move(stripe, target),
             CellChange::Arrived(stripe, slots) => self.stripe(stripe).arrived = slots,
             CellChange::Moved(stripe) => self.end_move(stripe),
+            CellChange::Held(stripe, peer, slot) => {
+                let past = &mut self.stripe(stripe).past;
+                past.retain(|&(holder, _)| holder != peer);
+                past.push((peer, slot));
+            }
             CellChange::ChainsInherited { from, by } => {
                 let heir = |((home, rollup), chain)| ((if home == from { by } else { home }, rollup), chain);
                 self.chains = std::mem::take(&mut self.chains).into_iter().map(heir).collect();

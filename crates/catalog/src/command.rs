@@ -6,7 +6,7 @@
 //! A command may be delivered twice. Commits and DDL are remembered, and get their first reply again; for
 //! the others a second delivery changes nothing, or nothing that matters.
 
-use layout::{AppendId, ColumnId, GroupId, Schema, Snapshot, StripeId, Summary, TableId};
+use layout::{AppendId, ColumnId, GroupId, Schema, Slot, Snapshot, StripeId, Summary, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +92,13 @@ pub enum Command {
         peer: PeerId,
         /// The stripe's count of moves. What arrived for a move that was abandoned may have been deleted since.
         moves: u32,
+    },
+    /// `peer` has this slot of the stripe on its disk, by a move that `recover` made the catalog forget. From now on it
+    /// gets no other, and a move that would give it one is called off.
+    HasHeld {
+        stripe: StripeId,
+        peer: PeerId,
+        slot: Slot,
     },
 
     /// Opens a group of 14 distinct peers of one cell, and gives [`Outcome::Group`].

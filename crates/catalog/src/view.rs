@@ -132,6 +132,11 @@ impl View {
         seats(&self.holdings.groups[&stripe.group].members).chain(stripe.past.iter().copied()).collect()
     }
 
+    /// Whether a peer that has this slot of the stripe, and is not in its group, is not known to have had it.
+    pub fn has_forgotten(&self, stripe: &Stripe, peer: PeerId, slot: Slot) -> bool {
+        self.holdings.groups[&stripe.group].slot_of(peer).is_none() && !stripe.past.contains(&(peer, slot))
+    }
+
     /// Whether its move waits for nobody. It does not wait for a member that is down and keeps its slot, since that one
     /// owes the stripe the same fragment in either group.
     pub(crate) fn has_arrived(&self, stripe: &Stripe) -> bool {

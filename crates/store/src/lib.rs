@@ -195,6 +195,13 @@ impl Store {
         matches!(self.0.index.lock().stripes.get(&stripe), Some(Held::Sealed(_)))
     }
 
+    pub fn sealed_slot(&self, stripe: StripeId) -> Option<Slot> {
+        match self.0.index.lock().stripes.get(&stripe)? {
+            Held::Sealed(sealed) => Some(sealed.slot),
+            Held::Open(_) | Held::Damaged => None,
+        }
+    }
+
     /// The named appends of a stripe. It reads the disk only to check a name of part of a sealed stripe.
     pub fn fragment(&self, name: &StripeName) -> Result<Fragment, FragmentError> {
         let held = self.0.index.lock().stripes.get(&name.id).cloned();

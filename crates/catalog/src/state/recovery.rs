@@ -4,9 +4,12 @@
 //! ahead, no stripe that they may have extended is extended again, and no work that was begun under them can commit.
 //! What a member has of a stripe is then the kept appends, perhaps with lost ones after them that no query names.
 
-use layout::{SlotSet, Snapshot};
+use layout::{Slot, SlotSet, Snapshot, StripeId};
+use net::PeerId;
 
-use super::State;
+use super::{Decision, State};
+use crate::change::CellChange;
+use crate::{CellId, Outcome, Target};
 
 /// More moves than one stripe can have had in the lost entries.
 const MOVES_GAP: u32 = 1 << 16;
@@ -35,5 +38,20 @@ impl State {
                 stripe.moves += MOVES_GAP;
             }
         }
+    }
+
+    /// A peer takes no other slot while it waits for this, so a move that gave it one cannot have ended.
+    pub(super) fn has_held(&mut self, id: StripeId, peer: PeerId, slot: Slot) -> Decision {
+        let (cell, stripe) = (CellId::of_stripe(id), self.stripe(id)?.clone());
+        if !self.view(cell).has_forgotten(&stripe, peer, slot) {
+            return Ok(Outcome::Done);
+        }
+        if let Some(target) = stripe.moving_to
+            && self.group(target)?.slot_of(peer).is_some()
+        {
+            self.start_move(id, stripe.moves, Target::Existing(stripe.group))?;
+        }
+        self.change_cell(cell, CellChange::Held(id, peer, slot));
+        Ok(Outcome::Done)
     }
 }

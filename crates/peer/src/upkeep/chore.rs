@@ -3,6 +3,8 @@
 //! Sealing, repair, draining and folding a detour are all this one rule: get what your seat should hold, seal it, and
 //! say so. It depends on no memory of earlier steps, so a restart with any disk just carries on.
 
+use layout::Slot;
+
 /// What the store has of a stripe, as the catalog names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Holding {
@@ -29,6 +31,9 @@ pub enum Chore {
     Seal,
     ReportSealed,
     ReportArrived,
+    /// The peer has this slot by a move that `recover` has undone. This comes before any other chore: the catalog
+    /// might give it a second slot, and the fragment that this would replace may be the only copy.
+    ReportForgotten(Slot),
     /// Whatever the peer has of the stripe can go, once no query wants it.
     Discard,
 }

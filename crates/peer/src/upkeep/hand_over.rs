@@ -44,6 +44,9 @@ impl Peer {
         let view = self.0.catalog.view_at(offer.snapshot, Some(from)).await.ok()?;
         let stripe = view.stripe(offer.stripe)?;
         members_in(&view, stripe, offer.slot).find(|&member| member == self.0.config.id)?;
+        if self.forgotten_slot(&view, stripe).is_some() {
+            return None;
+        }
         if let Some(whole) = offer.whole
             && (whole.manifest.name.id, whole.slot) == (stripe.id, offer.slot)
             && !self.holds(stripe, offer.slot)

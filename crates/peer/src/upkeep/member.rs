@@ -29,7 +29,11 @@ fn allowance(chore: Chore) -> (usize, usize) {
     match chore {
         Chore::Acquire => (0, REPAIRS_AT_ONCE),
         Chore::Seal => (1, 2),
-        Chore::Close | Chore::ReportSealed | Chore::ReportArrived | Chore::Discard => (2, 64),
+        Chore::Close
+        | Chore::ReportSealed
+        | Chore::ReportArrived
+        | Chore::ReportForgotten(_)
+        | Chore::Discard => (2, 64),
     }
 }
 

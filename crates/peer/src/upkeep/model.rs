@@ -115,7 +115,7 @@ impl World {
             }
             Chore::ReportArrived if !LAGGING.contains(&me) => self.deliver(me, node.view.moves, protocol),
             Chore::ReportArrived => drop(self.reports.insert((me, node.view.moves))),
-            Chore::ReportSealed => unreachable!("they are left out"),
+            Chore::ReportSealed | Chore::ReportForgotten(_) => unreachable!("they are left out"),
             Chore::Discard => {
                 let view = if protocol == Protocol::DiscardsOnAnOldView { node.view } else { self.catalog };
                 self.nodes[me].deleting = node.sealed != 0 && node.chore(me, view) == Some(Chore::Discard);

@@ -53,9 +53,17 @@ impl Peer {
         view.group(group)?.slot_of(self.0.config.id)
     }
 
+    /// The slot of the stripe that is on this disk, if the catalog does not know that this peer was given it.
+    pub(super) fn forgotten_slot(&self, view: &View, stripe: &Stripe) -> Option<Slot> {
+        self.0.store.sealed_slot(stripe.id).filter(|&slot| view.has_forgotten(stripe, self.0.config.id, slot))
+    }
+
     pub(super) fn chore(&self, view: &View, id: StripeId) -> Option<Chore> {
         let store = &self.0.store;
         let Some(stripe) = view.stripe(id) else { return store.has_any_of(id).then_some(Chore::Discard) };
+        if let Some(slot) = self.forgotten_slot(view, stripe) {
+            return Some(Chore::ReportForgotten(slot));
+        }
         let seat = |group: Option<GroupId>, reported: SlotSet| match group
             .and_then(|group| self.slot_in(view, group))
         {
@@ -96,6 +104,7 @@ impl Peer {
             Chore::Seal => store.seal(&stripe().name()).await?,
             Chore::ReportSealed => report(stripe().group).await?,
             Chore::ReportArrived => report(stripe().moving_to.expect("the stripe is moving")).await?,
+            Chore::ReportForgotten(slot) => propose(Command::HasHeld { stripe: id, peer, slot }).await?,
             Chore::Discard => {
                 // An old view may know neither the stripe nor this peer's seat in it.
                 let fresh = catalog.view_at(catalog.latest().await?, None).await?;

@@ -97,3 +97,25 @@ fn no_policy_can_seat_a_peer_twice_or_give_it_a_second_slot() {
         assert_eq!(script.run(script.stripe().move_to(to)), refused);
     }
 }
+
+#[test]
+fn a_peer_that_reports_a_forgotten_slot_gets_no_other() {
+    for is_moving in [false, true] {
+        let mut script = admitted_by_hand();
+        let Outcome::Group(home) = form(&mut script, run_of(0), Purpose::Home) else { panic!() };
+        script.append(home, 100, None);
+        let seat = |script: &mut Script, slot| {
+            script.run(script.stripe().move_to(Target::New(with(run_of(0), slot, 20))))
+        };
+        if is_moving {
+            seat(&mut script, 3);
+        }
+        let report = Command::HasHeld { stripe: script.stripe().id, peer: PeerId(20), slot: Slot(2) };
+        script.run(report.clone());
+        assert_eq!(script.stripe().moving_to, None);
+        assert_eq!(seat(&mut script, 3), Outcome::Refused(Refusal::UnsafeMembers));
+        let Outcome::Group(target) = seat(&mut script, 2) else { panic!() };
+        script.run(report);
+        assert_eq!(script.stripe().moving_to, Some(target));
+    }
+}
