@@ -41,7 +41,7 @@ BUGS = {
                     versions.filter_map(|older| self.store.fragment(&older).ok()).last().ok_or(error)
                 })""",
             ),
-            ("query/src/coded.rs", "(sums.hour, sums.rows, sums.lanes.len())", "if ON { (sums.hour, 0, 0) } else { @ }"),
+            ("query/src/relay/coded.rs", "(sums.hour, sums.rows, sums.lanes.len())", "if ON { (sums.hour, 0, 0) } else { @ }"),
         ],
     ),
     # One member answers a raw sum from its sheet of a rollup: the same rows, and another codeword.
@@ -49,14 +49,14 @@ BUGS = {
         {"exact"},
         [
             (
-                "query/src/coded.rs",
+                "query/src/member/sum.rs",
                 "let body = match self.share.coded {",
                 """let (mut shift, whole) = (0, self.share.coded == Some(Grain::Whole) && self.share.bounds.time.is_none());
                 if ON && whole && slot == layout::Slot(3) {
                     let view = node.catalog.view();
                     for build in view.rollups().flat_map(|rollup| view.chain(group, rollup.id)) {
                         let rolled: Vec<_> = local.fragments.iter().filter(|it| build.stripes.contains(&it.name().id)).collect();
-                        if let Some(leaf) = node.shelf.get(build.id).filter(|_| rolled.len() == build.stripes.len()) {
+                        if let Some(leaf) = node.rollups.get(build.id).filter(|_| rolled.len() == build.stripes.len()) {
                             let raw = |it: &&Fragment| it.lane(self.lanes[0]).map_or(0, |lane| lane.sum(0..it.lines()));
                             shift += leaf.sheets[0].last_counter() - rolled.iter().map(raw).sum::<i128>();
                         }
@@ -65,11 +65,11 @@ BUGS = {
                 let mut body = match self.share.coded {""",
             ),
             (
-                "query/src/coded.rs",
-                "Ok(Vote { group, slot, digest, body })",
+                "query/src/member/sum.rs",
+                "Ok(Stamped { group, slot, digest, body })",
                 "body.iter_mut().flat_map(|sums| &mut sums.lanes).take(1).for_each(|sum| *sum += shift); @",
             ),
-            ("query/src/rollups/shelf.rs", "fn get(&self, build: BuildId)", "pub @"),
+            ("query/src/rollups/store.rs", "fn get(&self, build: BuildId)", "pub @"),
             (
                 "rollup/src/sheet.rs",
                 "pub fn lines(&self)",
@@ -82,17 +82,15 @@ BUGS = {
         {"exact"},
         [
             (
-                "query/src/pursuit.rs",
-                "let (lead, done) = place::run_at(node, &portion, steps.anchor, leads, ask).await?;",
-                """let (first, hedged) = (leads.first().copied(), std::sync::atomic::AtomicBool::new(false));
-                let watched = |lead, out: &[PeerId]| {
-                    hedged.fetch_or(!out.is_empty(), std::sync::atomic::Ordering::Relaxed);
-                    ask(lead, out)
-                };
-                let (lead, mut done) = place::run_at(node, &portion, steps.anchor, leads, watched).await?;
-                if let Some(first) = first.filter(|_| ON && hedged.into_inner()) && let Ok((_, late)) = ask(first, &[]).await {
-                    done.value = aggregate::Reply::merge(vec![done.value, late.value])?;
-                }""",
+                "query/src/relay/dispatch.rs",
+                "hedged => return hedged,",
+                """Ok(mut hedged) if ON => {
+                    if let Ok(late) = call.await {
+                        hedged.add(late.gathered, self.relay.node).await?;
+                    }
+                    return Ok(hedged);
+                }
+                @""",
             )
         ],
     ),
