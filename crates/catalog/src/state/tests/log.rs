@@ -58,7 +58,7 @@ fn another_policy_needs_no_other_log() {
     let commands = script.log.iter().flatten().filter(is_placement).map(|proposal| &proposal.command);
     assert_eq!(
         (VERSION, xxh3_64(&encode(&(Vec::from_iter(commands), placed)))),
-        (5, 18_424_260_018_868_112_871)
+        (7, 14_903_539_670_970_606_717)
     );
 }
 
