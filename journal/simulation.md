@@ -24,7 +24,7 @@ run. So each bug found has a small test of its own, and seed numbers are not kep
 
 ## Can it fail?
 
-`tests/plant.py` plants seven bugs in a copy of the source. The seed that catches one must pass without it. At 950dd44:
+`tests/plant.py` plants ten bugs in a copy of the source. The seed that catches one must pass without it. The first seven, at 950dd44:
 
 | bug | first seed that catches it | promise broken |
 | --- | --- | --- |
@@ -37,6 +37,18 @@ run. So each bug found has a small test of its own, and seed numbers are not kep
 | a fragment deleted early | 12 | durable |
 
 The last went unseen in 41 seeds while the losses fell at any time in the 2 s after a drain began.
+
+Once the relay did all the hedging, the three bugs in queries were planted anew, and caught by seeds 6, 1 and 0. Three more came with
+[recovery](lost-log.md) and [ownership](ownership.md):
+
+| bug | first seed that catches it | promise broken |
+| --- | --- | --- |
+| `recover` keeps uncommitted entries | 0 | live |
+| stripes stay open after `recover` | 1 | live |
+| another peer's disk is trusted | 3 | durable |
+
+The first went unseen in 200 seeds while the leader was killed just after it had written an entry, probably because that entry was
+already on its way. Now the leader is cut off from five voters for a moment first.
 
 ## The runs
 

@@ -8,6 +8,7 @@ use net::PeerId;
 
 use super::Nemesis;
 use crate::disk::Image;
+use crate::wires::Condition;
 
 fn is_of_catalog(name: &str) -> bool {
     name.starts_with("catalog/")
@@ -20,13 +21,7 @@ impl Nemesis<'_> {
         let (world, dice) = (self.world, &self.dice);
         world.peers().for_each(|peer| _ = self.impair(peer));
         world.sleep(dice.roll(500..2000)).await;
-        self.next_proposal().await;
-        let four = self.voters.borrow().iter().copied().take(4).collect::<Vec<_>>();
-        let old_logs: Vec<_> = four.iter().map(|&peer| self.files_of(peer, is_of_catalog)).collect();
-        // Dead, they may keep entries that the others overwrite. Alive, they let more happen meanwhile.
-        if dice.one_in(2) {
-            four.iter().for_each(|&peer| world.kill(peer));
-        }
+        let (four, old_logs) = self.keep_four_logs().await;
         let leaving = dice.some(dice.roll(0..5), world.running());
         let drains = join_all(leaving.iter().map(|&peer| world.drain(world.any_running(), peer, true)));
         let span = dice.roll(2000..9000);
@@ -61,13 +56,22 @@ impl Nemesis<'_> {
         image.into_iter().filter(|(name, _)| wanted(name)).collect()
     }
 
-    /// Returns once the leader has written to its log, before the entry can have spread. Gives up after a while.
-    async fn next_proposal(&self) {
-        self.world.status(self.world.any_peer()).await.iter().for_each(|status| self.note_voters(status));
-        let log = || self.files_of(self.voters.borrow()[0], |name| name == "catalog/log");
-        let (before, limit) = (log(), self.world.now() + 1000);
-        while log() == before && self.world.now() < limit {
-            self.world.sleep(1).await;
-        }
+    /// The leader and three followers, with their logs. Those end in entries that the other voters have not been sent.
+    async fn keep_four_logs(&self) -> (Vec<PeerId>, Vec<Image>) {
+        let (world, dice) = (self.world, &self.dice);
+        world.status(world.any_peer()).await.iter().for_each(|status| self.note_voters(status));
+        let mut four = self.voters.borrow().clone();
+        let links = four.split_off(4).into_iter().map(|other| (four[0], other)).collect();
+        let mut logs = Vec::new();
+        let keep = async {
+            world.sleep(dice.roll(0..700)).await;
+            logs.extend(four.iter().map(|&peer| self.files_of(peer, is_of_catalog)));
+            // Dead, they keep entries that the others overwrite. Alive, they let more happen meanwhile.
+            if dice.one_in(2) {
+                four.iter().for_each(|&peer| world.cut_power(peer));
+            }
+        };
+        self.worsen_until(links, Condition { cuts: 1, delay: 0 }, keep).await;
+        (four, logs)
     }
 }
