@@ -27,7 +27,7 @@ The old state machine made one detour for a hundred writers, since the second re
 precondition of `FormGroup` does the same: the others are refused, look again, and find it.
 
 Homes used to be formed as a side effect of a peer's coming up. Now the leader puts a new cell's first homes into the entry
-that admits its peers, and the warden forms later ones. It proposes successors one at a time, since each changes who is the least loaded.
+that admits its peers, and the cell's failure detector forms later ones. It proposes successors one at a time, since each changes who is the least loaded.
 
 Feeders and rollup builders were never in the log. Each peer works them out from its view, and two that disagree only waste work.
 
@@ -38,6 +38,6 @@ bounded. When a move has ended. These are part of the format, and changing them 
 
 ## Tests
 
-`state/tests/log.rs` drives the state machine by a policy that is written in the test, and pins the bytes of those commands
-and of their result. It also replays a churn's log on a voter that is told another cell size and no failure domains, and
+`state/tests/log.rs` drives the state machine by a policy that is written in the test, and checks
+that just those groups result. It also replays a churn's log on a voter that is told another cell size and no failure domains, and
 gets the same groups. A third test proposes unsafe groups and moves, and is refused.

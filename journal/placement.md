@@ -2,6 +2,8 @@
 
 The code is `crates/catalog/src/placement/`. It is pure, and runs on the peer that proposes: see [logged-effects.md](logged-effects.md).
 
+The number of homes, and relief, have since been replaced: see [even-shares.md](even-shares.md).
+
 ## Groups never change
 
 A commit is valid if its group is open. With changing members it would need a version of the group, and so would every

@@ -1,5 +1,7 @@
 # Small appends
 
+The beat and the gate have since been replaced: see [one-batcher.md](one-batcher.md).
+
 ## The problem
 
 The main job appends 120,000 rows a second as about 3,500 appends. Each took 28 messages, 14 syncs and its share of 200

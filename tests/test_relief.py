@@ -15,6 +15,7 @@ def stripes_at(cluster, peer):
 def test_a_returned_peer_takes_its_slot_back_and_either_end_may_be_lost(start_cluster, lost):
     cluster = start_cluster(peers=28, flags=["--grace-seconds", 3, "--stripe-rows", 150])
     table, taker = Table(cluster).fill(40), 27
+    eventually(lambda: table.fill(5) and len(stripes_at(cluster, taker)) >= 20, "both homes to fill")
     await_settled(cluster, "sealing", lambda status: not status["stripes"]["unsealed"])
     stripes = stripes_at(cluster, taker)
     outsiders = [peer for peer in range(28) if not stripes & stripes_at(cluster, peer)]

@@ -90,14 +90,11 @@ fn bystanders(cluster: &Cluster) -> Vec<Peer> {
 }
 
 async fn rates() {
-    for pace_ms in [0, Settings::default().pace_ms] {
-        let cluster = Cluster::start(PEERS, Settings { pace_ms, ..Settings::default() }).await;
-        for rate in [0, 2_000, 20_000] {
-            let before = cluster.bystander().count().await.unwrap().0;
-            load(&format!("calm, entries {pace_ms} ms apart"), bystanders(&cluster), cluster.table, rate)
-                .await;
-            println!("  entries {}", cluster.bystander().count().await.unwrap().0.0 - before.0);
-        }
+    let cluster = Cluster::start(PEERS, Settings::default()).await;
+    for rate in [0, 2_000, 20_000] {
+        let before = cluster.bystander().count().await.unwrap().0;
+        load("calm", bystanders(&cluster), cluster.table, rate).await;
+        println!("  entries {}", cluster.bystander().count().await.unwrap().0.0 - before.0);
     }
 }
 

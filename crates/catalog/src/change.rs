@@ -69,26 +69,6 @@ impl View {
             Change::Cell(_, change) => self.holdings.apply(change),
         }
     }
-
-    /// Whether a change that this view has applied is about a stripe of `peer`'s.
-    pub(crate) fn involves(&self, change: &Change, peer: PeerId) -> bool {
-        use CellChange::{Appended, Arrived, Closed, Moved, Moving, Sealed};
-        let Change::Cell(
-            _,
-            Appended { stripe, .. }
-            | Closed(stripe)
-            | Sealed(stripe, _)
-            | Moving(stripe, _)
-            | Arrived(stripe, _)
-            | Moved(stripe),
-        ) = change
-        else {
-            return false;
-        };
-        let mut groups =
-            self.stripe(*stripe).into_iter().flat_map(|it| [Some(it.group), it.moving_to]).flatten();
-        groups.any(|group| self.group(group).is_some_and(|group| group.members.contains(&peer)))
-    }
 }
 
 impl Common {
@@ -161,10 +141,13 @@ impl Holdings {
         Arc::make_mut(&mut self.stripes[&id])
     }
 
-    fn drop_chains_with(&mut self, stripe: StripeId, group: GroupId) {
-        for (key, chain) in self.chains.clone().range((group, RollupId(0))..=(group, RollupId(u64::MAX))) {
-            if chain.iter().any(|build| build.stripes.contains(&stripe)) {
-                self.chains.remove(key);
+    /// Later builds go too, since they use the earlier ones' keys.
+    fn cut_chains_at(&mut self, stripe: StripeId, group: GroupId) {
+        for (&key, chain) in self.chains.clone().range((group, RollupId(0))..=(group, RollupId(u64::MAX))) {
+            match chain.iter().position(|build| build.stripes.contains(&stripe)) {
+                Some(0) => _ = self.chains.remove(&key),
+                Some(keep) => _ = self.chains.insert(key, chain[..keep].to_vec()),
+                None => {}
             }
         }
     }
@@ -211,7 +194,7 @@ impl Holdings {
         stripe.set_sealed(sealed);
         stripe.group = now;
         if self.groups[&left].home() != self.groups[&now].home() {
-            self.drop_chains_with(id, self.groups[&left].home());
+            self.cut_chains_at(id, self.groups[&left].home());
         }
     }
 

@@ -19,13 +19,12 @@ use crate::{CellId, PeerInfo, View};
 
 /// In a cluster of one cell, up to this many peers all deal with the voters, which saves a hop.
 const SMALL_CLUSTER: usize = 64;
-const MOST_PACES: usize = 10;
 const FEEDERS: usize = 3;
 /// A peer keeps to its feeders until all are gone, or have been silent for this long and for some patiences.
 const LOYALTY: Duration = Duration::from_secs(1);
 const LOYAL_PATIENCES: u32 = 5;
 
-/// The order in which a cell's peers take on its duties: wardens from the lowest, and feeders mostly from the highest. Ids
+/// The order in which a cell's peers take on its duties: detectors from the lowest, and feeders mostly from the highest. Ids
 /// would not do, since a machine's peers have neighbouring ones, and a few machines would get every cell's duties.
 pub fn seniority(peer: PeerId) -> (u64, PeerId) {
     (xxh3_64(&peer.0.to_le_bytes()), peer)
@@ -67,12 +66,6 @@ impl Common {
             (cell, line)
         };
         self.cells.iter().map(line).collect()
-    }
-
-    /// How many paces the leader leaves between entries. Each costs some fifty packets among the voters, and in a large
-    /// cluster they share their machines with many other peers.
-    pub fn paces(&self) -> u64 {
-        if self.cells.len() > 1 { (self.peers.len() / 10).isqrt().clamp(1, MOST_PACES) as u64 } else { 1 }
     }
 }
 

@@ -34,6 +34,7 @@ pub use access::{Access, AccessChange, Fingerprint, Invitation, ROOT_TOKEN, Role
 pub use command::{Command, Commit, Outcome, Purpose, Refusal, Target};
 pub use feeders::seniority;
 pub use handle::{Catalog, CatalogError};
+pub use placement::Loads;
 pub use records::{CellId, Condition, Group, Members, PeerInfo, Stripe, seats};
 pub use rollups::{Build, BuildId, Rechain, Rollup, RollupId, SheetSize};
 pub use settings::{Config, Settings};

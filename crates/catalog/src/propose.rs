@@ -8,12 +8,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use flow::Batching;
 use futures::future::try_join_all;
 use layout::Snapshot;
 use net::{PeerId, Request};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::CatalogError;
@@ -21,14 +22,13 @@ use crate::command::{Proposal, Verdict};
 use crate::node::{Backoff, Node, RETRY};
 
 const MOST_WAITING: usize = 16_384;
-pub(crate) const MOST_IN_BATCH: usize = 1024;
-const BATCHES_IN_FLIGHT: usize = 3;
-/// The same for those that are passed on. They come from many, and wait long at the leader of many cells.
-const RELAYED_IN_FLIGHT: usize = 6;
+/// By count, at each hop on the way to the leader.
+const PROPOSALS: Batching =
+    Batching { size: 1024, gap: Duration::from_millis(5), delay: Duration::from_millis(20) };
 /// A leader or feeder that is alive but cut off from the rest keeps a batch no longer than this.
 const HOLD_LIMIT: Duration = Duration::from_secs(2);
 /// Watching a peer takes pings, and most batches have been answered by now.
-const UNWATCHED: Duration = Duration::from_millis(60);
+const UNWATCHED: Duration = Duration::from_millis(100);
 /// Long enough to notice a stall, even of a dial.
 const WATCHED_PATIENCES: u32 = 6;
 
@@ -114,34 +114,18 @@ impl Node {
             };
             Some((receipts, node.leader()))
         });
-        self.spawn(self.clone().batch(own, true));
-        self.spawn(self.clone().batch(relayed, false));
+        for (waiting, is_own) in [(own, true), (relayed, false)] {
+            let node = self.clone();
+            let deliver = move |batch| node.clone().deliver(batch, is_own);
+            self.spawn(net::in_batches(waiting, PROPOSALS, |_| 1, deliver));
+        }
     }
 
     pub fn leader(&self) -> Option<PeerId> {
         self.voter().and_then(|voter| voter.leader()).or(*self.outbox.leader.lock())
     }
 
-    async fn batch(self: Arc<Self>, mut waiting: mpsc::Receiver<Pending>, is_own: bool) {
-        let turns = Arc::new(Semaphore::new(if is_own { BATCHES_IN_FLIGHT } else { RELAYED_IN_FLIGHT }));
-        while let Ok(turn) = turns.clone().acquire_owned().await {
-            let (node, mut batch) = (self.clone(), Vec::new());
-            if waiting.recv_many(&mut batch, MOST_IN_BATCH).await == 0 {
-                return;
-            }
-            let is_full = batch.len() == MOST_IN_BATCH;
-            self.spawn(async move {
-                node.deliver(batch, is_own).await;
-                drop(turn);
-            });
-            // About twice for each of the leader's entries.
-            if !is_own && self.is_member() && !self.slack().is_zero() && !is_full {
-                sleep(self.slack() * 2 / 3).await;
-            }
-        }
-    }
-
-    async fn deliver(&self, mut batch: Vec<Pending>, is_own: bool) {
+    async fn deliver(self: Arc<Self>, mut batch: Vec<Pending>, is_own: bool) {
         let (mut failed, mut pause) = (Vec::new(), Backoff::up_to(HOLD_LIMIT / 2));
         loop {
             batch.retain(|pending| !pending.reply.is_closed());
@@ -180,15 +164,6 @@ impl Node {
         relays
     }
 
-    /// How much longer than in a small cluster the leader leaves between entries.
-    fn slack(&self) -> Duration {
-        Duration::from_millis(self.config.settings.pace_ms * (self.feed.view().common.paces() - 1))
-    }
-
-    fn unwatched(&self) -> Duration {
-        UNWATCHED + 4 * self.slack()
-    }
-
     async fn submit_through(
         &self,
         relay: PeerId,
@@ -197,7 +172,7 @@ impl Node {
     ) -> Option<Vec<Receipt>> {
         // Thousands may be waiting for an election, and their pings would hold it up. So they watch less and less.
         let outdone = async {
-            let mut rest = self.unwatched();
+            let mut rest = UNWATCHED;
             loop {
                 sleep(rest).await;
                 rest = (rest * 2).min(HOLD_LIMIT);
@@ -249,7 +224,7 @@ impl Node {
 
     /// Resolves if `leader` stalls and a voter names another.
     async fn successor_of(&self, leader: PeerId) -> PeerId {
-        sleep(self.unwatched()).await;
+        sleep(UNWATCHED).await;
         loop {
             self.net.stalled(leader).await;
             match self.who_leads().await {

@@ -55,7 +55,7 @@ pub enum Condition {
     Sound,
     /// Its disk is full or failing, by its own word.
     Full,
-    /// Its disk or link has long been far slower than its fellows', by the warden's.
+    /// Its disk or link has long been far slower than its fellows', by the detector's.
     Slow,
 }
 

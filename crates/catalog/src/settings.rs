@@ -26,9 +26,6 @@ pub struct Settings {
     pub voter_grace_ms: u64,
     /// How often a voter writes its files anew, so that rot in them does not last.
     pub rewrite_ms: u64,
-    /// The least time between entries of the log, each of which reaches every peer. It is up to ten times as
-    /// long in a cluster of many cells, and three more are added while proposals crowd in.
-    pub pace_ms: u64,
     /// The memory that each voter may spend on remembering producers.
     pub producer_bytes: u64,
 }
@@ -41,7 +38,6 @@ impl Default for Settings {
             expected_peers: 0,
             voter_grace_ms: 10_000,
             rewrite_ms: 600_000,
-            pace_ms: 5,
             producer_bytes: 64 << 20,
         }
     }

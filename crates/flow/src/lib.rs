@@ -3,16 +3,19 @@
 //! | | decides |
 //! | --- | --- |
 //! | [`Estimates`] | how long a peer may take to answer, from how long the others do |
+//! | [`Batcher`] | when the items that wait for one destination leave together |
 //! | [`Hedge`] | which peers a query does without |
 //! | [`Queue`] | what a peer works on next, and with [`Load`], whether a new query is admitted |
 //!
 //! They do no I/O and read no clock: the time is an argument. None knows how large the cluster is. They steer only
 //! speed, so a wrong decision costs time and never an answer.
 
+mod batch;
 mod estimate;
 mod hedge;
 mod queue;
 
+pub use batch::{Batcher, Batching};
 pub use estimate::{Estimate, Estimates, Usual};
 pub use hedge::{Hedge, Progress};
 pub use queue::{Claim, Load, Priority, Queue, Tier};

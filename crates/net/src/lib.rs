@@ -5,9 +5,9 @@
 //! not ordered. This crate knows nothing of what the requests mean, nor of who belongs to the cluster beyond
 //! whose certificate is valid.
 
+mod batches;
 mod call;
 mod connection;
-mod crowd;
 mod driver;
 mod frame;
 mod handshake;
@@ -29,8 +29,8 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
 
+pub use batches::in_batches;
 pub use call::{Meter, NetError, Received, Request};
-pub use crowd::LARGE_PEERS;
 pub use frame::MAX_MESSAGE_BYTES;
 pub use health::Health;
 use identity::{Authority, Credentials};
@@ -74,9 +74,6 @@ struct Shared {
     links: RwLock<BTreeMap<PeerId, Arc<link::Link>>>,
     /// The addresses of those that have no link yet, which in a large cluster is nearly all.
     strangers: Mutex<BTreeMap<PeerId, Box<str>>>,
-    /// With a link or without, and how many make a large cluster.
-    known: AtomicUsize,
-    large: AtomicUsize,
     dials: Semaphore,
     handlers: RwLock<BTreeMap<frame::Method, Arc<dyn call::Handler>>>,
     observer: RwLock<Option<call::Observer>>,
@@ -103,8 +100,6 @@ impl Net {
             tls,
             links: RwLock::default(),
             strangers: Mutex::default(),
-            known: AtomicUsize::new(0),
-            large: AtomicUsize::new(LARGE_PEERS as usize),
             dials: Semaphore::new(handshake::DIALS_AT_ONCE),
             handlers: RwLock::default(),
             observer: RwLock::default(),

@@ -6,7 +6,6 @@
 
 use std::fmt::Display;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -70,8 +69,7 @@ impl Net {
     pub fn learn(&self, peer: PeerId, address: impl Display) {
         let (links, address) = (self.0.links.read(), address.to_string());
         let Some(link) = links.get(&peer).cloned() else {
-            let is_new = self.0.strangers.lock().insert(peer, address.into()).is_none();
-            self.0.known.fetch_add(is_new.into(), Relaxed);
+            self.0.strangers.lock().insert(peer, address.into());
             return;
         };
         drop(links);
@@ -95,7 +93,6 @@ impl Net {
         let known = self.0.links.read().get(&peer).cloned();
         let new = || {
             let address = self.0.strangers.lock().remove(&peer).map(String::from);
-            self.0.known.fetch_add(address.is_none().into(), Relaxed);
             Link::new(peer, address)
         };
         known.unwrap_or_else(|| self.0.links.write().entry(peer).or_insert_with(new).clone())

@@ -44,10 +44,6 @@ pub struct Settings {
     pub repair_mib_s: u32,
     /// How much of its disk a peer may fill with columns that it was sent as a stand-in.
     pub stash_mib: u32,
-    /// How many of a cell's homes take the rows of one day, at most. It must be the same on all of its peers.
-    pub homes_per_day: Option<std::num::NonZero<u32>>,
-    /// See [`net::Net::is_large`].
-    pub large_peers: u32,
 }
 
 impl Default for Settings {
@@ -62,8 +58,6 @@ impl Default for Settings {
             linger_ms: 5 * MINUTE,
             repair_mib_s: 8,
             stash_mib: 1024,
-            homes_per_day: None,
-            large_peers: net::LARGE_PEERS,
         }
     }
 }

@@ -5,6 +5,7 @@ mod access;
 mod append;
 mod config;
 mod define;
+mod detector;
 mod error;
 mod membership;
 mod metrics;
@@ -12,7 +13,6 @@ mod producers;
 mod statement;
 mod status;
 mod upkeep;
-mod warden;
 
 use std::io;
 use std::sync::Arc;
@@ -64,9 +64,8 @@ impl Peer {
         let Config { id, listen, advertise, credentials, domain, seeds, settings, .. } = config.clone();
         let revoked = access::read_revoked(&host).await;
         let net = Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await?;
-        net.count_as_large(settings.large_peers);
         revoked.into_iter().for_each(|peer| net.revoke(peer));
-        let writer = append::Writer::start(host.clone(), net.clone(), store.clone());
+        let writer = append::Writer::new(net.clone(), &store);
         let catalog = catalog::Config { domain, seeds, settings: settings.catalog };
         let catalog = Catalog::start(catalog, host.clone(), net.clone()).await?;
         let stash_bytes = u64::from(settings.stash_mib) << 20;
@@ -85,9 +84,10 @@ impl Peer {
             handing_over: Default::default(),
             metrics: metrics::Metrics::default(),
         }));
+        peer.serve_pieces();
         peer.serve_status();
         peer.start_upkeep();
-        peer.start_warden();
+        peer.start_detector();
         tokio::spawn(host::vital(peer.clone().enforce_revocations()));
         Ok(peer)
     }

@@ -1,4 +1,4 @@
-//! Taking a peer out of the cluster. The operator only marks it; its cell's warden and members do the moving.
+//! Taking a peer out of the cluster. The operator only marks it; its cell's failure detector and members do the moving.
 
 use catalog::{Command, Outcome, Overruled};
 use net::PeerId;

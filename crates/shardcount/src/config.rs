@@ -158,9 +158,6 @@ pub struct Tuning {
     /// Peers in a cell, which shares groups and a relay; fixed at founding [default: 140]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(layout::WIDTH as i64..))]
     cell_size: Option<u32>,
-    /// Groups of a cell that share one day's rows; 1 suits many peers to a core [default: all]
-    #[arg(long, value_name = "N")]
-    groups_per_day: Option<NonZero<u32>>,
     /// Rows at which a stripe is sealed; fixed at founding [default: 250000]
     #[arg(long, value_name = "N")]
     stripe_rows: Option<NonZero<u64>>,
@@ -220,7 +217,6 @@ impl Tuning {
             *millis = seconds.map_or(*millis, |seconds| u64::from(seconds) * 1000);
         }
         *stash_mib = self.stash_mib.unwrap_or(*stash_mib);
-        file.peer.settings.homes_per_day = self.groups_per_day.or(file.peer.settings.homes_per_day);
         file.threads = self.threads.or(file.threads);
         file.memory_mib = self.memory_mib.or(file.memory_mib);
         file.duty_niceness = self.duty_niceness.or(file.duty_niceness);

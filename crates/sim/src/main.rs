@@ -42,7 +42,7 @@ struct Args {
     /// Run this many seeds from that one on, on all cores.
     #[arg(long)]
     count: Option<u64>,
-    /// Have the peers behave as they do among thousands.
+    /// Always two cells, and so feeders and relays.
     #[arg(long)]
     large: bool,
     /// Tell the story: `warn` has the faults, `info` the clients too, `debug,openraft=off` everything.

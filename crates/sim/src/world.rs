@@ -63,7 +63,6 @@ fn settings(dice: &Dice, peers: u32) -> Settings {
         stripe_age_ms: dice.pick(&[3000, 10_000]),
         linger_ms: dice.pick(&[0, 500, 5000]),
         scrub_ms: SCRUB,
-        homes_per_day: std::num::NonZero::new(dice.pick(&[0, 0, 1])),
         ..Settings::default()
     }
 }
@@ -74,8 +73,8 @@ impl World {
         // Thirty make two cells, and so queries with relays.
         let peers = dice.pick(&[14, 14, 14, 15, 15, 16, 16, 17, 18, 18, 18, 30]);
         // Only a cluster of several cells has feeders.
-        let (peers, large_peers) = if large { (30, 0) } else { (peers, net::LARGE_PEERS) };
-        let settings = Settings { large_peers, ..settings(&dice, peers) };
+        let peers = if large { 30 } else { peers };
+        let settings = settings(&dice, peers);
         tracing::info!(peers, ?settings);
         let site = |id: u32| {
             let config = Config {

@@ -28,7 +28,7 @@ fn every_promise_holds_under_faults() {
 }
 
 #[test]
-fn every_promise_holds_when_peers_behave_as_among_thousands() {
+fn every_promise_holds_in_a_cluster_of_two_cells() {
     simulate(0, 48, &["--large"]);
 }
 

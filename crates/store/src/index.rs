@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use layout::{AppendId, Entry, StripeId};
+use layout::{AppendId, Entry, Slot, SlotSet, StripeId};
 use tokio::sync::watch;
 
 use crate::Usage;
@@ -50,6 +50,11 @@ pub struct Index {
     pub damaged: watch::Sender<u64>,
     /// Whether the log may hold records that have died since it was last tidied.
     pub untidy: bool,
+    /// How often records may have died, and how often when the dead were last erased.
+    pub deaths: u64,
+    pub erased: u64,
+    /// The slots of all records in the log, dead or alive.
+    pub logged: SlotSet,
     generation: Generation,
 }
 
@@ -61,6 +66,7 @@ impl Index {
 
     /// Of two copies the first stays: a kill may have left the log's later one written but not synced.
     pub fn stage(&mut self, record: Arc<Record>) {
+        self.logged.insert(record.slot);
         self.staged.entry(record.append).or_insert(record);
     }
 
@@ -95,12 +101,27 @@ impl Index {
 
     /// Replaces or removes what is held of a stripe, and returns what the caches should forget.
     pub fn set(&mut self, stripe: StripeId, held: Option<Held>) -> Option<Generation> {
-        self.untidy = true;
+        self.note_deaths();
         let before = match held {
             Some(held) => self.stripes.insert(stripe, held),
             None => self.stripes.remove(&stripe),
         };
         before?.generation()
+    }
+
+    pub fn note_deaths(&mut self) {
+        self.untidy = true;
+        self.deaths += 1;
+    }
+
+    /// A damaged fragment may be of any.
+    pub fn slots(&self) -> SlotSet {
+        let slots = self.stripes.values().map(|held| match held {
+            Held::Open(open) => SlotSet::from_iter([open.slot]),
+            Held::Sealed(sealed) => SlotSet::from_iter([sealed.slot]),
+            Held::Damaged => Slot::all().collect(),
+        });
+        slots.fold(self.logged, SlotSet::union)
     }
 
     pub fn condemn(&mut self, stripe: StripeId, generation: Generation) {

@@ -25,7 +25,7 @@ use std::io;
 use std::sync::Arc;
 
 use host::Host;
-use layout::{AppendId, Entry, GroupId, Piece, Slot, Snapshot, StripeId, StripeName, TableId};
+use layout::{AppendId, Entry, GroupId, Piece, Slot, SlotSet, Snapshot, StripeId, StripeName, TableId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -118,7 +118,7 @@ impl Store {
             let host = host.clone();
             move || {
                 let mut index = Index::default();
-                index.untidy = true;
+                index.note_deaths();
                 publish::recover(&**host.disk(), &mut index)?;
                 let log = Log::recover(host.clone(), |record| index.stage(record))?;
                 Ok(Store(Arc::new(Shared {
@@ -150,10 +150,27 @@ impl Store {
 
     /// Forgets the staged pieces that can never commit. Extend every stripe first, or committed ones will go too.
     pub fn drop_staged(&self, mut doomed: impl FnMut(AppendId, GroupId, Snapshot) -> bool) {
-        let Index { staged, untidy, .. } = &mut *self.0.index.lock();
-        let before = staged.len();
-        staged.retain(|&append, record| !doomed(append, record.group, record.born));
-        *untidy |= staged.len() < before;
+        let mut index = self.0.index.lock();
+        let before = index.staged.len();
+        index.staged.retain(|&append, record| !doomed(append, record.group, record.born));
+        if index.staged.len() < before {
+            index.note_deaths();
+        }
+    }
+
+    /// Some of the staged pieces, each with its group and when it was born.
+    pub fn staged_where(
+        &self,
+        wanted: impl Fn(AppendId, Slot) -> bool,
+    ) -> BTreeMap<AppendId, (GroupId, Snapshot)> {
+        let index = self.0.index.lock();
+        let records = index.staged.values().filter(|record| wanted(record.append, record.slot));
+        records.map(|record| (record.append, (record.group, record.born))).collect()
+    }
+
+    /// Every slot of which anything may be on the disk.
+    pub fn slots(&self) -> SlotSet {
+        self.0.index.lock().slots()
     }
 
     /// For each group with staged pieces, when the oldest was born.

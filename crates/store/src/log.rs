@@ -69,6 +69,18 @@ pub struct Log {
     head: Option<(Segment, Arc<dyn File>)>,
 }
 
+/// Each segment's records, with their bytes in all.
+fn by_segment(records: Vec<Arc<Record>>) -> BTreeMap<Segment, (u64, Vec<Arc<Record>>)> {
+    let mut by_segment: BTreeMap<Segment, (u64, Vec<Arc<Record>>)> = BTreeMap::new();
+    for record in records {
+        let place = record.place();
+        let (bytes, records) = by_segment.entry(place.segment).or_default();
+        *bytes += place.len as u64;
+        records.push(record);
+    }
+    by_segment
+}
+
 pub fn check_room(disk: &dyn Disk) -> Result<(), StoreError> {
     if disk.free_bytes()? < RESERVE_BYTES { Err(StoreError::Full) } else { Ok(()) }
 }
@@ -138,13 +150,7 @@ impl Log {
     /// so that stragglers pin nothing; only one such is done in a call, since new pieces wait meanwhile.
     /// Says whether there may be more to do.
     pub fn reclaim(&mut self, live: Vec<Arc<Record>>) -> Result<bool, StoreError> {
-        let mut by_segment: BTreeMap<Segment, (u64, Vec<Arc<Record>>)> = BTreeMap::new();
-        for record in live {
-            let place = record.place();
-            let (bytes, records) = by_segment.entry(place.segment).or_default();
-            *bytes += place.len as u64;
-            records.push(record);
-        }
+        let by_segment = by_segment(live);
         self.head.take_if(|(segment, _)| !by_segment.contains_key(segment));
         let dead: Vec<_> = self.segments.keys().copied().filter(|s| !by_segment.contains_key(s)).collect();
         dead.into_iter().try_for_each(|segment| self.delete(segment))?;
@@ -154,11 +160,33 @@ impl Log {
             Some(*segment) != head && self.segments.get(segment).is_some_and(|len| bytes * 4 < *len)
         };
         let Some((segment, (_, records))) = by_segment.into_iter().find(sparse) else { return Ok(false) };
-        // A damaged record is left behind. Whoever reads it next finds that out.
-        let sound = records.into_iter().filter_map(|record| record.bytes().map(|bytes| (record, bytes)));
-        self.append(&sound.collect::<Vec<_>>())?;
-        self.delete(segment)?;
+        self.rewrite(segment, records)?;
         Ok(true)
+    }
+
+    /// Like [`Log::reclaim`], but it leaves no byte of any other record, however few there are.
+    pub fn keep_only(&mut self, live: Vec<Arc<Record>>) -> Result<(), StoreError> {
+        let (mut by_segment, mut lengths) = (by_segment(live), self.segments.clone());
+        lengths.retain(|segment, len| by_segment.get(segment).is_none_or(|(bytes, _)| bytes != len));
+        self.head.take_if(|(segment, _)| lengths.contains_key(segment));
+        for &segment in lengths.keys() {
+            self.rewrite(segment, by_segment.remove(&segment).unwrap_or_default().1)?;
+        }
+        if !lengths.is_empty() {
+            self.host.disk().sync_dir(DIR)?;
+        }
+        Ok(())
+    }
+
+    /// Deletes a segment, once these records of it have been written again.
+    fn rewrite(&mut self, segment: Segment, records: Vec<Arc<Record>>) -> Result<(), StoreError> {
+        // A damaged record is left behind. Whoever reads it next finds that out.
+        let sound: Vec<_> =
+            records.into_iter().filter_map(|it| it.bytes().map(|bytes| (it, bytes))).collect();
+        if !sound.is_empty() {
+            self.append(&sound)?;
+        }
+        Ok(self.delete(segment)?)
     }
 
     fn delete(&mut self, segment: Segment) -> io::Result<()> {

@@ -1,10 +1,9 @@
 //! Group commit: whatever arrives while the disk syncs one batch of pieces makes the next batch.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use layout::{Piece, WIDTH};
+use layout::{Piece, Slot, WIDTH};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -48,6 +47,10 @@ impl Parcel {
         self.0.len()
     }
 
+    pub fn slot(&self) -> Option<Slot> {
+        postcard::from_bytes(&self.0).ok().filter(|slot: &Slot| usize::from(slot.0) < WIDTH)
+    }
+
     pub fn open(&self) -> Result<Piece, FragmentError> {
         postcard::from_bytes(&self.0).map_err(|_| FragmentError::Corrupt)
     }
@@ -66,19 +69,17 @@ pub struct Queue {
 impl Store {
     /// Returns once the piece would survive a power loss.
     pub async fn put(&self, staged: Staged<impl Into<Parcel>>) -> Result<(), StoreError> {
-        self.put_all(vec![staged], Duration::ZERO).await
+        self.put_all(vec![staged]).await
     }
 
-    /// An idle disk waits for `linger` first, in case more come that can share its sync.
-    pub async fn put_all(
-        &self,
-        pieces: Vec<Staged<impl Into<Parcel>>>,
-        linger: Duration,
-    ) -> Result<(), StoreError> {
+    /// They share one sync, and fail or succeed together.
+    pub async fn put_all(&self, pieces: Vec<Staged<impl Into<Parcel>>>) -> Result<(), StoreError> {
         let mut records = Vec::with_capacity(pieces.len());
         for Staged { append, table, group, born, piece } in pieces {
             let Parcel(piece) = piece.into();
-            let (slot, directory) = postcard::from_bytes(&piece).map_err(|_| FragmentError::Corrupt)?;
+            let head =
+                postcard::from_bytes(&piece).ok().filter(|(slot, _): &(Slot, _)| usize::from(slot.0) < WIDTH);
+            let (slot, directory) = head.ok_or(FragmentError::Corrupt)?;
             let bytes = envelope::wrap_with(&Staged { append, table, group, born, piece: () }, &piece);
             records.push((Record::new(append, group, born, slot, &directory), bytes));
         }
@@ -98,15 +99,7 @@ impl Store {
         };
         if idle {
             let shared = self.0.clone();
-            let write = move || drop(shared.host.clone().blocking(move || while shared.write_batch() {}));
-            match linger.is_zero() {
-                true => write(),
-                // In a task of its own, since this caller may give up while others still wait.
-                false => drop(tokio::spawn(async move {
-                    tokio::time::sleep(linger).await;
-                    write();
-                })),
-            }
+            drop(self.0.host.blocking(move || while shared.write_batch() {}));
         }
         outcome.await.unwrap_or(Err(StoreError::Busy))
     }
@@ -114,6 +107,24 @@ impl Store {
     /// Why this disk should be given no new pieces, if it should not.
     pub fn trouble(&self) -> Option<StoreError> {
         self.0.queue.lock().trouble.clone()
+    }
+
+    /// Returns once the log has no trace of any piece that was dropped or sealed before the call.
+    pub async fn erase_dead(&self) -> Result<(), StoreError> {
+        let shared = self.0.clone();
+        let erase = move || {
+            let mut log = shared.log.lock();
+            let (deaths, live) = match &*shared.index.lock() {
+                index if index.erased == index.deaths => return Ok(()),
+                index => (index.deaths, index.records()),
+            };
+            let logged = live.iter().map(|record| record.slot).collect();
+            log.keep_only(live)?;
+            let mut index = shared.index.lock();
+            (index.erased, index.logged) = (deaths, logged);
+            Ok(())
+        };
+        self.0.host.blocking(erase).await
     }
 
     /// Frees the log of what is sealed or dropped, and tries a troubled disk again. Call it every second or so.

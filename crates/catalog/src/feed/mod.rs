@@ -32,8 +32,8 @@ use crate::{CellId, View};
 const LONG_POLL: Duration = Duration::from_secs(3);
 /// How long a peer goes without news before it asks the voters whether its feeders are cut off from them.
 const FEEDERS_TRUSTED: Duration = Duration::from_secs(30);
-/// In ticks, for a peer of a large cluster whose own groups have no news.
-const BYSTANDERS_REST: u32 = 4;
+/// For each other cell. So all cells' feeders together call the voters no more often than a few cells' would.
+const FEEDERS_REST: Duration = Duration::from_millis(10);
 /// Some 30 s of a cell's commits at Larchmont's rate.
 const HISTORY: usize = 1024;
 
@@ -47,8 +47,6 @@ pub(crate) struct Feed {
     confirmed: Mutex<Option<Instant>>,
     /// Whether that was a voter, because every feeder had failed.
     pub bypassed: AtomicBool,
-    /// Whether one of this peer's own groups has had news since it last rested.
-    involved: AtomicBool,
     /// Somebody found the view behind, so the upstream may be frozen.
     doubted: Notify,
     /// Held by the one who pulls for all who are waiting.
@@ -94,7 +92,6 @@ impl Feed {
                         net.learn(peer.id, &peer.address);
                     }
                     view.apply(&change);
-                    self.involved.fetch_or(view.involves(&change, net.me()), Relaxed);
                     history.push(snapshot, change, HISTORY);
                 }
                 Arc::new(view)
@@ -143,7 +140,9 @@ impl Node {
                     self.feed.bypassed.store(!feeders.is_empty() && !feeders.contains(&upstream), Relaxed);
                     let is_news = !matches!(update, Update::Changes { since, to, .. } if since == to);
                     self.feed.absorb(update, &self.net);
-                    self.rest(is_news, !feeders.is_empty()).await;
+                    if is_news {
+                        self.rest(!feeders.is_empty()).await;
+                    }
                 }
                 None => failed.push((upstream, Instant::now())),
             }
@@ -151,23 +150,18 @@ impl Node {
     }
 
     /// Whoever needs a newer view meanwhile pulls it. That happens far less often than a commit.
-    async fn rest(&self, had_news: bool, is_fed: bool) {
-        let is_large = self.net.is_large() && self.voter().is_none();
-        let is_involved = self.feed.involved.swap(false, Relaxed);
-        let ticks = match is_large && is_fed {
-            true if !is_involved => BYSTANDERS_REST,
-            true => 1,
-            false => u32::from(had_news && (is_fed || is_large)),
-        };
-        if ticks > 0 {
-            sleep_until(self.host.next_tick() + host::TICK * (ticks - 1)).await;
+    async fn rest(&self, is_fed: bool) {
+        let other_cells = self.feed.view().cells().len().saturating_sub(1) as u32;
+        if is_fed {
+            sleep_until(self.host.next_tick()).await;
+        } else if other_cells > 0 && self.voter().is_none() {
+            sleep(FEEDERS_REST * other_cells).await;
         }
     }
 
     async fn poll(&self, upstream: PeerId, cell: CellId) -> Option<Update> {
-        // A call that is left waiting draws pings, which thousands of peers cannot afford.
-        let (since, waits) = (self.feed.view().snapshot, !self.net.is_large() || self.feeders().is_empty());
-        let pull = Pull { cell, since, until: Snapshot(since.0 + u64::from(waits)), urgent: false };
+        let since = self.feed.view().snapshot;
+        let pull = Pull { cell, since, until: Snapshot(since.0 + 1), urgent: false };
         // Watching for a stall all the time would keep an idle cluster pinging.
         let stalled = async {
             if self.is_healthy(upstream) {

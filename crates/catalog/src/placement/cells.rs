@@ -20,7 +20,7 @@ impl State {
         };
         add(&mut draft, self.deal());
         for cell in draft.view(CellId(0)).cells() {
-            while let Some(command) = draft.view(cell).add_home() {
+            while let Some(command) = draft.view(cell).add_home(&self.settings) {
                 add(&mut draft, command);
             }
         }

@@ -11,7 +11,7 @@ use crate::{Group, Members, View, WIDTH};
 
 impl View {
     /// Whether two of its members are in one failure domain.
-    pub fn is_crowded(&self, group: &Group) -> bool {
+    pub fn shares_domain(&self, group: &Group) -> bool {
         self.sharing_pairs(&group.members) > 0
     }
 

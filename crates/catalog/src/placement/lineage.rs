@@ -2,11 +2,14 @@
 //!
 //! Invariant 1 binds each stripe alone. But a peer that has had one slot of some stripes and another of others is
 //! *torn*: a home that seats it is closed to some of its own stripes, which then need groups to themselves.
+//!
+//! Beyond that, a peer keeps to one slot in all the groups of its cell where it can. Then any append may go to any
+//! group, and any stripe may move to any home, and nobody meets a second slot of the same rows.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use layout::Slot;
+use layout::{Slot, SlotSet};
 use net::PeerId;
 
 use crate::{Group, View, WIDTH, seats};
@@ -16,6 +19,8 @@ pub(crate) struct Lineage {
     /// For each peer and slot, how many groups have it there, and how many stripes remember it there.
     uses: BTreeMap<PeerId, [u32; WIDTH]>,
     home: Vec<PeerId>,
+    /// The slots that each peer has had under any home.
+    in_cell: BTreeMap<PeerId, SlotSet>,
 }
 
 /// What it would do to a lineage to give a peer a slot, from the least harm to the most.
@@ -30,16 +35,31 @@ pub(crate) enum Fit {
 }
 
 impl Lineage {
-    pub fn of(view: &View, home: &Group) -> Lineage {
-        let groups = || view.groups().filter(|group| group.home() == home.id);
-        let ids: Vec<_> = groups().map(|group| group.id).collect();
-        let stripes = view.all_stripes().filter(|stripe| ids.contains(&stripe.group));
-        let past = stripes.flat_map(|stripe| stripe.past.iter().copied());
-        let mut uses = BTreeMap::<PeerId, [u32; WIDTH]>::new();
-        for (peer, slot) in groups().flat_map(|group| seats(&group.members)).chain(past) {
-            uses.entry(peer).or_default()[usize::from(slot.0)] += 1;
+    /// With no `home`, it is that of one that is yet to be formed.
+    pub fn of(view: &View, home: Option<&Group>) -> Lineage {
+        let mut lineage =
+            Lineage { home: home.map_or(Vec::new(), |it| it.members.to_vec()), ..Lineage::default() };
+        let present = view.groups().flat_map(|group| seats(&group.members).map(|seat| (group.home(), seat)));
+        let past = view
+            .all_stripes()
+            .flat_map(|stripe| stripe.past.iter().map(|&seat| (view.home_of(stripe), seat)));
+        for (under, (peer, slot)) in present.chain(past) {
+            lineage.in_cell.entry(peer).or_default().insert(slot);
+            if home.is_some_and(|home| home.id == under) {
+                lineage.uses.entry(peer).or_default()[usize::from(slot.0)] += 1;
+            }
         }
-        Lineage { uses, home: home.members.to_vec() }
+        lineage
+    }
+
+    /// Whether the peer has had this slot, under any home.
+    pub fn is_usual(&self, peer: PeerId, slot: Slot) -> bool {
+        self.in_cell.get(&peer).is_some_and(|slots| slots.contains(slot))
+    }
+
+    /// Whether it has had only others.
+    pub fn is_foreign(&self, peer: PeerId, slot: Slot) -> bool {
+        self.in_cell.get(&peer).is_some_and(|slots| !slots.contains(slot))
     }
 
     pub fn fit(&self, peer: PeerId, slot: Slot) -> Fit {

@@ -1,8 +1,9 @@
 //! Who gets which slot.
 //!
 //! Invariant 1 rests on one rule here: a peer that was given one slot of some rows is never given another.
-//! Among the peers that the rule allows, a slot goes to the emptiest failure domain, then to whoever
-//! does its [`Lineage`] the least harm, then to the least load. Nothing but the repair of a lost fragment may make a group
+//! Among the peers that the rule allows, a slot goes to the emptiest failure domain, then to a peer that keeps its usual
+//! slot, then to whoever does the [`Lineage`] the least harm, then to the least load.
+//! Nothing but the repair of a lost fragment may make a group
 //! more crowded than it need be, and such a group is thinned out when it can be.
 
 use std::cmp::Reverse;
@@ -21,11 +22,15 @@ impl View {
     /// none, propose a [`View::detour`].
     pub fn writable<'a>(
         &'a self,
-        without: &'a [PeerId],
-        held: &'a [(PeerId, Slot)],
+        without: &[PeerId],
+        held: &[(PeerId, Slot)],
     ) -> impl Iterator<Item = &'a Group> {
-        let whole = |group: &Group| group.members.iter().all(|&peer| self.is_eligible(peer));
-        self.groups().filter(move |group| group.open && group.fits(without, held) && whole(group))
+        self.groups().filter(move |group| group.open && group.fits(without, held) && self.is_whole(group))
+    }
+
+    /// Whether all its members may be given more.
+    pub fn is_whole(&self, group: &Group) -> bool {
+        group.members.iter().all(|&peer| self.is_eligible(peer))
     }
 
     /// Whether the stripe cannot do without all of these peers, because all who could take some slot have held others.
@@ -33,13 +38,22 @@ impl View {
         !self.holdings.groups[&stripe.group].fits(without, &[]) && self.target(stripe, without).is_none()
     }
 
+    /// Whether the homes lack peers only because some are away. Nobody knows then which slots will stay vacant, so
+    /// newcomers are given one only if there is no other way.
+    pub(super) fn is_short(&self) -> bool {
+        let side_by_side =
+            |counts: fn(&&PeerInfo) -> bool| self.peers_of(self.cell).filter(counts).count() / WIDTH;
+        side_by_side(|peer| peer.is_eligible())
+            < side_by_side(|peer| peer.is_willing()).min(self.homes().count())
+    }
+
     fn is_eligible(&self, peer: PeerId) -> bool {
         self.peer(peer).is_some_and(|peer| peer.is_eligible())
     }
 
     /// The members of a new home.
-    pub(crate) fn new_home(&self, salt: u64) -> Option<Members> {
-        self.fill([None; WIDTH], &[], &[], &Lineage::default(), salt)
+    pub(super) fn home_members(&self, salt: u64) -> Option<Members> {
+        self.fill([None; WIDTH], &[], &[], &Lineage::of(self, None), salt)
     }
 
     /// The members of a detour that differs from `home` only where it must.
@@ -51,14 +65,14 @@ impl View {
     ) -> Option<Members> {
         let down = home.members.iter().filter(|&&peer| !self.is_eligible(peer));
         let without: Vec<PeerId> = without.iter().chain(down).copied().collect();
-        self.variant(home, &without, held, &Lineage::of(self, home))
+        self.variant(home, &without, held, &Lineage::of(self, Some(home)))
             .filter(|members| self.is_as_spread(members, &home.members))
     }
 
     /// The members of the successor of `home`. If it can be, it is one that all the stripes of `home` and of
     /// its detours may move to.
     pub(crate) fn successor(&self, home: &Group, without: &[PeerId]) -> Option<Members> {
-        let lineage = Lineage::of(self, home);
+        let lineage = Lineage::of(self, Some(home));
         let mended = Group { members: self.mend(home, without, &lineage), ..home.clone() };
         self.variant(&mended, without, &[], &lineage)
             .filter(|members| *members != home.members && self.is_as_spread(members, &home.members))
@@ -111,7 +125,9 @@ impl View {
             let mut pairs = current.members.iter().zip(group.members);
             pairs.all(|(&old, new)| old == new || without.contains(&old))
         };
-        let first_choices = [Some(current.home()), Some(current.id), stripe.moving_to];
+        // One that is being rebalanced keeps its course for as long as it can.
+        let next_home = stripe.moving_to.filter(|&id| self.homes().any(|home| home.id == id));
+        let first_choices = [next_home, Some(current.home()), Some(current.id), stripe.moving_to];
         let first_choices = first_choices.into_iter().flatten().map(|id| &self.holdings.groups[&id]);
         let existing = first_choices
             .chain(self.groups().filter(|group| near(group)))
@@ -136,7 +152,7 @@ impl View {
     /// Better members than those of [`Target::New`], at the price of a pass over all stripes.
     pub(crate) fn side_group(&self, stripe: &Stripe, without: &[PeerId]) -> Option<Members> {
         let (current, held) = self.history(stripe);
-        self.variant(current, without, &held, &Lineage::of(self, &self.holdings.groups[&current.home()]))
+        self.variant(current, without, &held, &Lineage::of(self, self.group(current.home())))
     }
 
     /// A stripe's group, and all who have had a slot of it.
@@ -172,7 +188,7 @@ impl View {
     }
 
     /// How many homes each peer is in, if any.
-    pub(crate) fn loads(&self) -> BTreeMap<PeerId, u32> {
+    pub(crate) fn homes_of_peers(&self) -> BTreeMap<PeerId, u32> {
         let mut loads = BTreeMap::new();
         for &peer in self.groups().filter(|group| group.parent.is_none()).flat_map(|group| &group.members) {
             *loads.entry(peer).or_default() += 1;
@@ -188,7 +204,7 @@ impl View {
         lineage: &Lineage,
         salt: u64,
     ) -> Option<Members> {
-        let load = self.loads();
+        let load = self.homes_of_peers();
         let mut crowds = BTreeMap::<&str, u32>::new();
         for member in members.iter().flatten().filter_map(|&id| self.peer(id)) {
             *crowds.entry(&member.domain).or_default() += 1;
@@ -207,19 +223,27 @@ impl View {
         candidates.sort_by_cached_key(|(peer, _)| {
             (kind(peer).0, Reverse(alike[&kind(peer)]), xxh3_64_with_seed(&peer.id.0.to_le_bytes(), salt))
         });
-        for (member, slot) in members.iter_mut().zip(Slot::all()).filter(|(member, _)| member.is_none()) {
-            let allowed =
-                candidates.iter().enumerate().filter(|(_, (peer, _))| !clashes(held, (peer.id, slot)));
-            // One who has had this slot is of no use for another, so it goes first.
-            let (best, _) = allowed.min_by_key(|(_, (peer, crowd))| {
-                (*crowd, !held.contains(&(peer.id, slot)), lineage.harm(peer.id, slot))
-            })?;
+        // A new home is there to put idle peers to use, whatever slots they have had.
+        let (is_new, is_short) = (members.iter().all(Option::is_none), self.is_short());
+        let rank = |&(peer, crowd): &(&PeerInfo, u32), slot| {
+            let load = load.get(&peer.id).copied();
+            // One who has had this slot of these rows is of no use for another, so it goes first.
+            let first = (crowd, !held.contains(&(peer.id, slot)), is_new && load.is_some());
+            let harm = (lineage.is_foreign(peer.id, slot), lineage.harm(peer.id, slot));
+            let is_unusual = !lineage.is_usual(peer.id, slot);
+            (first, harm, is_unusual && is_short, load, is_unusual)
+        };
+        while members.contains(&None) {
+            let vacant = Slot::all().filter(|slot| members[usize::from(slot.0)].is_none());
+            let offers = vacant.flat_map(|slot| (0..candidates.len()).map(move |place| (place, slot)));
+            let allowed = offers.filter(|&(place, slot)| !clashes(held, (candidates[place].0.id, slot)));
+            let (best, slot) = allowed.min_by_key(|&(place, slot)| rank(&candidates[place], slot))?;
             let (chosen, _) = candidates.remove(best);
             candidates
                 .iter_mut()
                 .filter(|(peer, _)| peer.domain == chosen.domain)
                 .for_each(|(_, crowd)| *crowd += 1);
-            *member = Some(chosen.id);
+            members[usize::from(slot.0)] = Some(chosen.id);
         }
         Some(members.map(|peer| peer.expect("every slot was filled")))
     }

@@ -4,21 +4,23 @@
 //! outcome in full. Voters never run it. So the policy may change from one build to the next, and a poor or stale
 //! decision costs only time: `state` refuses any that would be unsafe.
 
+mod balance;
 mod cells;
 mod domains;
 mod lineage;
+mod loads;
 mod members;
-mod relief;
 
 use layout::{GroupId, Slot};
 use net::PeerId;
 
-use crate::{Command, Group, Members, Purpose, Stripe, Target, View, WIDTH};
+pub use self::loads::Loads;
+use crate::{Command, Group, Members, Purpose, Settings, Stripe, Target, View};
 
 impl View {
     /// The next change to the cell's homes, if any is due. Propose it, and ask the view that follows.
-    pub fn regroup(&self, leaving: &[PeerId]) -> Option<Command> {
-        self.homes().find_map(|home| self.succeed(home, leaving)).or_else(|| self.add_home())
+    pub fn regroup(&self, leaving: &[PeerId], settings: &Settings) -> Option<Command> {
+        self.homes().find_map(|home| self.succeed(home, leaving)).or_else(|| self.add_home(settings))
     }
 
     /// Replaces `home`: to do without these peers, to take in stripes that it has left behind, or to span more failure
@@ -30,11 +32,15 @@ impl View {
         Some(self.form(members, Purpose::Successor(home.id)))
     }
 
-    fn add_home(&self) -> Option<Command> {
-        let slots = self.peers_of(self.cell).count();
+    fn add_home(&self, settings: &Settings) -> Option<Command> {
+        let eligible = self.peers_of(self.cell).filter(|peer| peer.is_eligible()).count();
+        (self.homes().count() < self.homes_wanted(eligible, settings)).then(|| self.new_home())?
+    }
+
+    /// Forms a home of the peers that are in the fewest.
+    pub fn new_home(&self) -> Option<Command> {
         let salt = self.newest_group().map_or(0, |group| group.0);
-        let members = (self.homes().count() * WIDTH < slots).then(|| self.new_home(salt))??;
-        Some(self.form(members, Purpose::Home))
+        Some(self.form(self.home_members(salt)?, Purpose::Home))
     }
 
     /// Forms a group that is as like `home` as may be, and whose members are all up and not in `without`. Nobody in

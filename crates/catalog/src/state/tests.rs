@@ -6,6 +6,7 @@ use proptest::prelude::*;
 use super::*;
 use crate::{Commit, Group, Stripe, Target, seats};
 
+mod balance;
 mod churn;
 mod domains;
 mod log;
@@ -42,7 +43,15 @@ impl Script {
     }
 
     fn small(peers: u32) -> Script {
-        Script::new(peers, peers, Settings { stripe_rows: 100, ..Settings::default() })
+        Script::new(peers, peers, Settings { stripe_rows: 100, ..Settings::default() }).spread()
+    }
+
+    /// Seats all the peers that make up whole homes, as a cell does once it holds much. Of cell 0.
+    fn spread(mut self) -> Script {
+        while (self.followed.homes().count() + 1) * 14 <= self.followed.peers_of(CellId(0)).count() {
+            self.run_for_group(self.followed.new_home().unwrap());
+        }
+        self
     }
 
     fn join(&mut self, peers: std::ops::Range<u32>, domain: impl Fn(u32) -> u32) {
@@ -67,7 +76,7 @@ impl Script {
     }
 
     fn regroup(&mut self, without: &[PeerId]) {
-        while let Some(command) = self.followed.regroup(without) {
+        while let Some(command) = self.followed.regroup(without, &self.state.settings) {
             self.run_for_group(command);
         }
     }
@@ -154,27 +163,18 @@ impl Script {
 
 #[test]
 fn a_fleet_is_dealt_into_even_cells_and_groups_across_machines() {
-    // A cell's last group needs 14 machines, and may pass over peers that share one.
-    for (groups_per_peer, most_passed_over) in [(1, 1)] {
-        let mut script = Script::new(1400, 40, Settings::default());
-        script.join(1400..1700, |peer| 100 + peer % 20);
-        assert_eq!(script.followed.cells().len(), 12);
-        let mut load = BTreeMap::<PeerId, u32>::new();
-        for cell in script.followed.cells() {
-            let view = script.state.view(cell);
-            let peers = view.peers_of(cell).count();
-            assert!((140..=143).contains(&peers));
-            assert_eq!(view.groups().len(), (peers * groups_per_peer as usize).div_ceil(14));
-            load.extend(view.peers_of(cell).map(|peer| (peer.id, 0)));
-            for group in view.groups() {
-                let domains: BTreeSet<_> =
-                    group.members.iter().map(|&id| &view.peer(id).unwrap().domain).collect();
-                assert_eq!(domains.len(), 14);
-                group.members.iter().for_each(|peer| *load.get_mut(peer).unwrap() += 1);
-            }
+    let mut script = Script::new(1400, 40, Settings::default());
+    script.join(1400..1700, |peer| 100 + peer % 20);
+    assert_eq!(script.followed.cells().len(), 12);
+    for cell in script.followed.cells().collect::<Vec<_>>() {
+        assert_eq!(script.state.view(cell).groups().len(), 1, "an empty cell needs one home");
+        for _ in 1..10 {
+            script.run_for_group(script.state.view(cell).new_home().unwrap());
         }
-        assert!(load.values().all(|groups| groups.abs_diff(groups_per_peer) <= 1));
-        assert!(load.values().filter(|&&groups| groups < groups_per_peer).count() <= most_passed_over);
+        let view = script.state.view(cell);
+        assert!((140..=143).contains(&view.peers_of(cell).count()));
+        assert!(!view.groups().any(|group| view.shares_domain(group)));
+        assert_eq!(view.homes_of_peers().len(), 140, "a peer is in two homes while another is in none");
     }
 }
 
@@ -193,16 +193,13 @@ fn long_strings_close_a_stripe_before_its_lanes_outgrow_a_message() {
 
 #[test]
 fn no_cell_is_too_small_for_a_group() {
-    for (peers, groups_per_peer) in (14..70).flat_map(|peers| [(peers, 1)]) {
-        let settings = Settings { cell_size: 14, ..Settings::default() };
-        let mut script = Script::new(peers, peers, settings);
+    for peers in 14..70 {
+        let mut script = Script::new(peers, peers, Settings { cell_size: 14, ..Settings::default() });
         script.join(peers..peers + 15, |peer| peer);
-        for cell in script.followed.cells() {
-            let view = script.state.view(cell);
-            assert!(view.groups().len() >= groups_per_peer as usize, "{peers} peers");
-            let seated = |id| view.groups().any(|group| group.members.contains(&id));
-            assert!(view.peers_of(cell).all(|peer| seated(peer.id)), "{peers} peers");
-        }
+        assert!(
+            script.followed.cells().all(|cell| script.state.view(cell).homes().count() == 1),
+            "{peers} peers"
+        );
     }
 }
 

@@ -24,6 +24,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flow::Batching;
+use futures::FutureExt;
 use layout::Snapshot;
 use net::PeerId;
 use openraft::async_runtime::WatchReceiver;
@@ -32,7 +34,7 @@ use openraft::type_config::alias;
 use openraft::{Instant, SnapshotPolicy};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, Semaphore, mpsc};
+use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 
 use self::image::Image;
@@ -43,7 +45,7 @@ pub(crate) use self::seat::Seat;
 use self::transport::Transport;
 use crate::command::{Proposal, Verdict};
 use crate::node::Node;
-use crate::propose::{MOST_IN_BATCH, Pending, Queue};
+use crate::propose::{Pending, Queue};
 use crate::{VOTERS, files};
 
 openraft::declare_raft_types!(pub(crate) Types: D = Batch, R = Vec<Verdict>, NodeId = u32);
@@ -57,15 +59,9 @@ type Raft = openraft::Raft<Types, Machine>;
 const HEARTBEAT_MS: u64 = 200;
 /// openraft waits for a lease and then for a timeout, so an election starts after twice this much silence.
 const ELECTION_MS: std::ops::Range<u64> = 550..850;
-/// A large cluster waits so many times as long. Voters then share their cores with many others, and a call that
-/// takes longer than a heartbeat is thrown away. Proposals need not wait that long for a dead leader: see `oust`.
-const LARGE_SLOWNESS: u64 = 6;
-const ENTRIES_IN_FLIGHT: usize = 8;
-const MOST_IN_ENTRY: usize = 2 * MOST_IN_BATCH;
-/// An entry costs every peer some work whatever it holds. So if recent ones had this many proposals, the next waits
-/// some paces for more: the commits of one beat come within about that time.
-const CROWD: usize = 12;
-const GATHERING_PACES: u64 = 3;
+/// By count. An entry costs the voters some fifty packets and nine syncs, whatever it holds.
+const ENTRIES: Batching =
+    Batching { size: 2048, gap: Duration::from_millis(10), delay: Duration::from_millis(20) };
 const WRITE_LIMIT: Duration = Duration::from_secs(2);
 
 /// The proposals of one entry, encoded once for the log and all followers.
@@ -111,12 +107,9 @@ impl Voter {
         let machine = Machine::new(node.clone(), replica.clone());
         // The timeout is drawn here, once, because openraft's own randomness cannot be replayed.
         let timeout = ELECTION_MS.start + node.host.random() % (ELECTION_MS.end - ELECTION_MS.start);
-        let peers = replica.read(|it| it.common.peers.len().max(it.settings.expected_peers as usize));
-        let slowness = if node.net.would_be_large(peers) { LARGE_SLOWNESS } else { 1 };
-        let timeout = timeout * slowness;
         let config = openraft::Config {
-            heartbeat_interval: HEARTBEAT_MS * slowness,
-            heartbeat_min_interval: Some(HEARTBEAT_MS * slowness * 3 / 4),
+            heartbeat_interval: HEARTBEAT_MS,
+            heartbeat_min_interval: Some(HEARTBEAT_MS * 3 / 4),
             election_timeout_min: timeout,
             election_timeout_max: timeout + 1,
             // A voter that wakes from a pause must not depose a leader that the rest are content with. And
@@ -140,7 +133,7 @@ impl Voter {
             inbox,
             doubted: Notify::new(),
             me: node.me(),
-            touch: Duration::from_millis(2 * ELECTION_MS.end * slowness),
+            touch: Duration::from_millis(2 * ELECTION_MS.end),
             raft,
             log,
             machine,
@@ -214,27 +207,9 @@ impl Voter {
         Some((written.log_id, written.data))
     }
 
-    async fn batch(self: Arc<Self>, node: Arc<Node>, mut waiting: mpsc::Receiver<Pending>) {
-        let (turns, mut crowd) = (Arc::new(Semaphore::new(ENTRIES_IN_FLIGHT)), 0);
-        while let Ok(turn) = turns.clone().acquire_owned().await {
-            let (voter, node, mut batch) = (self.clone(), node.clone(), Vec::new());
-            waiting.recv_many(&mut batch, MOST_IN_ENTRY).await;
-            let (pace, paces) = self.replica.read(|it| (it.settings.pace_ms, it.common.paces()));
-            if crowd >= CROWD && batch.len() < MOST_IN_ENTRY {
-                tokio::time::sleep(Duration::from_millis(pace * GATHERING_PACES)).await;
-                let room = MOST_IN_ENTRY - batch.len();
-                batch.extend(std::iter::from_fn(|| waiting.try_recv().ok()).take(room));
-            }
-            crowd = batch.len().max(crowd / 2);
-            let full = batch.len() == MOST_IN_ENTRY;
-            self.spawn(async move {
-                voter.commit(&node, batch).await;
-                drop(turn);
-            });
-            if !full && pace > 0 {
-                tokio::time::sleep(Duration::from_millis(pace * paces)).await;
-            }
-        }
+    async fn batch(self: Arc<Self>, node: Arc<Node>, waiting: mpsc::Receiver<Pending>) {
+        let commit = |batch| self.commit(&node, batch).map(drop);
+        net::in_batches(waiting, ENTRIES, |_| 1, commit).await;
     }
 
     async fn commit(&self, node: &Node, batch: Vec<Pending>) -> Option<()> {

@@ -120,7 +120,7 @@ impl Peer {
         let leaving = view.peers_of(view.cell()).filter(|peer| !peer.up || peer.draining);
         let leaving: Vec<_> = leaving.map(|peer| peer.id).collect();
         let crowded: BTreeSet<_> =
-            view.groups().filter(|group| view.is_crowded(group)).map(|group| group.id).collect();
+            view.groups().filter(|group| view.shares_domain(group)).map(|group| group.id).collect();
         let mut stripes = StripeCounts::default();
         for stripe in view.all_stripes() {
             let lost = holders.unconfirmed(view, stripe).count();
@@ -136,11 +136,10 @@ impl Peer {
     }
 
     async fn survey_of(&self, view: &View, cell: CellId) -> Result<Survey, Error> {
-        // In a large cluster this peer may have no connection to most of its own cell, and no time to make them.
-        if cell == view.cell() && !self.0.net.is_large() {
+        if cell == view.cell() {
             return Ok(self.survey(view).await);
         }
-        // The warden comes first, since it is connected to all the others.
+        // The detector comes first, since it is connected to all the others.
         let mut relays: Vec<_> = view.peers_of(cell).collect();
         relays.sort_by_cached_key(|peer| (!peer.up, self.0.net.health(peer.id), seniority(peer.id)));
         for relay in relays.iter().take(RELAYS_TRIED) {

@@ -51,6 +51,7 @@ impl Peer {
             && (whole.manifest.name.id, whole.slot) == (stripe.id, offer.slot)
             && !self.holds(stripe, offer.slot)
         {
+            let _arrival = self.make_way_for_fragment(offer.slot).await.ok()?;
             self.0.store.install(whole).await.ok()?;
             self.0.metrics.fragments_repaired.inc();
         }

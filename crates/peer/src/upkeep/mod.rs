@@ -1,7 +1,7 @@
 //! What every peer does for its own fragments: it seals, repairs, scrubs and deletes them.
 //!
 //! Nobody hands out this work. Each peer compares its disk with its view of the catalog, so no coordinator can be
-//! lost halfway. Deciding where stripes should be is left to the cell's warden.
+//! lost halfway. Deciding where stripes should be is left to the cell's failure detector.
 
 mod chore;
 mod hand_over;

@@ -124,10 +124,12 @@ impl Peer {
         let (table, group, stripes) = (stripe.table, stripe.group, vec![stripe.name()]);
         let scan = Scan { table, group, members, stripes, snapshot: view.snapshot() };
         let began = Instant::now();
+        let arrival = self.make_way_for_fragment(slot).await?;
         let whole = self.0.reader.rebuild_fragment(&scan, slot).await?;
         let mib = whole.lanes.iter().map(|(_, symbols)| symbols.byte_len()).sum::<usize>() as f64
             / f64::from(1 << 20);
         self.0.store.install(whole).await?;
+        drop(arrival);
         self.0.metrics.fragments_repaired.inc();
         // A low priority keeps repair behind this peer's queries, but not behind others on the same link or machine.
         if members.iter().filter(|&&member| !view.is_up(member)).count() < 2 {
@@ -142,6 +144,7 @@ impl Peer {
         if let Err(error) = self.0.store.tidy().await {
             tracing::debug!(%error, "the log could not be tidied");
         }
+        self.0.writer.slots.refresh(&self.0.store);
         let (peer, trouble) = (self.0.config.id, self.0.store.trouble());
         if self.0.catalog.view().peer(peer).is_some_and(|me| me.is_full() != trouble.is_some()) {
             tracing::warn!(?trouble, "the disk's condition has changed");

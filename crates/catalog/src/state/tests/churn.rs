@@ -13,6 +13,8 @@ pub(super) struct Churn {
     pub script: Script,
     seed: u64,
     draws: u64,
+    /// How many fragments have been copied or rebuilt.
+    pub copies: usize,
     out: VecDeque<PeerId>,
     /// Those that will never return.
     dead: Vec<PeerId>,
@@ -27,7 +29,7 @@ impl Churn {
 
     pub fn of(script: Script, seed: u64) -> Churn {
         let (out, dead, slots) = Default::default();
-        Churn { script, seed, draws: 0, out, dead, slots }
+        Churn { script, seed, draws: 0, copies: 0, out, dead, slots }
     }
 
     pub fn draw<T: Copy>(&mut self, from: &[T]) -> T {
@@ -56,25 +58,28 @@ impl Churn {
         }
     }
 
-    /// Does what the warden would, and carries out the moves.
+    /// Does what the detector would, and carries out the moves.
     pub fn settle(&mut self) {
         let without = self.leaving();
         self.script.regroup(&without);
-        if let Some(relief) = self.script.followed.relief(&without) {
-            self.script.run_for_group(relief);
+        for step in self.script.followed.rebalance(&without, &self.script.state.settings) {
+            self.script.run_for_group(step);
         }
         let view = self.script.followed.clone();
         for detour in view.groups().filter(|group| group.open && group.parent.is_some()) {
             self.script.run(Command::CloseGroup { group: detour.id });
         }
         let view = self.script.followed.clone();
-        for (stripe, ask) in view.all_stripes().filter_map(|it| Some((it, view.relocate(it, &without)?))) {
-            let target = self.script.run_for_group(ask);
+        for stripe in view.all_stripes() {
+            let moved =
+                self.script.followed.relocate(stripe, &without).map(|ask| self.script.run_for_group(ask));
+            let Some(target) = moved.or(stripe.moving_to).filter(|&it| it != stripe.group) else { continue };
             let from = view.group(stripe.group).unwrap().members;
             let to = self.script.followed.group(target).unwrap().members;
             for (peer, slot) in seats(&from).chain(seats(&to)) {
                 assert_eq!(*self.slots.entry((stripe.id, peer)).or_insert(slot), slot, "a second slot");
             }
+            self.copies += from.iter().zip(&to).filter(|(old, new)| old != new).count();
             for slot in (0..14).filter(|&slot| view.is_up(to[slot])) {
                 self.script.report(stripe.id, target, slot..slot + 1);
             }
@@ -157,7 +162,7 @@ fn those_who_come_back_or_join_take_slots_until_the_load_is_even() {
         let mut churn = Churn::new(peers, 1);
         churn.live(20, fatal_in_ten);
         (0..20).for_each(|_| churn.settle());
-        let (view, loads) = (&churn.script.followed, churn.script.followed.loads());
+        let (view, loads) = (&churn.script.followed, churn.script.followed.homes_of_peers());
         let idle = view.peers().filter(|peer| peer.up && !loads.contains_key(&peer.id)).count();
         assert!(idle <= most_idle, "{idle} of {peers} peers are in no home");
     }
@@ -169,7 +174,7 @@ fn relief_does_not_spend_the_last_spares() {
     churn.live(1, 10);
     churn.script.join(2000..2001, |peer| peer);
     (0..5).for_each(|_| churn.settle());
-    assert!(!churn.script.followed.loads().contains_key(&PeerId(2000)));
+    assert!(!churn.script.followed.homes_of_peers().contains_key(&PeerId(2000)));
 }
 
 #[test]

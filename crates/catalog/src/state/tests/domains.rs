@@ -4,7 +4,7 @@ use super::churn::Churn;
 use super::*;
 
 fn machines(peers: u32, domains: u32) -> Script {
-    Script::new(peers, domains, Settings { stripe_rows: 100, ..Settings::default() })
+    Script::new(peers, domains, Settings { stripe_rows: 100, ..Settings::default() }).spread()
 }
 
 /// Of two peers to a machine.
@@ -17,7 +17,7 @@ fn set_up(script: &mut Script, peers: [PeerId; 2], up: bool) {
 }
 
 fn crowded_stripes(view: &View) -> usize {
-    view.all_stripes().filter(|stripe| view.is_crowded(view.group(stripe.group).unwrap())).count()
+    view.all_stripes().filter(|stripe| view.shares_domain(view.group(stripe.group).unwrap())).count()
 }
 
 #[test]
@@ -25,14 +25,14 @@ fn a_detour_is_crowded_only_if_the_catalog_has_too_few_domains_up() {
     let mut script = machines(28, 14);
     let home = script.home();
     let machine = machine_of(home.members[0]);
-    let is_crowded = |script: &mut Script, without: &[PeerId]| {
+    let shares_domain = |script: &mut Script, without: &[PeerId]| {
         let detour = script.detour(home.id, without, &Vec::from_iter(seats(&home.members)))?;
-        Some(script.followed.is_crowded(script.followed.group(detour).unwrap()))
+        Some(script.followed.shares_domain(script.followed.group(detour).unwrap()))
     };
-    assert_eq!(is_crowded(&mut script, &machine), None);
-    assert_eq!(is_crowded(&mut script, &machine[..1]), Some(false));
+    assert_eq!(shares_domain(&mut script, &machine), None);
+    assert_eq!(shares_domain(&mut script, &machine[..1]), Some(false));
     set_up(&mut script, machine, false);
-    assert_eq!(is_crowded(&mut script, &[]), Some(true));
+    assert_eq!(shares_domain(&mut script, &[]), Some(true));
 }
 
 #[test]
@@ -64,7 +64,7 @@ fn no_number_of_late_peers_crowds_a_stripe() {
         let stripe = script.stripe().id;
         let target = script.relocate(stripe, &without);
         script.report(stripe, target, 0..14);
-        assert!(!script.followed.groups().any(|group| script.followed.is_crowded(group)), "round {round}");
+        assert!(!script.followed.groups().any(|group| script.followed.shares_domain(group)), "round {round}");
         churn.settle();
     }
     assert!(detours > 150, "only {detours} appends found a group");
@@ -93,7 +93,7 @@ fn stripes_crowded_by_an_outage_spread_out_when_the_machine_returns() {
 
 #[test]
 fn a_crowded_group_is_thinned_out_when_a_new_machine_joins() {
-    let mut churn = Churn::of(machines(26, 13), 1);
+    let mut churn = Churn::of(machines(39, 13), 1);
     churn.homes().into_iter().for_each(|home| _ = churn.script.append(home, 100, None));
     assert_eq!(crowded_stripes(&churn.script.followed), 2);
     churn.script.join(100..102, |_| 100);

@@ -1,11 +1,11 @@
 //! Which stripes to close and to move, and which groups to retire. No I/O.
 //!
-//! It remembers only how long things have been as they are. A new warden starts those clocks again, which costs time.
+//! It remembers only how long things have been as they are. A new detector starts those clocks again, which costs time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use catalog::{Command, Stripe, View};
+use catalog::{Command, Settings, Stripe, View};
 use layout::{GroupId, StripeId};
 use net::PeerId;
 use tokio::time::Instant;
@@ -13,8 +13,10 @@ use tokio::time::Instant;
 /// A stripe of a fair size that has had no append for this long is probably the end of a load.
 const IDLE: Duration = Duration::from_secs(10);
 const FAIR_ROWS: u64 = 10_000;
-/// A detour is kept for this long after its home is whole, as whoever was slow may soon be so again.
-const FOLD_AFTER: Duration = Duration::from_secs(20);
+/// A detour costs every query as much as a home. It is closed once its home is whole and it has been idle for this long.
+const FOLD_AFTER: Duration = Duration::from_secs(3);
+/// Loads that are uneven are left for this long, in which appends may even them out for nothing.
+const REBALANCE_AFTER: Duration = Duration::from_secs(10);
 /// Open in a cell at once.
 const MOST_DETOURS: usize = 32;
 /// In one round, so that commits are not kept waiting behind a whole peer's stripes.
@@ -32,17 +34,35 @@ pub(super) struct Planner {
     open: BTreeMap<StripeId, Growth>,
     /// Since when each open detour's home has been whole.
     needless: BTreeMap<GroupId, Instant>,
+    /// Since when there has been rebalancing to do.
+    uneven: Option<Instant>,
 }
 
 impl Planner {
     pub fn new(stripe_age: Duration) -> Planner {
-        Planner { stripe_age, open: BTreeMap::new(), needless: BTreeMap::new() }
+        Planner { stripe_age, open: BTreeMap::new(), needless: BTreeMap::new(), uneven: None }
     }
 
     pub fn plan(&mut self, view: &View, leaving: &[PeerId], now: Instant) -> Vec<Command> {
-        let mut commands = self.retire_groups(view, leaving, now);
-        commands.extend(self.close_stripes(view, now));
+        let mut commands = self.close_stripes(view, now);
+        commands.extend(self.retire_groups(view, leaving, now));
         commands
+    }
+
+    /// Nobody in `unsteady` is given more.
+    pub fn rebalance(
+        &mut self,
+        view: &View,
+        unsteady: &[PeerId],
+        settings: &Settings,
+        now: Instant,
+    ) -> Vec<Command> {
+        let steps = view.rebalance(unsteady, settings);
+        if steps.is_empty() {
+            self.uneven.take_if(|_| view.all_stripes().all(|stripe| stripe.moving_to.is_none()));
+            return steps;
+        }
+        if now - *self.uneven.get_or_insert(now) >= REBALANCE_AFTER { steps } else { Vec::new() }
     }
 
     fn close_stripes(&mut self, view: &View, now: Instant) -> Vec<Command> {
@@ -73,9 +93,11 @@ impl Planner {
                 (Some(home), true) if whole.contains(&home) => {
                     let since = earlier.get(&group.id).copied().unwrap_or(now);
                     self.needless.insert(group.id, since);
-                    commands.extend(
-                        (now - since >= FOLD_AFTER).then_some(Command::CloseGroup { group: group.id }),
-                    );
+                    let is_its = |id: &StripeId| view.stripe(*id).is_some_and(|it| it.group == group.id);
+                    let grew = self.open.iter().filter(|(id, _)| is_its(id)).map(|(_, growth)| growth.grew);
+                    if now - grew.fold(since, Instant::max) >= FOLD_AFTER {
+                        commands.push(Command::CloseGroup { group: group.id });
+                    }
                 }
                 _ => {}
             }

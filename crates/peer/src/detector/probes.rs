@@ -1,6 +1,6 @@
-//! Each peer times its own disk and link, and tells the warden when the roll is called.
+//! Each peer times its own disk and link, and tells the detector in answer to each heartbeat.
 //!
-//! The warden's own calls would not do: if its link were the slow one, it would find everyone slow but itself. Nor would
+//! The detector's own calls would not do: if its link were the slow one, it would find everyone slow but itself. Nor would
 //! the times of real work, since a peer that has lost its fragments has none, and must be seen to recover.
 
 use std::io;
@@ -22,7 +22,7 @@ const LONGEST_ECHO: Duration = Duration::from_secs(5);
 const PROBE_FILE: &str = "probe";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Vitals {
+pub(super) struct Timings {
     /// To write a block, sync it and read it.
     pub disk: Duration,
     /// A round trip to another machine.
@@ -32,15 +32,15 @@ pub(super) struct Vitals {
 /// The latest probes' times.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Readings {
-    latest: Vitals,
+    latest: Timings,
     /// When the probe of the disk began, if it has not ended.
     writing: Option<Instant>,
 }
 
 impl Readings {
-    pub fn vitals(&self) -> Vitals {
+    pub fn timings(&self) -> Timings {
         let so_far = self.writing.map(|began| began.elapsed()).unwrap_or_default();
-        Vitals { disk: self.latest.disk.max(so_far), ..self.latest }
+        Timings { disk: self.latest.disk.max(so_far), ..self.latest }
     }
 }
 
@@ -65,13 +65,13 @@ impl Peer {
         // The peers of a machine start together, and should not all sync together.
         sleep(period * (self.0.config.id.0.wrapping_mul(37) % 64) / 64).await;
         loop {
-            sleep(period * super::spacing(&self.0.net)).await;
+            sleep(period).await;
             let link = self.time_link().await;
             let began = Instant::now();
             readings.send_modify(|readings| readings.writing = Some(began));
             // A disk that fails is the store's to report.
             let disk = self.use_disk().await.map_or(Duration::ZERO, |()| began.elapsed());
-            readings.send_replace(Readings { latest: Vitals { disk, link }, writing: None });
+            readings.send_replace(Readings { latest: Timings { disk, link }, writing: None });
         }
     }
 
@@ -86,7 +86,7 @@ impl Peer {
         self.0.host.blocking(probe).await
     }
 
-    /// Zero if nobody answers: a peer that is cut off is the roll call's business.
+    /// Zero if nobody answers: a peer that is cut off is the heartbeats' business.
     async fn time_link(&self) -> Duration {
         let (view, me) = (self.0.catalog.view(), &self.0.config);
         let mut fellows: Vec<_> = view.peers_of(view.cell()).filter(|it| it.up && it.id != me.id).collect();

@@ -1,6 +1,6 @@
-//! From roll calls to who is down, and who has been away for too long. No I/O.
+//! From heartbeats to who is down, and who has been away for too long. No I/O.
 //!
-//! It counts rounds, not time, so a warden that was itself frozen blames nobody for it.
+//! It counts rounds, not time, so a detector that was itself frozen blames nobody for it.
 
 use std::collections::BTreeMap;
 
@@ -23,31 +23,31 @@ struct Record {
     was_full: bool,
 }
 
-pub(super) struct Attendance {
+pub(super) struct Liveness {
     grace_rounds: u32,
     records: BTreeMap<PeerId, Record>,
 }
 
-impl Attendance {
-    pub fn new(grace_rounds: u32) -> Attendance {
-        Attendance { grace_rounds: grace_rounds.max(DOWN_AFTER), records: BTreeMap::new() }
+impl Liveness {
+    pub fn new(grace_rounds: u32) -> Liveness {
+        Liveness { grace_rounds: grace_rounds.max(DOWN_AFTER), records: BTreeMap::new() }
     }
 
     /// Takes each peer of the cell, and whether it answered. Returns what the catalog should be told, or `None` if
-    /// most of those who are thought to be up were silent: then it is likelier that the warden is cut off.
+    /// most of those who are thought to be up were silent: then it is likelier that the detector is cut off.
     pub fn record<'a>(
         &mut self,
-        roll: impl Iterator<Item = (&'a PeerInfo, bool)> + Clone,
+        answers: impl Iterator<Item = (&'a PeerInfo, bool)> + Clone,
     ) -> Option<Vec<Command>> {
-        let answered = roll.clone().filter(|(_, here)| *here).count();
-        let up = roll.clone().filter(|(peer, _)| peer.up).count();
+        let answered = answers.clone().filter(|(_, here)| *here).count();
+        let up = answers.clone().filter(|(peer, _)| peer.up).count();
         if answered * 2 < up {
             return None;
         }
         let crowd = up.saturating_sub(answered) > (2 * layout::PARITY).max(up / 5);
         let down_after = if crowd { DOWN_IN_A_CROWD_AFTER } else { DOWN_AFTER };
         let (earlier, mut commands) = (std::mem::take(&mut self.records), Vec::new());
-        for (peer, here) in roll {
+        for (peer, here) in answers {
             let Record { missed, debt, was_full } = earlier.get(&peer.id).copied().unwrap_or_default();
             let missed = if here { 0 } else { missed.saturating_add(1) };
             let debt = if here && !peer.is_full() {
@@ -90,9 +90,9 @@ mod tests {
     use super::*;
 
     /// Plays rounds in which peers below `silent` do not answer, and applies the commands.
-    fn play(attendance: &mut Attendance, peers: &mut [PeerInfo], silent: &[u32]) {
+    fn play(liveness: &mut Liveness, peers: &mut [PeerInfo], silent: &[u32]) {
         for &silent in silent {
-            let commands = attendance.record(peers.iter().map(|peer| (peer, peer.id.0 >= silent)));
+            let commands = liveness.record(peers.iter().map(|peer| (peer, peer.id.0 >= silent)));
             for command in commands.unwrap_or_default() {
                 let Command::SetUp { peer, up } = command else { panic!("{command:?}") };
                 peers[peer.0 as usize].up = up;
@@ -108,21 +108,21 @@ mod tests {
 
     #[test]
     fn a_restart_is_noticed_but_only_a_long_or_repeated_absence_ends_the_grace() {
-        let (mut attendance, mut peers) = (Attendance::new(8), cell());
-        play(&mut attendance, &mut peers, &[1, 1]);
+        let (mut liveness, mut peers) = (Liveness::new(8), cell());
+        play(&mut liveness, &mut peers, &[1, 1]);
         assert!(peers[0].up);
-        play(&mut attendance, &mut peers, &[1]);
+        play(&mut liveness, &mut peers, &[1]);
         assert!(!peers[0].up);
-        play(&mut attendance, &mut peers, &[0, 0, 0]);
-        assert!(peers[0].up && !attendance.has_no_grace(PeerId(0)));
-        play(&mut attendance, &mut peers, &[0, 1, 1].repeat(8));
-        assert!(peers[0].up && attendance.has_no_grace(PeerId(0)));
+        play(&mut liveness, &mut peers, &[0, 0, 0]);
+        assert!(peers[0].up && !liveness.has_no_grace(PeerId(0)));
+        play(&mut liveness, &mut peers, &[0, 1, 1].repeat(8));
+        assert!(peers[0].up && liveness.has_no_grace(PeerId(0)));
     }
 
     #[test]
-    fn a_warden_that_is_cut_off_blames_nobody() {
-        let (mut attendance, mut peers) = (Attendance::new(8), cell());
-        play(&mut attendance, &mut peers, &[27; 20]);
-        assert!(peers.iter().all(|peer| peer.up && !attendance.has_no_grace(peer.id)));
+    fn a_detector_that_is_cut_off_blames_nobody() {
+        let (mut liveness, mut peers) = (Liveness::new(8), cell());
+        play(&mut liveness, &mut peers, &[27; 20]);
+        assert!(peers.iter().all(|peer| peer.up && !liveness.has_no_grace(peer.id)));
     }
 }

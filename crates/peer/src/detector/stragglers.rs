@@ -1,4 +1,4 @@
-//! From the peers' vitals to who has been slow for so long that its fragments should go to others. No I/O.
+//! From the peers' timings to who has been slow for so long that its fragments should go to others. No I/O.
 //!
 //! Moving a peer's fragments is dear, uses up spare peers, and is not undone. So slow means far slower than most of the
 //! cell, for minutes, and the mark is given only while the cell can well do without the peer.
@@ -10,12 +10,12 @@ use catalog::{Command, Condition, View};
 use layout::{PARITY, WIDTH};
 use net::PeerId;
 
-use super::vitals::Vitals;
+use super::probes::Timings;
 
 /// Against the time that three quarters of the cell keep within.
 const SLOWER: u32 = 8;
 /// Below these nobody is slow, however quick the others are.
-const HARMLESS: Vitals = Vitals { disk: Duration::from_millis(100), link: Duration::from_millis(50) };
+const HARMLESS: Timings = Timings { disk: Duration::from_millis(100), link: Duration::from_millis(50) };
 /// In a cell, at a time.
 const MOST_MARKED: usize = 2;
 
@@ -27,24 +27,24 @@ pub(super) struct Stragglers {
 }
 
 impl Stragglers {
-    /// `marked` are those that an earlier warden found slow.
+    /// `marked` are those that an earlier detector found slow.
     pub fn new(slow_rounds: u32, marked: impl Iterator<Item = PeerId>) -> Stragglers {
         let slow_rounds = slow_rounds.max(1);
         Stragglers { slow_rounds, debts: marked.map(|peer| (peer, slow_rounds)).collect() }
     }
 
-    /// Takes the vitals of those who answered a roll call.
-    pub fn record(&mut self, roll: &[(PeerId, Vitals)]) {
-        let limit = |of: fn(&Vitals) -> Duration| {
-            let mut times: Vec<_> = roll.iter().map(|(_, vitals)| of(vitals)).collect();
+    /// Takes the timings of those who answered a heartbeat.
+    pub fn record(&mut self, answers: &[(PeerId, Timings)]) {
+        let limit = |of: fn(&Timings) -> Duration| {
+            let mut times: Vec<_> = answers.iter().map(|(_, timings)| of(timings)).collect();
             times.sort();
             let usual = times.get(times.len() * 3 / 4).copied().unwrap_or_default();
             usual.saturating_mul(SLOWER).max(of(&HARMLESS))
         };
-        let (disk, link) = (limit(|vitals| vitals.disk), limit(|vitals| vitals.link));
-        for (peer, vitals) in roll {
+        let (disk, link) = (limit(|timings| timings.disk), limit(|timings| timings.link));
+        for (peer, timings) in answers {
             let (debt, slow) =
-                (self.debts.entry(*peer).or_default(), vitals.disk > disk || vitals.link > link);
+                (self.debts.entry(*peer).or_default(), timings.disk > disk || timings.link > link);
             *debt = if slow { self.slow_rounds.min(*debt + 1) } else { debt.saturating_sub(1) };
         }
         self.debts.retain(|_, debt| *debt > 0);
@@ -111,9 +111,9 @@ fn can_spare(view: &View, without: &[PeerId]) -> bool {
 mod tests {
     use super::*;
 
-    const QUICK: Vitals = Vitals { disk: Duration::from_millis(2), link: Duration::from_millis(1) };
-    const SLOW_DISK: Vitals = Vitals { disk: Duration::from_millis(200), ..QUICK };
-    const SLOW_LINK: Vitals = Vitals { link: Duration::from_millis(200), ..QUICK };
+    const QUICK: Timings = Timings { disk: Duration::from_millis(2), link: Duration::from_millis(1) };
+    const SLOW_DISK: Timings = Timings { disk: Duration::from_millis(200), ..QUICK };
+    const SLOW_LINK: Timings = Timings { link: Duration::from_millis(200), ..QUICK };
 
     struct Cell(Stragglers, Vec<PeerId>);
 
@@ -122,13 +122,13 @@ mod tests {
             Cell(Stragglers::new(300, std::iter::empty()), Vec::new())
         }
 
-        /// Plays rounds in which the first `count` of 28 peers have these vitals. Returns how many are then marked.
-        fn play(&mut self, rounds: u32, count: u32, vitals: Vitals) -> usize {
+        /// Plays rounds in which the first `count` of 28 peers have these timings. Returns how many are then marked.
+        fn play(&mut self, rounds: u32, count: u32, timings: Timings) -> usize {
             let Cell(stragglers, marked) = self;
-            let roll: Vec<_> =
-                (0..28).map(|id| (PeerId(id), if id < count { vitals } else { QUICK })).collect();
+            let answers: Vec<_> =
+                (0..28).map(|id| (PeerId(id), if id < count { timings } else { QUICK })).collect();
             for _ in 0..rounds {
-                stragglers.record(&roll);
+                stragglers.record(&answers);
                 *marked =
                     stragglers
                         .choose(marked, (0..28).map(PeerId).filter(|it| !marked.contains(it)), |_| true);
@@ -152,11 +152,11 @@ mod tests {
         assert_eq!(Cell::new().play(1000, 5, SLOW_LINK), 2);
         assert_eq!(Cell::new().play(1000, 28, SLOW_LINK), 0);
         assert_eq!(Cell::new().play(1000, 8, SLOW_DISK), 0);
-        assert_eq!(Cell::new().play(1000, 1, Vitals { link: HARMLESS.link, ..QUICK }), 0);
+        assert_eq!(Cell::new().play(1000, 1, Timings { link: HARMLESS.link, ..QUICK }), 0);
     }
 
     #[test]
-    fn a_new_warden_keeps_the_marks_that_the_cell_can_afford() {
+    fn a_new_detector_keeps_the_marks_that_the_cell_can_afford() {
         let marked = [PeerId(3), PeerId(7)];
         let stragglers = Stragglers::new(300, marked.into_iter());
         assert_eq!(stragglers.choose(&marked, std::iter::empty(), |_| true), marked);

@@ -1,5 +1,7 @@
 //! Appends on whole peers in one process, whose disks can be made to hang or fail.
 
+mod retries;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{Ipv4Addr, TcpListener};
@@ -8,7 +10,7 @@ use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
-use catalog::Command;
+use catalog::{Command, Group};
 use futures::future::join_all;
 use host::{Disk, File, Host, LocalDisk, LocalMachine, Tcp};
 use layout::{Schema, Slot, Table, Type};
@@ -16,9 +18,8 @@ use net::{PeerId, Request};
 use parking_lot::{Condvar, Mutex};
 use tempfile::TempDir;
 
-use super::piece::Put;
-use super::post::{Deliver, Mail};
-use super::{Ack, choice};
+use super::Ack;
+use super::deliver::Put;
 use crate::{Config, Error, Peer, Settings};
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -88,15 +89,11 @@ struct Cluster {
     peers: Vec<Peer>,
     switches: Vec<Switch>,
     table: Arc<Table>,
-    _dir: TempDir,
+    dir: TempDir,
 }
 
 impl Cluster {
     async fn start(count: u32) -> Self {
-        Self::with(count, Settings::default()).await
-    }
-
-    async fn with(count: u32, settings: Settings) -> Self {
         let dir = tempfile::tempdir().unwrap();
         // The ports are free for a moment, so clusters that start together must not share an address.
         static CLUSTERS: AtomicU8 = AtomicU8::new(1);
@@ -120,7 +117,7 @@ impl Cluster {
                 credentials: None,
                 cluster: 1,
                 root_token: crate::fingerprint("root"),
-                settings,
+                settings: Settings::default(),
             };
             peers.push(Peer::start(config, host).await.unwrap());
             switches.push(switch);
@@ -130,7 +127,7 @@ impl Cluster {
         let schema = Box::new(Schema::new(columns.into(), None, Vec::new()).unwrap());
         peers[0].0.catalog.propose(Command::CreateTable { name: "t".into(), schema }).await.unwrap();
         let table = peers[0].table("t").await.unwrap();
-        Self { peers, switches, table, _dir: dir }
+        Self { peers, switches, table, dir }
     }
 
     fn set(&self, peer: PeerId, syncs: Syncs) {
@@ -149,10 +146,9 @@ impl Cluster {
         self.peers[at].append(&self.table, batch, Some((name, sequence))).await
     }
 
-    /// A member of the group that this sequence is meant for.
-    fn member_for(&self, sequence: u64) -> PeerId {
-        let lot = choice::lot(&self.peers[0].0.host, &Some(("switch".into(), sequence)));
-        choice::home(&self.peers[0].0.catalog.view(), lot).unwrap().members[5]
+    /// A small cluster has only one.
+    async fn home(&self) -> Group {
+        self.peers[0].fresh_view().await.unwrap().homes().next().unwrap().clone()
     }
 
     async fn committed_rows(&self) -> u64 {
@@ -176,12 +172,12 @@ async fn a_hanging_disk_is_passed_by_and_no_retry_gives_anyone_a_second_slot() {
         peer.net().on_frame(move |frame| {
             if frame.name == Put::NAME && !frame.is_reply {
                 let Put(pieces) = postcard::from_bytes(frame.payload).unwrap();
-                let slots = pieces.iter().map(|staged| staged.piece.open().unwrap().slot);
+                let slots = pieces.iter().map(|piece| piece.staged.piece.slot().unwrap());
                 given.lock().entry(me).or_default().extend(slots);
             }
         });
     }
-    let hanging = cluster.member_for(1);
+    let hanging = cluster.home().await.members[5];
     cluster.set(hanging, Syncs::Hang);
 
     let acks = join_all((0..28).map(|at| cluster.append(at, 1, 30))).await;
@@ -210,7 +206,7 @@ async fn thirteen_syncs_are_no_acknowledgement_but_an_earlier_one_is_still_recal
 }
 
 #[tokio::test]
-async fn appends_on_a_beat_share_messages_and_each_is_committed_once_past_a_failing_disk() {
+async fn concurrent_appends_share_messages_and_each_is_committed_once_past_a_failing_disk() {
     let cluster = Cluster::start(16).await;
     let bundles = Arc::new(Mutex::new(Vec::new()));
     for peer in &cluster.peers {
@@ -220,11 +216,8 @@ async fn appends_on_a_beat_share_messages_and_each_is_committed_once_past_a_fail
                 bundles.lock().push(postcard::from_bytes::<Put>(frame.payload).unwrap().0.len());
             }
         });
-        peer.0.writer.beat.lock().length();
-        peer.0.writer.beat.lock().note(1_000_000);
     }
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    cluster.set(cluster.member_for(1), Syncs::Fail);
+    cluster.set(cluster.home().await.members[5], Syncs::Fail);
 
     // Every producer sends to two peers at once, so bundles mix appends that count with ones that do not.
     let cluster = &Arc::new(cluster);
@@ -240,53 +233,4 @@ async fn appends_on_a_beat_share_messages_and_each_is_committed_once_past_a_fail
     join_all((1..=40).map(twice)).await;
     assert_eq!(cluster.committed_rows().await, (1..=40).sum::<u64>());
     assert!(bundles.lock().iter().any(|&pieces| pieces > 10), "{bundles:?}");
-}
-
-#[tokio::test]
-async fn a_postman_cannot_read_what_it_carries_and_is_not_needed() {
-    let catalog = catalog::Settings { cell_size: 16, expected_peers: 32, ..Default::default() };
-    let cluster = Cluster::with(32, Settings { catalog, large_peers: 0, ..Settings::default() }).await;
-    let view = cluster.peers[0].0.catalog.view();
-    let feeders = view.feeders(view.cell());
-    let postman = *feeders.last().unwrap();
-    let writer = view.peers_of(view.cell()).find(|peer| !feeders.contains(&peer.id)).unwrap().id.0 as usize;
-    let [pieces, mail] = [(); 2].map(|()| Arc::new(Mutex::new(Vec::<Vec<u8>>::new())));
-    let delivered = Arc::new(Mutex::new(0));
-    for peer in &cluster.peers {
-        let (pieces, mail, delivered) = (pieces.clone(), mail.clone(), delivered.clone());
-        peer.net().on_frame(move |frame| match (frame.name, frame.is_reply) {
-            (Put::NAME, false) => {
-                let Put(staged) = postcard::from_bytes(frame.payload).unwrap();
-                pieces.lock().extend(staged.iter().map(|staged| postcard::to_stdvec(&staged.piece).unwrap()));
-            }
-            (Mail::NAME, false) => mail.lock().push(frame.payload.to_vec()),
-            (Deliver::NAME, true) => {
-                let synced: Vec<bool> = postcard::from_bytes(frame.payload).unwrap();
-                *delivered.lock() += synced.into_iter().filter(|&synced| synced).count();
-            }
-            _ => {}
-        });
-    }
-    // The rows are the same each time, and so are their pieces. The first go directly, while the keys are fetched.
-    for sequence in 1..=10 {
-        cluster.append(writer, sequence, 30).await.unwrap();
-    }
-    assert!(pieces.lock().len() >= 13 && *delivered.lock() >= 13, "{delivered:?}");
-    let shows = |mail: &Vec<u8>| {
-        pieces.lock().iter().any(|piece| mail.windows(piece.len()).any(|part| part == piece))
-    };
-    assert!(!mail.lock().iter().any(shows));
-
-    // A member that cannot sync is not reported as synced, and a dead postman is done without.
-    let failing = cluster.member_for(11);
-    cluster.set(failing, Syncs::Fail);
-    let Ack { snapshot, .. } = cluster.append(writer, 11, 30).await.unwrap();
-    let view = cluster.peers[0].fresh_view().await.unwrap();
-    let stripe = view.all_stripes().find(|stripe| stripe.unchanged_since(snapshot) == snapshot).unwrap();
-    assert!(!view.group(stripe.group).unwrap().members.contains(&failing));
-    cluster.set(failing, Syncs::Work);
-    cluster.peers[postman.0 as usize].net().shutdown();
-    cluster.append(writer, 12, 30).await.unwrap();
-    let view = cluster.peers[writer].fresh_view().await.unwrap();
-    assert_eq!(view.all_stripes().map(|stripe| stripe.summary.rows).sum::<u64>(), 12 * 30);
 }

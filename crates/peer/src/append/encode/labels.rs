@@ -18,7 +18,7 @@ const WAITING_ROWS: usize = 1000;
 const WAIT: Duration = Duration::from_secs(1);
 const MAX_PROPOSALS: usize = 16;
 
-pub(super) struct Admitter {
+pub(in crate::append) struct Admitter {
     /// Taken out while in use, so that a large batch on the compute pool never blocks the I/O thread.
     counter: Mutex<Option<LabelCounter>>,
     proposals: Arc<Semaphore>,

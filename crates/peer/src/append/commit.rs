@@ -1,0 +1,44 @@
+//! Asking the catalog to make an append visible, and whether it has done so before.
+
+use catalog::{Command, Commit, Outcome, Refusal};
+use layout::{AppendId, GroupId, Snapshot, Summary, Table, TableId};
+
+use super::{Ack, Producer};
+use crate::{Error, Peer};
+
+impl Peer {
+    /// The inner error is the snapshot at which the group would not take the append.
+    pub(super) async fn commit(&self, table: &Table, commit: Commit) -> Result<Result<Ack, Snapshot>, Error> {
+        match self.0.catalog.propose(Command::Commit(commit)).await? {
+            (_, Outcome::Committed { snapshot, rows }) => Ok(Ok(Ack { snapshot, rows })),
+            (_, Outcome::Refused(Refusal::StaleSequence { latest })) => Err(Error::StaleSequence { latest }),
+            (_, Outcome::Refused(Refusal::TooMany)) => Err(Error::TooManyProducers),
+            (_, Outcome::Refused(Refusal::UnknownTable)) => Err(Error::UnknownTable(table.name.clone())),
+            (snapshot, Outcome::Refused(_)) => Ok(Err(snapshot)),
+            (_, other) => unreachable!("a commit gave {other:?}"),
+        }
+    }
+
+    /// Gets a producer's sequence checked and, if there are no rows, noted.
+    pub(super) async fn commit_nowhere(
+        &self,
+        table: &Table,
+        rows: u64,
+        producer: Producer,
+    ) -> Result<Ack, Error> {
+        self.commit(table, self.nowhere(table.id, rows, producer)).await?.map_err(|_| Error::TooFewPeers)
+    }
+
+    /// Whether the producer has committed this sequence or a later one, as of some moment during the call.
+    pub(super) async fn is_committed(&self, table: TableId, producer: Producer) -> Result<bool, Error> {
+        let (_, outcome) = self.0.catalog.propose(Command::Commit(self.nowhere(table, 1, producer))).await?;
+        Ok(matches!(outcome, Outcome::Committed { .. } | Outcome::Refused(Refusal::StaleSequence { .. })))
+    }
+
+    /// A commit in no group, which can add no rows.
+    fn nowhere(&self, table: TableId, rows: u64, producer: Producer) -> Commit {
+        let (append, born) = (AppendId(self.0.host.random()), self.0.catalog.view().snapshot());
+        let summary = Summary { rows, ..Summary::default() };
+        Commit { table, group: GroupId(u64::MAX), append, born, summary, producer }
+    }
+}

@@ -1,0 +1,317 @@
+//! Gets an append's 14 pieces synced in one group, trying further groups while earlier ones are held up.
+//!
+//! An attempt in trouble is not abandoned, since its member may yet answer. A group that exists already is tried
+//! at once. A new detour, which costs a stripe and a move later, waits a moment unless the member is known to be
+//! gone. One delivery never sends anybody two different slots, and `slots` keeps apart those of different deliveries.
+
+mod draw;
+mod receive;
+mod send;
+mod slots;
+
+use std::time::Duration;
+
+use catalog::{Command, Group, Members, View, seats};
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use layout::{AppendId, DATA, GroupId, PARITY, Slot, SlotSet, Snapshot, TableId, WIDTH};
+use net::PeerId;
+use store::{Parcel, Staged};
+use tokio::time::{Instant, sleep};
+
+use self::draw::Draw;
+pub(super) use self::draw::LatestDraw;
+pub(super) use self::receive::Piece;
+#[cfg(test)]
+pub(super) use self::receive::Put;
+use self::receive::Receipt;
+pub(super) use self::send::Sender;
+pub(crate) use self::slots::Slots;
+use self::slots::Tag;
+use super::Producer;
+use crate::Peer;
+
+/// An older delivery looks round less often, so that a backlog does not burn the time it waits for.
+const TICK: Duration = Duration::from_millis(25);
+/// Watching a member takes pings, which cost as much as its piece. Most have been synced by now.
+const UNWATCHED: Duration = Duration::from_millis(40);
+/// A member that answers pings is overdue once it has owed a receipt for this long, and for some times as long as ten
+/// others took.
+const OVERDUE: Duration = Duration::from_millis(400);
+const OVERDUE_FACTOR: u32 = 4;
+/// Most silences are over by then.
+const BEFORE_DETOUR: Duration = Duration::from_millis(100);
+const BETWEEN_DETOURS: Duration = Duration::from_millis(250);
+/// How long to go on with no attempt whose members are all alive, and how long at all.
+const WITHOUT_HOPE: Duration = Duration::from_secs(2);
+const LONGEST: Duration = Duration::from_secs(25);
+const MOST_ATTEMPTS: usize = 8;
+
+#[derive(Clone, Copy)]
+pub(super) struct Attempt {
+    pub group: GroupId,
+    pub append: AppendId,
+    pub born: Snapshot,
+    members: Members,
+    started: Instant,
+    synced: SlotSet,
+    tenth_took: Option<Duration>,
+    /// A member failed, or the attempt has been handed out for its commit.
+    over: bool,
+}
+
+impl Attempt {
+    fn awaited(&self) -> impl Iterator<Item = PeerId> {
+        seats(&self.members).filter(|&(_, slot)| !self.synced.contains(slot)).map(|(peer, _)| peer)
+    }
+
+    fn is_overdue(&self) -> bool {
+        self.tenth_took.is_some_and(|tenth| self.started.elapsed() > OVERDUE.max(tenth * OVERDUE_FACTOR))
+    }
+}
+
+enum Event {
+    Receipt {
+        attempt: usize,
+        slot: Slot,
+        receipt: Receipt,
+    },
+    /// Whether the catalog has decided on a detour, which the view then shows.
+    Detour(bool),
+}
+
+pub(super) struct Delivery<'a> {
+    peer: &'a Peer,
+    table: TableId,
+    producer: &'a Producer,
+    pieces: [Parcel; WIDTH],
+    tag: Tag,
+    attempts: Vec<Attempt>,
+    events: FuturesUnordered<BoxFuture<'a, Event>>,
+    /// Who has been sent which slot.
+    held: Vec<(PeerId, Slot)>,
+    failed: Vec<PeerId>,
+    started: Instant,
+    /// When an attempt was last seen going well, and when last with all its members alive.
+    untroubled: Instant,
+    hopeful: Instant,
+    /// `None` while a proposal is under way.
+    next_detour: Option<Instant>,
+}
+
+impl<'a> Delivery<'a> {
+    pub(super) fn new(
+        peer: &'a Peer,
+        table: TableId,
+        producer: &'a Producer,
+        pieces: [Parcel; WIDTH],
+    ) -> Self {
+        let now = Instant::now();
+        Self {
+            peer,
+            table,
+            producer,
+            pieces,
+            tag: Tag::new(table, producer, &peer.0.host),
+            attempts: Vec::new(),
+            events: FuturesUnordered::new(),
+            held: Vec::new(),
+            failed: Vec::new(),
+            started: now,
+            untroubled: now,
+            hopeful: now,
+            next_detour: Some(now),
+        }
+    }
+
+    /// The next attempt whose 14 pieces are all synced, or `None` when it is time to give up.
+    pub(super) async fn synced(&mut self) -> Option<Attempt> {
+        self.hopeful = Instant::now();
+        loop {
+            self.reconsider();
+            if self.hopeful.elapsed() > WITHOUT_HOPE || self.started.elapsed() > LONGEST {
+                return None;
+            }
+            let mut tick = std::pin::pin!(sleep(TICK.max(self.started.elapsed() / 8)));
+            loop {
+                let event = tokio::select! {
+                    biased;
+                    Some(event) = self.events.next() => event,
+                    () = &mut tick => break,
+                };
+                match event {
+                    Event::Receipt { attempt, slot, receipt: Receipt::Synced } => {
+                        let attempt = &mut self.attempts[attempt];
+                        attempt.synced.insert(slot);
+                        if attempt.synced.len() == DATA {
+                            attempt.tenth_took = Some(attempt.started.elapsed());
+                        } else if attempt.synced.len() == WIDTH {
+                            attempt.over = true;
+                            return Some(*attempt);
+                        }
+                    }
+                    Event::Receipt { attempt, slot, receipt: Receipt::Failed } => {
+                        self.attempts[attempt].over = true;
+                        self.failed.push(self.attempts[attempt].members[usize::from(slot.0)]);
+                        break;
+                    }
+                    Event::Receipt { receipt: Receipt::Repeated, .. } => return None,
+                    Event::Detour(decided) => {
+                        let pause = if decided { Duration::ZERO } else { BETWEEN_DETOURS };
+                        self.next_detour = Some(Instant::now() + pause);
+                        break;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Starts another attempt, or asks for a detour, unless an attempt is going well.
+    fn reconsider(&mut self) {
+        // When more are overdue than a group can do without, the cause is load, and going round them would add to it.
+        let mut overdue = self.peer.0.writer.sender.overdue(OVERDUE);
+        if overdue.len() > PARITY {
+            overdue.clear();
+        }
+        if self.is_going_well(&overdue) || self.attempts.len() >= MOST_ATTEMPTS {
+            return;
+        }
+        let view = self.peer.0.catalog.view();
+        let parts = &self.peer.0;
+        let (draw, is_new) = parts.writer.draw.get(&view, &parts.config.settings.catalog, &parts.host);
+        let Draw { loads, lot, .. } = &*draw;
+        let is_well =
+            |group: &&Group| !group.members.iter().any(|it| overdue.contains(it) || self.is_out(&view, *it));
+        let usable: Vec<_> =
+            view.writable(&[], &self.held).filter(|group| self.is_untried(group)).filter(is_well).collect();
+        let Some(group) = loads.choose(*lot, usable.iter().copied()) else {
+            return self.go_round(&view, &draw, &overdue);
+        };
+        if is_new && self.attempts.is_empty() {
+            let is_passed_by = |home: &&Group| usable.iter().all(|group| group.home() != home.id);
+            let starved = view.homes().filter(is_passed_by).find(|home| loads.is_behind(home));
+            // For later appends, so that a lasting delay does not leave a home's other members empty.
+            if let Some(detour) = starved.and_then(|home| self.detour(&view, home, &overdue)) {
+                let peer = self.peer.clone();
+                tokio::spawn(async move { peer.propose_all(vec![detour]).await });
+            }
+        }
+        self.start(group, view.snapshot());
+    }
+
+    fn is_going_well(&mut self, overdue: &[PeerId]) -> bool {
+        let now = Instant::now();
+        for attempt in self.attempts.iter().filter(|attempt| !attempt.over) {
+            if !attempt.awaited().any(|member| self.is_silent(member)) {
+                self.hopeful = now;
+                if !(attempt.is_overdue() && attempt.awaited().any(|member| overdue.contains(&member))) {
+                    self.untroubled = now;
+                    return true;
+                }
+            }
+        }
+        false
+    }
+
+    /// No group is free of trouble. So it tries the least troubled all the same, since that may pass, and then a detour.
+    fn go_round(&mut self, view: &View, Draw { loads, lot, .. }: &Draw, overdue: &[PeerId]) {
+        let first_tried = self.attempts.first().and_then(|first| view.group(first.group));
+        let group = first_tried
+            .or_else(|| loads.choose(*lot, view.writable(&[], &self.held)))
+            .or_else(|| loads.choose(*lot, view.homes()));
+        let Some(home) = group.and_then(|group| view.group(group.home())) else { return };
+        let detour = self.detour(view, home, overdue);
+        let is_certain = !self.failed.is_empty() || !view.is_whole(home);
+        if !is_certain || detour.is_none() {
+            // The home comes last even so, since the catalog may think a member gone that is back.
+            let whole = view.writable(&self.failed, &self.held).filter(|group| group.home() == home.id);
+            let mut groups: Vec<_> =
+                whole.chain([home]).filter(|it| it.fits(&self.failed, &self.held)).collect();
+            groups.sort_by_key(|group| group.members.iter().filter(|&&peer| self.is_out(view, peer)).count());
+            if let Some(group) = groups.first().filter(|group| self.is_untried(group)).map(|&it| it.clone()) {
+                self.start(&group, view.snapshot());
+            }
+        }
+        let now = Instant::now();
+        if let Some(detour) = detour.filter(|_| is_certain || now >= self.untroubled + BEFORE_DETOUR)
+            && self.next_detour.take_if(|next| now >= *next).is_some()
+        {
+            self.propose(detour);
+        }
+    }
+
+    /// One that leaves out the overdue too, if there are the peers for it.
+    fn detour(&self, view: &View, home: &Group, overdue: &[PeerId]) -> Option<Command> {
+        let cell = view.peers_of(view.cell()).map(|peer| peer.id);
+        let out: Vec<_> = cell.filter(|&peer| self.is_out(view, peer)).collect();
+        let mut choices =
+            [[&out, overdue].concat(), out].into_iter().filter(|without| !home.fits(without, &self.held));
+        choices.find_map(|without| {
+            let exists = view.writable(&without, &self.held).any(|group| group.home() == home.id);
+            view.detour(home, &without, &self.held).filter(|_| !exists)
+        })
+    }
+
+    fn is_untried(&self, group: &Group) -> bool {
+        self.attempts.iter().all(|attempt| attempt.over || attempt.group != group.id)
+    }
+
+    fn is_silent(&self, peer: PeerId) -> bool {
+        self.peer.0.net.health(peer).is_silent()
+    }
+
+    fn is_out(&self, view: &View, peer: PeerId) -> bool {
+        !view.peer(peer).is_some_and(|peer| peer.is_eligible())
+            || self.is_silent(peer)
+            || self.failed.contains(&peer)
+    }
+
+    fn start(&mut self, group: &Group, born: Snapshot) {
+        assert!(group.fits(&[], &self.held), "a peer would get a second slot of the same rows");
+        let (parts, attempt) = (&*self.peer.0, self.attempts.len());
+        let append = self.tag.new_attempt(&parts.host);
+        for ((member, slot), piece) in seats(&group.members).zip(self.pieces.clone()) {
+            let staged = Staged { append, table: self.table, group: group.id, born, piece };
+            let receipt = parts.writer.sender.send(member, Piece { staged, producer: self.producer.clone() });
+            // Whether a peer is silent is found out only while somebody waits to know.
+            let watch = async move {
+                sleep(UNWATCHED).await;
+                parts.net.stays_silent(member, TICK).await;
+                std::future::pending().await
+            };
+            let event = async move {
+                tokio::select! {
+                    biased;
+                    receipt = receipt => Event::Receipt { attempt, slot, receipt },
+                    never = watch => never,
+                }
+            };
+            self.events.push(event.boxed());
+            if !self.held.contains(&(member, slot)) {
+                self.held.push((member, slot));
+            }
+        }
+        parts.metrics.append_hedges.inc_by(u64::from(attempt > 0));
+        self.attempts.push(Attempt {
+            group: group.id,
+            append,
+            born,
+            members: group.members,
+            started: Instant::now(),
+            synced: SlotSet::default(),
+            tenth_took: None,
+            over: false,
+        });
+    }
+
+    fn propose(&mut self, detour: Command) {
+        let catalog = &self.peer.0.catalog;
+        let event = async move {
+            let Ok((snapshot, _)) = catalog.propose(detour).await else { return Event::Detour(false) };
+            // If it was refused, another writer's came first, and may do.
+            Event::Detour(catalog.view_at(snapshot, None).await.is_ok())
+        };
+        self.events.push(event.boxed());
+    }
+}

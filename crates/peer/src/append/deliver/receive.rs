@@ -1,0 +1,59 @@
+//! A member's part in an append: to sync its piece.
+//!
+//! It needs no view for that, so one that is behind delays nothing. The exception is a peer that stores several slots:
+//! see [`super::slots`].
+
+use futures::future::join_all;
+use net::{PeerId, Request};
+use serde::{Deserialize, Serialize};
+use store::{Parcel, Staged};
+
+use crate::Peer;
+use crate::append::Producer;
+
+#[derive(Serialize, Deserialize)]
+pub(in crate::append) struct Piece {
+    pub staged: Staged<Parcel>,
+    pub producer: Producer,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(in crate::append) struct Put(pub Vec<Piece>);
+
+impl Request for Put {
+    /// One for each piece.
+    type Reply = Vec<Receipt>;
+    const NAME: &'static str = "peer.put_pieces";
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::append) enum Receipt {
+    Synced,
+    Failed,
+    /// Not stored, since the producer has committed this sequence or a later one.
+    Repeated,
+}
+
+impl Peer {
+    pub(crate) fn serve_pieces(&self) {
+        let peer = self.clone();
+        self.0.net.serve(move |writer, Put(pieces)| {
+            // In a task of its own: a write cannot be called back, and must count as arriving until it has ended.
+            let taking = tokio::spawn(peer.clone().take(writer, pieces));
+            async { taking.await.unwrap_or_default() }
+        });
+    }
+
+    async fn take(self, writer: PeerId, pieces: Vec<Piece>) -> Vec<Receipt> {
+        let arrivals = join_all(pieces.iter().map(|piece| self.make_way_for_piece(piece))).await;
+        let cleared = pieces.into_iter().zip(&arrivals).filter(|(_, arrival)| arrival.is_ok());
+        let stored = match self.0.store.put_all(cleared.map(|(piece, _)| piece.staged).collect()).await {
+            Ok(()) => Receipt::Synced,
+            Err(error) => {
+                tracing::warn!(%writer, %error, "cannot store pieces");
+                Receipt::Failed
+            }
+        };
+        arrivals.into_iter().map(|arrival| arrival.err().unwrap_or(stored)).collect()
+    }
+}

@@ -1,0 +1,52 @@
+//! A round of heartbeats. An answer counts in the round in which it comes, so peers on a crowded machine, whose answers all
+//! take a few rounds, are not taken for absent.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use net::{Net, PeerId, Request};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::probes::Timings;
+
+const LONGEST_ANSWER: Duration = Duration::from_secs(5);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Heartbeat;
+
+impl Request for Heartbeat {
+    type Reply = Timings;
+    const NAME: &'static str = "peer.heartbeat";
+}
+
+#[derive(Default)]
+pub(super) struct Heartbeats {
+    calls: FuturesUnordered<BoxFuture<'static, Option<(PeerId, Timings)>>>,
+}
+
+impl Heartbeats {
+    /// Those who answer by `deadline`.
+    pub async fn call(
+        &mut self,
+        net: &Net,
+        peers: impl Iterator<Item = PeerId>,
+        deadline: Instant,
+    ) -> BTreeMap<PeerId, Timings> {
+        for peer in peers {
+            let net = net.clone();
+            let call = async move {
+                Some((peer, timeout(LONGEST_ANSWER, net.call(peer, Heartbeat)).await.ok()?.ok()?))
+            };
+            self.calls.push(call.boxed());
+        }
+        let mut present = BTreeMap::new();
+        while let Ok(Some(answer)) = timeout_at(deadline, self.calls.next()).await {
+            present.extend(answer);
+        }
+        present
+    }
+}

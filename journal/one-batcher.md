@@ -1,0 +1,32 @@
+# One batcher
+
+## The problem
+
+Small appends shared messages by four mechanisms: a beat on the wall clock, a courier, a postman in large clusters, and the catalog's paces. A gate and a list of laggards
+went with them, and most asked whether the cluster was large or crowded. The beat made the median acknowledgement 100 ms.
+[small-appends.md](small-appends.md) says why each was built.
+
+## What was built
+
+`flow::Batcher`: an item leaves at once if nothing is in flight to its destination and a short gap has passed, and otherwise joins the next batch. It serves a
+writer's pieces for each member (a gap of 20 ms), proposals at each hop (5 ms) and the leader's entries (10 ms). An append at a quiet peer waits for none of them.
+A writer sends all its appends of 200 ms to one home, so that they share messages.
+
+Admission is a fixed number of permits. A member is passed by while it is silent, or while it and at most three others have owed a receipt for 400 ms.
+
+## What it costs
+
+28 peers on one machine, 120,000 rows a second in 3,500 appends, with queries. Single runs of 12 s on a shared, overloaded machine, so read only large differences.
+
+| | acknowledged, median | peers' cores |
+| --- | --- | --- |
+| the beat | 109 ms | 3.8 |
+| a gap of 10 ms, each append drawing its own home | 36 ms | 9.3 |
+
+The code as it stands (a gap of 20 ms, one home at a time) was run only with the machine four times oversubscribed. There it was clearly worse than the beat: a median of 766 ms against 182, and
+queries of 508 ms against 89, one run each. It needs measuring on quiet cores. The first thing to try is a gap that grows with the last round trip.
+
+The beat bought its CPU with latency, and this trades it back. At that rate each member gets a piece from each writer every 16 ms, so little can share a message within a short
+wait. A real cell makes 56 appends a second, where nothing shared a message before either.
+
+Not measured: 9,000 peers on 250 machines, for which the postman and the longer election timeouts were built.
