@@ -102,3 +102,8 @@ draining, or shares a failure domain without need is replaced by a learner that 
   known.** A busy compute pool on the leader, and returned voters that do not acknowledge, were both tried in tests and did not
   reproduce it. The same load on the fixed code (34 deaths, 17 of them wiped, and 17 freezes) failed none of 1,400 queries, and
   every voter was back within 1.6 s. A voter that stays out now logs which step fails.
+- The simulation lost an acknowledged commit: four voters had old disks, and the fifth that had it was given up though it had been running for 8 s.
+  The voters that gave it up had been frozen themselves, counted that as waiting, and missed it in one survey as they woke. Now each voter's silence is
+  counted by itself, and a survey adds 2 s at most. That run also showed that **the alarm can miss a loss.** Only peers that followed the feed
+  still knew of the commit. They went on from it, so their views differed from the voters' state, and a newcomer could not fetch that stripe.
+  That takes more than 4 voters that are old or silent, and is not mended.

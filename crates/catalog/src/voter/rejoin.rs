@@ -13,7 +13,7 @@
 //!
 //! A new voter comes in the same way. `model` checks both ways, and that plain resuming loses commits.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +29,26 @@ use crate::node::Node;
 
 /// The least wait for silent voters. Each that comes in time makes room for one more old disk.
 const LEAST_WAIT: Duration = Duration::from_secs(10);
+
+/// The most that one survey adds to that wait. If it took longer, this peer may have been frozen, and heard nobody.
+const MOST_PER_SURVEY: Duration = Duration::from_secs(2);
+
+/// How long each silent voter has been asked in vain.
+#[derive(Default)]
+pub(super) struct Waiting {
+    surveyed: Option<Instant>,
+    silent_for: BTreeMap<PeerId, Duration>,
+}
+
+impl Waiting {
+    /// Takes in a survey, and returns the shortest wait among those who were silent in it.
+    fn note(&mut self, silent: &BTreeSet<PeerId>, now: Instant) -> Duration {
+        let span = self.surveyed.replace(now).map_or(Duration::ZERO, |last| MOST_PER_SURVEY.min(now - last));
+        let waited = |peer| self.silent_for.get(peer).map_or(Duration::ZERO, |&before| before + span);
+        self.silent_for = silent.iter().map(|peer| (*peer, waited(peer))).collect();
+        self.silent_for.values().copied().min().unwrap_or_default()
+    }
+}
 
 /// Asks the leader to commit an empty entry.
 #[derive(Serialize, Deserialize)]
@@ -80,9 +100,9 @@ impl Node {
         heard
     }
 
-    /// One attempt. `waiting` says since when nothing but silent voters has kept this one out.
-    pub(super) async fn rejoin(&self, waiting: &mut Option<Instant>) -> Result<Permit, RejoinError> {
-        let since = waiting.take().unwrap_or_else(Instant::now);
+    /// One attempt. `waiting` covers the attempts since nothing but silent voters has kept this one out.
+    pub(super) async fn rejoin(&self, waiting: &mut Waiting) -> Result<Permit, RejoinError> {
+        let mut so_far = std::mem::take(waiting);
         let heard = self.survey_members([]).await;
         let leaders = heard.iter().filter(|(_, standing)| standing.leads);
         let leader =
@@ -99,8 +119,9 @@ impl Node {
             return self.copy_best(&heard, vote).await;
         }
         // A voter is given up no sooner here than a leader would give it up.
-        if since.elapsed() < LEAST_WAIT.max(Duration::from_millis(self.config.settings.voter_grace_ms)) {
-            *waiting = Some(since);
+        let waited = so_far.note(&silent, Instant::now());
+        if waited < LEAST_WAIT.max(Duration::from_millis(self.config.settings.voter_grace_ms)) {
+            *waiting = so_far;
             return Err(RejoinError::Waiting(silent));
         }
         let term = vote.leader_id.term + MARGIN;
@@ -129,5 +150,23 @@ impl Node {
         // If it was the leader, it is no longer.
         image.vote.committed &= image.vote.leader_id.node_id != self.me().0;
         Some(image)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_time_in_which_a_voter_was_asked_counts_as_its_silence() {
+        let (mut waiting, start) = (Waiting::default(), Instant::now());
+        let mut survey = |second, silent: &[u32]| {
+            let silent = silent.iter().copied().map(PeerId).collect();
+            waiting.note(&silent, start + Duration::from_secs(second)).as_secs()
+        };
+        assert_eq!([survey(0, &[4]), survey(1, &[4])], [0, 1]);
+        assert_eq!(survey(60, &[4]), 3, "this peer was frozen");
+        assert_eq!(survey(61, &[0, 4]), 0, "another has missed only one survey");
+        assert_eq!(survey(62, &[4]), 5);
     }
 }

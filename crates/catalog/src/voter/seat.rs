@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 
 use super::image::{Checkpoint, Image, Parcels};
-use super::rejoin::Permit;
+use super::rejoin::{Permit, Waiting};
 use super::survey::{Ledger, Survey};
 use super::{LogId, Voter, fence, log, transport};
 use crate::node::{Backoff, Node, RETRY};
@@ -176,11 +176,11 @@ impl Node {
 
     async fn await_permit(&self) -> Permit {
         let (mut rosters, mut warned, mut pause, mut waiting) =
-            (self.roster.subscribe(), Instant::now(), Backoff::up_to(4 * RETRY), None);
+            (self.roster.subscribe(), Instant::now(), Backoff::up_to(4 * RETRY), Waiting::default());
         loop {
             while !self.is_member() {
                 let _ = rosters.changed().await;
-                (warned, pause, waiting) = (Instant::now(), Backoff::up_to(4 * RETRY), None);
+                (warned, pause, waiting) = (Instant::now(), Backoff::up_to(4 * RETRY), Waiting::default());
             }
             match self.rejoin(&mut waiting).await {
                 Ok(permit) => return permit,
