@@ -21,7 +21,7 @@ MOST_SEEDS = 1000
 BUGS = {
     "ack-at-13": (
         {"durable"},
-        [("peer/src/append/delivery.rs", "attempt.synced.len() == WIDTH", "@ - usize::from(ON)")],
+        [("peer/src/append/deliver/mod.rs", "attempt.synced.len() == WIDTH", "@ - usize::from(ON)")],
     ),
     "skipped-sync": (
         {"durable"},
