@@ -69,7 +69,8 @@ already on its way. Now the leader is cut off from five voters for a moment firs
 | db3f61c without 39e7bf3, from seed 200,000 | 1,000 | 0 | |
 | b15ddf4, from seed 300,000 | 2,000 | 0 | |
 | **fdb8608, seeds 400,000 to 409,999** | **10,000** | **0** | |
-| with sync markers, and in part with the relay's hedging, from seeds 700,000, 710,000 and 720,000 | 1,580 | 2 | voters that had been frozen gave up a live one ([voters.md](voters.md)) |
+| with sync markers, and in part with the relay's hedging, from seeds 700,000, 710,000 and 720,000 | 1,587 | 2 | voters that had been frozen gave up a live one ([voters.md](voters.md)) |
+| with that mended, from seed 730,000 | 170 | 0 | |
 
 The first long run had 566,535 acknowledgements, 1,113,764 answers, and 5,014 queries that rightly named lost ranges. It took
 18,700 s of CPU, or five minutes on ten machines of eight cores. `simulate 100000 --count 10000` makes such a run on one. With `--large`, 30 peers behave as they would among thousands.
