@@ -21,6 +21,13 @@ const MAX_INVITATIONS: usize = 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Fingerprint(pub [u8; 32]);
 
+/// What SCRAM needs to check a token: `StoredKey` and `ServerKey` of RFC 5802. Nobody can log in with it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verifier {
+    pub stored_key: [u8; 32],
+    pub server_key: [u8; 32],
+}
+
 /// A switch appends and cannot read; an analyst reads and cannot append; an administrator does everything.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -44,6 +51,7 @@ pub enum AccessChange {
         name: String,
         role: Role,
         token: Fingerprint,
+        verifier: Verifier,
     },
     RevokeToken {
         name: String,
@@ -65,7 +73,7 @@ pub enum AccessChange {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Access {
-    tokens: OrdMap<Fingerprint, (String, Role)>,
+    tokens: OrdMap<Fingerprint, (String, Role, Verifier)>,
     root_revoked: bool,
     revoked: OrdSet<PeerId>,
     invitations: OrdMap<Fingerprint, Invitation>,
@@ -74,13 +82,18 @@ pub struct Access {
 impl Access {
     /// `root` is the fingerprint of the founding token.
     pub fn role(&self, token: Fingerprint, root: Fingerprint) -> Option<Role> {
-        let granted = || self.tokens.get(&token).map(|&(_, role)| role);
+        let granted = || self.tokens.get(&token).map(|&(_, role, _)| role);
         (token == root && !self.root_revoked).then_some(Role::Admin).or_else(granted)
     }
 
     pub fn tokens(&self) -> impl Iterator<Item = (&str, Role)> {
         let root = (!self.root_revoked).then_some((ROOT_TOKEN, Role::Admin));
-        root.into_iter().chain(self.tokens.values().map(|(name, role)| (name.as_str(), *role)))
+        root.into_iter().chain(self.tokens.values().map(|(name, role, _)| (name.as_str(), *role)))
+    }
+
+    /// Of all tokens but the founding one.
+    pub fn verifiers(&self) -> impl Iterator<Item = (Fingerprint, Verifier)> {
+        self.tokens.iter().map(|(&token, &(_, _, verifier))| (token, verifier))
     }
 
     pub(crate) fn has_tokens_of(&self, other: &Access) -> bool {
@@ -131,11 +144,13 @@ impl Access {
 
     pub(crate) fn apply(&mut self, change: &AccessChange) {
         match change.clone() {
-            AccessChange::Grant { name, role, token } => drop(self.tokens.insert(token, (name, role))),
+            AccessChange::Grant { name, role, token, verifier } => {
+                drop(self.tokens.insert(token, (name, role, verifier)))
+            }
             AccessChange::RevokeToken { name } => {
                 self.root_revoked |= name == ROOT_TOKEN;
                 self.tokens =
-                    self.tokens.clone().into_iter().filter(|(_, (other, _))| *other != name).collect();
+                    self.tokens.clone().into_iter().filter(|(_, (other, ..))| *other != name).collect();
             }
             AccessChange::RevokePeer(peer) => drop(self.revoked.insert(peer)),
             AccessChange::Invite { ticket, invitation, now } => {

@@ -52,6 +52,8 @@ pub(crate) struct Visitor {
     pub stream: Box<dyn Stream>,
     /// Whether tokens are taken on this connection.
     pub private: bool,
+    /// Whether it is plain text that never leaves this machine.
+    pub local: bool,
 }
 
 impl Door {
@@ -84,7 +86,7 @@ impl Door {
             if first == [TLS_HANDSHAKE] {
                 return self.secure(stream).await;
             }
-            Ok(self.visitor(self.is_private(&stream)?, stream))
+            Ok(self.plain(is_local(&stream)?, stream))
         };
         timeout(GREETING, greet).await?
     }
@@ -102,27 +104,29 @@ impl Door {
                 stream.write_all(b"S").await?;
                 return self.secure(stream).await;
             }
-            let private = self.is_private(&stream)?;
+            let local = is_local(&stream)?;
             let (reader, writer) = stream.into_split();
-            Ok(self.visitor(private, tokio::io::join(Cursor::new(first).chain(reader), writer)))
+            Ok(self.plain(local, tokio::io::join(Cursor::new(first).chain(reader), writer)))
         };
         timeout(GREETING, greet).await?
     }
 
     async fn secure(&self, stream: TcpStream) -> io::Result<Visitor> {
-        Ok(self.visitor(true, Box::pin(self.tls.accept(stream)).await?))
+        let stream = Box::new(Box::pin(self.tls.accept(stream)).await?);
+        Ok(Visitor { stream: (self.passage)(stream), private: true, local: false })
     }
 
-    fn visitor(&self, private: bool, stream: impl Stream) -> Visitor {
-        Visitor { stream: (self.passage)(Box::new(stream)), private }
-    }
-
-    fn is_private(&self, stream: &TcpStream) -> io::Result<bool> {
-        let (client, own) = (stream.peer_addr()?.ip(), stream.local_addr()?.ip());
-        Ok(match self.plaintext {
+    fn plain(&self, local: bool, stream: impl Stream) -> Visitor {
+        let private = match self.plaintext {
             Plaintext::Never => false,
-            Plaintext::Local => client == own || client.to_canonical().is_loopback(),
+            Plaintext::Local => local,
             Plaintext::Anywhere => true,
-        })
+        };
+        Visitor { stream: (self.passage)(Box::new(stream)), private, local }
     }
+}
+
+fn is_local(stream: &TcpStream) -> io::Result<bool> {
+    let (client, own) = (stream.peer_addr()?.ip(), stream.local_addr()?.ip());
+    Ok(client == own || client.to_canonical().is_loopback())
 }

@@ -9,12 +9,12 @@ use std::io;
 use std::time::{Duration, UNIX_EPOCH};
 
 use catalog::{Access, AccessChange, Command, Fingerprint, Invitation, Outcome, Refusal, Role};
-use host::{Disk, Host};
+use host::{Disk, Host, Priority};
 use net::PeerId;
 use ring::digest::{SHA256, digest};
 use tokio::time::timeout;
 
-use crate::{Error, Peer};
+use crate::{Error, Peer, scram};
 
 const TOKEN_PREFIX: &str = "sc_";
 const MAX_NAME_BYTES: usize = 64;
@@ -50,6 +50,32 @@ impl Peer {
             }
             known => known,
         }
+    }
+
+    /// Like [`Self::authorize`], for a SCRAM proof over `transcript`. Also gives this peer's own signature.
+    pub async fn authorize_proof(
+        &self,
+        transcript: &str,
+        proof: scram::Key,
+    ) -> Result<(Permit, scram::Key), Error> {
+        match self.try_proof(transcript.into(), proof).await {
+            Err(_) => self.catch_up().await?,
+            known => return known,
+        }
+        self.try_proof(transcript.into(), proof).await
+    }
+
+    /// On the compute pool, since there may be thousands of tokens.
+    async fn try_proof(&self, transcript: String, proof: scram::Key) -> Result<(Permit, scram::Key), Error> {
+        let access = self.0.catalog.tokens().ok_or(Error::NoQuorum)?;
+        let root = (self.0.config.root_token, self.0.config.root_verifier);
+        let find = move || {
+            let check = |(token, verifier)| Some((token, scram::check(&verifier, &transcript, &proof)?));
+            std::iter::once(root).chain(access.verifiers()).find_map(check)
+        };
+        let (token, signature) =
+            self.0.host.compute(Priority::Normal, find).await.ok_or(Error::Unauthorized)?;
+        Ok((self.permit(token)?, signature))
     }
 
     /// Succeeds for an administrator, also while the catalog is down. This peer's own list may then be old or
@@ -106,7 +132,9 @@ impl Peer {
         }
         let random = || self.0.host.random();
         let token = format!("{TOKEN_PREFIX}{:016x}{:016x}{:016x}", random(), random(), random());
-        self.change_access(permit, AccessChange::Grant { name, role, token: fingerprint(&token) }).await?;
+        let grant =
+            AccessChange::Grant { name, role, token: fingerprint(&token), verifier: scram::verifier(&token) };
+        self.change_access(permit, grant).await?;
         Ok(token)
     }
 

@@ -21,6 +21,7 @@ pub struct Config {
     pub credentials: Option<Credentials>,
     /// Of the token that the cluster was founded with.
     pub root_token: catalog::Fingerprint,
+    pub root_verifier: catalog::Verifier,
     #[serde(default)]
     pub settings: Settings,
 }

@@ -19,6 +19,9 @@ impl Peer {
         let command = Command::CreateTable { name: name.clone(), schema: Box::new(schema.clone()) };
         match self.0.catalog.propose(command).await? {
             (snapshot, Outcome::Refused(Refusal::TableExists)) if if_not_exists => Ok(snapshot),
+            (_, Outcome::Refused(refusal @ Refusal::TableExists)) => {
+                Err(Error::Mistaken(sql::Mistake::NameTaken, format!("cannot create {name}: {refusal}")))
+            }
             (_, Outcome::Refused(refusal)) => Err(Error::BadSql(format!("cannot create {name}: {refusal}"))),
             (snapshot, Outcome::Table(id)) if plain => {
                 let defaults = rollup::defaults(&Table { id, name, schema, labels: Labels::default() });

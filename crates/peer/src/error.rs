@@ -2,7 +2,7 @@
 
 use catalog::CatalogError;
 use query::{LostRange, QueryError};
-use sql::SqlError;
+use sql::{Mistake, SqlError};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Error {
@@ -10,6 +10,8 @@ pub enum Error {
     BadRequest(String),
     #[error("{0}")]
     BadSql(String),
+    #[error("{1}")]
+    Mistaken(Mistake, String),
     #[error("{0}")]
     Unsupported(String),
     #[error("{0}")]
@@ -57,7 +59,7 @@ impl Error {
     pub fn code(&self) -> &'static str {
         match self {
             Self::BadRequest(_) => "bad_request",
-            Self::BadSql(_) => "bad_sql",
+            Self::BadSql(_) | Self::Mistaken(..) => "bad_sql",
             Self::Unsupported(_) => "unsupported",
             Self::RawRows(_) => "raw_rows",
             Self::BadRows(_) => "bad_rows",
@@ -96,6 +98,7 @@ impl From<SqlError> for Error {
     fn from(error: SqlError) -> Self {
         match error {
             SqlError::BadSql(why) => Self::BadSql(why),
+            SqlError::Mistaken(mistake, why) => Self::Mistaken(mistake, why),
             SqlError::Unsupported(why) => Self::Unsupported(why),
             SqlError::RawRows(why) => Self::RawRows(why),
             SqlError::UnknownTable(name) => Self::UnknownTable(name),

@@ -10,6 +10,7 @@ mod error;
 mod membership;
 mod metrics;
 mod producers;
+pub mod scram;
 mod statement;
 mod status;
 mod upkeep;

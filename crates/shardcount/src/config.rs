@@ -28,7 +28,7 @@ const ROOT_TOKEN: &str = "root-token.json";
 const ISSUED: &str = "issued.json";
 /// When each join token of `host` ends, by its fingerprint.
 const JOIN_TOKENS: &str = "join-tokens.json";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 /// While one seed keeps its disk, no second cluster can be founded.
 const SEEDS: usize = 28;
 const MEMORY_MIB: u32 = 256;
@@ -294,6 +294,7 @@ impl Charter {
             domain: String::new(),
             credentials: None,
             root_token: peer::fingerprint(&token),
+            root_verifier: peer::scram::verifier(&token),
             settings,
         };
         let mut pattern = PeerFile {

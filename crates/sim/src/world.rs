@@ -86,6 +86,7 @@ impl World {
                 domain: id.to_string(),
                 credentials: None,
                 root_token: peer::fingerprint(TOKEN),
+                root_verifier: Default::default(),
                 settings,
             };
             RefCell::new(Site { config, disk: Disk::holding(Image::new(), dice.fork()), process: None })

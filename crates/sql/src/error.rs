@@ -15,9 +15,12 @@ const LIMITATIONS: [&str; 4] = [
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SqlError {
-    /// The statement is wrong, or its arithmetic fails on these rows.
+    /// The statement is wrong.
     #[error("{0}")]
     BadSql(String),
+    /// Likewise, in a way that programs tell apart.
+    #[error("{1}")]
+    Mistaken(Mistake, String),
     #[error("{0}")]
     Unsupported(String),
     #[error("{0}")]
@@ -32,13 +35,45 @@ pub enum SqlError {
     Aborted,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mistake {
+    UnknownColumn,
+    AmbiguousColumn,
+    /// A column outside `GROUP BY`, or an aggregate where none may be.
+    Grouping,
+    NameTaken,
+    ManyRows,
+    DivisionByZero,
+    Overflow,
+    /// A function or a cast refused one of its arguments.
+    BadValue,
+}
+
+impl Mistake {
+    pub(crate) fn error<T>(self, why: impl AsRef<str>) -> Result<T, DataFusionError> {
+        Err(SqlError::Mistaken(self, brief(why.as_ref())).into())
+    }
+}
+
+/// A message may end in its place in the statement, as in ` at Line: 2, Column: 8`. Gives the message without that,
+/// and how many characters of the statement come before the place.
+pub fn place_of_error<'a>(message: &'a str, statement: &str) -> Option<(&'a str, usize)> {
+    let (message, place) = message.rsplit_once(" at Line: ")?;
+    let (line, column) = place.split_once(", Column: ")?;
+    let from_zero = |number: &str| number.parse::<usize>().ok()?.checked_sub(1);
+    let before: usize =
+        statement.split_inclusive('\n').take(from_zero(line)?).map(|line| line.chars().count()).sum();
+    let place = before.checked_add(from_zero(column)?).filter(|&place| place <= statement.chars().count())?;
+    Some((message, place))
+}
+
 impl SqlError {
     pub(crate) fn unsupported(what: impl std::fmt::Display) -> Self {
         Self::Unsupported(brief(&format!("{what} is not supported")))
     }
 
     pub(crate) fn many_rows() -> Self {
-        Self::BadSql("a subquery used as a value gave more than one row".into())
+        Self::Mistaken(Mistake::ManyRows, "a subquery used as a value gave more than one row".into())
     }
 
     pub(crate) fn too_complex() -> Self {
@@ -79,6 +114,9 @@ impl From<aggregate::Error> for SqlError {
             aggregate::Error::Aborted | aggregate::Error::NoRoom => Self::Aborted,
             aggregate::Error::TooLarge => Self::TooLarge(error.to_string()),
             aggregate::Error::Unsupported(_) => Self::Unsupported(brief(&error.to_string())),
+            aggregate::Error::DivisionByZero => Self::Mistaken(Mistake::DivisionByZero, error.to_string()),
+            aggregate::Error::Overflow => Self::Mistaken(Mistake::Overflow, error.to_string()),
+            aggregate::Error::Invalid(why) => Self::Mistaken(Mistake::BadValue, brief(&why)),
             _ => Self::BadSql(brief(&error.to_string())),
         }
     }

@@ -63,6 +63,7 @@ fn status(error: &Error) -> StatusCode {
     match error {
         Error::BadRequest(_)
         | Error::BadSql(_)
+        | Error::Mistaken(..)
         | Error::Unsupported(_)
         | Error::RawRows(_)
         | Error::BadRows(_) => StatusCode::BAD_REQUEST,

@@ -5,6 +5,7 @@ use std::io;
 use peer::{Error, LostRange};
 use pgwire::error::ErrorInfo;
 use pgwire::messages::PgWireBackendMessage as Backend;
+use sql::{Mistake, place_of_error};
 
 use crate::cells::{Cell, Dialect};
 
@@ -54,6 +55,8 @@ pub struct Complaint {
     sqlstate: &'static str,
     message: String,
     detail: Option<String>,
+    /// How many characters of the client's text come before the mistake.
+    place: Option<usize>,
 }
 
 pub fn refuse<T>(sqlstate: &'static str, message: impl Into<String>) -> Result<T> {
@@ -66,7 +69,7 @@ pub fn refusal(sqlstate: &'static str, message: impl Into<String>) -> Failure {
 
 impl Complaint {
     pub fn new(sqlstate: &'static str, message: impl Into<String>) -> Self {
-        Self { sqlstate, message: message.into(), detail: None }
+        Self { sqlstate, message: message.into(), detail: None, place: None }
     }
 
     /// `severity` is `FATAL` if the connection ends, or else `ERROR`.
@@ -84,7 +87,22 @@ impl Complaint {
         let message = self.message.chars().take(MAX_MESSAGE_CHARS).collect::<String>().replace('\0', " ");
         let mut info = ErrorInfo::new(severity.into(), self.sqlstate.into(), message);
         (info.detail, info.severity_nonlocalized) = (self.detail, Some(severity.into()));
+        info.position = self.place.map(|place| (place + 1).to_string());
         info
+    }
+}
+
+impl Failure {
+    /// Points into `text`, for a failure of `part`, which is a slice of it.
+    pub fn located(mut self, part: &str, text: &str) -> Self {
+        if let Self::Refused(complaint) = &mut self {
+            if let Some((message, place)) = place_of_error(&complaint.message, part) {
+                (complaint.message, complaint.place) = (message.into(), Some(place));
+            }
+            let before = &text[..part.as_ptr().addr() - text.as_ptr().addr()];
+            complaint.place = complaint.place.map(|place| place + before.chars().count());
+        }
+        self
     }
 }
 
@@ -112,6 +130,16 @@ fn sqlstate(error: &Error) -> &'static str {
         | Error::LostSnapshot(_)
         | Error::StaleSequence { .. } => "22023",
         Error::BadSql(_) => "42601",
+        Error::Mistaken(mistake, _) => match mistake {
+            Mistake::UnknownColumn => "42703",
+            Mistake::AmbiguousColumn => "42702",
+            Mistake::Grouping => "42803",
+            Mistake::NameTaken => "42P07",
+            Mistake::ManyRows => "21000",
+            Mistake::DivisionByZero => "22012",
+            Mistake::Overflow => "22003",
+            Mistake::BadValue => "22000",
+        },
         Error::Unsupported(_) | Error::RawRows(_) => "0A000",
         Error::Unauthorized => "28P01",
         Error::Forbidden => "42501",

@@ -27,10 +27,11 @@ use peer::Peer;
 use pgwire::api::ConnectionManager;
 use tokio::net::{TcpListener, TcpStream};
 
+use self::login::Method;
 use self::session::Session;
 use self::wire::Wire;
 use crate::connections::Connection;
-use crate::door::Door;
+use crate::door::{Door, Visitor};
 
 /// What all connections share.
 struct Port {
@@ -57,9 +58,10 @@ pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
 }
 
 async fn converse(port: &Port, stream: TcpStream, connection: Connection) -> io::Result<()> {
-    let visitor = port.door.admit_postgres(stream).await?;
-    let mut wire = Wire::new(visitor.stream, connection);
-    match login::log_in(port, &mut wire, visitor.private).await {
+    let Visitor { stream, private, local } = port.door.admit_postgres(stream).await?;
+    let mut wire = Wire::new(stream, connection);
+    let method = private.then_some(if local { Method::Password } else { Method::Scram });
+    match login::log_in(port, &mut wire, method).await {
         // Boxed, so that a stranger's task is small.
         Ok(Some((permit, settings))) => Box::pin(Session::serve(port, wire, permit, settings)).await,
         Ok(None) => wire.close().await,

@@ -136,7 +136,11 @@ impl<'a> Session<'a> {
             self.complete(None);
         }
         for statement in statements {
-            let tag = match self.run(statement, Vec::new()).await? {
+            let tag = match self
+                .run(statement, Vec::new())
+                .await
+                .map_err(|failure| failure.located(statement, text))?
+            {
                 Outcome::Done(tag) => tag.map(String::from),
                 Outcome::Rows(rows) => {
                     self.wire.put(rows::describe(&rows.columns, &Formats::default()));

@@ -44,7 +44,8 @@ impl Session<'_> {
                 if Command::read(query)? != Command::Query {
                     return refuse(state::SYNTAX_ERROR, "a cursor is declared for a query");
                 }
-                let rows = self.query(query, parameters).await?;
+                let rows =
+                    self.query(query, parameters).await.map_err(|failure| failure.located(query, text))?;
                 self.kept.declare(cursor, rows)?;
                 "DECLARE CURSOR"
             }
@@ -166,7 +167,7 @@ impl Session<'_> {
         snapshot: Option<Snapshot>,
     ) -> Result<Answer> {
         let (port, permit, options) = (self.port, self.permit, self.options(parameters, snapshot));
-        self.attend(port.peer.sql(permit, text, options)).await
+        self.attend(port.peer.sql(permit, text, options)).await.map_err(|failure| failure.located(text, text))
     }
 
     fn options(&self, parameters: Vec<Parameter>, snapshot: Option<Snapshot>) -> Options {

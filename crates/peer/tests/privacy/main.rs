@@ -90,6 +90,7 @@ impl Cluster {
                 credentials: None,
                 cluster: 1,
                 root_token: fingerprint("root"),
+                root_verifier: Default::default(),
                 settings: Settings { catalog, grace_ms, ..Settings::default() },
             };
             drop(port);

@@ -3,18 +3,26 @@
 //! Rows go to standard output. The snapshot, the bounds and the prompt go to standard error, so that the
 //! rows can be piped on.
 
+mod editor;
+mod prompt;
 pub mod render;
 
+use std::convert::Infallible;
 use std::io::{IsTerminal, Write};
 use std::time::Duration;
 
 use client::{Client, Policy, Script};
+use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::json;
 use serde_json::value::RawValue;
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::time::{Instant, sleep};
 
 use crate::connect::Connect;
 use render::Exact;
+
+/// A statement that takes less shows no progress.
+const QUIET: Duration = Duration::from_millis(500);
+const TICK: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -48,39 +56,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let text = match &args.sql {
         Some(sql) => sql.clone(),
-        None if std::io::stdin().is_terminal() => return runtime.block_on(prompt(&client, &args)),
+        None if std::io::stdin().is_terminal() => return prompt::run(&runtime, &client, &args),
         None => std::io::read_to_string(std::io::stdin())?,
     };
     Script::statements(&text).iter().try_for_each(|sql| runtime.block_on(execute(&client, &args, sql)))
 }
 
-async fn prompt(client: &Client, args: &Args) -> anyhow::Result<()> {
-    eprintln!("End a statement with a semicolon. Ctrl-C stops it, and Ctrl-D leaves.");
-    let (mut lines, mut script) = (BufReader::new(tokio::io::stdin()).lines(), Script::default());
+/// Shows how long a slow statement has taken, if standard error is a terminal. Dropping it clears the line.
+async fn show_progress(limit: u32) -> Infallible {
+    let start = Instant::now();
+    sleep(QUIET).await;
+    let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
     loop {
-        eprint!("{}", if script.is_open() { "       ... " } else { "shardcount> " });
-        let line = tokio::select! {
-            line = lines.next_line() => line?,
-            _ = tokio::signal::ctrl_c() => {
-                eprintln!();
-                script = Script::default();
-                continue;
-            }
-        };
-        let Some(line) = line.filter(|line| !matches!(line.trim(), "\\q" | "exit" | "quit")) else {
-            eprintln!();
-            return Ok(());
-        };
-        for sql in script.push(&(line + "\n")) {
-            tokio::select! {
-                outcome = execute(client, args, &sql) => outcome.unwrap_or_else(|error| eprintln!("{error}")),
-                // Dropping the request closes its connection, which stops the query on every peer.
-                _ = tokio::signal::ctrl_c() => {
-                    eprintln!(" stopped");
-                    break;
-                }
-            }
-        }
+        spinner.set_message(format!("running for {} s, of at most {limit}", start.elapsed().as_secs()));
+        spinner.tick();
+        sleep(TICK).await;
     }
 }
 
@@ -89,7 +79,10 @@ async fn execute(client: &Client, args: &Args, sql: &str) -> anyhow::Result<()> 
     if let Some(snapshot) = args.snapshot {
         question["snapshot"] = snapshot.into();
     }
-    let reply: Box<RawValue> = client.ask(&question).await.0?;
+    let reply: Box<RawValue> = tokio::select! {
+        (reply, _) = client.ask(&question) => reply.map_err(|failure| anyhow::anyhow!(render::error(&failure.to_string(), sql)))?,
+        never = show_progress(args.timeout) => match never {},
+    };
     let answer: Exact = serde_json::from_str(reply.get())?;
     let text = match args.format {
         Format::Table => render::table(&answer),

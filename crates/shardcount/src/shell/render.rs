@@ -40,6 +40,17 @@ pub fn grid(rows: &[Vec<String>], to_the_right: &[bool]) -> String {
     [line(&rows[0]), rule].into_iter().chain(rows[1..].iter().map(line)).collect()
 }
 
+/// An error's message and, if it names a place in the statement, that line with a mark under the place.
+pub fn error(message: &str, statement: &str) -> String {
+    let Some((message, place)) = sql::place_of_error(message, statement) else { return message.into() };
+    let shown = statement.replace(['\t', '\r'], " ");
+    let before: String = shown.chars().take(place).collect();
+    let number = before.matches('\n').count();
+    let (label, line) = (format!("LINE {}: ", number + 1), shown.lines().nth(number).unwrap_or_default());
+    let indent = label.len() + console::measure_text_width(before.rsplit('\n').next().unwrap_or_default());
+    format!("{message}\n{label}{line}\n{}^", " ".repeat(indent))
+}
+
 /// Logs hold what strangers sent, which must not get to steer a terminal.
 fn printable(text: &str) -> String {
     text.chars().map(|c| if c.is_control() { c.escape_default().to_string() } else { c.into() }).collect()

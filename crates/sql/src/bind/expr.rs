@@ -15,6 +15,7 @@ use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Ident, VisitMut, Vis
 
 use super::scope::Scope;
 use super::{Binder, unsupported, window, wrong};
+use crate::Mistake;
 use crate::cut::reads_rows;
 use crate::syntax::folded;
 
@@ -64,7 +65,7 @@ impl Binder<'_> {
 
 pub(super) fn refuse_calls(expr: &Expr, place: &str) -> Result<()> {
     match expr.exists(|node| Ok(matches!(node, Expr::AggregateFunction(_) | Expr::WindowFunction(_))))? {
-        true => wrong(format!("{place} cannot hold an aggregate or a window function")),
+        true => Mistake::Grouping.error(format!("{place} cannot hold an aggregate or a window function")),
         false => Ok(()),
     }
 }
@@ -146,10 +147,11 @@ impl Leaves<'_> {
             let ty = expr.get_type(&DFSchema::new_with_metadata(fields.collect(), Default::default())?)?;
             return Ok(self.leaf(written, expr.clone(), ty));
         }
+        let place = path[0].span.start;
         match table {
-            Some(table) => wrong(format!("there is no column {table}.{name}")),
+            Some(table) => Mistake::UnknownColumn.error(format!("there is no column {table}.{name}{place}")),
             None if self.scope.sees_table(&name) => unsupported(format!("the whole row {name} as a value")),
-            None => wrong(format!("there is no column {name}")),
+            None => Mistake::UnknownColumn.error(format!("there is no column {name}{place}")),
         }
     }
 

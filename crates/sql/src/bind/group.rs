@@ -15,6 +15,7 @@ use super::expr::refuse_calls;
 use super::scope::{Scope, find};
 use super::select::{bare, numbered};
 use super::{Binder, unsupported, wrong};
+use crate::Mistake;
 use crate::SqlError;
 use crate::algebra::{self, Names};
 use crate::functions::count_rows;
@@ -199,9 +200,8 @@ impl Grouping<'_> {
         let read = algebra::columns_read(&restated.data);
         let is_loose = |column: &Column| read.contains(column) && self.input.has_column(column);
         match self.scope.attributes.iter().find(|attribute| is_loose(&attribute.column)) {
-            Some(loose) => {
-                wrong(format!("the column {} must be in GROUP BY, or in an aggregate", loose.name))
-            }
+            Some(loose) => Mistake::Grouping
+                .error(format!("the column {} must be in GROUP BY, or in an aggregate", loose.name)),
             None => Ok(restated.data),
         }
     }

@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::ast::WindowSpec;
 use itertools::Itertools;
 
 use super::wrong;
+use crate::Mistake;
 
 /// A column of a `FROM` clause, and how the user may name it.
 #[derive(Clone)]
@@ -47,7 +48,9 @@ impl Attribute {
 /// The place of the attribute that a name means, if there is one.
 pub(super) fn find(attributes: &[Attribute], table: Option<&str>, name: &str) -> Result<Option<usize>> {
     let found = attributes.iter().positions(|attribute| attribute.name == name && attribute.is_of(table));
-    found.at_most_one().or_else(|_| wrong(format!("the column {name} is ambiguous; say which is meant")))
+    found.at_most_one().or_else(|_| {
+        Mistake::AmbiguousColumn.error(format!("the column {name} is ambiguous; say which is meant"))
+    })
 }
 
 pub(super) struct Cte {

@@ -117,6 +117,7 @@ impl Cluster {
                 credentials: None,
                 cluster: 1,
                 root_token: crate::fingerprint("root"),
+                root_verifier: Default::default(),
                 settings: Settings::default(),
             };
             peers.push(Peer::start(config, host).await.unwrap());
