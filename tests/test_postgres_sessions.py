@@ -166,3 +166,33 @@ def test_roles_hold(cluster):
         analyst.execute("SELECT count(*) FROM t", prepare=True)
         cluster.request("/v1/tokens/revoke", json.dumps({"name": "analyst"}))
         assert sqlstate(analyst, "SELECT count(*) FROM t", prepare=True) == "28P01"
+
+
+def test_over_tls_the_token_is_proved_and_never_sent(cluster):
+    strict = {"sslmode": "verify-full", "sslrootcert": cluster.directory / "config/authority.pem", "require_auth": "scram-sha-256"}
+    newcomer = token(cluster, "newcomer", "read")
+    with log_in(cluster, newcomer, **strict) as session:
+        assert (one(session, "SELECT 1"), sqlstate(session, "DROP TABLE t")) == (1, "42501")
+    log_in(cluster, max_protocol_version="latest", **strict).close()
+    cluster.request("/v1/tokens/revoke", json.dumps({"name": "newcomer"}), peer=3)
+    for wrong in (newcomer, cluster.token + "x"):
+        with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+            log_in(cluster, wrong, **strict)
+
+
+@pytest.mark.parametrize("sql, state", [
+    ("SELECT max(nothing) FROM t", "42703"), ("SELECT n, count(*) FROM t", "42803"), ("CREATE TABLE t (a INT, b INT)", "42P07"),
+    ("SELECT a FROM (SELECT 1 AS a) x, (SELECT 1 AS a) y", "42702"), ("SELECT sum(n / (m - m)) FROM many", "22012"),
+    ("SELECT max(n::smallint * 30000::smallint) FROM many", "22003"), ("SELECT 'soon'::date", "22000"),
+    ("SELECT (SELECT n FROM many GROUP BY n)", "21000"),
+])
+def test_mistakes_are_told_apart(session, sql, state):
+    assert sqlstate(session, sql) == state
+
+
+def test_an_error_points_at_its_place(cluster, session):
+    for sql, place in [("SELECT 'é';\nSELECT 'ü',\n  max(nothing) FROM t", "nothing"), ("SELECT 'é'; SELECT 1 + ) 2", ")")]:
+        with pytest.raises(psycopg.Error) as caught:
+            session.execute(sql)
+        assert int(caught.value.diag.statement_position) == sql.index(place) + 1
+    assert psql(cluster, "SELECT max(k) FROM t;") == "ERROR:  there is no column k\nLINE 1: SELECT max(k) FROM t;\n" + " " * 19 + "^\n"

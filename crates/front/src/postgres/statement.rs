@@ -150,6 +150,7 @@ impl Session<'_> {
     }
 
     async fn query(&mut self, text: &str, parameters: Vec<Parameter>) -> Result<Rows> {
+        self.state.note_query();
         let answer = self.ask(text, parameters, self.state.snapshot()).await?;
         check_width(&answer.output.columns)?;
         self.state.note_read(answer.snapshot);

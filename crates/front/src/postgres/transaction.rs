@@ -9,7 +9,7 @@ use pgwire::messages::response::TransactionStatus;
 
 use super::command::Changes;
 use super::complaint::{Complaint, Result, refusal, refuse, state};
-use super::settings::{ISOLATION, READ_ONLY, SNAPSHOT, Settings};
+use super::settings::{ISOLATION, READ_ONLY, Settings};
 
 const MAX_SAVEPOINTS: usize = 256;
 
@@ -21,7 +21,7 @@ pub struct State {
 struct Transaction {
     settings_before: Settings,
     savepoints: Vec<(String, Settings)>,
-    has_read: bool,
+    has_queried: bool,
     /// What all its queries read, if they read the same.
     snapshot: Option<Snapshot>,
     has_defined: bool,
@@ -66,7 +66,7 @@ impl State {
         self.transaction = Some(Transaction {
             settings_before: self.settings.clone(),
             savepoints: Vec::new(),
-            has_read: false,
+            has_queried: false,
             snapshot: None,
             has_defined: false,
             has_failed: false,
@@ -123,17 +123,16 @@ impl State {
     }
 
     pub fn set(&mut self, changes: &Changes, local: bool) -> Result<()> {
-        for (name, value) in changes {
-            let is_settled = |transaction: &Transaction| match name.as_str() {
-                ISOLATION => transaction.has_read,
-                SNAPSHOT => transaction.snapshot.is_some(),
-                _ => false,
-            };
-            if self.transaction.as_ref().is_some_and(is_settled) {
-                let advice = format!("set {name} before the transaction's first query");
-                return refuse(state::ACTIVE_SQL_TRANSACTION, advice);
-            }
-            self.settings.set(name, value.as_deref(), local)?;
+        let (isolation, pinned) = (self.settings.get(ISOLATION).to_owned(), self.settings.pinned_snapshot());
+        changes.iter().try_for_each(|(name, value)| self.settings.set(name, value.as_deref(), local))?;
+        let Some(transaction) = &self.transaction else { return Ok(()) };
+        let is_under_way = transaction.has_queried || !transaction.savepoints.is_empty();
+        // The transaction then fails, and the way out of that undoes the change.
+        if is_under_way && self.settings.get(ISOLATION) != isolation
+            || transaction.snapshot.is_some() && self.settings.pinned_snapshot() != pinned
+        {
+            let advice = "choose the isolation level and the snapshot at the start of the transaction";
+            return refuse(state::ACTIVE_SQL_TRANSACTION, advice);
         }
         Ok(())
     }
@@ -144,9 +143,14 @@ impl State {
         own.or(self.settings.pinned_snapshot())
     }
 
+    pub fn note_query(&mut self) {
+        if let Some(transaction) = &mut self.transaction {
+            transaction.has_queried = true;
+        }
+    }
+
     pub fn note_read(&mut self, snapshot: Snapshot) {
         let Some(transaction) = &mut self.transaction else { return };
-        transaction.has_read = true;
         if matches!(self.settings.get(ISOLATION), "repeatable read" | "serializable") {
             transaction.snapshot.get_or_insert(snapshot);
         }
