@@ -23,8 +23,9 @@ Admission is a fixed number of permits. A member is passed by while it is silent
 | the beat | 109 ms | 3.8 |
 | a gap of 10 ms, each append drawing its own home | 36 ms | 9.3 |
 
-The code as it stands (a gap of 20 ms, one home at a time) was run only with the machine four times oversubscribed. There it was clearly worse than the beat: a median of 766 ms against 182, and
-queries of 508 ms against 89, one run each. It needs measuring on quiet cores. The first thing to try is a gap that grows with the last round trip.
+The code as it stands (a gap of 20 ms, one home at a time) was run only with the machine three to six times oversubscribed. Its medians were 301, 766 and 4,520 ms,
+against the beat's 143, 182 and 200 in the runs beside them. The newer build also had another scheduler for queries, so the batcher may not be the whole cause.
+It needs measuring on quiet cores. The first thing to try is a gap that grows with the last round trip.
 
 The beat bought its CPU with latency, and this trades it back. At that rate each member gets a piece from each writer every 16 ms, so little can share a message within a short
 wait. A real cell makes 56 appends a second, where nothing shared a message before either.
