@@ -3,11 +3,11 @@
 //! Doing without a holder means rebuilding its columns from ten others, so it pays only if that ends sooner than the
 //! holder would. There are three cases:
 //!
-//! - **It does not answer.** Its work must still be done, so this takes no budget. The costlier the rebuild, the longer
-//!   the wait to be sure.
+//! - **It is broken:** it does not answer, or its disk is far slower than the others'. Its work must still be done, so
+//!   this takes no budget. The costlier the rebuild, the longer the wait to be sure of silence.
 //! - **The work is small.** Once all but a few have answered, those few get only as long as rebuilding would take, and
 //!   for a trifle no time at all. If they answer after all, they are taken back.
-//! - **It answers, but is slow.** Its disk is, or the round has waited for it alone as long as rebuilding would take.
+//! - **It is only busy,** but the round has waited for it alone as long as rebuilding would take.
 //!   These hedges come out of a budget, or they would feed an overload.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,8 +25,6 @@ const SMALL: Duration = Duration::from_millis(5);
 const TRIFLE: Duration = Duration::from_millis(1);
 /// The longest that silence is borne for the sake of a costly rebuild.
 const MOST_GRACE: Duration = Duration::from_millis(100);
-/// A disk may hang for ever, so one that is still slow after this needs no budget.
-const HUNG: Duration = Duration::from_secs(1);
 /// The last few of many are one in so many.
 const FEW: usize = 16;
 
@@ -82,15 +80,10 @@ impl<P: Ord + Copy> Hedge<P> {
         };
 
         let borne = usual.timeout + (self.most / 2).min(MOST_GRACE);
-        let mut out = those(&|peer| peer.lag > borne);
+        let mut out = those(&|peer| peer.lag > borne || peer.has_slow_disk(usual));
         if progress.is_awaited && now - self.began >= self.most.saturating_sub(TRIFLE) * REBUILDING {
             let unheard = those(&|peer| peer.heard.is_none_or(|heard| heard < self.began));
             out.extend(Some(unheard).filter(|unheard| unheard.len() <= few(peers.len())).unwrap_or_default());
-        }
-        for peer in those(&|peer| peer.has_slow_disk(usual)) {
-            if self.is_small() || self.afford(peer) || now - self.began > HUNG {
-                out.insert(peer);
-            }
         }
         if progress.is_awaited && self.is_overdue(now, usual, progress) {
             // A call may be waiting for any of its peers. The one with the longest queue is the likeliest.
@@ -112,14 +105,12 @@ impl<P: Ord + Copy> Hedge<P> {
         self.tail.is_some_and(|tail| now - tail > borne(tail))
     }
 
-    fn afford(&mut self, peer: P) -> bool {
+    fn afford(&mut self, peer: P) {
         // One that had no work is a stand-in now.
         let work = self.work.get(&peer).copied().filter(|work| !work.is_zero()).unwrap_or(self.most);
-        if !self.hedged.contains(&peer) && (self.hedged.is_empty() || work * REBUILDING <= self.budget) {
+        if (self.hedged.is_empty() || work * REBUILDING <= self.budget) && self.hedged.insert(peer) {
             self.budget = self.budget.saturating_sub(work * REBUILDING);
-            self.hedged.insert(peer);
         }
-        self.hedged.contains(&peer)
     }
 }
 
@@ -190,11 +181,10 @@ mod tests {
     }
 
     #[test]
-    fn slow_disks_beyond_the_budget_are_given_up_in_the_end() {
+    fn slow_disks_are_done_without_at_once() {
         let mut round = Round::of(14, 100);
         let load = Load { disk: ms(500), ..Load::default() };
         let slow = Estimate { load, heard: Some(round.began), ..Estimate::default() };
-        assert_eq!(round.out(0, 14, 3, slow), [0]);
-        assert_eq!(round.out(1_100, 14, 3, slow), [0, 1, 2]);
+        assert_eq!(round.out(0, 14, 3, slow), [0, 1, 2]);
     }
 }

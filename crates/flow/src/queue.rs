@@ -13,7 +13,9 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 
 /// A query is due after this many times its cost. So a long one gets at least one part in so many of a busy core.
-const SLACK: u32 = 4;
+const SLACK: u32 = 12;
+/// A cost that proves too low is raised by this factor. Smaller steps would have like queries take turns, and all end late.
+const RAISE: u32 = 4;
 /// For how long what a query has spent is remembered between its jobs.
 const MEMORY: Duration = Duration::from_secs(2);
 /// No query is admitted to a queue whose oldest job has waited longer.
@@ -91,7 +93,7 @@ pub struct Queue<T> {
 
 struct Account<T> {
     began: Instant,
-    claimed: Duration,
+    cost: Duration,
     spent: Duration,
     used: Instant,
     jobs: Jobs<T>,
@@ -99,7 +101,7 @@ struct Account<T> {
 
 impl<T> Account<T> {
     fn due(&self) -> Instant {
-        self.began + self.claimed.max(self.spent) * SLACK
+        self.began + self.cost * SLACK
     }
 }
 
@@ -117,7 +119,7 @@ impl<T> Queue<T> {
         self.scans.retain(|_, account| !account.jobs.is_empty() || now - account.used < MEMORY);
         let account = self.scans.entry(query).or_insert_with(|| Account {
             began: now.checked_sub(age).unwrap_or(now),
-            claimed: cost.min(Duration::from_secs(u32::MAX.into())),
+            cost: cost.clamp(Duration::from_millis(1), Duration::from_secs(u32::MAX.into())),
             spent: Duration::ZERO,
             used: now,
             jobs: Jobs::new(),
@@ -142,6 +144,9 @@ impl<T> Queue<T> {
     pub fn charge(&mut self, query: u64, spent: Duration, now: Instant) -> bool {
         let due = self.scans.get_mut(&query).map_or(now, |account| {
             (account.spent, account.used) = (account.spent + spent, now);
+            while account.cost < account.spent {
+                account.cost *= RAISE;
+            }
             account.due()
         });
         !self.plain[Tier::Long as usize].is_empty() || self.first_scan().is_some_and(|(_, first)| first < due)
@@ -181,7 +186,7 @@ mod tests {
         let (mut queue, now) = (Queue::default(), epoch() + ms(10_000));
         queue.push(scan(1, 0, 500), "heavy", now);
         queue.push(scan(2, 0, 10), "light", now);
-        queue.push(scan(3, 2_000, 500), "heavy and old", now);
+        queue.push(scan(3, 6_000, 500), "heavy and old", now);
         queue.push(Priority::Normal, "append", now);
         queue.push(Priority::Background, "repair", now);
         assert_eq!((queue.len(Tier::Long), queue.wait(Tier::Long, now + ms(7))), (4, ms(7)));
@@ -195,8 +200,8 @@ mod tests {
         queue.push(scan(1, 0, 10), (), now);
         queue.push(scan(2, 0, 50), (), now);
         assert_eq!(queue.pop(Tier::Long), Some(((), Some(1))));
-        assert!(!queue.charge(1, ms(40), now + ms(40)));
-        assert!(queue.charge(1, ms(40), now + ms(80)));
+        assert!(!queue.charge(1, ms(30), now + ms(30)));
+        assert!(queue.charge(1, ms(30), now + ms(60)));
     }
 
     /// One core, in steps of a millisecond. Returns how long each admitted query took, and how many were refused.
@@ -229,6 +234,6 @@ mod tests {
 
         let (took, refused) = one_core(23, mix);
         assert!(refused > 0 && took.iter().map(|&(cost, _)| cost).sum::<u64>() > 57_000);
-        assert!(took.iter().all(|&(_, took)| took < 7_000), "{took:?}");
+        assert!(took.iter().all(|&(_, took)| took < 9_000), "{took:?}");
     }
 }

@@ -82,7 +82,8 @@ impl Ask {
         matches!(self, Self::All)
     }
 
-    pub(crate) fn is_for_leaders(&self) -> bool {
+    /// Whether it asks for the top groups, which suggests that there are many.
+    pub fn is_for_leaders(&self) -> bool {
         matches!(self, Self::Part(Part { question: Question::Leaders(_), .. }))
     }
 

@@ -41,8 +41,13 @@ impl Task {
             }
             let table = node.table(&self.portion.share.scan, relay).await?;
             self.portion.check(&table, job.expressions(), &job.ranges)?;
+            let steps = Steps::new(job, self.portion.needs(&table));
+            // A holder that lacks its fragments would have to be sent what a stand-in can use where it is.
+            if self.portion.is_awaited_from(node.net.me(), &table, steps.anchor) {
+                node.reader.local(&self.portion.share.scan, relay).await?;
+            }
             let lead = Lead { node, task: self, job, ask, table, effort: Mutex::default() };
-            Ok(Done { value: lead.partial().await?, effort: lead.effort.into_inner() })
+            Ok(Done { value: lead.partial(&steps).await?, effort: lead.effort.into_inner() })
         };
         partials::answer(node, self.portion.name(job), &self.portion.origin, job, ask, work).await
     }
@@ -69,10 +74,9 @@ struct Numbered {
 }
 
 impl Lead<'_> {
-    async fn partial(&self) -> Result<Partial, Failure> {
+    async fn partial(&self, steps: &Steps) -> Result<Partial, Failure> {
         let job = self.job;
-        let steps = Steps::new(job, self.task.portion.needs(&self.table));
-        let rows = self.select(&steps).await?;
+        let rows = self.select(steps).await?;
         if step::count(&rows) == 0 {
             return Ok(Partial::default());
         }

@@ -47,6 +47,14 @@ impl Portion {
         Portion { avoid: self.avoid.union(slots.map(|(slot, _)| slot).collect()), ..self.clone() }
     }
 
+    /// Whether `peer` is the holder of just these `families`, and is not known to be out.
+    pub fn is_awaited_from(&self, peer: PeerId, table: &Table, families: FamilySet) -> bool {
+        let holds =
+            |slot| families.iter().any(|family| table.schema.diagonal().holder(family, self.slice) == slot);
+        families.len() == 1
+            && self.share.scan.slot_of(peer).is_some_and(|slot| holds(slot) && !self.avoid.contains(slot))
+    }
+
     pub fn avoided(&self) -> impl Iterator<Item = PeerId> {
         self.avoid.iter().map(|slot| self.share.scan.member(slot))
     }

@@ -30,6 +30,8 @@ use crate::protocol::{Batch, Finished, Size, Spent};
 const RETRIES: u32 = 3;
 /// A task is cut into so many when it has proved long, or has failed more than once.
 const CHUNKS: usize = 8;
+/// One stand-in rebuilds a few rows of so many stripes sooner than four could be asked.
+const FEW_STRIPES: usize = 8;
 
 pub(super) struct Dispatch<'a> {
     relay: &'a Relay<'a>,
@@ -91,7 +93,8 @@ impl<'a> Dispatch<'a> {
         let avoid: SlotSet = members.filter(|&(_, peer)| is_out(peer)).map(|(slot, _)| slot).collect();
         pending.task.portion.avoid = avoid;
         let lacks_holder = self.relay.holders(&pending.task.portion).iter().any(|slot| avoid.contains(slot));
-        if lacks_holder && !self.watch.is_small() { pending.by_stand_in() } else { vec![pending] }
+        let is_worth_sharing = pending.stripes() > FEW_STRIPES || pending.task.portion.size != Size::Small;
+        if lacks_holder && is_worth_sharing { pending.by_stand_in() } else { vec![pending] }
     }
 
     fn leads(&self, pending: &Pending) -> Vec<PeerId> {

@@ -118,7 +118,8 @@ impl Relay<'_> {
         let (job, steps) = (&self.round.job, &self.steps[0]);
         let tests: usize =
             steps.safe.iter().chain(&steps.risky).map(|test| test.ranges.len() + test.filters.len()).sum();
-        let folds = 6 * job.keys.len() + 3 * job.measures.len();
+        let for_a_key = if self.round.ask.is_for_leaders() { 48 } else { 12 };
+        let folds = for_a_key * usize::from(!job.keys.is_empty()) + 3 * job.measures.len();
         let nanos = if tests == 0 { folds } else { 2 + folds / 4 };
         let lines = if self.bounds.index.is_empty() { lines } else { lines / NARROWED };
         Duration::from_nanos(lines * nanos as u64) + FOR_A_STRIPE * stripes as u32
