@@ -1,5 +1,6 @@
 //! Asking for changes, and answering: a voter from its state, for any cell, and any peer from its view.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -51,9 +52,13 @@ impl Node {
                     let (own, mut upstreams) = (self.voter().map(|_| self.me()), self.go_betweens());
                     if upstreams.is_empty() {
                         upstreams = self.own_voters();
-                        upstreams.sort_by_cached_key(|&voter| self.net.health(voter));
+                        upstreams.retain(|&voter| voter != self.me());
                     }
-                    own.into_iter().chain(hint).chain(upstreams).collect()
+                    // Whoever has just told this peer of the snapshot is awake, while its own log waits for the leader.
+                    upstreams.sort_by_cached_key(|&peer| Reverse(self.net.estimate(peer).heard));
+                    let mut sources: Vec<_> = hint.into_iter().chain(upstreams).collect();
+                    own.into_iter().for_each(|own| sources.insert(sources.len().min(1), own));
+                    sources
                 };
                 let pull = Pull { cell, since: view.snapshot, until, urgent: true };
                 let hedge = self.hedge_after(if view.snapshot.0 == 0 { WHOLE_HEDGE } else { HEDGE });
