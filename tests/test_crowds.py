@@ -1,4 +1,4 @@
-"""A crowd of queries is answered or refused, and leaves no place taken, whatever happens to the usher or to its root."""
+"""A crowd of queries is answered or refused, and leaves no permit taken, whatever happens to a voter or to its root."""
 import contextlib
 import threading
 import time
@@ -35,7 +35,7 @@ def crowd_at(cluster, root):
             ended.result()
 
 
-def test_no_place_is_lost_to_a_frozen_usher_or_a_restarted_root(start_cluster):
+def test_no_permit_is_lost_to_a_frozen_voter_or_a_restarted_root(start_cluster):
     cluster = start_cluster()
     cluster.ask("CREATE TABLE t (a BIGINT, b BIGINT)")
     cluster.deliver("t", "a,b\n" + "".join(f"{n},{n % 1000}\n" for n in range(ROWS)))

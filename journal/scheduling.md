@@ -1,0 +1,80 @@
+# One queue, one estimate, and hedges only at the relay
+
+**The problem.** A cell of 140 one-core peers with a real week of rows collapsed with no fault at all, while its machines were a quarter busy.
+**The decision.** Each peer gets one message for a round and has one queue. Only the relay hedges. The policies are three small types without I/O, in `crates/flow`.
+
+The runs that showed the collapse are of 4a65fbf: 11 of 300, 86 of 190 and 56 of 126 queries failed. Placement is in
+[even-shares.md](even-shares.md), and what a hedge costs in [prefetching.md](prefetching.md). The figures for the final code are in
+[docs/results.md](../docs/results.md).
+
+## What replaced what
+
+| before | now |
+| --- | --- |
+| patience, hearsay, own delays, forgiveness, lag, hunger, stretch, a watcher task | `flow::Estimates`: one record for each peer, and a quantile of them |
+| a lead and a relay that each hedged, on four conditions, with credit | `flow::Hedge`, at the relay. A lead moves on only when a call fails or has been silent for a second |
+| the usher, its two lanes and its leases; turns; three queues of threads | `flow::Queue`, which also orders the permits for memory. A relay refuses by the delays in its pings' answers |
+| a call for each task, about 1,200 in a week's scan | a batch for each lead, which merges its tasks' replies |
+
+Two things made the estimate small. A ping that is *still unanswered* counts toward what is usual, so a peer whose own link or core is
+slow finds nobody silent, at once. That had taken three mechanisms. And leads no longer judge anyone, so nobody needs hearsay for lack of peers to compare.
+
+## Who hedges
+
+| | |
+| --- | --- |
+| each lead, for its own steps | A lead knows two or three peers, and a budget of its own means nothing when all its calls go to the one that is slow. Not built |
+| the relay tells running leads whom to avoid | No work is lost, but every lead needs state for every query. Not built |
+| **the relay deals the same tasks out again** | A lead keeps its finished tasks by name, so only those under way are lost |
+
+## The first version collapsed too
+
+42 one-core machines at the cell's density (342 million rows), 20,000 queries an hour, calm, no appends, the old placement. Single runs; answers unchecked. Waits in ms.
+
+| | dashboard p50, p99 | adhoc | heavy | refused |
+| --- | --- | --- | --- | --- |
+| batches, queue and hedges | 295, 6,620 | 1,698, failed | 10,012, failed | 12 of 300 |
+| the same with hedges off | 60, 159 | 87, 352 | 281, 1,164 | 0 of 200 |
+| hedges on, and a stand-in fetches 2 batches of 65,000 symbols at a time, not 6 of 131,000 (with appends) | 65, 254 | 69, 721 | 309, 1,828 | 0 of 250 |
+
+We had guessed that fewer and later hedges would be enough. They were not, because a *silent* peer is done without free of any budget, and a stand-in made itself look silent.
+We did not trace the pings. But it had some 20 MB on its way to it at any time, on a link of about 100 MB a second, where a relay bears 70 to 120 ms; and bounding just that ended the collapse.
+One machine's pause of 100 ms, of which virtual machines have many, was enough to start it.
+
+## The order of the queue
+
+A query is due when it began plus a multiple of its cost, so all peers agree on the order without talking. With a multiple of 4, a burst of three heavy
+queries was overdue after half a second and went before every newcomer: `one_switch`, which takes 70 ms, waited 1,083. It is now 12.
+
+A cost that proves too low is raised fourfold, and not to what has been spent. Otherwise like queries take turns, and all end late.
+
+## Memory
+
+Without the usher, 16 large queries at once took a peer to 281 MiB, against a limit of 256 (`tests/test_memory.py`).
+
+| | largest peer, MiB | answered at the first try, of 16 |
+| --- | --- | --- |
+| a lead cuts its reply to its share of the relay's memory | 258 | |
+| and merging reserves its memory, and a page its replies' | 245 | 2 and 0 |
+| the same without reserving for pages | 243 | 0 and 11 |
+| **and six tasks at a time hold a permit, given in the queue's order** | 241 | 16 and 16 |
+
+The last column has the test's two queries that use many roots. Reserving alone kept the limit by refusing nearly everything: each query got part of the memory, and none enough.
+
+## Small work waits for nobody
+
+A dashboard's edges and newest rows need holders. To have every call go to 14 and need any 10, each family's step would go to its ten holders and to all four parity slots, which each
+decode ten replies: 66 calls a step where there are 10, and 52 times the bytes, in every calm query. That was reckoned and not built.
+
+Instead the relay pings all members with its requests. *The moment that all but four have answered,* it deals those four's tasks out again, to stand-ins that have answered, from the ten that have. If one of the four answers
+after all, that is cancelled. No timer is involved when a peer has no more than 1 ms of work; with more, the four get three times the excess. `tools/frozen.py` measures it.
+
+It covers peers that were frozen when the query began. One that freezes between its answer to the ping and its reply is noticed by the timeout, 20 ms later.
+
+The catalog had a timer on that path too. A root fetched its news from a voter of its own choosing, and asked another after 15 ms. It now asks the peer that it heard from last.
+
+## Counting the bytes of hedges that lose
+
+Bytes used to travel up with results, so a result that was dropped took its count with it. Now each peer has one meter for a round, and replies carry its reading. After a round in which calls were cancelled,
+the relay asks their peers for theirs. It does not ask a peer that is out, nor after small work, where that would put a wait back. So `network_bytes` still leaves out what those fetched in vain, and all of a
+relay that lost to another.
