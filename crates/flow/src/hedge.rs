@@ -64,6 +64,11 @@ impl<P: Ord + Copy> Hedge<P> {
         self.most <= SMALL
     }
 
+    /// Whether it is done without only for being busy.
+    pub fn is_hedged(&self, peer: P) -> bool {
+        self.hedged.contains(&peer)
+    }
+
     /// The peers to do without now. The members must have been pinged when the round began.
     pub fn judge(
         &mut self,

@@ -86,9 +86,16 @@ impl Net {
     /// Pings or dials `peer`, unless that is under way or it has answered within `gap`.
     pub fn ping(&self, peer: PeerId, gap: Duration) {
         if peer != self.me() {
+            self.connect(peer);
+            self.link(peer).ping(self, gap);
+        }
+    }
+
+    /// Dials `peer`, unless there is a connection.
+    pub fn connect(&self, peer: PeerId) {
+        if peer != self.me() {
             let link = self.link(peer);
             link.want(self, &mut link.state.lock());
-            link.ping(self, gap);
         }
     }
 

@@ -116,6 +116,7 @@ impl Engine {
         serve!(Round, Sum, Batch, Spent, Trim, Filter, Prepare, Fold);
         serve!(rollups::Read, rollups::Put, rollups::Merge);
         tokio::spawn(host::vital(rollups::tend(node.clone())));
+        tokio::spawn(host::vital(root::keep_connected(node.clone())));
         Engine(node)
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use catalog::{Stripe, View};
 use layout::{ColumnId, Family, Slice, SlotSet, Table, TableId};
-use net::{Health, PeerId, Request};
+use net::{PeerId, Request};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -23,13 +23,13 @@ use crate::lanes::Want;
 use crate::{Context, Reader, Result, Scan, stand_in_of};
 
 /// A holder that is back within this was no straggler.
-const LASTING: Duration = Duration::from_millis(500);
+const LASTING: Duration = Duration::from_secs(1);
 /// For how long the same advice is not given again.
 const REPEAT_AFTER: Duration = Duration::from_secs(20);
 /// Advice that reaches further back is given sooner, but not for every task of one query.
 const WIDEN_AFTER: Duration = Duration::from_secs(2);
 /// After each stripe it rests for this many times as long as that took, since every peer of the cell is fetching.
-const REST: u32 = 2;
+const REST: u32 = 3;
 
 /// A stand-in had to rebuild these columns, for stripes that reach back to this time.
 #[derive(Clone, Serialize, Deserialize)]
@@ -78,9 +78,10 @@ impl Context {
 impl Reader {
     /// Tells the cell, unless the `holder` was done without for only a moment.
     pub(crate) async fn advise(self, mut advice: Advice, holder: PeerId) {
-        self.net.ping(holder, LASTING);
+        self.net.ping(holder, Duration::ZERO);
         sleep(LASTING).await;
-        if self.net.health(holder) == Health::Up {
+        let is_silent = self.net.is_down(holder) || self.net.unanswered(holder) >= LASTING;
+        if !is_silent && !self.net.estimate(holder).has_slow_disk(&self.net.usual()) {
             return;
         }
         let view = self.catalog.view();

@@ -1,8 +1,8 @@
 //! Seeing a round's tasks through, while peers stall and die and stripes move.
 //!
 //! Each lead is sent its tasks in one batch. If a peer that the batch relies on is found to be out, the same tasks are
-//! dealt out again without it, and whichever ends first counts. The other is dropped whole, so every task is counted
-//! once (invariant 6).
+//! dealt out again without it, and once more if it comes back. Of two sets of the same tasks one is dropped whole, so
+//! every task is counted once (invariant 6).
 //!
 //! A slice of a stripe is the same rows in whichever group the stripe is. So a task that fails is asked again by itself,
 //! of the groups that have its stripes by then, and the other tasks keep their work.
@@ -47,6 +47,8 @@ struct Assigned {
     tasks: Vec<Pending>,
     /// The peers that the tasks rely on and that were not out when they were dealt, the lead first.
     needs: Vec<PeerId>,
+    /// The holders that they do without.
+    bypassed: BTreeSet<PeerId>,
 }
 
 impl<'a> Dispatch<'a> {
@@ -76,6 +78,11 @@ impl<'a> Dispatch<'a> {
                         batch.needs.push(peer);
                     }
                 }
+                let portion = &task.task.portion;
+                let holders = self.relay.holders(portion).iter().map(|slot| portion.share.scan.member(slot));
+                batch
+                    .bypassed
+                    .extend(holders.filter(|&peer| self.watch.is_out(peer) && !task.failed.contains(&peer)));
                 batch.tasks.push(task);
             }
             let races: FuturesUnordered<_> =
@@ -114,35 +121,37 @@ impl<'a> Dispatch<'a> {
         (self.leads(pending)[0], Vec::from_iter(elsewhere.map(first)).into_iter())
     }
 
-    async fn race(&self, lead: PeerId, Assigned { tasks, needs }: Assigned) -> Result<Gathered, Failure> {
+    async fn race(&self, lead: PeerId, batch: Assigned) -> Result<Gathered, Failure> {
+        let (Assigned { tasks, needs, bypassed }, watch) = (batch, self.watch);
         let needs: Arc<[PeerId]> = needs.into();
+        let lacks_one = || needs.iter().any(|&peer| watch.is_out(peer));
         let reply = {
             let mut call = self.call(lead, &tasks, needs.clone()).boxed();
             loop {
                 tokio::select! {
                     biased;
                     reply = &mut call => break reply,
-                    () = self.watch.until(&needs, true) => {}
+                    () = watch.until(|| lacks_one() || bypassed.iter().any(|&peer| !watch.is_out(peer))) => {}
                 }
                 let mut hedge = self.deal(tasks.clone());
-                // Tasks that wait in vain would keep their lead's permits. It still has those that it has finished.
-                if !self.watch.is_small() && !self.watch.is_out(lead) {
+                // Tasks that wait in vain would keep their lead's permits, and those of a holder that is back would go
+                // on rebuilding. The lead still has the ones that it has finished.
+                let waits_in_vain = !watch.is_small() && needs.iter().any(|&peer| watch.is_broken(peer));
+                if !lacks_one() || waits_in_vain && !watch.is_out(lead) {
                     drop(call);
                     return hedge.await;
                 }
-                // A holder that is soon back will be done first. Later, the hedge may be.
-                let soon = self.watch.most_work() + self.relay.node.net.patience();
                 tokio::select! {
                     biased;
                     reply = &mut call => match reply {
                         Err(failure) if !failure.ends_the_query() => return hedge.await,
                         reply => break reply,
                     },
+                    () = watch.until(|| !lacks_one()) => {}
                     hedged = &mut hedge => match hedged {
                         Err(failure) if !matches!(failure, Failure::Data(_)) => break call.await,
                         hedged => return hedged,
                     },
-                    () = self.watch.until_back_within(&needs, soon) => {}
                 }
             }
         };

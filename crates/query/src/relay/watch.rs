@@ -3,7 +3,6 @@
 //! This is the only place where a query hedges a holder. It pings, and [`flow::Hedge`] decides.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -73,10 +72,17 @@ impl<'a> Watch<'a> {
         Open(self, calls.len() - 1)
     }
 
-    /// Resolves when some of `peers` are out, or when none is.
-    pub async fn until(&self, peers: &[PeerId], are_out: bool) {
-        let holds = |out: &BTreeSet<PeerId>| peers.iter().any(|peer| out.contains(peer)) == are_out;
-        _ = self.out.subscribe().wait_for(holds).await;
+    /// Whether it is out, and not merely hedged for being busy.
+    pub fn is_broken(&self, peer: PeerId) -> bool {
+        self.is_out(peer) && !self.hedge.lock().is_hedged(peer)
+    }
+
+    /// Resolves when `holds`, which depends only on who is out.
+    pub async fn until(&self, holds: impl Fn() -> bool) {
+        let mut changes = self.out.subscribe();
+        while !holds() {
+            _ = changes.changed().await;
+        }
     }
 
     /// Runs for as long as the round does. It ends only to refuse a query that has just begun.
@@ -103,20 +109,11 @@ impl<'a> Watch<'a> {
             }
             self.judge();
             if pinged.elapsed() >= gap {
-                let awaited: BTreeSet<PeerId> =
-                    self.open_calls().iter().flat_map(|needs| needs.iter().copied()).collect();
+                let mut awaited = self.out.borrow().clone();
+                awaited.extend(self.open_calls().iter().flat_map(|needs| needs.iter()));
                 awaited.iter().for_each(|&peer| self.net.ping(peer, Duration::ZERO));
                 (pings, pinged) = (awaited.into_iter().map(answered).collect(), Instant::now());
             }
-        }
-    }
-
-    /// Never resolves if `span` passes first.
-    pub async fn until_back_within(&self, peers: &[PeerId], span: Duration) {
-        let began = Instant::now();
-        self.until(peers, false).await;
-        if began.elapsed() > span {
-            pending().await
         }
     }
 

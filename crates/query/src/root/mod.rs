@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use sql::SqlError;
 use tokio::time::Instant;
 
+pub(crate) use self::relays::keep_connected;
 use crate::error::{Failure, LostRange, QueryError};
 use crate::failover::first_of;
 use crate::merge::Gathered;

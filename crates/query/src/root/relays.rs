@@ -4,12 +4,18 @@
 //! and knows who is out. Any other peer would begin with a handshake with each of its cell, and meet every frozen one anew.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
 
 use catalog::{CellId, View};
 use net::PeerId;
+use tokio::time::{sleep, timeout};
+
+use crate::Node;
 
 /// How many share the merging of a long answer's pages.
 const PAGE_RELAYS: usize = 8;
+const RECONNECT_EVERY: Duration = Duration::from_secs(5);
 
 /// Each cell with its relays, in the order in which `root` should ask them for a `page`.
 pub(crate) fn of_all_cells(view: &View, root: PeerId, page: usize) -> Vec<(CellId, Vec<PeerId>)> {
@@ -38,6 +44,21 @@ pub(crate) fn of_all_cells(view: &View, root: PeerId, page: usize) -> Vec<(CellI
         (cell, relays)
     };
     view.cells().map(choose).collect()
+}
+
+/// Keeps a peer that relays connected to its whole cell. Otherwise its first query would wait for a handshake with each.
+pub(crate) async fn keep_connected(node: Arc<Node>) {
+    loop {
+        let (view, me) = (node.catalog.placed().await, node.net.me());
+        if view.cells().len() == 1 || view.feeders(view.cell()).contains(&me) {
+            for peer in view.peers_of(view.cell()).filter(|peer| peer.up) {
+                node.net.connect(peer.id);
+                _ = timeout(node.net.patience(), node.net.answered(peer.id)).await;
+            }
+        }
+        drop(view);
+        sleep(RECONNECT_EVERY).await;
+    }
 }
 
 fn rotate(peers: &mut [PeerId], turn: usize) {
