@@ -4,6 +4,7 @@ import http.client
 import itertools
 import json
 import os
+import random
 import shutil
 import signal
 import socket
@@ -49,6 +50,22 @@ def eventually(condition, what):
             last = error
         time.sleep(0.05)
     raise AssertionError(f"waited in vain for {what}; last saw {last!r}")
+
+
+def own_address():
+    """A loopback address on which no other test has any port."""
+    return "127.{}.{}.{}".format(*(random.SystemRandom().randrange(1, 255) for _ in range(3)))
+
+
+@contextlib.contextmanager
+def program(*argv, **options):
+    """Another program, which is ended on leaving, with its children."""
+    with subprocess.Popen(list(map(str, argv)), stdin=subprocess.DEVNULL, start_new_session=True, **options) as process:
+        try:
+            yield process
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
 
 
 def connect(address):
@@ -143,6 +160,14 @@ class Cluster:
             self.dead.remove(peer)
         for peer in peers if wait else ():
             eventually(lambda: self.ask("SELECT 1", peer=peer), "a restarted peer to answer")
+
+    def reconfigure(self, peer, **keys):
+        """Restarts a peer with these keys in its file."""
+        self.kill(peer)
+        argv = self.peers[peer]["argv"]
+        file = Path(argv[argv.index("--config") + 1])
+        file.write_text(json.dumps(json.loads(file.read_text()) | keys))
+        self.restart(peer)
 
     def listens(self, peer):
         try:

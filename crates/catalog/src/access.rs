@@ -86,6 +86,12 @@ impl Access {
         (token == root && !self.root_revoked).then_some(Role::Admin).or_else(granted)
     }
 
+    pub fn name_of(&self, token: Fingerprint, root: Fingerprint) -> Option<&str> {
+        (token == root)
+            .then_some(ROOT_TOKEN)
+            .or_else(|| self.tokens.get(&token).map(|(name, _)| name.as_str()))
+    }
+
     pub fn tokens(&self) -> impl Iterator<Item = (&str, Role)> {
         let root = (!self.root_revoked).then_some((ROOT_TOKEN, Role::Admin));
         root.into_iter().chain(self.tokens.values().map(|(name, role, _)| (name.as_str(), *role)))

@@ -30,7 +30,7 @@ pub fn fingerprint(secret: &str) -> Fingerprint {
 /// A client's token and what it allowed when it was checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Permit {
-    token: Fingerprint,
+    pub(crate) token: Fingerprint,
     role: Role,
 }
 

@@ -53,6 +53,10 @@ pub enum Error {
     NoQuorum,
     #[error("the time ran out and a change may or may not have been made; send it again, or allow more time")]
     Timeout,
+    #[error(
+        "somebody killed this statement and a change may or may not have been made; ask before you send it again"
+    )]
+    Killed,
 }
 
 impl Error {
@@ -75,6 +79,7 @@ impl Error {
             Self::RangeUnavailable(_) => "range_unavailable",
             Self::NoQuorum => "no_quorum",
             Self::Timeout => "timeout",
+            Self::Killed => "killed",
         }
     }
 }

@@ -10,6 +10,7 @@ mod error;
 mod membership;
 mod metrics;
 mod producers;
+mod running;
 pub mod scram;
 mod statement;
 mod status;
@@ -34,6 +35,7 @@ pub use config::{Config, Settings};
 pub use error::Error;
 pub use membership::Seats;
 pub use query::{LostRange, Route};
+pub use running::RunningQuery;
 pub use statement::{Answer, Options, Stats};
 pub use status::Status;
 
@@ -50,6 +52,7 @@ struct Parts {
     engine: Engine,
     writer: append::Writer,
     statements: Semaphore,
+    running: running::Running,
     /// Held while a whole fragment is sent to another peer.
     handing_over: tokio::sync::Mutex<()>,
     metrics: metrics::Metrics,
@@ -82,15 +85,21 @@ impl Peer {
             engine,
             writer,
             statements: Semaphore::new(statement::MAX_RUNNING),
+            running: Default::default(),
             handing_over: Default::default(),
             metrics: metrics::Metrics::default(),
         }));
         peer.serve_pieces();
         peer.serve_status();
+        peer.serve_kills();
         peer.start_upkeep();
         peer.start_detector();
         tokio::spawn(host::vital(peer.clone().enforce_revocations()));
         Ok(peer)
+    }
+
+    pub fn id(&self) -> net::PeerId {
+        self.0.config.id
     }
 
     /// For tests that watch what this peer receives.

@@ -1,14 +1,17 @@
-//! A peer's own figures, as Prometheus text.
+//! A peer's own figures, and the whole cluster's, as Prometheus text.
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
-use crate::{Error, Peer};
+use crate::{Error, Peer, Status};
+
+type Source = Box<dyn Fn(&mut Registry) + Send + Sync>;
 
 #[derive(Default)]
 pub(crate) struct Metrics {
@@ -17,6 +20,7 @@ pub(crate) struct Metrics {
     pub rows_appended: Counter,
     pub append_hedges: Counter,
     pub fragments_repaired: Counter,
+    others: Mutex<Vec<Source>>,
 }
 
 pub(crate) struct Requests {
@@ -40,6 +44,11 @@ impl Requests {
 }
 
 impl Peer {
+    /// For a part of the process that this crate does not know. `source` is called at every scrape.
+    pub fn add_metrics(&self, source: impl Fn(&mut Registry) + Send + Sync + 'static) {
+        self.0.metrics.others.lock().push(Box::new(source));
+    }
+
     pub fn metrics(&self) -> String {
         let (metrics, traffic, usage) = (&self.0.metrics, self.0.net.traffic(), self.0.store.usage());
         let memory = self.0.host.memory().usage();
@@ -75,10 +84,12 @@ impl Peer {
                 "Above 0 if commits up to this snapshot are known to be lost",
                 self.0.catalog.lost_snapshot().unwrap_or_default().0 as f64,
             ),
+            ("ready", "1 once it is in a cell and, if it is a voter, votes", self.is_ready().into()),
+            ("statements_running", "Statements that it is the root of", self.0.running.count() as f64),
             (
-                "patience_seconds",
-                "How long a ping may now go unanswered",
-                self.0.net.patience().as_secs_f64(),
+                "disk_free_bytes",
+                "What it may still write; 0 if the disk cannot say",
+                self.0.host.disk().free_bytes().unwrap_or(0) as f64,
             ),
             ("staged_pieces", "Pieces waiting for their commit", usage.staged_pieces as f64),
             ("open_fragments", "Fragments not yet sealed", usage.open_fragments as f64),
@@ -98,8 +109,39 @@ impl Peer {
         for (name, help, value) in gauges {
             registry.register(name, help, ConstGauge::new(value));
         }
-        let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
-        text
+        metrics.others.lock().iter().for_each(|source| source(&mut registry));
+        encode(&registry)
     }
+}
+
+impl Status {
+    pub fn metrics(&self) -> String {
+        let Self { peers, stripes, rollups, catalog, .. } = self;
+        let gauges = [
+            ("peers", "Peers that belong to the cluster", peers.total),
+            ("peers_down", "Peers that do not answer", peers.down.len()),
+            ("peers_full", "Peers whose disks are full or failing", peers.full.len()),
+            ("peers_slow", "Peers whose disks or links stay slow", peers.slow.len()),
+            ("stripes", "All stripes", stripes.total),
+            ("stripes_degraded", "Stripes that could not survive four more losses", stripes.degraded),
+            ("stripes_unreadable", "Stripes with fewer than ten fragments within reach", stripes.unreadable),
+            ("stripes_stranded", "Stripes with a slot that no peer may take", stripes.stranded),
+            ("stripes_crowded", "Stripes with two fragments in one failure domain", stripes.crowded),
+            ("rollups_pending", "Stripes that wait to be rolled up, once for each rollup", rollups.pending),
+            ("rollups_abandoned", "Rollups that are no longer built", rollups.abandoned.len()),
+            ("catalog_robust", "1 if the catalog could survive four more losses", catalog.robust.into()),
+        ];
+        let mut registry = Registry::with_prefix("shardcount_cluster");
+        for (name, help, value) in gauges {
+            registry.register(name, help, ConstGauge::new(value as f64));
+        }
+        encode(&registry)
+    }
+}
+
+fn encode(registry: &Registry) -> String {
+    let mut text = String::new();
+    prometheus_client::encoding::prometheus_text::encode(&mut text, registry)
+        .expect("a string takes any text");
+    text
 }

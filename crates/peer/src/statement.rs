@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::View;
+use futures::FutureExt;
 use host::Priority;
 use layout::{Snapshot, Table};
 use query::Report;
@@ -131,10 +132,10 @@ impl Tables for Noting {
 impl Peer {
     /// Dropping the future stops the query on every peer.
     pub async fn sql(&self, permit: Permit, text: &str, options: Options) -> Result<Answer, Error> {
-        let start = Instant::now();
-        let answer = timeout(options.timeout, self.answer(permit, text.into(), options))
-            .await
-            .unwrap_or(Err(Error::Timeout));
+        let (start, text) = (Instant::now(), Arc::<str>::from(text));
+        let answering = timeout(options.timeout, self.answer(permit, text.clone(), options));
+        let answer =
+            self.killable(permit, text, answering.map(|done| done.unwrap_or(Err(Error::Timeout)))).await;
         self.0.metrics.statements.record(&answer, start.elapsed());
         answer.map(|answer| Answer { stats: Stats { elapsed: start.elapsed(), ..answer.stats }, ..answer })
     }

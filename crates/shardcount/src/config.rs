@@ -52,6 +52,8 @@ pub struct PeerFile {
     /// Whether it may be given `--drag` though it is not on loopback.
     #[serde(default)]
     pub may_drag: bool,
+    #[serde(default)]
+    pub listeners: Vec<collector::Listener>,
     pub peer: peer::Config,
 }
 
@@ -147,6 +149,7 @@ impl PeerFile {
             postgres: site.bound(1),
             tls: None,
             may_drag: false,
+            listeners: Vec::new(),
             peer,
             ..self.clone()
         })
@@ -308,6 +311,7 @@ impl Charter {
             tls: None,
             plaintext: front::Plaintext::default(),
             may_drag: false,
+            listeners: Vec::new(),
             peer,
         };
         tuning.apply(&mut pattern);

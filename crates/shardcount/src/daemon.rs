@@ -29,20 +29,50 @@ pub struct Args {
     /// The peer's file, as `init` or `dev` wrote it
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// How its log, on standard error, is written
+    #[arg(long, value_enum, default_value = "text", env = "SHARDCOUNT_LOG_FORMAT")]
+    log_format: LogFormat,
     /// As `dev --drag` gives it
     #[arg(long, value_name = "FILE", hide = true)]
     drag: Option<PathBuf>,
 }
 
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    /// One object a line
+    Json,
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
+    start_log(args.log_format);
+    if args.log_format == LogFormat::Text {
+        return live(args);
+    }
+    // Whatever reads the log must be able to read why the peer ended, too.
+    std::panic::set_hook(Box::new(|panic| tracing::error!(%panic, "a bug")));
+    live(args).inspect_err(|error| {
+        tracing::error!(error = format!("{error:#}"), "the peer cannot run");
+        std::process::exit(1)
+    })
+}
+
+fn start_log(format: LogFormat) {
+    let filter = EnvFilter::try_from_env("SHARDCOUNT_LOG").unwrap_or_else(|_| "info,openraft=off".into());
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    let logs = logs.log_internal_errors(false);
+    match format {
+        LogFormat::Text => logs.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => logs.json().flatten_event(true).init(),
+    }
+}
+
+fn live(args: Args) -> anyhow::Result<()> {
     follow_parent()?;
     raise_file_limit()?;
     widen_file_table();
     // A core dump would put the complete records of appends in flight on a disk.
     setrlimit(Resource::RLIMIT_CORE, 0, 0)?;
-    let filter = EnvFilter::try_from_env("SHARDCOUNT_LOG").unwrap_or_else(|_| "info,openraft=off".into());
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    logs.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).init();
 
     let file = PeerFile::read(&args.config)?;
     ensure!(
@@ -74,6 +104,7 @@ async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
     };
     let host = host.with_memory(allocator::limit_to(file.memory_bytes()));
     let peer = Peer::start(file.peer, host.clone()).await.context("cannot start the peer")?;
+    collector::start(file.listeners, &peer, &host)?;
     tracing::info!(http = %file.http, postgres = %file.postgres, dir = %file.dir.display(), "started");
     if let Some(niceness) = file.duty_niceness {
         tokio::spawn(go_first_on_duty(peer.clone(), host.clone(), niceness.into()));

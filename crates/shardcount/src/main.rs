@@ -20,7 +20,9 @@ mod init;
 mod invitation;
 mod load;
 mod machine;
+mod queries;
 mod recover;
+mod schema;
 mod shell;
 mod status;
 mod supervisor;
@@ -65,6 +67,12 @@ enum Command {
     Revoke(access::RevokeArgs),
     /// Run SQL: the statements given, those on standard input, or at a prompt
     Sql(shell::Args),
+    /// List the statements that are running
+    Queries(queries::ListArgs),
+    /// Stop a running statement
+    Kill(queries::KillArgs),
+    /// Print the statements that create a listener's table and its rollups
+    Schema(schema::Args),
     /// Append the rows of CSV, NDJSON, Arrow or Parquet files to a table
     Load(load::Args),
     /// Free the room of a table's producers that will never send again
@@ -92,6 +100,9 @@ fn main() -> anyhow::Result<()> {
         Command::Join(args) => invitation::join(args),
         Command::Revoke(args) => access::revoke(args),
         Command::Sql(args) => shell::run(args),
+        Command::Queries(args) => queries::list(args),
+        Command::Kill(args) => queries::kill(args),
+        Command::Schema(args) => schema::run(args),
         Command::Load(args) => load::run(args),
         Command::ForgetProducers(args) => forget::run(args),
         Command::Bench(args) => benchmark::run(*args),

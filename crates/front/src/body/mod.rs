@@ -15,7 +15,7 @@ pub mod parquet;
 mod rows;
 #[cfg(test)]
 mod tests;
-mod text;
+pub mod text;
 
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -72,7 +72,7 @@ fn status(error: &Error) -> StatusCode {
         Error::UnknownTable(_) | Error::UnknownSnapshot { .. } | Error::LostSnapshot(_) => {
             StatusCode::NOT_FOUND
         }
-        Error::StaleSequence { .. } | Error::TooManyProducers => StatusCode::CONFLICT,
+        Error::StaleSequence { .. } | Error::TooManyProducers | Error::Killed => StatusCode::CONFLICT,
         Error::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
         Error::Overloaded => StatusCode::TOO_MANY_REQUESTS,
         Error::TooFewPeers | Error::NoMeetingPlace | Error::RangeUnavailable(_) | Error::NoQuorum => {

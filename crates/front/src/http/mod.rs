@@ -10,13 +10,14 @@ mod error;
 mod intake;
 mod members;
 mod tables;
+mod watch;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{FromRequestParts, State};
-use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
+use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, Request, Uri};
 use axum::response::{IntoResponse, Json, Response};
@@ -66,7 +67,7 @@ pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
         .route("/v1/status", get(status))
         .route("/v1/peers/{peer}/{action}", post(members::change))
         .route("/v1/catalog/recover", post(members::recover))
-        .route("/metrics", get(metrics))
+        .merge(watch::routes())
         .fallback(unknown)
         .method_not_allowed_fallback(unknown)
         .layer(axum::middleware::from_fn(error::contain_panic))
@@ -133,10 +134,6 @@ async fn ready(State(front): State<Arc<Front>>) -> Result<Response, Refusal> {
 
 async fn status(State(front): State<Arc<Front>>, _: Bearer) -> Result<Response, Refusal> {
     Ok(Json(front.peer.status().await?).into_response())
-}
-
-async fn metrics(State(front): State<Arc<Front>>, _: Bearer) -> Response {
-    ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], front.peer.metrics()).into_response()
 }
 
 async fn unknown(method: Method, uri: Uri) -> Refusal {

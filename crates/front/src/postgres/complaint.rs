@@ -148,7 +148,7 @@ fn sqlstate(error: &Error) -> &'static str {
         Error::Overloaded => "53000",
         Error::RangeUnavailable(_) => "58030",
         Error::TooFewPeers | Error::NoMeetingPlace | Error::NoQuorum => "57P03",
-        Error::Timeout => "57014",
+        Error::Timeout | Error::Killed => "57014",
     }
 }
 

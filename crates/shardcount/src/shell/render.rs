@@ -52,7 +52,7 @@ pub fn error(message: &str, statement: &str) -> String {
 }
 
 /// Logs hold what strangers sent, which must not get to steer a terminal.
-fn printable(text: &str) -> String {
+pub fn printable(text: &str) -> String {
     text.chars().map(|c| if c.is_control() { c.escape_default().to_string() } else { c.into() }).collect()
 }
 

@@ -1,0 +1,194 @@
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use super::*;
+use crate::record::{Content, Flow, Message};
+
+const EXPORTED: u32 = 1_800_000_000;
+const MESSAGES: [&str; 3] = [
+    r#"<165>1 2027-01-04T09:15:00.25+01:00 sw17 lldpd 42 UP [port n="3"] link is up"#,
+    "<11>Feb 29 09:15:00 sw17 sshd[7]: héllo\n",
+    "<189>12: *Mar  1 00:00:09: %LINK-3-UPDOWN",
+];
+
+fn arrival(port: u16) -> Arrival {
+    Arrival { sender: ([192, 0, 2, 1], port).into(), time: Time::default() }
+}
+
+fn shorts(numbers: &[u16]) -> Vec<u8> {
+    numbers.iter().flat_map(|number| number.to_be_bytes()).collect()
+}
+
+fn words(numbers: &[u32]) -> Vec<u8> {
+    numbers.iter().flat_map(|number| number.to_be_bytes()).collect()
+}
+
+fn set(id: u16, content: Vec<u8>) -> Vec<u8> {
+    [shorts(&[id, content.len() as u16 + 4]), content].concat()
+}
+
+/// A template of a source address, bytes, a rate of sampling, and the uptimes at a flow's start and end.
+fn template(set_id: u16) -> Vec<u8> {
+    set(set_id, shorts(&[256, 5, 8, 4, 1, 4, 34, 4, 22, 4, 21, 4]))
+}
+
+/// The uptime has wrapped between the flow's end and its export.
+fn data() -> Vec<u8> {
+    set(256, words(&[0x0a00_0001, 1500, 100, u32::MAX - 2999, u32::MAX - 999]))
+}
+
+fn v9(sets: &[Vec<u8>]) -> Vec<u8> {
+    [shorts(&[9, sets.len() as u16]), words(&[1000, EXPORTED, 0, 7]), sets.concat()].concat()
+}
+
+fn ipfix(sets: &[Vec<u8>]) -> Vec<u8> {
+    [shorts(&[10, sets.concat().len() as u16 + 16]), words(&[EXPORTED, 0, 7]), sets.concat()].concat()
+}
+
+fn tagged(tag: u32, content: Vec<u8>) -> Vec<u8> {
+    [words(&[tag, content.len() as u32]), content].concat()
+}
+
+/// One sample of one record, taken at one in 100 on its way from interface 3 to several others.
+fn sflow(record: Vec<u8>) -> Vec<u8> {
+    let sample = [words(&[1, 3, 100, 100, 0, 3, 1 << 31 | 2, 1]), record].concat();
+    [words(&[5, 1, 0xc000_0201, 0, 1, 1000, 1]), tagged(1, sample)].concat()
+}
+
+fn sampled_udp() -> Vec<u8> {
+    let ip = words(&[0x4500_05dc, 0, 0x4011_0000, 0x0a00_0001, 0x0a00_0002, 1234 << 16 | 53, 1480 << 16]);
+    tagged(1, [words(&[11, 1500, 0, ip.len() as u32]), ip].concat())
+}
+
+fn only(mut parsed: Vec<Parsed>) -> Parsed {
+    assert_eq!(parsed.len(), 1, "{parsed:?}");
+    parsed.remove(0)
+}
+
+#[test]
+fn a_message_keeps_its_own_time_only_if_that_names_a_zone() {
+    let parse = |text: &str| only(Parser::Syslog.parse(text.as_bytes(), arrival(1)));
+    let [new, old, odd] = MESSAGES.map(|text| parse(text).unwrap());
+    let times = [Time::from_micros(1_799_050_500_250_000).unwrap(), Time::default(), Time::default()];
+    assert_eq!([new.time, old.time, odd.time], times);
+    let message = Message {
+        facility: "local7",
+        severity: "notice",
+        message: MESSAGES[2][5..].into(),
+        ..Default::default()
+    };
+    assert_eq!(odd.content, Content::Message(message));
+    assert!(
+        matches!(old.content, Content::Message(old) if old.message == "héllo" && old.pid == Some("7".into()))
+    );
+    for text in ["", "hello", "<192>too high", "<x>"] {
+        assert_eq!(parse(text), Err(Loss::Malformed));
+    }
+}
+
+#[test]
+fn a_template_serves_only_the_exporter_that_sent_it_while_there_is_room() {
+    let mut parser = Parser::new(Protocol::Netflow);
+    assert_eq!(only(parser.parse(&v9(&[data()]), arrival(1))), Err(Loss::NoTemplate));
+    assert_eq!(parser.parse(&v9(&[template(0)]), arrival(1)), []);
+    let record = only(parser.parse(&v9(&[data()]), arrival(1))).unwrap();
+    let (src_ip, bytes) = (Some([10, 0, 0, 1].into()), Some(150_000));
+    let flow = Flow { src_ip, bytes, sampling: 100, duration_ms: Some(2000), ..Default::default() };
+    assert_eq!(record.content, Content::Flow(flow));
+    assert_eq!(Some(record.time), Time::from_micros(i128::from(EXPORTED - 2) * 1_000_000));
+    for port in (2..300).chain([1]) {
+        assert_eq!(only(parser.parse(&v9(&[data()]), arrival(port))), Err(Loss::NoTemplate));
+    }
+}
+
+#[test]
+fn a_datagram_that_is_cut_short_is_counted() {
+    for whole in [v9(&[template(0), data()]), ipfix(&[template(2), data()])] {
+        assert!(only(Parser::new(Protocol::Netflow).parse(&whole, arrival(1))).is_ok());
+        let parsed = Parser::new(Protocol::Netflow).parse(&whole[..whole.len() - 4], arrival(1));
+        assert_eq!(parsed, [Err(Loss::Malformed)]);
+    }
+}
+
+#[test]
+fn a_sampled_packet_stands_for_all_that_were_not() {
+    let record = only(Parser::Sflow.parse(&sflow(sampled_udp()), arrival(1))).unwrap();
+    let Content::Flow(flow) = record.content else { panic!("it is a flow") };
+    assert_eq!((flow.bytes, flow.packets, flow.dst_port), (Some(150_000), Some(100), Some(53)));
+    assert_eq!((flow.in_interface, flow.out_interface), (Some(3), None));
+}
+
+#[test]
+fn the_deepest_nest_of_records_fits_the_stack() {
+    let nest =
+        |depth| (0..depth).fold(sampled_udp(), |inner, _| tagged(1016, [words(&[1, 1]), inner].concat()));
+    let parse =
+        move || [560, 4000].map(|depth| only(Parser::Sflow.parse(&sflow(nest(depth)), arrival(1))).is_ok());
+    let parsing = std::thread::Builder::new().stack_size(crate::STACK_BYTES).spawn(parse);
+    assert_eq!(parsing.unwrap().join().unwrap(), [true, false]);
+}
+
+/// One of the samples, with some bytes changed, inserted or removed.
+fn damaged(samples: Vec<Vec<u8>>) -> impl Strategy<Value = Vec<u8>> {
+    let byte = prop_oneof![any::<u8>(), 0..12u8, Just(255)];
+    let edits = vec((any::<prop::sample::Index>(), 0..8, byte), 0..6);
+    (prop::sample::select(samples), edits).prop_map(|(mut bytes, edits)| {
+        for (at, kind, byte) in edits {
+            let at = at.index(bytes.len());
+            match kind {
+                0 => bytes.insert(at, byte),
+                1 => _ = bytes.remove(at),
+                _ => bytes[at] = byte,
+            }
+        }
+        bytes
+    })
+}
+
+/// Any fields of any lengths, as a template or as one of options, and bytes to be read by it.
+fn any_template() -> impl Strategy<Value = Vec<u8>> {
+    let field = (prop_oneof![0..60u16, 150..161u16, any::<u16>()], prop_oneof![0..18u16, Just(65535)]);
+    (vec(field, 1..12), vec(any::<u8>(), 0..200), 0..4u16).prop_map(|(fields, data, set_id)| {
+        let count = fields.len() as u16;
+        let head = [vec![256, count], vec![256, 4, 4 * count - 4], vec![256, count], vec![256, count, 1]];
+        let fields = fields.into_iter().flat_map(<[u16; 2]>::from).collect();
+        let sets =
+            [set(set_id, shorts(&[head[usize::from(set_id)].clone(), fields].concat())), set(256, data)];
+        if set_id < 2 { v9(&sets) } else { ipfix(&sets) }
+    })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+    #[test]
+    fn no_bytes_make_the_syslog_parser_panic(bytes in damaged(MESSAGES.map(Vec::from).into())) {
+        prop_assert_eq!(Parser::Syslog.parse(&bytes, arrival(1)).len(), 1);
+    }
+
+    #[test]
+    fn no_datagrams_make_the_netflow_parser_panic_or_touch_another_exporter(
+        datagrams in vec(
+            prop_oneof![damaged(vec![v9(&[template(0), data()]), ipfix(&[template(2), data()])]), any_template()],
+            1..5,
+        )
+    ) {
+        let mut parser = Parser::new(Protocol::Netflow);
+        let before = parser.parse(&v9(&[template(0), data()]), arrival(2));
+        for bytes in datagrams {
+            prop_assert!(parser.parse(&bytes, arrival(1)).len() <= bytes.len());
+        }
+        prop_assert_eq!(parser.parse(&v9(&[data()]), arrival(2)), before);
+    }
+
+    #[test]
+    fn no_bytes_make_the_sflow_parser_panic(
+        bytes in prop_oneof![
+            damaged(vec![sflow(sampled_udp())]),
+            (prop_oneof![1..5u32, 1001..1050u32, 2100..2210u32], vec(prop_oneof![0..9u32, any::<u32>()], 0..30))
+                .prop_map(|(tag, content)| sflow(tagged(tag, words(&content)))),
+        ]
+    ) {
+        prop_assert!(Parser::Sflow.parse(&bytes, arrival(1)).len() <= 1);
+    }
+}

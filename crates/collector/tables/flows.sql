@@ -1,0 +1,34 @@
+-- What NetFlow, IPFIX and sFlow listeners fill. Columns may be left out, and NULL ones added.
+-- A flow's two addresses live on different peers. What an exporter does not say is NULL.
+
+CREATE TABLE IF NOT EXISTS flows (
+    ts            TIMESTAMP NOT NULL, -- when the flow ended, or else when it was exported; for sFlow, when it arrived
+    exporter      VARCHAR   NOT NULL, -- the address that it came from
+    in_interface  BIGINT,
+    out_interface BIGINT,
+    vlan          INT,
+    protocol      SMALLINT,           -- 6 is TCP, 17 is UDP
+    src_ip        VARCHAR,
+    src_port      INT,
+    src_asn       BIGINT,
+    dst_ip        VARCHAR,
+    dst_port      INT,
+    dst_asn       BIGINT,
+    tcp_flags     INT,
+    bytes         BIGINT,             -- multiplied by sampling
+    packets       BIGINT,             -- likewise
+    sampling      BIGINT    NOT NULL, -- the exporter looked at one packet in so many
+    duration_ms   BIGINT,
+    FAMILY volume (exporter, in_interface, out_interface, protocol, dst_port, bytes, packets, sampling),
+    FAMILY near_end (ts, src_ip, src_port, src_asn, vlan, duration_ms),
+    FAMILY far_end (dst_ip, dst_asn, tcp_flags)
+);
+
+CREATE ROLLUP IF NOT EXISTS flows_by_protocol AS
+SELECT date_trunc('hour', ts), protocol, sum(bytes), sum(packets) FROM flows GROUP BY 1, 2;
+
+CREATE ROLLUP IF NOT EXISTS flows_by_interface AS
+SELECT date_trunc('hour', ts), exporter, in_interface, sum(bytes), sum(packets) FROM flows GROUP BY 1, 2, 3;
+
+CREATE ROLLUP IF NOT EXISTS flows_by_destination AS
+SELECT date_trunc('hour', ts), dst_asn, sum(bytes) FROM flows GROUP BY 1, 2;

@@ -1,0 +1,48 @@
+//! What operators watch: metrics, and the statements that are running.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{Path, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Json, Response};
+use axum::routing::{get, post};
+use serde_json::{Value, json};
+
+use super::error::Refusal;
+use super::{Bearer, Front};
+
+pub fn routes() -> Router<Arc<Front>> {
+    Router::new()
+        .route("/metrics", get(own_metrics))
+        .route("/metrics/cluster", get(cluster_metrics))
+        .route("/v1/queries", get(queries))
+        .route("/v1/queries/{id}/kill", post(kill))
+}
+
+fn prometheus(text: String) -> Response {
+    ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text).into_response()
+}
+
+/// Some of them come from the disk and from the kernel's files.
+async fn own_metrics(State(front): State<Arc<Front>>, _: Bearer) -> Response {
+    let peer = front.peer.clone();
+    prometheus(front.host.blocking(move || peer.metrics()).await)
+}
+
+/// Apart from a peer's own, since it calls every peer.
+async fn cluster_metrics(State(front): State<Arc<Front>>, _: Bearer) -> Result<Response, Refusal> {
+    Ok(prometheus(front.peer.status().await?.metrics()))
+}
+
+async fn queries(State(front): State<Arc<Front>>, Bearer(permit): Bearer) -> Result<Json<Value>, Refusal> {
+    Ok(Json(json!({"peer": front.peer.id().to_string(), "queries": front.peer.running_queries(permit)?})))
+}
+
+async fn kill(
+    State(front): State<Arc<Front>>,
+    Bearer(permit): Bearer,
+    Path(id): Path<String>,
+) -> Result<Json<Value>, Refusal> {
+    Ok(Json(json!({"killed": front.peer.kill_query(permit, &id).await?})))
+}

@@ -1,0 +1,91 @@
+# Prometheus's rules for one cluster. docs/deploying.md says what to do about each.
+groups:
+  # The best view counts, since a peer that is cut off sees all others as down.
+  - name: shardcount-stripes
+    rules:
+      - alert: ShardcountStripesUnreadable
+        expr: min(shardcount_cluster_stripes_unreadable) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} stripes have fewer than 10 fragments within reach"}
+      - alert: ShardcountStripesDegraded
+        expr: min(shardcount_cluster_stripes_degraded) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} stripes could not survive 4 more losses"}
+      - alert: ShardcountStripesStranded
+        expr: min(shardcount_cluster_stripes_stranded) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} stripes have no peer to move to"}
+      - alert: ShardcountRollupAbandoned
+        expr: min(shardcount_cluster_rollups_abandoned) > 0
+        for: 5m
+        labels: {severity: info}
+        annotations: {summary: "{{ $value }} rollups are no longer built"}
+      - alert: ShardcountNoStatus
+        expr: absent(up{job="shardcount-cluster"} == 1)
+        for: 3m
+        labels: {severity: critical}
+        annotations: {summary: "No peer gives the cluster's status"}
+
+  - name: shardcount-catalog
+    rules:
+      - alert: ShardcountCatalogFragile
+        expr: max(shardcount_cluster_catalog_robust) == 0
+        for: 20m
+        labels: {severity: warning}
+        annotations: {summary: "The catalog could not survive 4 more losses"}
+      - alert: ShardcountCatalogUnreachable
+        expr: sum(rate(shardcount_appends_total{outcome="no_quorum"}[2m])) > 0 or sum(rate(shardcount_statements_total{outcome="no_quorum"}[2m])) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations: {summary: "Requests fail because the catalog has no majority"}
+      - alert: ShardcountCommitsLost
+        expr: max(shardcount_catalog_lost_snapshot) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Commits up to snapshot {{ $value }} were acknowledged and then lost"}
+
+  - name: shardcount-peers
+    rules:
+      - alert: ShardcountPeersDown
+        expr: min(shardcount_cluster_peers_down) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} peers do not answer"}
+      - alert: ShardcountPeersSlow
+        expr: min(shardcount_cluster_peers_slow) > 0
+        for: 5m
+        labels: {severity: info}
+        annotations: {summary: "{{ $value }} peers have disks or links that stay slow"}
+      - alert: ShardcountDiskFull
+        expr: min(shardcount_cluster_peers_full) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} peers have disks that are full or failing"}
+      - alert: ShardcountDiskFilling
+        expr: predict_linear(shardcount_disk_free_bytes[6h], 3 * 86400) < 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} will be full within 3 days"}
+      - alert: ShardcountFragmentsDamaged
+        expr: increase(shardcount_fragments_damaged_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has found damaged fragments"}
+
+  - name: shardcount-clients
+    rules:
+      - alert: ShardcountAppendsRefused
+        expr: sum(rate(shardcount_appends_total{outcome=~"overloaded|too_few_peers"}[5m])) / sum(rate(shardcount_appends_total[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanizePercentage }} of appends are refused"}
+      - alert: ShardcountRecordsDropped
+        expr: increase(shardcount_listener_dropped_total{reason=~"queue_full|socket_full|too_many_connections|refused"}[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.protocol }} listener of {{ $labels.instance }} drops records: {{ $labels.reason }}"}
+      - alert: ShardcountRecordsRejected
+        expr: increase(shardcount_listener_dropped_total{reason=~"not_allowed|malformed|no_template"}[10m]) > 0
+        for: 30m
+        labels: {severity: info}
+        annotations: {summary: "The {{ $labels.protocol }} listener of {{ $labels.instance }} cannot use what it is sent: {{ $labels.reason }}"}
