@@ -20,6 +20,14 @@ The price, for 3 million rows of 4 columns on 18 peers of one busy machine, twic
 
 The cutter also took any quote to open a field, though a peer takes `5"` as plain text. It could then cut inside a quoted newline.
 
+## Setting bad rows aside
+
+Taking bad rows out before cutting would move every later row into another chunk, and a load that stopped at a bad row could not be resumed with `--bad-rows`.
+So chunks are cut first, and the mark covers what is left of each. A chunk that fails is halved until single rows do, so a good chunk costs nothing more.
+
+Appending to the file of bad rows on resuming would need its length in the mark. Writing it anew needs nothing, as a resumed load reads all of its input
+anyway. It replaces the old file only once the mark has matched.
+
 ## Producers
 
 A producer's latest sequence must get its first reply at any later time, so expiry by age or by disuse is out. New producers are refused instead.

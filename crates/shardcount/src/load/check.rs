@@ -10,13 +10,16 @@ use front::body::{self, BodyError, Place};
 use layout::Type;
 use ring::digest::{Digest, SHA256, digest};
 
+use super::bad_rows::{BadRows, sift};
 use super::cut::Chunk;
 
 /// A chunk whose rows all fit the table.
 pub struct Checked {
     pub chunk: Chunk,
     pub rows: u64,
+    /// Of what is sent, so without the bad rows.
     pub digest: Digest,
+    pub bad_rows: Option<BadRows>,
 }
 
 pub fn schema(columns: Vec<TableColumn>) -> anyhow::Result<SchemaRef> {
@@ -27,9 +30,18 @@ pub fn schema(columns: Vec<TableColumn>) -> anyhow::Result<SchemaRef> {
     Ok(Arc::new(Schema::new(columns.into_iter().map(field).collect::<anyhow::Result<Vec<_>>>()?)))
 }
 
-pub fn check(chunk: Chunk, schema: &SchemaRef) -> anyhow::Result<Checked> {
+/// With `set_aside`, a chunk of text loses its bad rows instead.
+pub fn check(chunk: Chunk, schema: &SchemaRef, set_aside: bool) -> anyhow::Result<Checked> {
     match body::decode(chunk.format, &chunk.body, schema) {
-        Ok(rows) => Ok(Checked { rows: rows.num_rows() as u64, digest: digest(&SHA256, &chunk.body), chunk }),
+        Ok(rows) => {
+            let (rows, digest) = (rows.num_rows() as u64, digest(&SHA256, &chunk.body));
+            Ok(Checked { chunk, rows, digest, bad_rows: None })
+        }
+        // A bad header is not a bad row.
+        Err(BodyError::Value { place: Place::Line(line), .. }) if set_aside && line > chunk.header_lines => {
+            let (body, bad_rows) = sift(&chunk, schema)?;
+            Ok(Checked { bad_rows: Some(bad_rows), ..check(Chunk { body, ..chunk }, schema, false)? })
+        }
         Err(BodyError::Value { place, column, flaw }) => {
             let place = match place {
                 Place::Line(line) if line > chunk.header_lines => {

@@ -1,7 +1,7 @@
 //! Cuts a file into the bodies of appends. Values are not looked at here.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read};
+use std::io::{BufRead, BufReader, Cursor, Read};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -10,7 +10,7 @@ use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use arrow::record_batch::RecordBatchReader;
 use bytes::Bytes;
-use front::body;
+use front::body::{self, Compression};
 use indicatif::ProgressBar;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
@@ -22,6 +22,11 @@ const LONGEST_RECORD: usize = 32 << 20;
 const ROWS_IN_A_STEP: usize = 4_096;
 /// An Arrow file is a stream with these bytes before it, and an index after it.
 const ARROW_FILE: &[u8] = b"ARROW1\0\0";
+/// As much as `zstd --long=31` asks for.
+const WINDOW_LOG: u32 = 31;
+/// They hold any format's magic number, and its padding.
+const FIRST_BYTES: u64 = 128;
+const BUFFER_BYTES: usize = 1 << 20;
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -39,6 +44,7 @@ impl Format {
             "ndjson" | "jsonl" | "json" => Some(Format::Ndjson),
             "arrow" | "arrows" | "feather" | "ipc" => Some(Format::Arrow),
             "parquet" => Some(Format::Parquet),
+            "gz" | "zst" | "zstd" => Format::of(path.file_stem()?.as_ref()),
             _ => None,
         }
     }
@@ -54,6 +60,12 @@ pub struct Chunk {
     pub skipped: usize,
 }
 
+pub struct Record {
+    /// The line of the file on which it begins.
+    pub line: usize,
+    pub bytes: Vec<u8>,
+}
+
 impl Chunk {
     pub fn content_type(&self) -> &'static str {
         match self.format {
@@ -61,6 +73,23 @@ impl Chunk {
             body::Format::Ndjson => "application/x-ndjson",
             body::Format::Arrow => "application/vnd.apache.arrow.stream",
         }
+    }
+
+    /// Of a text format: the header, which is empty unless it is CSV, and the records.
+    pub fn records(&self) -> Result<(Vec<u8>, Vec<Record>)> {
+        let (mut rest, csv) = (&self.body[..], self.format == body::Format::Csv);
+        let (mut header, mut records, mut line) =
+            (Vec::new(), Vec::new(), self.header_lines + self.skipped + 1);
+        if csv {
+            record(&mut rest, csv, &mut header)?;
+        }
+        while !rest.is_empty() {
+            let mut bytes = Vec::new();
+            let lines = record(&mut rest, csv, &mut bytes)?;
+            records.push(Record { line, bytes });
+            line += lines;
+        }
+        Ok((header, records))
     }
 
     /// Explains a complaint about the whole of it.
@@ -79,7 +108,8 @@ pub fn cut(path: &Path, format: Format, most_rows: usize, bar: &ProgressBar, sin
         ensure!(!piped, "Parquet cannot be read from a pipe");
         let file = File::open(path)?;
         let size = file.metadata()?.len();
-        let reader = ParquetRecordBatchReaderBuilder::try_new(file)?;
+        let reader =
+            ParquetRecordBatchReaderBuilder::try_new(file).context("it is not a plain Parquet file")?;
         let bytes_a_row = size as f64 / reader.metadata().file_metadata().num_rows() as f64;
         let mut rows_shown = 0;
         return batches(&name, reader.with_batch_size(ROWS_IN_A_STEP).build()?, most_rows, &mut |chunk| {
@@ -91,7 +121,7 @@ pub fn cut(path: &Path, format: Format, most_rows: usize, bar: &ProgressBar, sin
         });
     }
     let input: Box<dyn Read> = if piped { Box::new(std::io::stdin()) } else { Box::new(File::open(path)?) };
-    let mut input = BufReader::with_capacity(1 << 20, bar.wrap_read(input));
+    let mut input = BufReader::with_capacity(BUFFER_BYTES, decompressed(bar.wrap_read(input))?);
     if format != Format::Arrow {
         return lines(&name, input, format == Format::Csv, most_rows, sink);
     }
@@ -101,6 +131,17 @@ pub fn cut(path: &Path, format: Format, most_rows: usize, bar: &ProgressBar, sin
         input.consume(ARROW_FILE.len() + padding);
     }
     batches(&name, StreamReader::try_new(input, None)?, most_rows, sink)
+}
+
+/// Compression is known by the first bytes, so it is found in a pipe as well.
+fn decompressed(mut input: impl Read + 'static) -> Result<Box<dyn Read>> {
+    let mut start = Vec::new();
+    input.by_ref().take(FIRST_BYTES).read_to_end(&mut start)?;
+    let (compression, input) = (Compression::of(&start), Cursor::new(start).chain(input));
+    Ok(match compression {
+        Some(compression) => compression.reader(BufReader::with_capacity(BUFFER_BYTES, input), WINDOW_LOG)?,
+        None => Box::new(input),
+    })
 }
 
 fn lines(name: &str, mut input: impl BufRead, csv: bool, most_rows: usize, sink: Sink) -> Result<()> {

@@ -3,32 +3,30 @@
 //! The files are cut into chunks (`cut`), which are checked (`check`) and then appended (`send`, which says why resuming
 //! is safe). Each append is atomic; the load as a whole is not.
 
+mod bad_rows;
 mod check;
+mod chunks;
 mod cut;
+mod infer;
 mod mark;
 mod send;
 
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
-use arrow::datatypes::SchemaRef;
-use client::Client;
-use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
-use tokio::sync::mpsc;
-use tokio::task::{JoinHandle, spawn_blocking};
+use client::{Client, TableColumn};
+use indicatif::HumanCount;
 
 use crate::connect::Connect;
-use check::{Checked, check};
+use bad_rows::BadRowsFile;
+use chunks::{Chunks, Unchecked};
 use cut::Format;
 use send::{Sender, Tally};
-
-/// Checking a chunk takes less time than storing it, so a few threads keep all appends busy.
-const CHECKED_AHEAD: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
     table: String,
-    /// CSV with a header line, NDJSON, Arrow or Parquet. `-` is standard input
+    /// CSV with a header line, NDJSON, Arrow or Parquet; the first three also in gzip or zstd. `-` is standard input
     #[arg(required = true)]
     files: Vec<PathBuf>,
     /// [default: by each file's extension]
@@ -37,6 +35,12 @@ pub struct Args {
     /// The most rows in one append
     #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..))]
     batch_rows: u32,
+    /// If there is no such table, create one that fits the rows of the first append
+    #[arg(long)]
+    create: bool,
+    /// Write the lines of CSV or NDJSON that do not fit the table to this new file, and go on
+    #[arg(long, value_name = "FILE")]
+    bad_rows: Option<PathBuf>,
     /// Finish the load of this name. The rows that it has stored, and --batch-rows, must be the same as then
     #[arg(long, value_name = "NAME")]
     resume: Option<String>,
@@ -72,6 +76,9 @@ async fn load(args: &Args) -> anyhow::Result<()> {
         (Err(_), 0) => eprintln!("The first {rows} rows are stored, and no others."),
         (Err(_), _) => eprintln!("{rows} rows are stored, and {} more may be.", HumanCount(in_doubt)),
     }
+    if let Some(BadRowsFile { path, rows: rows @ 1.., .. }) = &chunks.bad_rows {
+        eprintln!("{} bad rows are set aside in {}.", HumanCount(*rows), path.display());
+    }
     outcome
 }
 
@@ -81,8 +88,10 @@ async fn open(args: &Args, client: Client, name: &str) -> anyhow::Result<(Sender
         Ok((path.clone(), format.with_context(|| format!("give the --format of {}", path.display()))?))
     });
     let files = files.collect::<anyhow::Result<_>>()?;
-    let schema = check::schema(client.columns(&args.table).await?)?;
-    let mut chunks = Chunks::read(files, args.batch_rows as usize, schema)?;
+    let mut unchecked = Unchecked::read(files, args.batch_rows as usize)?;
+    let schema = check::schema(columns(args, &client, &mut unchecked).await?)?;
+    let bad_rows = args.bad_rows.as_ref().map(|path| BadRowsFile::create(path, args.resume.is_some()));
+    let mut chunks = unchecked.checked_against(schema, bad_rows.transpose()?);
     let (table, name) = (args.table.clone(), name.to_owned());
     let sender = match args.resume {
         Some(_) => Sender::resume(client, table, name, &mut chunks).await?,
@@ -91,41 +100,14 @@ async fn open(args: &Args, client: Client, name: &str) -> anyhow::Result<(Sender
     Ok((sender, chunks))
 }
 
-/// The files' chunks in order. They are read and checked ahead, on other threads.
-struct Chunks {
-    checks: mpsc::Receiver<JoinHandle<anyhow::Result<Checked>>>,
-    reader: Option<JoinHandle<anyhow::Result<()>>>,
-    bar: ProgressBar,
-}
-
-impl Chunks {
-    fn read(files: Vec<(PathBuf, Format)>, batch_rows: usize, schema: SchemaRef) -> anyhow::Result<Chunks> {
-        let size = files.iter().filter_map(|(path, _)| path.metadata().ok()).map(|file| file.len()).sum();
-        let style = "{bar:32.cyan/dim} {bytes} of {total_bytes}, {bytes_per_sec}, {eta} left";
-        let style = ProgressStyle::with_template(style)?.progress_chars("━╸━");
-        let bar = ProgressBar::new(size).with_style(style).with_finish(ProgressFinish::AndClear);
-        let ((queue, checks), progress) = (mpsc::channel(CHECKED_AHEAD), bar.clone());
-        let reader = spawn_blocking(move || {
-            let mut enqueue = |chunk| {
-                let schema = schema.clone();
-                let checking = spawn_blocking(move || check(chunk, &schema));
-                queue.blocking_send(checking).map_err(|_| anyhow!("the load has stopped"))
-            };
-            files.iter().try_for_each(|(path, format)| {
-                let cutting = cut::cut(path, *format, batch_rows, &progress, &mut enqueue);
-                cutting.with_context(|| format!("cannot read {}", path.display()))
-            })
-        });
-        Ok(Chunks { checks, reader: Some(reader), bar })
-    }
-
-    async fn next(&mut self) -> anyhow::Result<Option<Checked>> {
-        if let Some(checking) = self.checks.recv().await {
-            return checking.await?.map(Some);
+async fn columns(args: &Args, client: &Client, chunks: &mut Unchecked) -> anyhow::Result<Vec<TableColumn>> {
+    match client.columns(&args.table).await {
+        Err(failure) if failure.code() == Some("unknown_table") && args.create && args.resume.is_none() => {
+            let create = infer::create_table(&args.table, chunks.first().await?)?;
+            eprintln!("{create};");
+            client.sql(&create).await?;
+            Ok(client.columns(&args.table).await?)
         }
-        if let Some(reader) = self.reader.take() {
-            reader.await??;
-        }
-        Ok(None)
+        columns => Ok(columns?),
     }
 }

@@ -13,8 +13,8 @@ use anyhow::{Context, ensure};
 use client::{Ack, Batch, Client};
 use tokio::task::JoinHandle;
 
-use super::Chunks;
 use super::check::Checked;
+use super::chunks::Chunks;
 use super::mark::Mark;
 
 /// Appends in flight. Which producer sends which chunk depends on it, so it is not a setting.
@@ -22,6 +22,7 @@ const PRODUCERS: u64 = 8;
 
 pub struct Sender {
     client: Client,
+    first_peer: usize,
     table: String,
     name: String,
     /// Covers the chunks that have been read, and found fit to send.
@@ -70,12 +71,22 @@ impl Sender {
             }
         }
         ensure!(sender.mark == saved, refusal);
+        chunks.bad_rows.iter_mut().try_for_each(|file| file.replace_earlier())?;
         unsure.into_iter().for_each(|(number, checked)| sender.send(number, checked));
         Ok(sender)
     }
 
     fn new(client: Client, table: String, name: String) -> Sender {
-        Sender { client, table, name, mark: Mark::START, in_flight: VecDeque::new(), tally: Tally::default() }
+        let first_peer = rand::random_range(0..client.peers());
+        Sender {
+            client,
+            first_peer,
+            table,
+            name,
+            mark: Mark::START,
+            in_flight: VecDeque::new(),
+            tally: Tally::default(),
+        }
     }
 
     /// After a failure it still waits for what is in flight, so that the tally is complete.
@@ -101,7 +112,8 @@ impl Sender {
     }
 
     fn send(&mut self, number: u64, Checked { chunk, rows, .. }: Checked) {
-        let client = self.client.anywhere();
+        // In turn, since reading and coding the rows is the work of the peer that receives them.
+        let client = self.client.at(self.first_peer + number as usize);
         let (table, producer) = (self.table.clone(), format!("load-{}-{}", self.name, number % PRODUCERS));
         let (start, content_type) = (chunk.start(), chunk.content_type());
         let append = tokio::spawn(async move {

@@ -1,0 +1,93 @@
+//! Sets the bad rows of CSV and NDJSON aside, as they were, in a file that can be corrected and loaded in its turn.
+//!
+//! Chunks are cut before their bad rows are taken out, so those move no other row into another chunk, and resuming stays
+//! exact. A resumed load reads its input from the start, and so writes the whole file anew.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use front::body::{self, BodyError};
+
+use super::cut::{Chunk, Record};
+
+/// So many rows' flaws are told.
+const EXPLAINED: u64 = 10;
+
+/// Those of one chunk.
+pub struct BadRows {
+    header: Vec<u8>,
+    /// Each with its place and its flaw.
+    rows: Vec<(Vec<u8>, String)>,
+}
+
+/// The chunk's body without its bad rows, and those. It halves what fails, so a few bad rows among many cost little.
+pub fn sift(chunk: &Chunk, schema: &SchemaRef) -> anyhow::Result<(Bytes, BadRows)> {
+    let (header, records) = chunk.records()?;
+    let (mut good, mut rows, mut untried) = (header.clone(), Vec::new(), vec![&records[..]]);
+    while let Some(some) = untried.pop() {
+        let parts = [&header[..]].into_iter().chain(some.iter().map(|record| &record.bytes[..]));
+        let body = Bytes::from(parts.collect::<Vec<_>>().concat());
+        match (body::decode(chunk.format, &body, schema), some) {
+            (Ok(_), _) => good.extend_from_slice(&body[header.len()..]),
+            (Err(BodyError::Value { column, flaw, .. }), [Record { line, bytes }]) => {
+                rows.push((bytes.clone(), format!("{}, line {line}, column {column}: {flaw}", chunk.file)));
+            }
+            (Err(error), [] | [_]) => return Err(error).context(chunk.start()),
+            (Err(_), _) => {
+                let (first, second) = some.split_at(some.len() / 2);
+                untried.extend([second, first]);
+            }
+        }
+    }
+    Ok((good.into(), BadRows { header, rows }))
+}
+
+pub struct BadRowsFile {
+    pub path: PathBuf,
+    /// Where a resumed load writes until it knows that its input is the same. The earlier file may hold the only copy.
+    draft: Option<tempfile::TempPath>,
+    file: File,
+    header: Vec<u8>,
+    pub rows: u64,
+}
+
+impl BadRowsFile {
+    pub fn create(path: &Path, resuming: bool) -> anyhow::Result<Self> {
+        let create = || {
+            if !resuming {
+                return File::create_new(path).map(|file| (file, None));
+            }
+            let draft = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+            let (file, draft) = draft.into_parts();
+            Ok((file, Some(draft)))
+        };
+        let (file, draft) = create().with_context(|| format!("cannot create {}", path.display()))?;
+        Ok(Self { path: path.into(), draft, file, header: Vec::new(), rows: 0 })
+    }
+
+    pub fn replace_earlier(&mut self) -> anyhow::Result<()> {
+        Ok(self.draft.take().map_or(Ok(()), |draft| draft.persist(&self.path))?)
+    }
+
+    /// They are on the disk before the rest of their chunk is sent.
+    pub fn write(&mut self, BadRows { header, rows }: BadRows, tell: impl Fn(&str)) -> anyhow::Result<()> {
+        let mut bytes = if header == self.header { Vec::new() } else { header.clone() };
+        self.header = header;
+        for (row, flaw) in rows {
+            bytes.extend(row);
+            if !bytes.ends_with(b"\n") {
+                bytes.push(b'\n');
+            }
+            self.rows += 1;
+            if self.rows <= EXPLAINED {
+                tell(&flaw);
+            }
+        }
+        let written = self.file.write_all(&bytes).and_then(|()| self.file.sync_data());
+        written.with_context(|| format!("cannot write {}", self.path.display()))
+    }
+}
