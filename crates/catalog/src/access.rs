@@ -89,7 +89,7 @@ impl Access {
     pub fn name_of(&self, token: Fingerprint, root: Fingerprint) -> Option<&str> {
         (token == root)
             .then_some(ROOT_TOKEN)
-            .or_else(|| self.tokens.get(&token).map(|(name, _)| name.as_str()))
+            .or_else(|| self.tokens.get(&token).map(|(name, ..)| name.as_str()))
     }
 
     pub fn tokens(&self) -> impl Iterator<Item = (&str, Role)> {
