@@ -49,6 +49,8 @@ lets `BEGIN; DROP TABLE traffic; ROLLBACK` lose a table. So `CREATE` is allowed,
 
 - We refused any `ISOLATION LEVEL` after a transaction's first query. The fuzzer that compares sessions with PostgreSQL's showed that it refuses only a
   *change*, and also refuses one after a savepoint.
+- A cursor's rows were safe, we thought, if an *idle* session had to give them up. But any message ended its idleness, so one `Sync` a second kept
+  the peer's memory for ever. Now only bytes that the client takes buy it time.
 - Closing the connection of a cancel request looked harmless. Under TLS libpq reports that as a failure, unless the peer says goodbye first.
 - `SHOW shardcount.bounds` was to tell of the last query. But pandas asks the catalog whether its argument is a table before it runs it, which
   would have hidden every bound. Queries that list tables do not count.

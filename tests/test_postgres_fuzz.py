@@ -17,6 +17,7 @@ from analyst import log_in
 from cluster import connect, eventually
 from postgres_oracle import postgres  # noqa: F401
 from test_memory import within_the_limit
+from test_postgres_sessions import ENDLESS
 
 SEEDS = range(int(os.environ.get("FUZZ_SEEDS", 6)))
 STATEMENTS = [
@@ -98,6 +99,8 @@ def sqlstates(replies):
 def reader(cluster):
     cluster.ask("CREATE TABLE t (ts TIMESTAMP, n INT, m BIGINT)")
     cluster.deliver("t", "ts,n,m\n" + "".join(f"2027-01-04 09:00:00,{n % 5},{n}\n" for n in range(77)))
+    cluster.ask("CREATE TABLE many (n INT, m INT)")
+    cluster.deliver("many", "n,m\n" + "".join(f"{n},0\n" for n in range(50_000)))
     return cluster.request("/v1/tokens", json.dumps({"name": "reader", "role": "read"}))["token"]
 
 
@@ -237,12 +240,37 @@ def test_sessions_that_hoard_statements_make_way(cluster, reader):
         assert not sqlstates(modest.ask("SELECT count(*) FROM t"))
 
 
-def test_cursors_that_nobody_reads_do_not_keep_the_memory(cluster, reader):
-    cluster.ask("CREATE TABLE notes (n INT, m INT)")
-    cluster.deliver("notes", "n,m\n" + "".join(f"{n},0\n" for n in range(50_000)))
-    wide = "SELECT n, repeat('x', 1000) FROM notes GROUP BY n"
-    with contextlib.ExitStack() as clients:
-        for _ in range(6):
-            client = clients.enter_context(Client(cluster, reader))
-            eventually(lambda: not sqlstates(client.ask(f"ROLLBACK; BEGIN; DECLARE c CURSOR FOR {wide}")), "room for a cursor")
-        assert len(eventually(lambda: cluster.rows(wide, peer=0), "room for an answer")) == 50_000
+@pytest.mark.parametrize("meanwhile", [b"", message(b"S", b""), message(b"Q", b"FETCH c\0"), message(b"Q", ENDLESS.encode() + b"\0")],
+                         ids=["nothing", "sync", "fetch", "query"])
+def test_cursors_that_are_hardly_read_do_not_keep_the_memory(cluster, reader, meanwhile):
+    wide, clients = "SELECT n, repeat('x', 1000) FROM many GROUP BY n", []
+
+    def after_all_have_spoken(attempt):
+        for client in clients:
+            with contextlib.suppress(ConnectionError):
+                client.link.sendall(meanwhile)
+        return attempt()
+
+    with contextlib.ExitStack() as stack:
+        modest = stack.enter_context(Client(cluster, reader))
+        modest.ask("BEGIN; DECLARE c CURSOR FOR SELECT n FROM t GROUP BY n")
+        for _ in range(5):
+            client = stack.enter_context(Client(cluster, reader))
+            declare = lambda: not sqlstates(client.ask(f"ROLLBACK; BEGIN; SET statement_timeout = 0; DECLARE c CURSOR FOR {wide}"))
+            eventually(lambda: after_all_have_spoken(declare), "room for a cursor")
+            clients.append(client)
+        assert len(eventually(lambda: after_all_have_spoken(lambda: cluster.rows(wide, peer=0)), "room for an answer")) == 50_000
+        assert (b"C", b"FETCH 5\0") in modest.ask("FETCH ALL c")
+
+
+def test_a_short_message_cannot_stand_for_a_huge_or_deep_statement(cluster, reader):
+    number = struct.pack("!I4H", 8, 0, 99, 0, 399)
+    array = struct.pack("!5I", 1, 0, 1700, 80_000, 1) + number * 80_000
+    parse = message(b"P", b"\0SELECT 1 = ANY($1)\0" + counted([struct.pack("!I", 1231)]))
+    bind = message(b"B", b"\0\0\0\1\0\1" + counted([struct.pack("!I", len(array)) + array]) + b"\0\0")
+    with Client(cluster, reader) as client:
+        replies = client.exchange(parse + bind + message(b"S", b""))
+        assert b"parameters are longer" in replies[1][1]
+        for deep in ["1" + "+1" * 5900, "'a'" + "||'a'" * 5900, "'a'" + "::text" * 2900, "1" + "::oid" * 5900]:
+            for sql in [f"SELECT quote_ident({deep})", f"SELECT {deep} FROM pg_class", f"SELECT ({deep})::regclass"]:
+                assert len(sqlstates(client.ask(sql))) == 1

@@ -28,7 +28,7 @@ const MAX_STRANGERS: usize = MAX_CONNECTIONS / 4;
 /// For HTTP heads and PostgreSQL messages, beyond what each connection has free.
 const MAX_BUFFERED_BYTES: usize = 16 << 20;
 /// How fast a client must read while memory is short.
-const ANSWER_BYTES_PER_SECOND: usize = 4 << 20;
+pub const ANSWER_BYTES_PER_SECOND: usize = 4 << 20;
 const RECHECK: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
@@ -133,9 +133,12 @@ impl Connection {
         self.update(|entry| (entry.stage, entry.since) = (stage, Instant::now()));
     }
 
-    /// What has been read so far takes no more room than this.
+    /// What has been read so far, and what is kept because of it, takes no more room than this.
     pub fn keeps(&self, bytes: usize) {
-        self.update(|entry| entry.buffered = bytes);
+        let before = self.update(|entry| std::mem::replace(&mut entry.buffered, bytes));
+        if before < Some(bytes) && bytes > FREE_BYTES {
+            self.0.all.table.lock().trim_buffers();
+        }
     }
 
     pub fn showed_token(&self) {
@@ -162,9 +165,11 @@ impl Connection {
         }
     }
 
-    /// For one who waits for the client with its rows in memory. The client first gets as long as a slow reader does.
-    pub async fn until_memory_is_short(&self) {
-        sleep(Pace::new(ANSWER_BYTES_PER_SECOND).slack()).await;
+    /// Returns once `slack` has passed and memory is short.
+    pub async fn until_overdue(&self, slack: Duration) {
+        if !slack.is_zero() {
+            sleep(slack).await;
+        }
         while !self.is_memory_short() {
             sleep(RECHECK).await;
         }

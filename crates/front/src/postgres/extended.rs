@@ -78,9 +78,12 @@ impl Kept {
         self.statement_bytes + self.portals.values().map(|portal| portal.bytes).sum::<usize>()
     }
 
-    pub fn has_rows(&self) -> bool {
-        let has_rows = |portal: &Portal| matches!(&portal.progress, Progress::Ran(Outcome::Rows(rows)) if !rows.is_empty());
-        self.portals.values().any(has_rows)
+    pub fn row_bytes(&self) -> usize {
+        let bytes = |portal: &Portal| match &portal.progress {
+            Progress::Ran(Outcome::Rows(rows)) => rows.bytes(),
+            _ => 0,
+        };
+        self.portals.values().map(bytes).sum()
     }
 
     fn statement(&self, name: &str) -> Result<Prepared> {
@@ -196,7 +199,8 @@ impl Session<'_> {
             let advice = format!("the statement takes {} parameter(s), and got {}", types.len(), sent.len());
             return refuse(state::PROTOCOL_VIOLATION, advice);
         }
-        let parameter = |(place, bytes)| values::parameter(types[place], sent_as.is_binary(place), bytes);
+        let mut decoder = values::Decoder::default();
+        let parameter = |(place, bytes)| decoder.parameter(types[place], sent_as.is_binary(place), bytes);
         let parameters = sent.into_iter().enumerate().map(parameter).collect::<Result<Vec<_>>>()?;
         let bytes = statement.bytes() + parameters.iter().map(bytes_of).sum::<usize>();
         self.kept

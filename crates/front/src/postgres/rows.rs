@@ -74,6 +74,10 @@ impl Rows {
         self.batches.is_empty()
     }
 
+    pub fn bytes(&self) -> usize {
+        self.batches.iter().map(RecordBatch::get_array_memory_size).sum()
+    }
+
     /// Takes off the first rows.
     pub fn take(&mut self, mut rows: usize) -> Self {
         let mut batches = VecDeque::new();

@@ -1,7 +1,7 @@
 //! A client that has logged in: its requests one after another, and the simple query protocol.
 //!
-//! All that a session keeps between requests is bounded. Statements and savepoints count as the connection's buffers.
-//! Rows that wait for a client are like an answer that it reads slowly: if memory is short, the connection is closed.
+//! All that a session keeps between requests is bounded. Statements, savepoints and a few rows count as the connection's
+//! buffers. More rows are like an answer that is being read: if that is slow and memory is short, the connection is closed.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -26,6 +26,8 @@ use super::wire::{Fields, Wire, malformed};
 use super::{Port, script};
 use crate::MAX_SQL_BYTES;
 use crate::connections::Stage;
+
+const FEW_ROWS_BYTES: usize = 256 << 10;
 
 pub struct Session<'a> {
     pub port: &'a Port,
@@ -93,13 +95,17 @@ impl<'a> Session<'a> {
     async fn next_request(&mut self) -> Result<(u8, Vec<u8>)> {
         self.wire.make_room().await?;
         let bounds = self.last_answer.as_ref().map_or(0, |(_, bounds)| bounds.len());
-        self.wire.rest(self.kept.bytes() + self.state.bytes() + bounds);
-        let connection = self.wire.connection.clone();
+        let few_rows = Some(self.kept.row_bytes()).filter(|&bytes| bytes <= FEW_ROWS_BYTES).unwrap_or(0);
+        self.wire.rest(self.kept.bytes() + self.state.bytes() + bounds + few_rows);
         tokio::select! {
             biased;
+            () = self.overdue() => Err(peer::Error::Overloaded.into()),
             request = self.wire.receive(MAX_SQL_BYTES) => request,
-            () = connection.until_memory_is_short(), if self.kept.has_rows() => Err(peer::Error::Overloaded.into()),
         }
+    }
+
+    fn overdue(&mut self) -> impl Future<Output = ()> + use<> {
+        self.wire.overdue(self.kept.row_bytes() > FEW_ROWS_BYTES)
     }
 
     async fn ready(&mut self) -> io::Result<()> {
@@ -174,6 +180,7 @@ impl<'a> Session<'a> {
                 Err(_) => refuse(state::INTERNAL_ERROR, "this met a bug; report it with the peer's log"),
             },
             _ = cancelled => refuse(state::QUERY_CANCELED, "the statement was cancelled"),
+            () = self.overdue() => Err(io::Error::other("rows lie unread, and memory is short").into()),
             error = self.wire.hung_up() => Err(error.into()),
         };
         self.wire.connection.enter(Stage::Waiting);

@@ -77,31 +77,53 @@ fn find(oid: u32) -> Result<&'static (Type, Type, &'static str)> {
     })
 }
 
-pub fn parameter(oid: u32, is_binary: bool, bytes: Option<&[u8]>) -> Result<Parameter> {
-    let value = match bytes {
-        None => Value::Null,
-        Some(bytes) if !is_binary || is_unspecified(oid) => Value::Text(utf8(bytes)?.into()),
-        Some(bytes) => {
-            let (ty, ..) = find(oid)?;
-            let value = if ty.oid() == oid { text_of(ty, bytes).map(Value::Text) } else { array(ty, bytes) };
-            let advice = || format!("a parameter is not in the binary form of {}", ty.name());
-            value.map_err(|_| refusal(state::INVALID_BINARY_REPRESENTATION, advice()))?
-        }
-    };
-    Ok(Parameter { value, ..unbound(oid)? })
+/// Reads the parameters of one statement.
+#[derive(Default)]
+pub struct Decoder {
+    /// Of the text that has been made. Eight bytes can stand for a number of 800 digits.
+    bytes: usize,
 }
 
-fn array(ty: &Type, bytes: &[u8]) -> Result<Value> {
-    let mut fields = Fields(bytes);
-    let (dimensions, _has_nulls, oid) = (fields.u32()?, fields.u32()?, fields.u32()?);
-    let (length, _first_index) = match dimensions {
-        0 => (0, 0),
-        1 if oid == ty.oid() => (fields.u32()?, fields.u32()?),
-        _ => return Err(malformed()),
-    };
-    let elements = (0..length).map(|_| fields.value()?.map(|bytes| text_of(ty, bytes)).transpose());
-    let elements = elements.collect::<Result<_>>()?;
-    fields.end().map(|()| Value::Array(elements))
+impl Decoder {
+    pub fn parameter(&mut self, oid: u32, is_binary: bool, bytes: Option<&[u8]>) -> Result<Parameter> {
+        let value = match bytes {
+            None => Value::Null,
+            Some(bytes) if !is_binary || is_unspecified(oid) => Value::Text(utf8(bytes)?.into()),
+            Some(bytes) => match find(oid)? {
+                (ty, ..) if ty.oid() == oid => Value::Text(self.scalar(ty, bytes)?),
+                (ty, ..) => Value::Array(self.array(ty, bytes)?),
+            },
+        };
+        Ok(Parameter { value, ..unbound(oid)? })
+    }
+
+    fn scalar(&mut self, ty: &Type, bytes: &[u8]) -> Result<String> {
+        let advice = || format!("a parameter is not in the binary form of {}", ty.name());
+        let text = text_of(ty, bytes).map_err(|_| refusal(state::INVALID_BINARY_REPRESENTATION, advice()))?;
+        self.bytes += text.len();
+        if self.bytes > crate::MAX_SQL_BYTES {
+            return refuse(state::PROGRAM_LIMIT_EXCEEDED, "the parameters are longer than 1 MiB; send fewer");
+        }
+        Ok(text)
+    }
+
+    fn array(&mut self, ty: &Type, bytes: &[u8]) -> Result<Vec<Option<String>>> {
+        let mut fields = Fields(bytes);
+        let (dimensions, _has_nulls, oid) = (fields.u32()?, fields.u32()?, fields.u32()?);
+        let (length, _first_index) = match dimensions {
+            0 => (0, 0),
+            1 if oid == ty.oid() => (fields.u32()?, fields.u32()?),
+            _ => {
+                return refuse(
+                    state::INVALID_BINARY_REPRESENTATION,
+                    "send an array of one dimension, and of its declared type",
+                );
+            }
+        };
+        let elements = (0..length).map(|_| fields.value()?.map(|bytes| self.scalar(ty, bytes)).transpose());
+        let elements = elements.collect::<Result<_>>()?;
+        fields.end().map(|()| elements)
+    }
 }
 
 /// The text that means exactly this binary value.

@@ -10,10 +10,12 @@ use bytes::{Buf, BytesMut};
 use host::Stream;
 use pgwire::messages::PgWireBackendMessage as Backend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::Instant;
 
 use super::complaint::{Failure, Result, refusal, refuse, state};
 use crate::FREE_BYTES;
-use crate::connections::Connection;
+use crate::connections::{ANSWER_BYTES_PER_SECOND, Connection};
+use crate::pace::Pace;
 
 const READ_BYTES: usize = 1 << 10;
 /// Replies are sent once there is this much of them, or when the client waits.
@@ -28,12 +30,20 @@ pub struct Wire {
     output: BytesMut,
     /// Why a reply could not be written. The connection then ends before anything later is sent.
     fault: Option<io::Error>,
+    unread: Option<Unread>,
+}
+
+/// How a client keeps up while many rows wait for it.
+struct Unread {
+    pace: Pace,
+    since: Instant,
+    sent_since: usize,
 }
 
 impl Wire {
     pub fn new(stream: Box<dyn Stream>, connection: Connection) -> Self {
         let (input, output) = Default::default();
-        Self { stream: connection.watch(stream), connection, input, output, fault: None }
+        Self { stream: connection.watch(stream), connection, input, output, fault: None, unread: None }
     }
 
     /// A connection's first message, which has no tag.
@@ -89,6 +99,20 @@ impl Wire {
         self.connection.keeps(self.input.len() + bytes);
     }
 
+    /// Returns if the client fetches its rows too slowly while memory is short. Other requests buy it no time.
+    pub fn overdue(&mut self, has_unread_rows: bool) -> impl Future<Output = ()> + use<> {
+        let mut pace = Pace::new(ANSWER_BYTES_PER_SECOND);
+        if let Some(unread) = self.unread.take() {
+            pace = unread.pace;
+            pace.record(unread.since.elapsed(), unread.sent_since);
+        }
+        let (connection, slack) = (self.connection.clone(), pace.slack());
+        self.unread = has_unread_rows.then(|| Unread { pace, since: Instant::now(), sent_since: 0 });
+        async move {
+            if has_unread_rows { connection.until_overdue(slack).await } else { std::future::pending().await }
+        }
+    }
+
     pub fn put(&mut self, message: Backend) {
         if let Err(error) = message.encode(&mut self.output) {
             self.fault = Some(io::Error::other(error));
@@ -98,6 +122,9 @@ impl Wire {
     pub async fn flush(&mut self) -> io::Result<()> {
         if let Some(fault) = self.fault.take() {
             return Err(fault);
+        }
+        if let Some(unread) = &mut self.unread {
+            unread.sent_since += self.output.len();
         }
         self.stream.write_all_buf(&mut self.output).await?;
         self.stream.flush().await

@@ -30,6 +30,11 @@ SELECT 1 AS oid, current_database() AS datname, 10 AS datdba, 6 AS encoding, 'c'
        'C' AS datctype, true AS datallowconn, false AS datistemplate, NULL::text AS daticulocale,
        NULL::text AS daticurules, NULL::text AS datacl;
 
+CREATE VIEW pg_roles AS
+SELECT 10 AS oid, 'admin' AS rolname, true AS rolcanlogin, true AS rolinherit, false AS rolsuper, false AS rolcreaterole,
+       false AS rolcreatedb, false AS rolreplication, false AS rolbypassrls, -1 AS rolconnlimit,
+       NULL::timestamp AS rolvaliduntil;
+
 CREATE VIEW pg_tables AS
 SELECT 'public' AS schemaname, name AS tablename, 'admin' AS tableowner, NULL::text AS tablespace, false AS hasindexes,
        false AS hasrules, false AS hastriggers, false AS rowsecurity
