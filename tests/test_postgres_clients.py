@@ -173,7 +173,7 @@ def test_psql_describes_the_tables_as_it_does_postgresqls(cluster, oracle, postg
                             stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
     assert "price|numeric(9,2)" in theirs
     assert psql(cluster, script, "-A", program=program) == theirs.replace("oracle", "admin")
-    more = psql(cluster, "\\dt+\n\\d+ flows\n\\dn\n\\l\n", "-A", program=program)
+    more = psql(cluster, "\\dt+\n\\d+ flows\n\\dn\n\\du\n\\l\n", "-A", program=program)
     assert "ERROR" not in more and "shardcount|admin|UTF8" in more
 
 
