@@ -37,10 +37,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The catalog could not survive 4 more losses"}
       - alert: ShardcountCatalogUnreachable
-        expr: sum(rate(shardcount_appends_total{outcome="no_quorum"}[2m])) > 0 or sum(rate(shardcount_statements_total{outcome="no_quorum"}[2m])) > 0
+        expr: max(shardcount_cluster_catalog_reachable) == 0
         for: 3m
         labels: {severity: critical}
-        annotations: {summary: "Requests fail because the catalog has no majority"}
+        annotations: {summary: "The catalog has no majority, so every request fails"}
       - alert: ShardcountCommitsLost
         expr: max(shardcount_catalog_lost_snapshot) > 0
         labels: {severity: critical}

@@ -32,6 +32,11 @@ Each parser gets 20,000 damaged inputs in every test run, and a running peer 3,0
 Drops in the kernel are read from `/proc/self/net/udp` at each scrape. `SO_RXQ_OVFL` tells of them only with the next datagram that gets through. A test
 freezes the peer, floods it, and finds every datagram stored or counted. Losses in the network could be guessed from NetFlow's sequence numbers; that is not done.
 
+## What it costs
+
+Once, among 18 peers on one very busy machine: an idle peer had 5.5 to 6.2 MiB of private memory, and 6.0 with four listeners. One TCP sender's 500,000 short
+messages were stored at 215,000 a second.
+
 ## Smaller decisions
 
 - **Tables are created by an administrator,** not by the listener: 9,000 peers would race to, and would undo a `DROP TABLE`.

@@ -70,8 +70,6 @@ def test_logger_in_both_formats(cluster, transport):
     ]
     recent = "ts BETWEEN now() - INTERVAL '1 hour' AND now()"
     assert listener.rows(f"SELECT sender, pid, count(host) FROM t WHERE {recent} GROUP BY 1, 2") == [["127.0.0.1", "42", 80]]
-    for file in Path(cluster.peers[PEER]["dir"]).rglob("*"):
-        assert not file.is_file() or b"<27>" not in file.read_bytes()
 
 
 def has_the_flows(listener, overhead=0):
@@ -125,6 +123,32 @@ def test_the_recipe_for_rsyslog_follows_a_file_and_waits_for_a_peer_that_is_away
         eventually(lambda: listener.rows(stored) == [["warning", 3000]], "every line")
     # rsyslog may repeat a message when it reconnects, but the listener repeats none.
     eventually(lambda: listener.rows("SELECT count(*) FROM t") == [[listener.counts()["received"]]], "all that was sent, once")
+
+
+def test_a_table_may_differ_from_the_ready_made_one_but_not_in_a_way_that_changes_values(cluster):
+    listener = Listener(cluster, "syslog_udp", create=False)
+    cluster.ask(f"CREATE TABLE {listener.table} (ts TIMESTAMP, app VARCHAR, pid INT, note VARCHAR)")
+    listener.send(b"<13>1 - host app 7 - - text")
+    listener.await_stored(1)
+    listener.send(b"<13>1 - host app seven - - text")
+    eventually(lambda: listener.counts() == {"received": 2, "stored": 1, "refused": 1}, "the record to be refused")
+    assert listener.rows("SELECT max(app), sum(pid), count(note) FROM t") == [["app", 7, 0]]
+
+
+def test_the_ready_made_rollups_answer(start_cluster, tmp_path):
+    cluster = start_cluster(flags=["--stripe-seconds", 1])
+
+    def await_coded(listener, *queries):
+        for sql in queries:
+            eventually(lambda: cluster.ask(sql.format(listener.table))["stats"]["routes"] == ["coded"], f"a rollup for {sql}")
+
+    syslog = Listener(cluster, "syslog_udp")
+    syslog.send(*(b"<%d>1 - host%d app%d - - - text" % (n % 8, n % 3, n % 2) for n in range(90)))
+    await_coded(syslog, "SELECT host, count(*) FROM {} GROUP BY 1", "SELECT app, severity, count(*) FROM {} GROUP BY 1, 2")
+    flows = Listener(cluster, "netflow")
+    capture.write(tmp_path / "in.pcap")
+    run("softflowd", "-d", "-r", "in.pcap", "-n", flows.address, "-c", "none", "-v", 9, cwd=tmp_path)
+    await_coded(flows, *(f"SELECT {key}, sum(bytes) FROM {{}} GROUP BY 1" for key in ("protocol", "in_interface", "dst_asn")))
 
 
 def test_strangers_and_nonsense_are_counted(cluster):

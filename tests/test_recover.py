@@ -27,6 +27,7 @@ def test_only_an_operator_can_give_up_a_lost_majority(start_cluster):
 
     cluster.kill(*lost)
     assert refused(cluster.ask, "SELECT count(*) FROM t").code == "no_quorum"
+    assert "no majority" in cluster.command("status", ok=False)
     assert "--accept-loss" in operate(cluster, "recover", *survivor).stderr
     recovery = operate(cluster, "recover", "--accept-loss", *survivor)
     assert recovery.returncode == 0 and all(f"p{peer}" in recovery.stdout for peer in lost), recovery.stderr

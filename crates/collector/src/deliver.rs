@@ -13,7 +13,9 @@ use crate::counters::{Counters, Loss};
 use crate::queue::Batches;
 use crate::record::{self, Record};
 
-const RETRY_AFTER: Duration = Duration::from_millis(500);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
+/// Thousands of listeners may be waiting for the same table, and each attempt reads the catalog.
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 const WARN_EVERY: Duration = Duration::from_secs(60);
 
 struct Producer {
@@ -40,6 +42,7 @@ pub async fn run(peer: Peer, table: String, name: String, mut batches: Batches, 
 impl Producer {
     /// Whether the batch is stored. A missing table is waited for, like missing peers.
     async fn settle(&mut self, batch: &[Record]) -> bool {
+        let mut pause = SHORTEST_PAUSE;
         loop {
             let outcome = self.attempt(batch).await;
             outcome.as_ref().err().into_iter().for_each(|error| self.warn(error));
@@ -52,7 +55,8 @@ impl Producer {
                 Err(Error::StaleSequence { .. }) => self.sequence = None,
                 Err(_) => {}
             }
-            sleep(RETRY_AFTER).await;
+            sleep(pause).await;
+            pause = (pause * 2).min(LONGEST_PAUSE);
         }
     }
 

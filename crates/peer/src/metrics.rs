@@ -129,6 +129,7 @@ impl Status {
             ("stripes_crowded", "Stripes with two fragments in one failure domain", stripes.crowded),
             ("rollups_pending", "Stripes that wait to be rolled up, once for each rollup", rollups.pending),
             ("rollups_abandoned", "Rollups that are no longer built", rollups.abandoned.len()),
+            ("catalog_reachable", "1 if a majority of the voters answered", catalog.reachable.into()),
             ("catalog_robust", "1 if the catalog could survive four more losses", catalog.robust.into()),
         ];
         let mut registry = Registry::with_prefix("shardcount_cluster");

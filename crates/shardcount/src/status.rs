@@ -31,6 +31,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let unreadable = &status["stripes"]["unreadable"];
     ensure!(unreadable == 0, "{unreadable} stripes are unreadable; bring back the peers that are down");
+    ensure!(
+        status["catalog"]["reachable"] == true,
+        "nothing can be read, since the catalog has no majority within reach"
+    );
     Ok(())
 }
 

@@ -77,6 +77,8 @@ pub struct StripeCounts {
 pub struct CatalogStatus {
     pub leader: Option<String>,
     pub voters: Vec<String>,
+    /// Whether a majority of the voters answered. If not, no query can be.
+    pub reachable: bool,
     /// Whether it could survive four more losses.
     pub robust: bool,
     /// An alarm: commits up to this snapshot were acknowledged and then lost.
@@ -209,6 +211,7 @@ impl Peer {
             catalog: CatalogStatus {
                 leader: catalog.leader().map(|id| id.to_string()),
                 voters: catalog.voters().iter().map(PeerId::to_string).collect(),
+                reachable: fresh.is_some(),
                 robust,
                 lost_snapshot: lost.unwrap_or_else(|_| catalog.lost_snapshot()).map(|snapshot| snapshot.0),
             },
