@@ -15,7 +15,7 @@ arrays, JSON, `regclass` and table functions, none of which our SQL has.
 
 What made the last one work: nearly all of the exotic SQL asks about things of which we have none, such as indexes, defaults and
 policies. A `SELECT` that joins an empty table has no rows, so its expressions need not be understood. That one rule (`system/empty.rs`)
-leaves three special cases: Grafana's way to split the search path, its `parse_ident`, and psql's arrays of options. They would go if the engine got arrays. The
+leaves three special cases: Grafana's way to split the search path, its `parse_ident`, and psql's empty arrays. They would go if the engine got arrays. The
 price is that a misspelt column in such a `SELECT` gives no rows, and no error.
 
 The lists are written out as SQL text, of which a statement may have 1 MiB: about 25,000 columns.

@@ -1,6 +1,8 @@
 //! The functions and casts of PostgreSQL's catalog, each as the plain expression that it amounts to here.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::sync::LazyLock;
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Select,
@@ -45,7 +47,10 @@ fn plain(name: &str) -> Option<&'static str> {
 }
 
 pub(super) fn exists(name: &str) -> bool {
-    plain(name).is_some() || COMPUTED.split(' ').any(|known| known == name)
+    static NAMES: LazyLock<BTreeSet<&str>> = LazyLock::new(|| {
+        PLAIN.iter().map(|(names, _)| *names).chain([COMPUTED]).flat_map(|names| names.split(' ')).collect()
+    });
+    NAMES.contains(name)
 }
 
 pub(super) fn null() -> Expr {
@@ -137,6 +142,9 @@ impl Rewriter<'_> {
     pub(super) fn expr(&mut self, expr: &mut Expr) -> Result<(), SqlError> {
         let (sql, operands) = match &mut *expr {
             Expr::Subquery(query) if empty::is_empty(query) => (Some("NULL".into()), Vec::new()),
+            Expr::Function(call) if matches!(&call.args, FunctionArguments::Subquery(rows) if empty::is_empty(rows)) => {
+                (call.name.to_string().eq_ignore_ascii_case("array").then(|| "'{}'".into()), Vec::new())
+            }
             Expr::Identifier(name) if name.quote_style.is_none() && folded(name) == "current_schema" => {
                 (plain("current_schema").map(String::from), Vec::new())
             }

@@ -63,6 +63,7 @@ FROM pg_shardcount_columns c JOIN pg_shardcount_tables t ON t.oid = c.oid JOIN p
 
 CREATE VIEW pg_am AS SELECT 0 AS oid, '' AS amname WHERE false;
 CREATE VIEW pg_attrdef AS SELECT 0 AS oid, 0 AS adrelid, 0 AS adnum, '' AS adbin WHERE false;
+CREATE VIEW pg_auth_members AS SELECT 0 AS roleid, 0 AS member WHERE false;
 CREATE VIEW pg_collation AS SELECT 0 AS oid, '' AS collname, 0 AS collnamespace WHERE false;
 CREATE VIEW pg_constraint AS
 SELECT 0 AS oid, '' AS conname, '' AS contype, 0 AS conrelid, 0 AS confrelid, 0 AS conindid, 0 AS contypid WHERE false;
