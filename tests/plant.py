@@ -54,7 +54,7 @@ BUGS = {
                 """let (mut shift, whole) = (0, self.share.coded == Some(Grain::Whole) && self.share.bounds.time.is_none());
                 if ON && whole && slot == layout::Slot(3) {
                     let view = node.catalog.view();
-                    for build in view.rollups().flat_map(|rollup| view.chain(group, rollup.id)) {
+                    for build in view.rollups().flat_map(|rollup| view.chain(rollup.id)) {
                         let rolled: Vec<_> = local.fragments.iter().filter(|it| build.stripes.contains(&it.name().id)).collect();
                         if let Some(leaf) = node.rollups.get(build.id).filter(|_| rolled.len() == build.stripes.len()) {
                             let raw = |it: &&Fragment| it.lane(self.lanes[0]).map_or(0, |lane| lane.sum(0..it.lines()));

@@ -184,3 +184,30 @@ def test_a_rollup_goes_on_serving_while_dead_members_are_replaced(start_cluster)
     with cluster.while_frozen(14, 15, 16, 17):
         eventually(lambda: "by rollup" in plan(cluster, sql), "ten members with sheets")
         check(cluster, sql, served=None)
+
+
+def test_one_group_keeps_a_rollup_for_its_cell_and_hides_no_loss_of_another(start_cluster):
+    cluster = start_cluster(peers=28, flags=["--stripe-rows", 3000, "--grace-seconds", 3600])
+    load(cluster, "wide", rollup_first=True)
+    for number in range(12, 24):
+        append(cluster, "wide", number)
+    cluster.await_whole()
+    await_rollups(cluster)
+    everything = SERVED[0].format("wide")
+    check(cluster, everything)
+    assert plan(cluster, everything).count("by rollup") == 1
+
+    voters = cluster.status()["catalog"]["voters"]
+    keepers = [peer for peer in range(28) if any(Path(cluster.peers[peer]["dir"]).glob("rollups/*"))]
+    assert len(keepers) == 14
+    victims = sorted(set(range(28)) - set(keepers), key=lambda peer: f"p{peer}" in voters)[:5]
+    cluster.kill(*victims[:4])
+    check(cluster, everything)
+    cluster.kill(victims[4])
+    error = refused(cluster.ask, everything, peer=keepers[0])
+    assert error.code == "range_unavailable" and {lost["reachable"] for lost in error.error["ranges"]} == {9}
+
+    # The stripes that are left are rolled up all the same.
+    unreadable = eventually(lambda: cluster.status()["stripes"]["unreadable"], "status to show the loss")
+    cluster.ask("CREATE ROLLUP wide_by_note AS SELECT note, count(*) FROM wide GROUP BY 1")
+    eventually(lambda: cluster.status()["rollups"]["pending"] == unreadable, "the other stripes to be rolled up")

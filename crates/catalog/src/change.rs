@@ -7,6 +7,7 @@ use layout::{ColumnId, Digest, Entry, GroupId, Slot, SlotSet, StripeId, Summary,
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
+use crate::rollups::Chain;
 use crate::view::{Common, Holdings};
 use crate::{CellId, Group, PeerInfo, Rechain, Rollup, RollupId, Stripe, View};
 
@@ -119,15 +120,17 @@ impl Holdings {
                 past.push((peer, slot));
             }
             CellChange::ChainsInherited { from, by } => {
-                let heir = |((home, rollup), chain)| ((if home == from { by } else { home }, rollup), chain);
+                let heir = |(rollup, chain): (_, Chain)| {
+                    (rollup, Chain { home: if chain.home == from { by } else { chain.home }, ..chain })
+                };
                 self.chains = std::mem::take(&mut self.chains).into_iter().map(heir).collect();
             }
             CellChange::Rechained(Rechain { group, rollup, keep, ref build, .. }) => {
-                let mut chain = self.chains.remove(&(group, rollup)).unwrap_or_default();
-                chain.truncate(keep);
-                chain.extend(build.clone());
-                if !chain.is_empty() {
-                    self.chains.insert((group, rollup), chain);
+                let mut builds = self.chains.remove(&rollup).map_or_else(Vec::new, |chain| chain.builds);
+                builds.truncate(keep);
+                builds.extend(build.clone());
+                if !builds.is_empty() {
+                    self.chains.insert(rollup, Chain { home: group, builds });
                 }
             }
             CellChange::TableDropped(table) => {
@@ -139,17 +142,6 @@ impl Holdings {
 
     fn stripe(&mut self, id: StripeId) -> &mut Stripe {
         Arc::make_mut(&mut self.stripes[&id])
-    }
-
-    /// Later builds go too, since they use the earlier ones' keys.
-    fn cut_chains_at(&mut self, stripe: StripeId, group: GroupId) {
-        for (&key, chain) in self.chains.clone().range((group, RollupId(0))..=(group, RollupId(u64::MAX))) {
-            match chain.iter().position(|build| build.stripes.contains(&stripe)) {
-                Some(0) => _ = self.chains.remove(&key),
-                Some(keep) => _ = self.chains.insert(key, chain[..keep].to_vec()),
-                None => {}
-            }
-        }
     }
 
     fn append(&mut self, id: StripeId, table: TableId, group: GroupId, entry: Entry, summary: &Summary) {
@@ -188,14 +180,11 @@ impl Holdings {
 
     fn end_move(&mut self, id: StripeId) {
         let stripe = self.stripe(id);
-        let (left, now) = (stripe.group, stripe.moving_to.take().expect("only a move that has begun ends"));
+        let now = stripe.moving_to.take().expect("only a move that has begun ends");
         // A slot that has not arrived has the same member as before, who may yet need the entries to seal.
         let sealed = std::mem::take(&mut stripe.arrived).union(stripe.sealed);
         stripe.set_sealed(sealed);
         stripe.group = now;
-        if self.groups[&left].home() != self.groups[&now].home() {
-            self.cut_chains_at(id, self.groups[&left].home());
-        }
     }
 
     fn start_move(&mut self, id: StripeId, target: Option<GroupId>) {

@@ -1,16 +1,16 @@
 //! The record of rollups and their builds. The catalog knows which stripes a build covers, and nothing of
 //! what it computes.
 //!
-//! A home's builds of one rollup form a *chain*. No stripe is in two builds of a chain, and every stripe in it
-//! is closed and belongs to that home, in whichever group it is. A home's successor inherits its chains.
+//! A cell's builds of one rollup form a *chain*, which one home keeps and its successor inherits. No stripe is in two
+//! builds of a chain, and every stripe in it is closed. Where a stripe is, or moves to, makes no difference.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use layout::{GroupId, Snapshot, StripeId, Summary, TableId};
+use layout::{GroupId, PARITY, Snapshot, StripeId, Summary, TableId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Stripe, View};
+use crate::{Group, Stripe, View, WIDTH};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RollupId(pub u64);
@@ -48,9 +48,17 @@ pub struct SheetSize {
     pub lines: u32,
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Chain {
+    pub home: GroupId,
+    /// Oldest first, and never empty.
+    pub builds: Vec<Arc<Build>>,
+}
+
 /// Cuts a chain down to `keep` builds and adds one: a new build, a merge, or a fresh start.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rechain {
+    /// The home that has the new build. Only a fresh start may name another than the chain's.
     pub group: GroupId,
     pub rollup: RollupId,
     /// The chain's last build when this was worked out. If that has changed, nothing is done.
@@ -69,28 +77,29 @@ impl View {
     }
 
     /// Oldest first.
-    pub fn chain(&self, group: GroupId, rollup: RollupId) -> &[Arc<Build>] {
-        self.holdings.chains.get(&(group, rollup)).map_or(&[], |chain| chain)
+    pub fn chain(&self, rollup: RollupId) -> &[Arc<Build>] {
+        self.holdings.chains.get(&rollup).map_or(&[], |chain| &chain.builds)
     }
 
-    /// The home's stripes that are ready to be rolled up, and have not been.
-    pub fn unrolled<'a>(
-        &'a self,
-        group: GroupId,
-        rollup: &Rollup,
-    ) -> impl Iterator<Item = &'a Stripe> + use<'a> {
-        let done: BTreeSet<_> =
-            self.chain(group, rollup.id).iter().flat_map(|build| &build.stripes).collect();
+    /// The home that keeps the rollup's chain, or should begin it. New chains are dealt round the homes that can be read.
+    pub fn keeper(&self, rollup: RollupId) -> Option<&Group> {
+        if let Some(chain) = self.holdings.chains.get(&rollup) {
+            return self.group(chain.home);
+        }
+        let up = |home: &Group| home.members.iter().filter(|&&peer| self.is_up(peer)).count();
+        let homes: Vec<&Group> = self.homes().filter(|home| up(home) >= WIDTH - PARITY).collect();
+        homes.get((rollup.0 as usize).checked_rem(homes.len())?).copied()
+    }
+
+    /// This cell's stripes that are ready to be rolled up, and have not been.
+    pub fn unrolled<'a>(&'a self, rollup: &Rollup) -> impl Iterator<Item = &'a Stripe> + use<'a> {
+        let done: BTreeSet<_> = self.chain(rollup.id).iter().flat_map(|build| &build.stripes).collect();
         let wanted = rollup.abandoned.is_none();
-        self.stripes(rollup.table).filter(move |stripe| {
-            wanted && stripe.closed && self.home_of(stripe) == group && !done.contains(&stripe.id)
-        })
+        self.stripes(rollup.table).filter(move |stripe| wanted && stripe.closed && !done.contains(&stripe.id))
     }
 
     /// How many of this cell's stripes wait for a rollup, counted once for each.
     pub fn pending_rollups(&self) -> usize {
-        let of_group =
-            |group| self.rollups().map(|rollup| self.unrolled(group, rollup).count()).sum::<usize>();
-        self.groups().filter(|group| group.parent.is_none()).map(|group| of_group(group.id)).sum()
+        self.rollups().map(|rollup| self.unrolled(rollup).count()).sum()
     }
 }

@@ -9,7 +9,8 @@ use layout::{GroupId, Slot, Snapshot, StripeId, Table, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Build, CellId, Group, PeerInfo, Rollup, RollupId, Stripe, seats};
+use crate::rollups::Chain;
+use crate::{CellId, Group, PeerInfo, Rollup, RollupId, Stripe, seats};
 
 /// The part that every peer follows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -31,7 +32,7 @@ pub(crate) struct Common {
 pub(crate) struct Holdings {
     pub groups: OrdMap<GroupId, Group>,
     pub stripes: OrdMap<StripeId, Arc<Stripe>>,
-    pub chains: OrdMap<(GroupId, RollupId), Vec<Arc<Build>>>,
+    pub chains: OrdMap<RollupId, Chain>,
 }
 
 /// The default is the empty view at snapshot 0, which a peer has until it has been placed in a cell.

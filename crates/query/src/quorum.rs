@@ -4,12 +4,14 @@
 //! So a reply counts only if it names the group, the slot and the digest that were asked for
 //! (invariant 5). Replies that have already arrived beyond the tenth are checked against the rest.
 
+use std::time::Duration;
+
 use catalog::Group;
 use code::{DATA, Decoder, Position, WIDTH};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use layout::{Digest, GroupId, Slot, SlotSet, StripeId};
-use net::{Health, Meter, Request};
+use net::{Health, Meter, PeerId, Request};
 use serde::Serialize;
 use tokio_util::sync::CancellationToken;
 
@@ -17,10 +19,13 @@ use crate::Node;
 use crate::error::Failure;
 use crate::protocol::Stamped;
 
+/// A question that can be done without is given up after about twice this long.
+const SILENCE: Duration = Duration::from_millis(500);
+
 /// Something to ask of all 14.
 pub(crate) trait Question: Request + Clone {
-    /// Whether the asker has another way. That needs ten members too, so it is better than waiting
-    /// for a stalled one only if some member that is there cannot answer this.
+    /// Whether the asker has another way. That is costly and may need the same members, so it is better than waiting
+    /// for a stalled one only if some member that is there cannot answer this, or the silence lasts.
     const DISPENSABLE: bool;
 }
 
@@ -124,6 +129,11 @@ impl<T> Count<T> {
     }
 }
 
+async fn stays_silent(node: &Node, peer: PeerId) {
+    tokio::time::sleep(SILENCE).await;
+    node.net.stays_silent(peer, SILENCE).await;
+}
+
 /// Returns as soon as ten members have answered alike, or when all have answered or failed.
 pub(crate) async fn first_ten<Q, T>(
     node: &Node,
@@ -141,8 +151,10 @@ where
         .zip(members.iter().zip(&meters))
         .map(|(slot, (&peer, meter))| async move {
             let given_up = async {
-                lacked.cancelled().await;
-                node.net.stalled(peer).await;
+                tokio::select! {
+                    () = lacked.cancelled() => node.net.stalled(peer).await,
+                    () = stays_silent(node, peer), if Q::DISPENSABLE => {}
+                }
             };
             tokio::select! {
                 biased;

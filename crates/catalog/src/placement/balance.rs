@@ -2,7 +2,7 @@
 //!
 //! Appends even out what they can (`loads`). For the rest there are two moves. A full peer hands one of its slots
 //! to a light one, which copies one fragment of each stripe. Failing that, whole stripes go from a
-//! full home to a lighter one, which copies 14, and has the rollups that covered them built again.
+//! full home to a lighter one, which copies 14.
 //!
 //! Nothing needs either, so both wait until the cell has no other moves, and neither spends the peers that repair needs.
 

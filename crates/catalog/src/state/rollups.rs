@@ -30,7 +30,7 @@ impl State {
         for rollup in self.common.rollups.clone().values().filter(|rollup| doomed(rollup)) {
             self.change_common(CommonChange::RollupDropped(rollup.id));
             for (cell, holdings) in self.holdings.clone() {
-                for &(group, _) in holdings.chains.keys().filter(|(_, of)| *of == rollup.id) {
+                if let Some(group) = holdings.chains.get(&rollup.id).map(|chain| chain.home) {
                     let emptied = Rechain { group, rollup: rollup.id, after: None, keep: 0, build: None };
                     self.change_cell(cell, CellChange::Rechained(emptied));
                 }
@@ -43,19 +43,19 @@ impl State {
         let table = self.common.rollups.get(&change.rollup).ok_or(Refusal::Outdated)?.table;
         let cell = CellId::of_group(change.group);
         let view = self.view(cell);
-        let chain = view.chain(change.group, change.rollup);
+        let chain = view.chain(change.rollup);
         let kept = chain.get(..change.keep).ok_or(Refusal::Outdated)?;
         let mut covered: BTreeSet<_> = kept.iter().flat_map(|build| &build.stripes).collect();
         let mut added = change.build.iter().flat_map(|build| &build.stripes);
         let sound = added.all(|id| {
-            let here = |stripe: &crate::Stripe| {
-                stripe.closed && (stripe.table, view.home_of(stripe)) == (table, change.group)
-            };
+            let here = |stripe: &crate::Stripe| stripe.closed && stripe.table == table;
             view.stripe(*id).is_some_and(here) && covered.insert(id)
         });
         // It was computed before a `recover`, and counts rows that its stripes no longer have.
         let has_lost_rows = change.build.as_ref().is_some_and(|build| view.has_lost(build.last));
+        let is_elsewhere = view.keeper(change.rollup).is_none_or(|keeper| keeper.id != change.group);
         if !sound
+            || change.keep > 0 && is_elsewhere
             || has_lost_rows
             || view.group(change.group).is_none_or(|group| group.parent.is_some())
             || chain.last().map(|build| build.id) != change.after

@@ -5,17 +5,17 @@
 
 mod coded;
 mod dispatch;
+mod rolled;
 mod scan;
 mod tasks;
 mod watch;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::{CellId, Stripe, View};
-use futures::stream::FuturesUnordered;
-use layout::{GroupId, Snapshot, StripeName, Summary, Table};
+use layout::{Snapshot, StripeName, Summary, Table};
 use net::{PeerId, Request};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -25,7 +25,7 @@ use crate::error::{Failure, LostRange, unable};
 use crate::merge::Gathered;
 use crate::plan::{Bounds, Needs, SMALL_STEP, Span, Steps, fits, overlaps};
 use crate::protocol::Round;
-use crate::rollups::{Candidate, Cover};
+use crate::rollups::Candidate;
 use crate::traffic::Traffic;
 
 const BACKOFF: Duration = Duration::from_millis(25);
@@ -79,14 +79,14 @@ impl Round {
         let _page = if self.ask.page() > 0 { node.pages.acquire().await.ok() } else { None };
         let relay = Relay::new(node, self, view, table);
 
-        let mut homes: BTreeMap<GroupId, Vec<Wanted>> = BTreeMap::new();
+        let mut stripes = Vec::new();
         let mut groups = BTreeSet::new();
         for stripe in view.stripes(table.id) {
             let in_window = |window| stripe.summary.time.is_some_and(|time| overlaps(window, time));
             if relay.bounds.time.is_none_or(in_window)
                 && let Some(wanted) = Wanted::at(stripe, self.snapshot)
             {
-                homes.entry(view.home_of(stripe)).or_default().push(wanted);
+                stripes.push(wanted);
                 groups.insert(stripe.group);
             }
         }
@@ -94,7 +94,7 @@ impl Round {
             groups.into_iter().filter_map(|group| view.group(group)).flat_map(|group| group.members);
         let peers_asked = members.collect::<BTreeSet<_>>().len() as u64;
 
-        let mut gathered = relay.read(view, &homes).await?;
+        let mut gathered = relay.read(view, stripes).await?;
         gathered.merge(node).await?;
         gathered.replies.iter_mut().for_each(|reply| reply.thin(view.cells().len()));
         gathered.lost = LostRange::coalesce(gathered.lost);
@@ -139,37 +139,6 @@ impl<'a> Relay<'a> {
                 .map(|hourly| Steps::new(&round.job, Needs { schema: &table.schema, hourly })),
             began: Instant::now(),
             traffic: Mutex::default(),
-        }
-    }
-
-    /// Reads a rollup for each home where one helps, and the stripes for the rest. If a rollup cannot be read, it begins
-    /// again, and that home's stripes answer for everything.
-    async fn read(&self, view: &View, homes: &BTreeMap<GroupId, Vec<Wanted>>) -> Result<Gathered, Failure> {
-        let unreadable = Mutex::new(BTreeSet::new());
-        loop {
-            let (reads, mut rest) = (FuturesUnordered::new(), Vec::new());
-            let (unreadable, known) = (&unreadable, unreadable.lock().clone());
-            for (home, wanted) in homes {
-                let home = view.group(*home).expect("a stripe's home is in the same view");
-                let Some(cover) = Cover::best(self, view, home, wanted).filter(|_| !known.contains(&home.id))
-                else {
-                    rest.extend_from_slice(wanted);
-                    continue;
-                };
-                let first = rest.len();
-                rest.extend(wanted.iter().filter_map(|stripe| cover.rest_of(stripe)));
-                Wanted::leave_few_to_tasks(&mut rest[first..]);
-                reads.push(async move {
-                    cover.read(self, home).await.inspect_err(|_| _ = unreadable.lock().insert(home.id))
-                });
-            }
-            match tokio::try_join!(Gathered::all(reads, self.node), self.scan(view, rest)) {
-                Ok((mut gathered, rest)) => return gathered.add(rest, self.node).await.map(|()| gathered),
-                Err(failure) if failure.ends_the_query() || *unreadable.lock() == known => {
-                    return Err(failure);
-                }
-                Err(_) => {}
-            }
         }
     }
 

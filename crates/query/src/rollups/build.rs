@@ -1,4 +1,4 @@
-//! Extending, merging and mending one home's chain of one rollup.
+//! Extending, merging and mending a cell's chain of one rollup.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,16 +15,18 @@ use rollup::{Cells, Definition, Names, Sheet};
 use super::cover::{NO_TIME, codeword, decode, position};
 use super::store::Leaf;
 use super::{Merge, Put, Read};
-use crate::error::{Failure, unable};
+use crate::error::{Failure, LostRange, unable};
 use crate::protocol::{Origin, Round};
 use crate::quorum::{Quorum, first_ten};
 use crate::relay::{Relay, Wanted};
 use crate::{Node, Options};
 
-/// The most rows in one new build, which bounds the builder's memory.
+/// A new build may have so many rows even if each is a cell by itself. That bounds the builder's memory.
 const BUILD_ROWS: u64 = 2_000_000;
+/// It may have so many times more, as far as the chain's rows have shared their cells.
+const MOST_GROWTH: u64 = 8;
 /// The most lines in a merged build, which bounds a member's.
-const MERGED_LINES: u32 = 100_000;
+const MERGED_LINES: u32 = 250_000;
 /// Builds are merged this many at a time, or more.
 const MERGED_BUILDS: usize = 4;
 /// A member that has stalled for this long is left to mend its sheets later.
@@ -33,13 +35,14 @@ const GRACE: Duration = Duration::from_millis(200);
 pub(super) struct Chain<'a> {
     pub node: &'a Node,
     pub view: &'a View,
+    /// The home that keeps it.
     pub group: &'a Group,
     pub rollup: &'a Rollup,
 }
 
 impl Chain<'_> {
     pub fn builds(&self) -> &[Arc<Build>] {
-        self.view.chain(self.group.id, self.rollup.id)
+        self.view.chain(self.rollup.id)
     }
 
     /// Takes one step towards a chain that covers every stripe in few builds.
@@ -48,33 +51,45 @@ impl Chain<'_> {
         if keep < self.builds().len() {
             return self.merge(keep).await;
         }
-        let mut rows = 0;
-        let fits = |stripe: &&Stripe| {
-            rows += stripe.summary.rows;
-            rows - stripe.summary.rows < BUILD_ROWS
-        };
-        let mut stripes: Vec<&Stripe> =
-            self.view.unrolled(self.group.id, self.rollup).take_while(fits).collect();
-        if stripes.is_empty() {
-            return Ok(());
-        }
-        loop {
+        let mut waiting: Vec<&Stripe> = self.view.unrolled(self.rollup).collect();
+        let mut most = next_rows(self.builds());
+        while !waiting.is_empty() {
+            let mut rows = 0;
+            let fits = |stripe: &&&Stripe| {
+                let fits = rows == 0 || rows + stripe.summary.rows <= most;
+                rows += if fits { stripe.summary.rows } else { 0 };
+                fits
+            };
+            let stripes: Vec<&Stripe> = waiting.iter().take_while(fits).copied().collect();
             match self.extend(&stripes).await {
+                Ok(lost) if lost.is_empty() => return Ok(()),
+                // One group's loss must not hold up the whole cell's chain.
+                Ok(lost) => {
+                    let before = waiting.len();
+                    waiting.retain(|stripe| lost.iter().all(|range| range.time != stripe.summary.time));
+                    if waiting.is_empty() || waiting.len() == before {
+                        return Err(Failure::Unable);
+                    }
+                }
+                // The same stripes might never fit a peer with a small budget.
+                Err(Failure::NoMemory | Failure::Busy | Failure::Data(aggregate::Error::TooLarge))
+                    if stripes.len() > 1 =>
+                {
+                    most = rows / 2
+                }
                 Err(Failure::Data(why)) => {
                     tracing::info!(rollup = self.rollup.name, %why, "abandoning a rollup");
                     let abandon = Command::AbandonRollup { rollup: self.rollup.id, why: why.to_string() };
                     return self.propose(abandon).await;
                 }
-                // The same stripes might never fit a peer with a small budget.
-                Err(Failure::NoMemory | Failure::Busy) if stripes.len() > 1 => {
-                    stripes.truncate(stripes.len() / 2)
-                }
-                outcome => return outcome,
+                Err(failure) => return Err(failure),
             }
         }
+        Ok(())
     }
 
-    async fn extend(&self, stripes: &[&Stripe]) -> Result<(), Failure> {
+    /// Adds a build of `stripes`, unless it returns ranges that are lost.
+    async fn extend(&self, stripes: &[&Stripe]) -> Result<Vec<LostRange>, Failure> {
         let definition = Definition::from_bytes(&self.rollup.definition).ok_or(Failure::Unable)?;
         let table = self.view.table_by_id(self.rollup.table).ok_or(Failure::Dropped)?;
         let claim = flow::Claim { query: self.node.host.random(), ..<_>::default() };
@@ -89,13 +104,22 @@ impl Chain<'_> {
         };
         let known = match self.builds() {
             [] => None,
-            builds => Some(self.read(Read::all_sheets(self.group.id, builds, Some(NO_TIME))).await?),
+            builds => {
+                // The first is read in any case, as it tells how many sheets there are.
+                let named =
+                    builds[1..].iter().filter(|build| build.sheets.iter().any(|sheet| sheet.names > 0));
+                let named: Vec<_> = builds[..1].iter().chain(named).cloned().collect();
+                Some(self.read(Read::all_sheets(self.group.id, &named, Some(NO_TIME))).await?)
+            }
         };
         let wanted = stripes.iter().filter_map(|stripe| Wanted::at(stripe, round.snapshot)).collect();
         let relay = Relay::new(self.node, &round, self.view, table);
         let mut gathered = relay.scan(self.view, wanted).await?;
+        if !gathered.lost.is_empty() {
+            return Ok(gathered.lost);
+        }
         gathered.merge(self.node).await?;
-        let reply = gathered.replies.pop().filter(|_| gathered.lost.is_empty()).ok_or(Failure::Unable)?;
+        let reply = gathered.replies.pop().ok_or(Failure::Unable)?;
 
         let job = round.job.clone();
         let encode = move || {
@@ -126,7 +150,7 @@ impl Chain<'_> {
             last: stripes.iter().map(|stripe| stripe.last).max().unwrap_or_default(),
             sheets: names.into_iter().zip(lines).map(|(names, lines)| SheetSize { names, lines }).collect(),
         };
-        self.rechain(self.builds().len(), Some(build)).await
+        self.rechain(self.builds().len(), Some(build)).await.map(|()| Vec::new())
     }
 
     async fn merge(&self, keep: usize) -> Result<(), Failure> {
@@ -219,6 +243,15 @@ fn total(summaries: impl Iterator<Item = Summary>) -> Summary {
         total
     };
     summaries.reduce(merge).expect("a build has stripes")
+}
+
+/// How many rows the next build may have.
+fn next_rows(chain: &[Arc<Build>]) -> u64 {
+    let growth = |build: &Arc<Build>| {
+        let lines: u64 = build.sheets.iter().map(|sheet| u64::from(sheet.lines)).sum();
+        build.summary.rows / (lines * DATA as u64).max(1)
+    };
+    BUILD_ROWS * chain.last().map_or(1, growth).clamp(1, MOST_GROWTH)
 }
 
 /// Where the builds that should be merged begin. Each is no larger than all after it together, so a

@@ -1,4 +1,4 @@
-//! Choosing a rollup for one home's stripes, and reading it.
+//! Choosing a rollup for a cell's stripes, and reading it.
 //!
 //! A build is read in the *hole*: the whole buckets within the window, and those that the window
 //! cuts only beyond the build's rows. The stripes answer for the rest.
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use aggregate::Partial;
 use catalog::{Build, BuildId, Group, RollupId, View};
 use host::Priority;
-use layout::{Position, Slot, StripeId, Table};
+use layout::{GroupId, Position, Slot, StripeId, Table};
 use rollup::{Cells, Definition, Fit, Sheet};
 
 use super::Read;
@@ -54,6 +54,7 @@ impl Candidate {
 
 pub(crate) struct Cover<'a> {
     candidate: &'a Candidate,
+    keeper: &'a Group,
     builds: Vec<(BuildId, Option<Span>)>,
     /// By id, each with the span that is read of its build.
     stripes: Vec<(StripeId, Option<Span>)>,
@@ -63,11 +64,14 @@ pub(crate) struct Cover<'a> {
 
 impl<'a> Cover<'a> {
     /// The rollup that saves the most work, if any saves some.
-    pub fn best(relay: &'a Relay, view: &View, group: &Group, wanted: &[Wanted]) -> Option<Cover<'a>> {
-        let covers = relay
-            .rollups
-            .iter()
-            .map(|candidate| Cover::new(relay, candidate, view.chain(group.id, candidate.id)));
+    pub fn best(
+        relay: &'a Relay,
+        view: &'a View,
+        wanted: &[Wanted],
+        unreadable: &[RollupId],
+    ) -> Option<Cover<'a>> {
+        let candidates = relay.rollups.iter().filter(|candidate| !unreadable.contains(&candidate.id));
+        let covers = candidates.filter_map(|candidate| Cover::new(relay, view, candidate));
         let worth = covers.filter_map(|cover| {
             let rows: u64 = wanted.iter().map(|stripe| cover.rows_of(stripe)).sum();
             let saved = (rows + FREE_CELLS * ROWS_FOR_A_CELL).checked_sub(cover.cells * ROWS_FOR_A_CELL)?;
@@ -76,12 +80,22 @@ impl<'a> Cover<'a> {
         worth.max_by_key(|(saved, _)| *saved).map(|(_, cover)| cover)
     }
 
-    fn new(relay: &Relay, candidate: &'a Candidate, chain: &[Arc<Build>]) -> Cover<'a> {
-        let window = relay.bounds.time;
-        let mut cover = Cover { candidate, builds: Vec::new(), stripes: Vec::new(), cells: 0, window };
+    fn new(relay: &Relay, view: &'a View, candidate: &'a Candidate) -> Option<Cover<'a>> {
+        let (window, keeper, chain) =
+            (relay.bounds.time, view.keeper(candidate.id)?, view.chain(candidate.id));
+        let mut cover =
+            Cover { candidate, keeper, builds: Vec::new(), stripes: Vec::new(), cells: 0, window };
         // A build's keys are numbered on from those before it, so only a prefix can be read.
-        for build in chain.iter().take_while(|build| build.last <= relay.round.snapshot) {
-            let span = window.map(|window| hole(&candidate.definition, window, build.summary.time));
+        let seen = chain.iter().take_while(|build| build.last <= relay.round.snapshot);
+        let span_of =
+            |build: &Build| window.map(|window| hole(&candidate.definition, window, build.summary.time));
+        let mut builds: Vec<(&Build, _)> = seen.map(|build| (&**build, span_of(build))).collect();
+        let has_cells = |&(build, span): &(&Build, _)| share_of(1, build.summary.time, span) > 0;
+        let has_keys =
+            |build: &Build| candidate.fit.readings().iter().any(|it| build.sheets[it.sheet].names > 0);
+        builds.truncate(builds.iter().rposition(has_cells)? + 1);
+        builds.retain(|build| has_cells(build) || has_keys(build.0));
+        for (build, span) in builds {
             cover.builds.push((build.id, span));
             cover.stripes.extend(build.stripes.iter().map(|&stripe| (stripe, span)));
             for reading in candidate.fit.readings() {
@@ -91,7 +105,15 @@ impl<'a> Cover<'a> {
             }
         }
         cover.stripes.sort_unstable();
-        cover
+        Some(cover)
+    }
+
+    pub fn keeper(&self) -> GroupId {
+        self.keeper.id
+    }
+
+    pub fn rollup(&self) -> RollupId {
+        self.candidate.id
     }
 
     fn span_of(&self, stripe: &Wanted) -> Option<Span> {
@@ -115,12 +137,12 @@ impl<'a> Cover<'a> {
         share_of(stripe.summary.rows, stripe.summary.time, self.span_of(stripe))
     }
 
-    pub async fn read(&self, relay: &Relay<'_>, group: &Group) -> Result<Gathered, Failure> {
+    pub async fn read(&self, relay: &Relay<'_>) -> Result<Gathered, Failure> {
         let readings = self.candidate.fit.readings().to_vec();
-        let read = Read { group: group.id, builds: self.builds.clone(), readings };
+        let read = Read { group: self.keeper.id, builds: self.builds.clone(), readings };
         let Round { origin, job, ask, .. } = relay.round;
         let (name, mut report) = (digest_of(&(origin.claim.query, job, &read)), Report::default());
-        let decode = self.decode(relay, group, &read, &mut report);
+        let decode = self.decode(relay, &read, &mut report);
         let done = partials::answer(relay.node, name, origin, job, ask, decode).await?;
         report.count(Route::Coded, done.effort.rows);
         Ok(Gathered::of(done.value, report))
@@ -129,15 +151,14 @@ impl<'a> Cover<'a> {
     async fn decode(
         &self,
         relay: &Relay<'_>,
-        group: &Group,
         read: &Read,
         report: &mut Report,
     ) -> Result<Done<Partial>, Failure> {
         let (fit, meter) = (self.candidate.fit.clone(), relay.node.meter(&relay.round.origin));
-        let quorum = first_ten(relay.node, group, read, &meter).await;
+        let quorum = first_ten(relay.node, self.keeper, read, &meter).await;
         let quorum = quorum.map_err(|_| unable("too few members have the rollup"))?;
         report.note(Decoding {
-            group: group.id,
+            group: self.keeper.id,
             rollup: Some(self.candidate.name.clone()),
             stripes: self.stripes.len(),
             decoded: quorum.decoded(),

@@ -43,16 +43,15 @@ pub(crate) async fn tend(node: Arc<Node>) {
 async fn work(node: &Node, view: &View) -> (BTreeSet<BuildId>, bool) {
     let (me, held) = (node.net.me(), node.rollups.held());
     let (mut listed, mut failed) = (BTreeSet::new(), false);
-    let homes = view.groups().filter(|group| group.parent.is_none());
-    for (group, slot) in homes.filter_map(|group| Some((group, group.slot_of(me)?))) {
-        for rollup in view.rollups() {
-            let chain = Chain { node, view, group, rollup };
-            for build in chain.builds() {
-                listed.insert(build.id);
-                failed |= !held.contains(&build.id) && chain.mend(build, slot).await.is_err();
-            }
-            failed |= builder(&chain) == Some(me) && chain.advance().await.is_err();
+    for rollup in view.rollups() {
+        let Some(group) = view.keeper(rollup.id) else { continue };
+        let Some(slot) = group.slot_of(me) else { continue };
+        let chain = Chain { node, view, group, rollup };
+        for build in chain.builds() {
+            listed.insert(build.id);
+            failed |= !held.contains(&build.id) && chain.mend(build, slot).await.is_err();
         }
+        failed |= builder(&chain) == Some(me) && chain.advance().await.is_err();
     }
     (listed, failed)
 }
