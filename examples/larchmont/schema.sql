@@ -52,7 +52,7 @@ CREATE TABLE errors (
 -- Errors by switch, port and code have about as many keys as rows, so they get none.
 
 CREATE ROLLUP traffic_totals AS
-SELECT date_trunc('hour', ts), count(*), sum(bytes), sum(packets), avg(duration_ms) FROM traffic GROUP BY 1;
+SELECT date_trunc('minute', ts), count(*), sum(bytes), sum(packets), avg(duration_ms) FROM traffic GROUP BY 1;
 
 CREATE ROLLUP traffic_by_app AS
 SELECT date_trunc('hour', ts), region, app, direction, sum(bytes) FROM traffic GROUP BY 1, 2, 3, 4;
@@ -64,7 +64,7 @@ CREATE ROLLUP traffic_rtt AS
 SELECT date_trunc('hour', ts), region, approx_quantile(rtt_us, 0.5) FROM traffic GROUP BY 1, 2;
 
 CREATE ROLLUP traffic_durations AS
-SELECT date_trunc('hour', ts), width_bucket(duration_ms, 0, 60000, 30), count(*) FROM traffic GROUP BY 1, 2;
+SELECT date_trunc('minute', ts), width_bucket(duration_ms, 0, 60000, 30), count(*) FROM traffic GROUP BY 1, 2;
 
 CREATE ROLLUP errors_by_severity AS
 SELECT date_trunc('hour', ts), severity, count(*), sum(occurrences) FROM errors GROUP BY 1, 2;

@@ -245,7 +245,7 @@ mod tests {
 
             let mut known = Names::default();
             let coded: Vec<_> = builds.iter().map(|plain| build(plain, &mut known)).collect();
-            let reading = Reading { sheet: 0, counters: Some(vec![0]), by_time };
+            let reading = Reading { sheet: 0, counters: Some(vec![0]), width: by_time.then_some(1) };
             let fold = |position: &Position| {
                 let sheets: Vec<_> = coded.iter().map(|build| (&build[usize::from(position.0)], span)).collect();
                 Sheet::fold(&sheets, &reading).unwrap()

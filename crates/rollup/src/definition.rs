@@ -1,7 +1,7 @@
 //! What a rollup keeps, and how that falls into sheets.
 
 use aggregate::{Expr, Job, Kind, Measure, Node, Op, ValueType};
-use layout::{FamilySet, HOUR, Table};
+use layout::{ColumnId, FamilySet, HOUR, MINUTE, Table};
 use serde::{Deserialize, Serialize};
 
 pub(crate) const DAY: i64 = 24 * HOUR;
@@ -26,8 +26,14 @@ pub enum Refusal {
         "a rollup keeps only aggregates that add up: count, sum, avg, variances, standard deviations and approx_quantile"
     )]
     NotLinear,
-    #[error("a rollup's only key on the time column is date_trunc by 'hour' or 'day'")]
+    #[error(
+        "a rollup's only key on the time column is date_trunc by 'minute', 'hour' or 'day', or date_bin by minutes that divide an hour"
+    )]
     TimeKey,
+    #[error(
+        "a short bucket often has only one row, so a peer could see complete records: leave out a column of every family, or go by 'hour'"
+    )]
+    ShortBuckets,
     #[error("these keys name every family, so a peer could see complete records: leave one family out")]
     CompleteRecords,
     #[error("a rollup keeps at most {MAX_MEASURES} measures: declare two")]
@@ -55,14 +61,18 @@ impl Definition {
             job.keys.iter().cloned().partition(|key| time.is_some_and(|time| key.columns().contains(&time)));
         let width = match &timed[..] {
             [] => HOUR,
-            [key] => [HOUR, DAY]
-                .into_iter()
+            [key] => (1..=60)
+                .filter(|minutes| 60 % minutes == 0)
+                .map(|minutes| minutes * MINUTE)
+                .chain([DAY])
                 .find(|&width| bucket(table, width).as_ref() == Some(key))
                 .ok_or(Refusal::TimeKey)?,
             _ => return Err(Refusal::TimeKey),
         };
-        let families: FamilySet =
-            keys.iter().flat_map(Expr::columns).map(|column| table.schema.column(column).family).collect();
+        // A directory tells a row's hour, so only shorter buckets bring the time column to the other keys.
+        let exact_time = time.filter(|_| width < HOUR);
+        let keyed = || keys.iter().flat_map(Expr::columns).chain(exact_time);
+        let families: FamilySet = keyed().map(|column| table.schema.column(column).family).collect();
         if families == table.schema.diagonal().all() {
             return Err(Refusal::CompleteRecords);
         }
@@ -78,6 +88,12 @@ impl Definition {
         }
         if measures.len() > MAX_MEASURES {
             return Err(Refusal::TooManyMeasures);
+        }
+        let measured = measures.iter().flat_map(|measure| measure.argument.iter().chain(&measure.filter));
+        if width < HOUR
+            && !hides_part_of_every_family(table, keyed().chain(measured.flat_map(Expr::columns)).collect())
+        {
+            return Err(Refusal::ShortBuckets);
         }
         Ok(Definition { width, keys, measures })
     }
@@ -130,6 +146,12 @@ impl Definition {
     pub fn from_bytes(bytes: &[u8]) -> Option<Definition> {
         postcard::from_bytes(bytes.strip_prefix(&[VERSION])?).ok()
     }
+}
+
+/// If so, a cell of one row completes no record, whichever family its reader is blind to. Directories show the index.
+fn hides_part_of_every_family(table: &Table, shown: Vec<ColumnId>) -> bool {
+    let hidden = table.schema.ids().filter(|id| !shown.contains(id) && !table.schema.index().contains(id));
+    hidden.map(|id| table.schema.column(id).family).collect::<FamilySet>() == table.schema.diagonal().all()
 }
 
 /// The start of a row's bucket.

@@ -12,7 +12,7 @@ use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Decimal128Type, Int32Type};
 use layout::{ColumnId, HOUR, Table};
 
-use crate::definition::{Home, bucket};
+use crate::definition::{DAY, Home, bucket};
 use crate::{Cells, Definition, Reading, Result};
 
 /// Among a cell's columns, the bucket comes first and the keys follow.
@@ -40,6 +40,8 @@ struct Source {
 struct Rewriter<'a> {
     definition: &'a Definition,
     table: &'a Table,
+    /// The width to which the members will have added up the buckets.
+    width: i64,
 }
 
 impl Rewriter<'_> {
@@ -48,7 +50,7 @@ impl Rewriter<'_> {
         if let Some(key) = self.definition.keys.iter().position(|key| key == expression) {
             return column(ColumnId(key as u16 + 1));
         }
-        if bucket(self.table, self.definition.width).as_ref() == Some(expression) {
+        if bucket(self.table, self.width).as_ref() == Some(expression) {
             return column(BUCKET);
         }
         let Node::Apply(op, operands) = &expression.node else {
@@ -71,9 +73,9 @@ impl Rewriter<'_> {
     }
 
     fn is_constant_in_a_bucket(&self, expression: &Expr, time: ColumnId) -> bool {
-        let width = self.definition.width;
+        let width = self.width;
         match &expression.node {
-            _ if width == HOUR => expression.needs_only_hour_of(time),
+            _ if width <= HOUR && expression.needs_only_hour_of(time) => true,
             Node::Apply(Op::Floor { width: coarse, origin }, _) => coarse % width == 0 && origin % width == 0,
             Node::Apply(Op::Cast { .. }, _) => expression.ty == ValueType::Date,
             _ => false,
@@ -98,7 +100,13 @@ impl Rewriter<'_> {
 
 impl Fit {
     pub fn new(definition: &Arc<Definition>, job: &Arc<Job>, table: &Table) -> Option<Fit> {
-        let rewriter = Rewriter { definition, table };
+        // The wider the buckets that will do, the less there is to send and decode.
+        let mut widths = [DAY, HOUR, definition.width].into_iter().filter(|&width| width >= definition.width);
+        widths.find_map(|width| Fit::by(width, definition, job, table))
+    }
+
+    fn by(width: i64, definition: &Arc<Definition>, job: &Arc<Job>, table: &Table) -> Option<Fit> {
+        let rewriter = Rewriter { definition, table, width };
         let (mut ranges, mut filters) = (Vec::new(), Vec::new());
         for range in job.ranges.iter().filter(|range| Some(range.column) != table.schema.time()) {
             ranges.push(Between {
@@ -136,9 +144,9 @@ impl Fit {
 
         let mut expressions =
             filters.iter().chain(&keys).chain(sources.iter().filter_map(|source| source.filter.as_ref()));
-        let by_time = expressions.any(|expression| expression.columns().contains(&BUCKET));
+        let width = expressions.any(|expression| expression.columns().contains(&BUCKET)).then_some(width);
         let sheets = [(0, Some(dense))].into_iter().chain(sparse.into_iter().map(|sheet| (sheet, None)));
-        let readings = sheets.map(|(sheet, counters)| Reading { sheet, counters, by_time }).collect();
+        let readings = sheets.map(|(sheet, counters)| Reading { sheet, counters, width }).collect();
         Some(Fit {
             job: job.clone(),
             definition: definition.clone(),

@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use code::{DATA, Decoder, Position};
+use layout::HOUR;
 use pack::Packed;
 use serde::{Deserialize, Serialize};
 
@@ -27,9 +28,9 @@ pub struct Sheet {
     pub(crate) blocks: Packed,
     /// [`LIMBS`] for each counter.
     pub(crate) lanes: Vec<Packed>,
-    /// See [`Sheet::sum_days`]. Its buckets are the numbers of the days.
+    /// The same cells in buckets of this greater width: see [`Sheet::presum`].
     #[serde(skip)]
-    days: Option<Box<Sheet>>,
+    wider: Option<(i64, Box<Sheet>)>,
 }
 
 /// Some of a sheet's buckets: those that start within a span, or all.
@@ -41,13 +42,13 @@ pub struct Reading {
     pub sheet: usize,
     /// The counters to keep, or `None` for all.
     pub counters: Option<Vec<usize>>,
-    /// Whether buckets stay apart.
-    pub by_time: bool,
+    /// Buckets are added up to this width, or all into one.
+    pub width: Option<i64>,
 }
 
 impl Reading {
     pub fn whole(sheet: usize) -> Reading {
-        Reading { sheet, counters: None, by_time: true }
+        Reading { sheet, counters: None, width: Some(1) }
     }
 }
 
@@ -60,36 +61,58 @@ impl Sheet {
         let vectors = self.names.iter().map(|(_, words)| words).chain(&self.lanes).chain([&self.blocks]);
         vectors.map(Packed::byte_len).sum::<usize>()
             + size_of_val(&self.buckets[..])
-            + self.days.as_deref().map_or(0, Sheet::byte_len)
+            + self.wider.as_ref().map_or(0, |(_, wider)| wider.byte_len())
     }
 
-    /// Adds up each day's buckets, and keeps the sums beside them if they are far fewer. A fold of a week then adds
-    /// some days and the odd hours, and gives just what it would without them. They are neither stored nor sent.
-    pub fn sum_days(&mut self) {
+    /// Adds up each hour's buckets and each day's, and keeps the sums beside them if they are far fewer. A fold of a week
+    /// then adds some days, the odd hours and the odd minutes, and gives just what it would without them. They are
+    /// neither stored nor sent.
+    pub fn presum(&mut self) {
+        self.presum_to(&[HOUR, DAY]);
+    }
+
+    fn presum_to(&mut self, widths: &[i64]) {
+        let Some((&width, greater)) = widths.split_first() else { return };
         let lanes: Vec<usize> = (0..self.lanes.len()).collect();
-        let days = sum(&[(self, None)], &lanes, |bucket| bucket.map(|at| at.div_euclid(DAY)));
-        self.days = days.ok().filter(|days| days.lines() * 2 < self.lines()).map(Box::new);
+        let would_join = self.buckets.iter().any(|&(bucket, _)| floor(bucket, width) != bucket);
+        let sums = would_join.then(|| sum(&[(self, None)], &lanes, |bucket| floor(bucket, width)));
+        match sums {
+            Some(Ok(mut wider)) if wider.lines() * 2 < self.lines() => {
+                wider.presum_to(greater);
+                self.wider = Some((width, Box::new(wider)));
+            }
+            _ => self.presum_to(greater),
+        }
     }
 
-    /// The same cells as `span` has, in as few lines as can be, for a fold that joins all buckets.
-    fn by_days(&self, span: Option<(i64, i64)>) -> Vec<Excerpt<'_>> {
-        let Some(days) = self.days.as_deref() else { return vec![(self, span)] };
-        let Some((lo, hi)) = span else { return vec![(days, None)] };
-        let first = lo.div_euclid(DAY) + i64::from(lo.rem_euclid(DAY) > 0);
-        let after = hi.saturating_add(1).div_euclid(DAY);
+    /// The same cells as `span` has, in as few lines as can be, for a fold to the width `into`.
+    fn fewest(&self, span: Option<(i64, i64)>, into: Option<i64>) -> Vec<Excerpt<'_>> {
+        let fits = |(width, _): &&(i64, _)| into.is_none_or(|into| into % width == 0);
+        let Some((width, wider)) = self.wider.as_ref().filter(fits) else { return vec![(self, span)] };
+        let Some((lo, hi)) = span else { return wider.fewest(None, into) };
+        let first = lo.div_euclid(*width) + i64::from(lo.rem_euclid(*width) > 0);
+        let after = hi.saturating_add(1).div_euclid(*width);
         if first >= after {
             return vec![(self, span)];
         }
-        vec![
-            (self, Some((lo, first * DAY - 1))),
-            (days, Some((first, after - 1))),
-            (self, Some((after * DAY, hi))),
-        ]
+        let (from, until) = (first * width, after * width);
+        let mut excerpts = wider.fewest(Some((from, until - 1)), into);
+        excerpts.extend([(self, Some((lo, from - 1))), (self, Some((until, hi)))]);
+        excerpts
+    }
+
+    /// The buckets that start within `span`, or all, each with its lines.
+    fn runs_within(&self, span: Option<(i64, i64)>) -> impl Iterator<Item = (Bucket, Range<usize>)> {
+        let places = span.map_or(0..self.buckets.len(), |(lo, hi)| {
+            let first = self.buckets.partition_point(|&(bucket, _)| bucket < Some(lo));
+            first..self.buckets.partition_point(|&(bucket, _)| bucket <= Some(hi))
+        });
+        let start = |place: usize| place.checked_sub(1).map_or(0, |before| self.buckets[before].1 as usize);
+        places.map(move |place| (self.buckets[place].0, start(place)..start(place + 1)))
     }
 
     pub(crate) fn runs(&self) -> impl Iterator<Item = (Bucket, Range<usize>)> {
-        let starts = [0].into_iter().chain(self.buckets.iter().map(|&(_, end)| end as usize));
-        self.buckets.iter().zip(starts).map(|(&(bucket, end), start)| (bucket, start..end as usize))
+        self.runs_within(None)
     }
 
     /// Adds up the sheets of consecutive builds, at one position. Of each it takes the buckets that
@@ -102,12 +125,9 @@ impl Sheet {
             }
             None => (0..all).collect(),
         };
-        let sums = if reading.by_time {
-            sum(sheets, &lanes, |bucket| bucket)?
-        } else {
-            let fewest: Vec<_> = sheets.iter().flat_map(|&(sheet, span)| sheet.by_days(span)).collect();
-            sum(&fewest, &lanes, |_| None)?
-        };
+        let fewest: Vec<_> =
+            sheets.iter().flat_map(|&(sheet, span)| sheet.fewest(span, reading.width)).collect();
+        let sums = sum(&fewest, &lanes, |bucket| floor(bucket, reading.width?))?;
         Ok(Sheet {
             names: sheets.iter().flat_map(|(sheet, _)| sheet.names.iter().cloned()).collect(),
             ..sums
@@ -126,9 +146,13 @@ impl Sheet {
             lanes: (0..first.lanes.len()).map(|lane| vector(&|sheet| &sheet.lanes[lane])).collect(),
             buckets: first.buckets.clone(),
             blocks: first.blocks.clone(),
-            days: None,
+            wider: None,
         })
     }
+}
+
+fn floor(bucket: Bucket, width: i64) -> Bucket {
+    bucket.map(|at| at.saturating_sub(at.rem_euclid(width)))
 }
 
 /// A sheet with no names, in which each cell is added to the bucket that `into` gives for its own.
@@ -136,9 +160,7 @@ fn sum(excerpts: &[Excerpt], lanes: &[usize], into: impl Fn(Bucket) -> Bucket) -
     let mut sources: Vec<Source> = Vec::new();
     let mut runs: Vec<(Bucket, usize, Range<usize>)> = Vec::new();
     for &(sheet, span) in excerpts {
-        let within =
-            |bucket: Bucket| span.is_none_or(|(lo, hi)| bucket.is_some_and(|at| lo <= at && at <= hi));
-        let taken: Vec<_> = sheet.runs().filter(|(bucket, _)| within(*bucket)).collect();
+        let taken: Vec<_> = sheet.runs_within(span).collect();
         let (Some((_, first)), Some((_, last))) = (taken.first(), taken.last()) else { continue };
         let (lines, mut blocks) = (first.start..last.end, Vec::new());
         sheet.blocks.decode(lines.clone(), &mut blocks);
@@ -252,33 +274,36 @@ impl<'a> Like<'a> {
 
 #[cfg(test)]
 mod tests {
-    use layout::HOUR;
+    use layout::MINUTE;
     use proptest::prelude::*;
 
     use super::*;
 
     proptest! {
         #[test]
-        fn sums_of_days_change_no_fold(
-            hours in prop::collection::btree_set(prop::option::weighted(0.98, -60..60i64), 40..100),
-            ends in prop::option::of([-70..70i64, -70..70i64]),
+        fn sums_of_hours_and_days_change_no_fold(
+            steps in prop::collection::btree_set(prop::option::weighted(0.98, -400..400i64), 500..700),
+            step in prop::sample::select(vec![5 * MINUTE, HOUR]),
+            ends in prop::option::of([-420..420i64, -420..420i64]),
             open: [bool; 2],
+            width in prop::option::of(prop::sample::select(vec![1, HOUR, DAY])),
         ) {
             // Two lines to a bucket, one of whose blocks varies.
-            let blocks: Vec<i64> = hours.iter().flat_map(|hour| [0, 1 + hour.unwrap_or(0).rem_euclid(3)]).collect();
+            let blocks: Vec<i64> = steps.iter().flat_map(|at| [0, 1 + at.unwrap_or(0).rem_euclid(3)]).collect();
             let plain = Sheet {
-                buckets: hours.iter().map(|hour| hour.map(|hour| hour * HOUR)).zip((2..).step_by(2)).collect(),
+                buckets: steps.iter().map(|at| at.map(|at| at * step)).zip((2..).step_by(2)).collect(),
                 lanes: vec![Packed::encode(&(1..=blocks.len() as i64).map(|line| line * line).collect::<Vec<_>>())],
                 blocks: Packed::encode(&blocks),
                 ..Sheet::default()
             };
             let mut summed = plain.clone();
-            summed.sum_days();
-            prop_assert!(summed.days.is_some());
+            summed.presum();
+            let levels = std::iter::successors(Some(&summed), |sheet| Some(&*sheet.wider.as_ref()?.1)).count();
+            prop_assert_eq!(levels, if step == HOUR { 2 } else { 3 });
             let span = ends.map(|[lo, hi]| {
-                (if open[0] { i64::MIN } else { lo * HOUR }, if open[1] { i64::MAX } else { hi * HOUR - 1 })
+                (if open[0] { i64::MIN } else { lo * step }, if open[1] { i64::MAX } else { hi * step - 1 })
             });
-            let fold = |sheet| Sheet::fold(&[(sheet, span)], &Reading { by_time: false, ..Reading::whole(0) });
+            let fold = |sheet| Sheet::fold(&[(sheet, span)], &Reading { width, ..Reading::whole(0) });
             prop_assert_eq!(fold(&summed).unwrap(), fold(&plain).unwrap());
         }
     }

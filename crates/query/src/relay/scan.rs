@@ -99,7 +99,7 @@ impl Relay<'_> {
         let hole = stripe.hole;
         let Summary { time, untimed, hourly, .. } = stripe.summary;
         let cuts = |window| hole.is_some() || untimed || time.is_some_and(|time| !contains(window, time));
-        // A hole is whole hours too.
+        // The hole of such a window is whole hours too.
         let cuts_a_zone = |window| cuts(window) && !(hourly && is_whole_hours(window));
         Cut { ragged: self.bounds.time.is_some_and(cuts_a_zone), hole }
     }

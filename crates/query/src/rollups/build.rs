@@ -26,7 +26,9 @@ const BUILD_ROWS: u64 = 2_000_000;
 /// It may have so many times more, as far as the chain's rows have shared their cells.
 const MOST_GROWTH: u64 = 8;
 /// The most lines in a merged build, which bounds a member's.
-const MERGED_LINES: u32 = 250_000;
+const MERGED_LINES: u64 = 250_000;
+/// The most lines that go into a merge. Late rows make builds overlap, so these can be many more than come out.
+const MERGING_LINES: u64 = 4 * MERGED_LINES;
 /// Builds are merged this many at a time, or more.
 const MERGED_BUILDS: usize = 4;
 /// A member that has stalled for this long is left to mend its sheets later.
@@ -47,7 +49,8 @@ impl Chain<'_> {
 
     /// Takes one step towards a chain that covers every stripe in few builds.
     pub async fn advance(&self) -> Result<(), Failure> {
-        let keep = merge_from(self.builds());
+        let definition = Definition::from_bytes(&self.rollup.definition).ok_or(Failure::Unable)?;
+        let keep = merge_from(self.builds(), definition.width);
         if keep < self.builds().len() {
             return self.merge(keep).await;
         }
@@ -61,7 +64,7 @@ impl Chain<'_> {
                 fits
             };
             let stripes: Vec<&Stripe> = waiting.iter().take_while(fits).copied().collect();
-            match self.extend(&stripes).await {
+            match self.extend(definition.clone(), &stripes).await {
                 Ok(lost) if lost.is_empty() => return Ok(()),
                 // One group's loss must not hold up the whole cell's chain.
                 Ok(lost) => {
@@ -89,8 +92,7 @@ impl Chain<'_> {
     }
 
     /// Adds a build of `stripes`, unless it returns ranges that are lost.
-    async fn extend(&self, stripes: &[&Stripe]) -> Result<Vec<LostRange>, Failure> {
-        let definition = Definition::from_bytes(&self.rollup.definition).ok_or(Failure::Unable)?;
+    async fn extend(&self, definition: Definition, stripes: &[&Stripe]) -> Result<Vec<LostRange>, Failure> {
         let table = self.view.table_by_id(self.rollup.table).ok_or(Failure::Dropped)?;
         let claim = flow::Claim { query: self.node.host.random(), ..<_>::default() };
         let options = Options { no_rollups: true, background: true, ..Options::default() };
@@ -245,22 +247,27 @@ fn total(summaries: impl Iterator<Item = Summary>) -> Summary {
     summaries.reduce(merge).expect("a build has stripes")
 }
 
+fn lines_of(build: &Build) -> u64 {
+    build.sheets.iter().map(|sheet| u64::from(sheet.lines)).sum()
+}
+
 /// How many rows the next build may have.
 fn next_rows(chain: &[Arc<Build>]) -> u64 {
-    let growth = |build: &Arc<Build>| {
-        let lines: u64 = build.sheets.iter().map(|sheet| u64::from(sheet.lines)).sum();
-        build.summary.rows / (lines * DATA as u64).max(1)
-    };
+    let growth = |build: &Arc<Build>| build.summary.rows / (lines_of(build) * DATA as u64).max(1);
     BUILD_ROWS * chain.last().map_or(1, growth).clamp(1, MOST_GROWTH)
 }
 
 /// Where the builds that should be merged begin. Each is no larger than all after it together, so a
 /// chain's length, and how often a row is merged, grow with the logarithm of its rows.
-fn merge_from(chain: &[Arc<Build>]) -> usize {
-    let (mut rows, mut lines, mut from) = (0, 0, chain.len());
+fn merge_from(chain: &[Arc<Build>], width: i64) -> usize {
+    let sheets = chain.iter().flat_map(|build| &build.sheets);
+    let blocks: u64 = sheets.map(|sheet| u64::from(sheet.names).div_ceil(DATA as u64)).sum();
+    let (mut rows, mut lines, mut together, mut from) = (0, 0, Summary::default(), chain.len());
     for (place, build) in chain.iter().enumerate().rev() {
-        lines += build.sheets.iter().map(|sheet| sheet.lines).sum::<u32>();
-        if lines > MERGED_LINES {
+        lines += lines_of(build);
+        together.merge(&build.summary);
+        let buckets = together.time.map_or(0, |(lo, hi)| hi.abs_diff(lo) / width as u64 + 2) + 1;
+        if lines > MERGING_LINES || lines.min(buckets.saturating_mul(blocks)) > MERGED_LINES {
             break;
         }
         if build.summary.rows <= rows && chain.len() - place >= MERGED_BUILDS {

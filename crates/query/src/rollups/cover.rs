@@ -100,7 +100,10 @@ impl<'a> Cover<'a> {
             cover.stripes.extend(build.stripes.iter().map(|&stripe| (stripe, span)));
             for reading in candidate.fit.readings() {
                 let size = build.sheets[reading.sheet];
-                let apart = if reading.by_time { u64::from(size.lines) * code::DATA as u64 } else { 0 };
+                let joined = |width: i64| (width / candidate.definition.width) as u64;
+                let apart = reading
+                    .width
+                    .map_or(0, |width| u64::from(size.lines) * code::DATA as u64 / joined(width));
                 cover.cells += u64::from(size.names) + share_of(apart, build.summary.time, span);
             }
         }

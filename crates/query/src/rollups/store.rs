@@ -124,7 +124,7 @@ impl RollupStore {
             let file = self.host.disk().open(&file_name(build)).ok()?;
             let len = envelope::measure(&*file, 0, file.len().ok()?)?;
             let mut leaf = envelope::open::<Leaf>(&*file, 0, len).ok().filter(|leaf| leaf.build == build)?;
-            leaf.sheets.iter_mut().for_each(Sheet::sum_days);
+            leaf.sheets.iter_mut().for_each(Sheet::presum);
             Some(Arc::new(leaf))
         };
         self.cache.0.get_or_insert_with(&build, || read().ok_or(())).inspect_err(|()| self.forget(build)).ok()
