@@ -103,6 +103,37 @@ def test_a_rollup_serves_coarser_questions_exactly(cluster, rollup_first):
     check(cluster, SERVED[1].format(table), served=False)
 
 
+@pytest.mark.parametrize("minutes", [1, 10])
+def test_a_rollup_by_minutes_serves_short_windows_and_every_wider_bucket(cluster, minutes):
+    table = f"by_{minutes}"
+    cluster.ask(TABLE.format(table))
+    cluster.ask(f"""CREATE ROLLUP {table}_short AS
+        SELECT date_bin(INTERVAL '{minutes} minutes', ts), region, sum(bytes) FROM {table} GROUP BY 1, 2""")
+    for number in range(12):
+        append(cluster, table, number)
+    await_rollups(cluster)
+    keys = ["region", "date_bin(INTERVAL '20 minutes', ts)", "extract(hour FROM ts)", "ts::DATE", "date_trunc('week', ts)"]
+    for key in keys:
+        for window in ["true", WINDOW]:
+            check(cluster, f"SELECT {key}, count(*), sum(bytes) FROM {table} WHERE {window} GROUP BY 1 ORDER BY 1")
+    by_minute = f"SELECT date_trunc('minute', ts), count(*) FROM {table} WHERE {WINDOW} GROUP BY 1 ORDER BY 1"
+    check(cluster, by_minute, served=minutes == 1)
+    short = f"SELECT sum(bytes) FROM {table} WHERE ts >= '2027-01-02 07:11:09' AND ts < '2027-01-02 07:52:30'"
+    check(cluster, short, served=None)
+    assert "by rollup" in plan(cluster, short)
+
+
+def test_the_top_of_a_rollups_many_keys_takes_one_round(cluster):
+    cluster.ask(TABLE.format("ports"))
+    cluster.ask("CREATE ROLLUP ports_by_port AS SELECT port, sum(bytes) FROM ports GROUP BY 1")
+    rows = (f"2027-01-01 {n % 3 + 1:02}:30:00,{n},{n * n % 9973}" for n in range(9000))
+    cluster.deliver("ports", "\n".join(["ts,port,bytes", *rows]))
+    await_rollups(cluster)
+    top = "SELECT port, sum(bytes) AS total FROM ports GROUP BY 1 ORDER BY total DESC, port LIMIT 5"
+    check(cluster, top)
+    assert "rounds: 1," in plan(cluster, top)
+
+
 def test_any_ten_members_answer_and_lost_sheets_are_mended(cluster):
     load(cluster, "frail", rollup_first=False)
     sql = SERVED[1].format("frail")
@@ -161,7 +192,10 @@ def test_a_key_of_zero_does_not_answer_for_the_text_of_negative_zero(cluster):
     ("region, bytes, note, count(*) FROM picky GROUP BY 1, 2, 3", "complete records"),
     ("max(bytes) FROM picky", "add up"),
     ("count(*) FROM picky WHERE port = 1", "WHERE"),
-    ("date_trunc('minute', ts), count(*) FROM picky GROUP BY 1", "'hour' or 'day'"),
+    ("date_trunc('second', ts), count(*) FROM picky GROUP BY 1", "'hour' or 'day'"),
+    ("date_bin(INTERVAL '7 minutes', ts), count(*) FROM picky GROUP BY 1", "divide an hour"),
+    ("date_trunc('minute', ts), sum(bytes), sum(price) FROM picky GROUP BY 1", "a column of every family"),
+    ("date_trunc('minute', ts), region, bytes, count(*) FROM picky GROUP BY 1, 2, 3", "leave one family out"),
     ("region, count(*) FROM picky GROUP BY 1 HAVING count(*) > 1", "one SELECT"),
 ])
 def test_a_rollup_that_cannot_be_kept_is_refused(cluster, select, why):

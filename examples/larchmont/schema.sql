@@ -50,6 +50,7 @@ CREATE TABLE errors (
 
 -- Rollups, for the dashboards only: none of them can serve an adhoc or a heavy query of queries.sql.
 -- Errors by switch, port and code have about as many keys as rows, so they get none.
+-- Traffic with few keys goes by minute, which leaves few rows at the edges of a window.
 
 CREATE ROLLUP traffic_totals AS
 SELECT date_trunc('minute', ts), count(*), sum(bytes), sum(packets), avg(duration_ms) FROM traffic GROUP BY 1;

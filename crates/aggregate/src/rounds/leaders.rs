@@ -35,6 +35,7 @@ const MOST_CANDIDATES: usize = 1 << 15;
 const CANDIDATE_BYTES: usize = 32 << 20;
 /// A task with no more than this sends it along, and if all do there is no second round.
 const WHOLE_TASK_BYTES: usize = 32 << 10;
+const WHOLE_LOCAL_BYTES: usize = 1 << 20;
 const WHOLE_MERGED_BYTES: usize = 4 << 20;
 const POOLS: usize = 1 << 15;
 /// Far more than scores lose by being doubles.
@@ -98,6 +99,8 @@ pub(super) struct Leaders {
     ranking: Ranking,
     depth: usize,
     threshold: f64,
+    /// The reply need not cross the network before it is merged.
+    pub is_local: bool,
 }
 
 /// Four bytes are enough for an upper bound.
@@ -132,7 +135,8 @@ fn nth_greatest(scores: &[f64], n: usize) -> Option<f64> {
 
 impl Leaders {
     pub fn answer(self, partial: &Partial, job: &Job) -> Result<Reply> {
-        let is_whole = light_bytes(partial, job) <= WHOLE_TASK_BYTES;
+        let is_whole =
+            light_bytes(partial, job) <= if self.is_local { WHOLE_LOCAL_BYTES } else { WHOLE_TASK_BYTES };
         let (sifted, rest) = match partial.keys.repeats {
             true => self.sift(partial).map(|(likely, rest)| (Some(likely), rest))?,
             false => (None, self.ranking.absent()),
@@ -340,7 +344,7 @@ pub(crate) async fn leaders(
     }
     let mut candidates = Candidates { scatter, job, asked: Default::default(), partial: Partial::default() };
     let depth = (limit * DEPTH_PER_WINNER).clamp(LEAST_DEPTH, FULL_DEPTH);
-    let mut ask = Leaders { ranking, depth, threshold: ranking.absent() };
+    let mut ask = Leaders { ranking, depth, threshold: ranking.absent(), is_local: false };
     loop {
         let reply = scatter.scatter(job, &Question::Leaders(ask).into()).await?;
         let Some(standings) = reply.standings.filter(|standings| !standings.is_whole) else {
@@ -367,6 +371,6 @@ pub(crate) async fn leaders(
             return Ok(None);
         }
         // Half of the bar is left for mergers' slack, and for a finer cut into tasks.
-        ask = Leaders { ranking, depth: FULL_DEPTH, threshold: bar / 2.0 / standings.tasks as f64 };
+        ask = Leaders { depth: FULL_DEPTH, threshold: bar / 2.0 / standings.tasks as f64, ..ask };
     }
 }

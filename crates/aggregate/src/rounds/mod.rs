@@ -87,6 +87,16 @@ impl Ask {
         matches!(self, Self::Part(Part { question: Question::Leaders(_), .. }))
     }
 
+    /// The same question, for a partial result at the peer that merges the replies. It may answer more fully, which
+    /// can spare every other task a second round.
+    pub fn locally(&self) -> Self {
+        let mut ask = self.clone();
+        if let Self::Part(Part { question: Question::Leaders(leaders), .. }) = &mut ask {
+            leaders.is_local = true;
+        }
+        ask
+    }
+
     /// Counts the pages of a long answer from 0. Several are in flight at once, and merging is most of
     /// their cost, so they are best merged on different peers.
     pub fn page(&self) -> usize {

@@ -53,10 +53,10 @@ impl Tasks {
         wanted: &[Wanted],
         linear: Option<&Linear>,
     ) -> Option<std::ops::Range<u32>> {
-        let by_hour = Needs { schema: &relay.table.schema, hourly: true }.spares_time(&relay.round.job);
         let lines = |stripe: &&Wanted| relay.lines_left(stripe, linear);
         let (left, first): (Vec<&Wanted>, _) =
             (wanted.iter().filter(|stripe| lines(stripe) > 0).collect(), self.sets);
+        let by_hour = relay.goes_by_hour(&left, left.iter().map(lines).sum());
         // A stripe always goes to the same stand-in, so that what has been rebuilt is found again. A long scan is cut
         // that way whoever is out, so that a stall changes none of its tasks, and later rounds find their partial results.
         let classes = if left.iter().map(lines).sum::<u64>() > TASK_LINES { PARITY } else { 1 };
@@ -97,6 +97,17 @@ impl Tasks {
 }
 
 impl Relay<'_> {
+    /// Whether the stripes whose directories tell every row's hour get tasks that do without the time column.
+    fn goes_by_hour(&self, stripes: &[&Wanted], lines: u64) -> bool {
+        let (job, exact) = (&self.round.job, Needs { schema: &self.table.schema, hourly: false });
+        let moves_no_column = exact.families(&job.keys).len() <= 1
+            && job.expressions().all(|expression| exact.families([expression]).len() <= 1);
+        // Reading a few more times costs less than a second set of tasks.
+        let joins_others =
+            lines < SMALL_STEP && moves_no_column && stripes.iter().any(|it| !it.summary.hourly);
+        Needs { hourly: true, ..exact }.spares_time(job) && !joins_others
+    }
+
     pub(super) fn steps(&self, portion: &Portion) -> &Steps {
         &self.steps[usize::from(portion.hourly)]
     }

@@ -146,6 +146,7 @@ impl<'a> Cover<'a> {
         let Round { origin, job, ask, .. } = relay.round;
         let (name, mut report) = (digest_of(&(origin.claim.query, job, &read)), Report::default());
         let decode = self.decode(relay, &read, &mut report);
+        let ask = &Arc::new(ask.locally());
         let done = partials::answer(relay.node, name, origin, job, ask, decode).await?;
         report.count(Route::Coded, done.effort.rows);
         Ok(Gathered::of(done.value, report))
