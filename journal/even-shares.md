@@ -62,4 +62,3 @@ machine that others kept several times oversubscribed.
 - Slots are handed over one at a time in a cell, so many newcomers take minutes to fill.
 - Peers beyond a multiple of 14 are idle until each peer is in several homes. So cells of 17 to 27, 34 to 41 and 51 to 55 peers cannot be within 1.2 times the mean.
 - A shift spends 14 of the peers that could repair the stripe, so a cell of under 32 shifts nothing, and relies on appends.
-- A shift cuts the rollup chains at the first build that has the stripe, and they are built again from there.

@@ -38,6 +38,8 @@ have about as many keys as rows, and get no rollup. (The 50 and the 100,000 are 
 
 ## Chains: a week is not 300,000 reads
 
+(A chain is now a cell's, and buckets can be minutes: see [cheap-dashboards.md](cheap-dashboards.md).)
+
 Members can add two builds only if both number their keys alike. So a group's builds of one rollup form a *chain* with
 one growing list of keys, and each build stores only the keys that are new. A merge is then just a read whose result is
 kept: every member does it alone, with no traffic. Builds merge like a binary counter, up to 100,000 lines.

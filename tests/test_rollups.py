@@ -112,12 +112,13 @@ def test_a_rollup_by_minutes_serves_short_windows_and_every_wider_bucket(cluster
     for number in range(12):
         append(cluster, table, number)
     await_rollups(cluster)
-    keys = ["region", "date_bin(INTERVAL '20 minutes', ts)", "extract(hour FROM ts)", "ts::DATE", "date_trunc('week', ts)"]
-    for key in keys:
+    night = "ts >= '2027-01-01 17:21:09.5' AND ts < '2027-01-02 09:44:30'"
+    grouped = lambda key, window: f"SELECT {key}, count(*), sum(bytes) FROM {table} WHERE {window} GROUP BY 1 ORDER BY 1"
+    for key in ["region", "extract(hour FROM ts)", "ts::DATE", "date_trunc('week', ts)"]:
         for window in ["true", WINDOW]:
-            check(cluster, f"SELECT {key}, count(*), sum(bytes) FROM {table} WHERE {window} GROUP BY 1 ORDER BY 1")
-    by_minute = f"SELECT date_trunc('minute', ts), count(*) FROM {table} WHERE {WINDOW} GROUP BY 1 ORDER BY 1"
-    check(cluster, by_minute, served=minutes == 1)
+            check(cluster, grouped(key, window))
+    check(cluster, grouped("date_bin(INTERVAL '20 minutes', ts)", night))
+    check(cluster, grouped("date_trunc('minute', ts)", night), served=minutes == 1)
     short = f"SELECT sum(bytes) FROM {table} WHERE ts >= '2027-01-02 07:11:09' AND ts < '2027-01-02 07:52:30'"
     check(cluster, short, served=None)
     assert "by rollup" in plan(cluster, short)
