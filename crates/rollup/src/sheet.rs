@@ -282,12 +282,13 @@ mod tests {
     proptest! {
         #[test]
         fn sums_of_hours_and_days_change_no_fold(
-            steps in prop::collection::btree_set(prop::option::weighted(0.98, -400..400i64), 500..700),
+            steps in prop::collection::vec(prop::option::weighted(0.98, -400..400i64), 700..1500),
             step in prop::sample::select(vec![5 * MINUTE, HOUR]),
             ends in prop::option::of([-420..420i64, -420..420i64]),
             open: [bool; 2],
             width in prop::option::of(prop::sample::select(vec![1, HOUR, DAY])),
         ) {
+            let steps = std::collections::BTreeSet::from_iter(steps);
             // Two lines to a bucket, one of whose blocks varies.
             let blocks: Vec<i64> = steps.iter().flat_map(|at| [0, 1 + at.unwrap_or(0).rem_euclid(3)]).collect();
             let plain = Sheet {
