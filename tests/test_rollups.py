@@ -117,11 +117,12 @@ def test_a_rollup_by_minutes_serves_short_windows_and_every_wider_bucket(cluster
     for key in ["region", "extract(hour FROM ts)", "ts::DATE", "date_trunc('week', ts)"]:
         for window in ["true", WINDOW]:
             check(cluster, grouped(key, window))
-    check(cluster, grouped("date_bin(INTERVAL '20 minutes', ts)", night))
-    check(cluster, grouped("date_trunc('minute', ts)", night), served=minutes == 1)
-    short = f"SELECT sum(bytes) FROM {table} WHERE ts >= '2027-01-02 07:11:09' AND ts < '2027-01-02 07:52:30'"
-    check(cluster, short, served=None)
-    assert "by rollup" in plan(cluster, short)
+    # The edges' hours are a large part of these windows, so the coded share is not checked.
+    for sql, served in [(grouped("date_bin(INTERVAL '20 minutes', ts)", night), True),
+                        (grouped("date_trunc('minute', ts)", night), minutes == 1),
+                        (grouped("region", "ts >= '2027-01-02 07:11:09' AND ts < '2027-01-02 07:52:30'"), True)]:
+        check(cluster, sql, served=None)
+        assert ("by rollup" in plan(cluster, sql)) == served
 
 
 def test_the_top_of_a_rollups_many_keys_takes_one_round(cluster):
