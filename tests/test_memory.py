@@ -79,6 +79,15 @@ def test_many_large_queries_at_once(reference, sql, one_root):
     assert all(answer == alone for answer in answers)
 
 
+@pytest.mark.parametrize("sql", [
+    "SELECT k, sum(v) FROM wide GROUP BY 1 HAVING sum(v) = 7 AND sum(d) > 900000 ORDER BY 1",
+    "SELECT k, sum(v), sum(d) FROM wide GROUP BY 1 HAVING sum(v) > 0 ORDER BY sum(d) / sum(v) DESC, k LIMIT 10",
+], ids=["having", "ratio"])
+def test_more_groups_than_a_peer_can_hold(reference, sql):
+    with within_the_limit(reference.cluster):
+        reference.check(sql, ordered=True)
+
+
 @pytest.mark.parametrize("table, columns, line", [
     ("logs", "a BIGINT, b VARCHAR, c VARCHAR", "{0},request {0} came from far away and was turned down,{0:060}\n"),
     ("counts", "a BIGINT, b BIGINT, c BIGINT", "{0},{0}1,{0}23\n"),

@@ -14,6 +14,17 @@ pub struct Aggregation {
     pub filter: Vec<Expr>,
     pub keys: Vec<Expr>,
     pub aggregates: Vec<Aggregate>,
+    pub wanted: Wanted,
+}
+
+/// Which of the groups are needed, so that the root can drop the others as they arrive. Its expressions read the keys
+/// and then the aggregates, as columns from 0.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Wanted {
+    pub having: Option<Expr>,
+    /// Further columns, only to sort by.
+    pub formulas: Vec<Expr>,
+    /// Among the groups that pass `having`.
     pub top: Option<Top>,
 }
 
@@ -62,7 +73,7 @@ pub struct Top {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Sort {
-    /// Counts the keys, then the aggregates.
+    /// Counts the keys, then the aggregates, then [`Wanted::formulas`].
     pub column: usize,
     pub descending: bool,
     pub nulls_first: bool,

@@ -13,6 +13,7 @@ mod expr;
 mod finish;
 mod group;
 mod job;
+mod kept;
 mod partial;
 mod probe;
 mod rounds;
@@ -22,7 +23,9 @@ mod text;
 mod wire;
 mod words;
 
-pub use aggregation::{Aggregate, Aggregation, Bound, BoundKind, Finished, Fraction, Function, Sort, Top};
+pub use aggregation::{
+    Aggregate, Aggregation, Bound, BoundKind, Finished, Fraction, Function, Sort, Top, Wanted,
+};
 pub use batch::{Batch, Input, Predicate};
 pub use error::{Error, Result};
 pub use expr::{
@@ -33,5 +36,5 @@ pub use group::{Grouper, Keys};
 pub use job::{Between, Job, Kind, Measure};
 pub use partial::Partial;
 pub use probe::Sieve;
-pub use rounds::{Ask, Reply, Scatter};
+pub use rounds::{Ask, PASS_BYTES, Reply, Scatter};
 pub use state::{Accumulator, Counter, States};

@@ -1,17 +1,20 @@
 //! Answers an [`Aggregation`] at the root: chooses the rounds, and collects the finished groups.
 
-use arrow::array::{Array, ArrayRef, UInt32Array};
-use arrow::compute::{SortOptions, concat, take_arrays};
-use arrow::row::{RowConverter, SortField};
+use arrow::array::ArrayRef;
+use futures::channel::oneshot;
 use futures::future::try_join_all;
+use host::Priority;
 
-use crate::expr::{check_expressions, comparable};
+use crate::expr::check_expressions;
 use crate::finish::{Page, Recipe};
+use crate::kept::Kept;
 use crate::rounds::{Groups, Pager, Ranking, leaders};
-use crate::{Aggregation, Ask, Bound, Error, Expr, Finished, Job, Partial, Result, Scatter, Top};
+use crate::{Aggregation, Ask, Bound, Error, Expr, Finished, Job, Partial, Result, Scatter};
 
 /// The most that the finished groups may take. Joining their pages doubles it for one column.
 pub(crate) const ANSWER_BYTES: usize = 64 << 20;
+/// Fewer groups than this wait for no scan.
+const FEW_GROUPS: usize = 10_000;
 
 impl Aggregation {
     /// What the peers will be asked to compute.
@@ -34,8 +37,7 @@ impl Aggregation {
             scatter,
             job: &job,
             recipes: &recipes,
-            top: self.top.as_ref(),
-            pages: Vec::new(),
+            kept: Kept::new(self.wanted.clone()),
             bounds: vec![None; recipes.len()],
         };
         if job.keys.is_empty() && job.measures.iter().all(|measure| measure.kind.is_light()) {
@@ -46,37 +48,44 @@ impl Aggregation {
             let groups = Groups::listed(partial.keys.hashes());
             answer.add(partial, &groups).await?;
         } else {
-            let mut pager = Pager::new(scatter, &job, &Groups::ALL, None);
-            while let Some((partial, groups)) = pager.next().await? {
-                answer.add(partial, &groups).await?;
-            }
+            answer.add_all().await?;
         }
-        let (rows, columns) = join(answer.pages)?;
+        let (rows, columns) = answer.kept.finish()?;
         let bounds = job.keys.iter().map(|_| None).chain(answer.bounds).collect();
         Ok(Finished { rows, columns, bounds })
     }
 
     fn ranking(&self, recipes: &[Recipe]) -> Option<(Ranking, usize)> {
-        let top = self.top.as_ref().filter(|_| !self.keys.is_empty())?;
+        // The leaders might all fail a `HAVING`.
+        let top =
+            self.wanted.top.as_ref().filter(|_| !self.keys.is_empty() && self.wanted.having.is_none())?;
         let sort = top.order.first()?;
         Some((recipes.get(sort.column.checked_sub(self.keys.len())?)?.ranking(sort)?, top.limit))
     }
 }
 
-/// How many rows, and their columns.
-type Rows = (usize, Vec<ArrayRef>);
-
 struct Answer<'a> {
     scatter: &'a dyn Scatter,
     job: &'a Job,
     recipes: &'a [Recipe],
-    top: Option<&'a Top>,
-    pages: Vec<Rows>,
+    kept: Kept,
     /// The loosest of any page.
     bounds: Vec<Option<Bound>>,
 }
 
 impl Answer<'_> {
+    async fn add_all(&mut self) -> Result<()> {
+        let mut passes = vec![Groups::ALL];
+        while let Some(pass) = passes.pop() {
+            let mut pager = Pager::new(self.scatter, self.job, &pass, None);
+            while let Some((partial, groups)) = pager.next().await? {
+                self.add(partial, &groups).await?;
+                passes.extend(pager.later_passes());
+            }
+        }
+        Ok(())
+    }
+
     async fn add(&mut self, partial: Partial, groups: &Groups) -> Result<()> {
         let partial = if partial.is_empty() { Partial::empty(self.job) } else { partial };
         partial.check(self.job)?;
@@ -94,48 +103,22 @@ impl Answer<'_> {
                 .chain(recipe.bound(&partial))
                 .max_by(|a, b| a.error.total_cmp(&b.error));
         }
-        self.pages.push((partial.len(), columns));
-        if let Some(top) = self.top {
-            self.pages = vec![top.keep(join(std::mem::take(&mut self.pages))?)?];
-        }
-        let columns = self.pages.iter().flat_map(|(_, columns)| columns);
-        let bytes: usize = columns.map(Array::get_buffer_memory_size).sum();
+        self.keep(partial.len(), columns).await?;
+        let bytes = self.kept.bytes();
         if bytes > ANSWER_BYTES { Err(Error::TooLarge) } else { self.scatter.make_room(bytes) }
     }
-}
 
-fn join(mut pages: Vec<Rows>) -> Result<Rows> {
-    let mut columns = Vec::new();
-    while pages.first().is_some_and(|(_, columns)| !columns.is_empty()) {
-        let parts: Vec<ArrayRef> = pages.iter_mut().map(|(_, columns)| columns.remove(0)).collect();
-        columns.push(concat(&parts.iter().map(|part| &**part).collect::<Vec<_>>())?);
-    }
-    Ok((pages.iter().map(|(rows, _)| rows).sum(), columns))
-}
-
-impl Top {
-    fn keep(&self, (rows, columns): Rows) -> Result<Rows> {
-        if rows <= self.limit || (self.order.is_empty() && self.with_ties) {
-            return Ok((rows, columns));
+    /// A client's expressions may take any time, so they are evaluated where they can be stopped.
+    async fn keep(&mut self, rows: usize, columns: Vec<ArrayRef>) -> Result<()> {
+        if !self.kept.evaluates() {
+            return self.kept.add((rows, columns));
         }
-        let mut kept: Vec<u32> = (0..rows as u32).collect();
-        let mut len = self.limit;
-        if self.limit > 0 && !self.order.is_empty() {
-            let (mut fields, mut keys) = (Vec::new(), Vec::new());
-            for sort in &self.order {
-                let key = comparable(columns.get(sort.column).ok_or(Error::Mismatch)?)?;
-                let options = SortOptions { descending: sort.descending, nulls_first: sort.nulls_first };
-                fields.push(SortField::new_with_options(key.data_type().clone(), options));
-                keys.push(key);
-            }
-            let keys = RowConverter::new(fields)?.convert_columns(&keys)?;
-            let last = *kept.select_nth_unstable_by_key(self.limit - 1, |&row| keys.row(row as usize)).1;
-            if self.with_ties {
-                kept.retain(|&row| keys.row(row as usize) <= keys.row(last as usize));
-                len = kept.len();
-            }
-        }
-        kept.truncate(len);
-        Ok((len, take_arrays(&columns, &UInt32Array::from(kept), None)?))
+        let (mut kept, (done, outcome)) = (std::mem::take(&mut self.kept), oneshot::channel());
+        let add = move || drop(done.send(kept.add((rows, columns)).map(|()| kept)));
+        self.scatter
+            .compute(if rows < FEW_GROUPS { Priority::Urgent } else { Priority::Normal }, Box::new(add))
+            .await;
+        self.kept = outcome.await.map_err(|_| Error::Aborted)??;
+        Ok(())
     }
 }

@@ -15,9 +15,11 @@ use tokio::time::Instant;
 
 use crate::error::Failure;
 use crate::protocol::{Done, Effort, Origin};
+use crate::quorum::digest_of;
 use crate::{Node, memory};
 
-const BUDGET: usize = 64 << 20;
+/// Room for one query's largest pass, and for others.
+const BUDGET: usize = aggregate::PASS_BYTES + (24 << 20);
 /// The next round comes when the slowest task of this one is done. On a peer that is overloaded that
 /// is long, and computing it all again would add to the load, so what took long is kept for long.
 const LEAST_LIFETIME: Duration = Duration::from_secs(1);
@@ -39,11 +41,16 @@ pub(crate) async fn answer(
     ask: &Arc<Ask>,
     work: impl Future<Output = Result<Done<Partial>, Failure>>,
 ) -> Result<Done<Reply>, Failure> {
-    let (started, round) = (Instant::now(), origin.round);
+    let (started, round, name) = (Instant::now(), origin.round, digest_of(&(name, ask.pass())));
     let kept = match node.partials.get(name) {
         Some(kept) => kept,
         None => {
             let Done { value: partial, effort } = work.await?;
+            let (bytes, asked) = (partial.bytes(), ask.clone());
+            let partial = match ask.is_of_a_later_pass() {
+                true => read(node, bytes, move || partial.for_pass(&asked)).await?,
+                false => partial,
+            };
             let lifetime = (started.elapsed() * LIFETIME_FACTOR).clamp(LEAST_LIFETIME, MOST_LIFETIME);
             Arc::new(Kept { bytes: partial.bytes(), partial, effort, round, lifetime })
         }
@@ -55,16 +62,20 @@ pub(crate) async fn answer(
     }
     if !is_first {
         effort = Effort { rebuilt: effort.rebuilt, ..Effort::default() };
+    } else if ask.is_of_a_later_pass() {
+        effort.rows = 0;
     }
     let (bytes, job, ask) = (kept.bytes, job.clone(), ask.clone());
-    let answer = move || kept.partial.answer(&job, &ask);
-    let reply = if bytes < INLINE_BYTES {
-        answer()
-    } else {
-        let _permit = memory::to_finish(node, bytes / 2).await;
-        node.host.compute(Priority::Urgent, answer).await
-    };
-    Ok(Done { value: reply?, effort })
+    Ok(Done { value: read(node, bytes, move || kept.partial.answer(&job, &ask)).await?, effort })
+}
+
+/// Does `work` on a partial result of so many `bytes`.
+async fn read<T: Send + 'static>(node: &Node, bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if bytes < INLINE_BYTES {
+        return work();
+    }
+    let _permit = memory::to_finish(node, bytes / 2).await;
+    node.host.compute(Priority::Urgent, work).await
 }
 
 #[derive(Default)]

@@ -5,20 +5,20 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use aggregate::Top;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchemaRef, Result};
 use datafusion::logical_expr::{Distinct, Expr, Extension, LogicalPlan};
 use layout::Table;
 
+use crate::SqlError;
 use crate::algebra::outer_columns;
 use crate::context::Source;
 use crate::gather::{Gather, Leaf, Parts};
+use crate::top::Needed;
 use crate::typing::{Budget, check_depth};
-use crate::{SqlError, top};
 
 pub(crate) fn cut(plan: LogicalPlan, budget: &Budget) -> Result<LogicalPlan> {
-    Cutter { budget, gathers: 0 }.cut(plan, None, false)
+    Cutter { budget, spare: Budget::new(), gathers: 0 }.cut(plan, Needed::default(), false)
 }
 
 /// A table's rows, after any number of projections and filters.
@@ -33,6 +33,8 @@ struct Rows {
 
 struct Cutter<'a> {
     budget: &'a Budget,
+    /// For what is only an optimisation, and so must not make a statement too complex.
+    spare: Budget,
     gathers: usize,
 }
 
@@ -53,18 +55,18 @@ fn raw_rows(how: &str) -> SqlError {
 
 impl Cutter<'_> {
     /// `aggregated` says that an aggregate further up would have hidden any rows that are found here.
-    fn cut(&mut self, mut plan: LogicalPlan, top: Option<Top>, aggregated: bool) -> Result<LogicalPlan> {
+    fn cut(&mut self, mut plan: LogicalPlan, needed: Needed, aggregated: bool) -> Result<LogicalPlan> {
         if reads_rows(&plan) {
             return Err(raw_rows("this query").into());
         }
         if plan.inputs().into_iter().any(reads_rows) {
             let what = match &plan {
                 LogicalPlan::Aggregate(node) => {
-                    return self.gather(&node.input, &node.group_expr, &node.aggr_expr, &node.schema, top);
+                    return self.gather(&node.input, &node.group_expr, &node.aggr_expr, &node.schema, needed);
                 }
                 LogicalPlan::Distinct(Distinct::All(input)) => {
                     let keys: Vec<_> = input.schema().columns().into_iter().map(Expr::Column).collect();
-                    return self.gather(input, &keys, &[], input.schema(), top);
+                    return self.gather(input, &keys, &[], input.schema(), needed);
                 }
                 _ if !aggregated => return Err(raw_rows("this query").into()),
                 LogicalPlan::Join(_) => "a join",
@@ -79,18 +81,16 @@ impl Cutter<'_> {
             .into());
         }
         let aggregated = aggregated || matches!(plan, LogicalPlan::Aggregate(_));
-        if let (LogicalPlan::Sort(sort), Some(top)) = (&mut plan, &top)
-            && top.order.is_empty()
-        {
-            sort.fetch = Some(top.limit.max(1));
+        if let (LogicalPlan::Sort(sort), Some(rows)) = (&mut plan, needed.of_a_sort()) {
+            sort.fetch = Some(rows.max(1));
         }
-        let top = top::below(&plan, top);
+        let needed = needed.below(&plan, &self.spare);
         let plan = plan.map_subqueries(|subquery| self.cut_subquery(subquery))?.data;
-        Ok(plan.map_children(|input| self.cut(input, top.clone(), aggregated).map(Transformed::yes))?.data)
+        Ok(plan.map_children(|input| self.cut(input, needed.clone(), aggregated).map(Transformed::yes))?.data)
     }
 
     fn cut_subquery(&mut self, subquery: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-        subquery.map_children(|plan| self.cut(plan, None, false).map(Transformed::yes))
+        subquery.map_children(|plan| self.cut(plan, Needed::default(), false).map(Transformed::yes))
     }
 
     fn gather(
@@ -99,7 +99,7 @@ impl Cutter<'_> {
         keys: &[Expr],
         aggregates: &[Expr],
         output: &DFSchemaRef,
-        top: Option<Top>,
+        needed: Needed,
     ) -> Result<LogicalPlan> {
         assert_eq!(keys.len() + aggregates.len(), output.fields().len(), "columns are matched by position");
         let rows = self.rows(input)?;
@@ -109,14 +109,13 @@ impl Cutter<'_> {
         }
         let parts = Parts { filter: rows.filter, keys, aggregates }.try_map(|expr| self.cut_inner(expr))?;
         self.gathers += 1;
-        let top = top.filter(|top| !top.order.is_empty());
         let gather = Gather {
             number: self.gathers,
             table: rows.table,
             input: rows.input,
             output: output.clone(),
             parts,
-            top,
+            needed,
         };
         Ok(LogicalPlan::Extension(Extension { node: Arc::new(Leaf(Arc::new(gather))) }))
     }
@@ -138,7 +137,7 @@ impl Cutter<'_> {
             if !outer_columns(&subquery.subquery).is_empty() {
                 return Err(correlated());
             }
-            subquery.subquery = Arc::new(self.cut((*subquery.subquery).clone(), None, false)?);
+            subquery.subquery = Arc::new(self.cut((*subquery.subquery).clone(), Needed::default(), false)?);
             Ok(Transformed::yes(node))
         })?;
         Ok(cut.data)

@@ -8,7 +8,6 @@ use aggregate::{
 use arrow::util::display::array_value_to_string;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
-use layout::Table;
 
 use crate::gather::{Gather, Leaf};
 
@@ -49,14 +48,15 @@ fn operator(plan: &LogicalPlan, depth: usize, text: &mut String) {
 
 fn gather(gather: &Gather, depth: usize, text: &mut String) {
     line(depth, &format!("Aggregate of {} on the peers", gather.table.name), text);
-    let Ok(Aggregation { filter, keys, aggregates, top, .. }) = gather.lower(&gather.parts) else {
+    let Ok(Aggregation { filter, keys, aggregates, wanted, .. }) = gather.lower(&gather.parts) else {
         line(depth + 1, "planned with the answers of", text);
         return gather.parts.subqueries().iter().for_each(|plan| operator(plan, depth + 2, text));
     };
-    let table = &*gather.table;
-    let keys: Vec<_> = keys.iter().map(|key| sql(key, table)).collect();
-    let aggregates: Vec<_> = aggregates.iter().map(|each| call(each, table)).collect();
-    let filter: Vec<_> = filter.iter().map(|test| sql(test, table)).collect();
+    let names: Vec<_> = gather.table.schema.columns().iter().map(|column| column.name.clone()).collect();
+    let names = &names[..];
+    let keys: Vec<_> = keys.iter().map(|key| sql(key, names)).collect();
+    let aggregates: Vec<_> = aggregates.iter().map(|each| call(each, names)).collect();
+    let filter: Vec<_> = filter.iter().map(|test| sql(test, names)).collect();
     for (label, parts, separator) in
         [("compute", &aggregates, ", "), ("where", &filter, " AND "), ("group by", &keys, ", ")]
     {
@@ -64,8 +64,13 @@ fn gather(gather: &Gather, depth: usize, text: &mut String) {
             line(depth + 1, &format!("{label}: {}", parts.join(separator)), text);
         }
     }
-    if let Some(top) = top {
-        let columns = [keys, aggregates].concat();
+    let columns = [keys, aggregates].concat();
+    if let Some(having) = &wanted.having {
+        line(depth + 1, &format!("having: {}", sql(having, &columns)), text);
+    }
+    if let Some(top) = wanted.top {
+        let formulas = wanted.formulas.iter().map(|formula| sql(formula, &columns)).collect();
+        let columns = [columns, formulas].concat();
         let order = top
             .order
             .iter()
@@ -74,17 +79,17 @@ fn gather(gather: &Gather, depth: usize, text: &mut String) {
     }
 }
 
-fn call(call: &Aggregate, table: &Table) -> String {
+fn call(call: &Aggregate, names: &[String]) -> String {
     let distinct = if call.function == Function::CountDistinct { "DISTINCT " } else { "" };
-    let argument = call.argument.as_ref().map_or_else(|| "*".into(), |argument| sql(argument, table));
-    let filter = call.filter.as_ref().map(|test| format!(" FILTER (WHERE {})", sql(test, table)));
+    let argument = call.argument.as_ref().map_or_else(|| "*".into(), |argument| sql(argument, names));
+    let filter = call.filter.as_ref().map(|test| format!(" FILTER (WHERE {})", sql(test, names)));
     format!("{}({distinct}{argument}){}", call.function.name(), filter.unwrap_or_default())
 }
 
 /// Close to SQL, and meant only to be read.
-fn sql(expr: &Expr, table: &Table) -> String {
+fn sql(expr: &Expr, names: &[String]) -> String {
     let (op, operands) = match &expr.node {
-        Node::Column(id) => return table.schema.column(*id).name.clone(),
+        Node::Column(id) => return names[usize::from(id.0)].clone(),
         Node::Literal(Literal::Null) => return "NULL".into(),
         Node::Literal(_) => {
             let value = expr.evaluate(&[], 1).ok().and_then(|value| array_value_to_string(&value, 0).ok());
@@ -104,9 +109,9 @@ fn sql(expr: &Expr, table: &Table) -> String {
                 .is_some_and(|_| !(*op == Op::And && matches!(inner, Op::Compare(_) | Op::And)))
                 && infix(op).is_some() =>
         {
-            format!("({})", sql(operand, table))
+            format!("({})", sql(operand, names))
         }
-        _ => sql(operand, table),
+        _ => sql(operand, names),
     });
     let parts: Vec<String> = parts.collect();
     match (op, infix(op)) {

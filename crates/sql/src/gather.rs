@@ -5,7 +5,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use aggregate::{Aggregate, Aggregation, Function, Op, Top};
+use aggregate::{Aggregate, Aggregation, Function, Op, Wanted};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchemaRef, Result};
 use datafusion::logical_expr::{Expr, LogicalPlan, UserDefinedLogicalNodeCore};
@@ -13,6 +13,7 @@ use layout::Table;
 
 use crate::SqlError;
 use crate::functions::function_of;
+use crate::top::Needed;
 
 /// Its output is the keys, then the aggregates.
 #[derive(Debug)]
@@ -24,7 +25,7 @@ pub(crate) struct Gather {
     pub input: DFSchemaRef,
     pub output: DFSchemaRef,
     pub parts: Parts,
-    pub top: Option<Top>,
+    pub needed: Needed,
 }
 
 /// Expressions over the table's columns. They may hold subqueries, which must be answered first.
@@ -71,14 +72,17 @@ pub(crate) fn subquery(expr: &Expr) -> Option<&datafusion::logical_expr::Subquer
 impl Gather {
     /// What the peers are asked. `parts` are this gather's, with the answers of any subqueries written in.
     pub fn lower(&self, parts: &Parts) -> Result<Aggregation, SqlError> {
-        let convert = |exprs: &[Expr]| exprs.iter().map(|expr| self.convert(expr)).collect::<Result<_, _>>();
-        Ok(Aggregation {
-            table: self.table.id,
-            filter: convert(&parts.filter)?,
-            keys: convert(&parts.keys)?,
-            aggregates: parts.aggregates.iter().map(|call| self.aggregate(call)).collect::<Result<_, _>>()?,
-            top: self.top.clone(),
-        })
+        let convert =
+            |exprs: &[Expr]| exprs.iter().map(|expr| self.convert(expr)).collect::<Result<Vec<_>, _>>();
+        let (filter, keys) = (convert(&parts.filter)?, convert(&parts.keys)?);
+        let aggregates =
+            parts.aggregates.iter().map(|call| self.aggregate(call)).collect::<Result<Vec<_>, _>>()?;
+        let types = keys.iter().map(|key| Ok(key.ty)).chain(aggregates.iter().map(Aggregate::ty));
+        let wanted = match keys.is_empty() {
+            true => Wanted::default(),
+            false => self.needed.of_groups(&self.output, &types.collect::<Result<Vec<_>, _>>()?),
+        };
+        Ok(Aggregation { table: self.table.id, filter, keys, aggregates, wanted })
     }
 
     fn convert(&self, expr: &Expr) -> Result<aggregate::Expr, SqlError> {

@@ -73,15 +73,42 @@ fn a_limit_reaches_the_peers_only_where_it_cannot_change_the_answer() {
     for (ending, top) in [
         ("ORDER BY total DESC, app LIMIT 3 OFFSET 2", Some("top 5 by: sum(n) DESC, app")),
         ("ORDER BY round(sum(n) / 1e3, 1) DESC LIMIT 3", Some("top 3 by: sum(n) DESC")),
-        ("ORDER BY total, length(app) LIMIT 3", Some("top 3 by: sum(n)")),
-        ("ORDER BY sum(n) / 10, app LIMIT 3", None),
-        ("ORDER BY sum(n) * -1 LIMIT 3", None),
-        ("HAVING count(*) > 1 ORDER BY total LIMIT 3", None),
+        ("ORDER BY total, length(app) LIMIT 3", Some("top 3 by: sum(n), length(app)")),
+        ("ORDER BY total, random() LIMIT 3", Some("top 3 by: sum(n)")),
+        ("ORDER BY sum(n) / 10, app LIMIT 3", Some("top 3 by: div(sum(n), 10), app")),
+        ("ORDER BY sum(n) * -1 LIMIT 3", Some("top 3 by: sum(n) * -1")),
+        ("ORDER BY random() LIMIT 3", None),
+        ("HAVING count(*) > 1 ORDER BY total LIMIT 3", Some("top 3 by: sum(n)")),
+        ("HAVING count(*) > (SELECT count(*) FROM t) / 9 ORDER BY total LIMIT 3", None),
         ("ORDER BY total OFFSET 3", None),
     ] {
         let text =
             plan(&format!("SELECT app, sum(n) AS total FROM t GROUP BY 1 {ending}")).unwrap().describe();
         assert_eq!(text.lines().map(str::trim).find(|line| line.starts_with("top")), top, "{ending}");
+    }
+}
+
+#[test]
+fn a_test_of_groups_is_made_as_they_arrive_only_where_it_cannot_change_the_answer() {
+    let groups = "SELECT app, count(*) AS n FROM t GROUP BY 1";
+    for (text, having) in [
+        (format!("{groups} HAVING count(*) > 1"), Some("count(*) > 1")),
+        (
+            format!("SELECT 1 FROM ({groups} HAVING app > 'a') AS s WHERE n < 3"),
+            Some("app > 'a' AND count(*) < 3"),
+        ),
+        (format!("{groups} HAVING count(*) > 1 AND random() < 0.5"), Some("count(*) > 1")),
+        (format!("{groups} HAVING count(*) > (SELECT count(*) FROM t) AND 6 / count(*) > 1"), None),
+        (format!("SELECT 1 FROM ({groups} ORDER BY 2 LIMIT 3) AS s WHERE n > 1"), None),
+        (
+            format!(
+                "SELECT 1 FROM (SELECT n, rank() OVER (ORDER BY n) FROM ({groups}) AS s) AS r WHERE n > 1"
+            ),
+            None,
+        ),
+    ] {
+        let plan = plan(&text).unwrap().describe();
+        assert_eq!(plan.lines().find_map(|line| line.trim().strip_prefix("having: ")), having, "{text}");
     }
 }
 

@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use self::leaders::{Leaders, Standings};
 pub(crate) use self::leaders::{Ranking, leaders};
-use self::pages::{Axis, Hashes};
+pub use self::pages::PASS_BYTES;
+use self::pages::{Axis, Hashes, Source};
 pub(crate) use self::pages::{Groups, Pager};
 use self::quantile::Window;
 pub(crate) use self::quantile::{Search, refine};
@@ -51,6 +52,8 @@ pub enum Ask {
 pub struct Part {
     question: Question,
     page: usize,
+    /// The hashes of the keys that this and the next questions can be about.
+    pass: Hashes,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,7 +75,7 @@ enum Question {
 
 impl From<Question> for Ask {
     fn from(question: Question) -> Self {
-        Self::Part(Part { question, page: 0 })
+        Self::Part(Part { question, page: 0, pass: Hashes::ALL })
     }
 }
 
@@ -97,6 +100,19 @@ impl Ask {
         ask
     }
 
+    /// Questions of the same pass can be put to the same [`Partial::for_pass`].
+    pub fn pass(&self) -> impl Serialize + use<> {
+        self.hashes()
+    }
+
+    pub fn is_of_a_later_pass(&self) -> bool {
+        self.hashes() != Hashes::ALL
+    }
+
+    fn hashes(&self) -> Hashes {
+        if let Self::Part(part) = self { part.pass } else { Hashes::ALL }
+    }
+
     /// Counts the pages of a long answer from 0. Several are in flight at once, and merging is most of
     /// their cost, so they are best merged on different peers.
     pub fn page(&self) -> usize {
@@ -110,6 +126,7 @@ pub struct Reply {
     partial: Partial,
     /// The last hash that it covers, if it was asked for a page.
     cut: Option<(Axis, u64)>,
+    source: Source,
     standings: Option<Standings>,
 }
 
@@ -121,12 +138,18 @@ impl Kind {
 }
 
 impl Partial {
+    /// Only the groups that the pass of `ask` needs.
+    pub fn for_pass(self, ask: &Ask) -> Result<Self> {
+        let groups = Groups::within(ask.hashes()).select(&self.keys);
+        self.take(&groups.into_iter().map(|(group, _)| group).collect::<Vec<_>>(), |_| true)
+    }
+
     pub fn answer(&self, job: &Job, ask: &Ask) -> Result<Reply> {
         if self.is_empty() {
             return Ok(Reply::default());
         }
         self.check(job)?;
-        let &Ask::Part(Part { ref question, page }) = ask else {
+        let &Ask::Part(Part { ref question, page, .. }) = ask else {
             return Self::merge(vec![self.clone()]).map(Reply::from);
         };
         match question {
@@ -172,13 +195,14 @@ impl Reply {
     /// Replies may be merged in any order and grouping.
     pub fn merge(replies: Vec<Self>) -> Result<Self> {
         let cut = replies.iter().filter_map(|reply| reply.cut).min();
+        let source = replies.iter().map(|reply| reply.source).fold(Source::default(), Source::merge);
         let (mut partials, standings): (Vec<_>, Vec<_>) =
             replies.into_iter().map(|reply| (reply.partial, reply.standings)).unzip();
         let standings = Standings::merge(standings.into_iter().flatten().collect());
         if standings.as_ref().is_some_and(|standings| !standings.is_whole) {
             partials.clear();
         }
-        let mut merged = Self { partial: Partial::merge(partials)?, cut, standings };
+        let mut merged = Self { partial: Partial::merge(partials)?, cut, source, standings };
         pages::trim(&mut merged)?;
         leaders::trim(&mut merged);
         Ok(merged)

@@ -4,7 +4,12 @@
 //! cuts it short at some hash and says so; a merged page ends at the earliest cut; and the root goes
 //! on from there. Merging is most of the work, and the first page is merged alone. So if it cannot be
 //! the only one it is kept short, and the rest are sized to keep several mergers busy.
+//!
+//! Every page is cut from the tasks' partial results. If a peer has more of those than it can keep, it would scan its rows
+//! again for each page. So the first page also says how much the fullest peer has, and if that is too much the rest of
+//! the hashes are taken in a few *passes*. In each, a task scans once and keeps only the groups of that pass.
 
+use std::iter::successors;
 use std::ops::Range;
 
 use futures::future::BoxFuture;
@@ -25,16 +30,18 @@ const FLYING_BYTES: usize = 2 * MERGED_BYTES;
 const MOST_FLYING: usize = 8;
 /// A first page that has to be cut is cut to one part in so many of a task's room.
 const FIRST_PAGE_PARTS: usize = 8;
+/// A pass should leave no peer with more partial results than this.
+pub const PASS_BYTES: usize = 40 << 20;
 
 /// Ends included.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Hashes {
     first: u64,
     last: u64,
 }
 
 impl Hashes {
-    const ALL: Self = Self { first: 0, last: u64::MAX };
+    pub const ALL: Self = Self { first: 0, last: u64::MAX };
 
     fn contains(self, hash: u64) -> bool {
         hash.wrapping_sub(self.first) <= self.last.wrapping_sub(self.first)
@@ -42,6 +49,26 @@ impl Hashes {
 
     fn may_contain(self, fingerprint: u16) -> bool {
         (Fingerprints::of(self.first) <= fingerprint) & (fingerprint <= Fingerprints::of(self.last))
+    }
+
+    /// In ranges that are each at most one in `parts` of all hashes.
+    fn split(self, parts: usize) -> impl Iterator<Item = Self> {
+        let width = u64::MAX / parts as u64;
+        let from = move |first: u64| Self { first, last: self.last.min(first.saturating_add(width)) };
+        successors(Some(from(self.first)), move |part| (part.last < self.last).then(|| from(part.last + 1)))
+    }
+}
+
+/// How many bytes of partial results a page was cut from.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Source {
+    all: u64,
+    at_one_peer: u64,
+}
+
+impl Source {
+    pub fn merge(self, other: Self) -> Self {
+        Self { all: self.all.saturating_add(other.all), at_one_peer: self.at_one_peer.max(other.at_one_peer) }
     }
 }
 
@@ -66,8 +93,12 @@ impl Groups {
         Self { range: Hashes::ALL, listed: Some(hashes.into_iter().map(u64::to_le_bytes).collect()) }
     }
 
+    pub(super) fn within(range: Hashes) -> Self {
+        Self { range, listed: None }
+    }
+
     /// Which of `keys` these are, each with its hash.
-    fn select(&self, keys: &Keys) -> Vec<(u32, u64)> {
+    pub(super) fn select(&self, keys: &Keys) -> Vec<(u32, u64)> {
         let mut listed: Vec<u64> = self.listed.iter().flatten().copied().map(u64::from_le_bytes).collect();
         listed.sort_unstable();
         let likely = if self.listed.is_some() && keys.len() > listed.len() {
@@ -125,7 +156,8 @@ pub(super) fn of_groups(partial: &Partial, job: &Job, groups: &Groups, page: usi
     let room = room(page, chosen.len() * bytes_each, TASK_BYTES);
     let chosen = shorten(chosen, &mut last, bytes_each, room);
     let page = partial.take(&chosen, |measure| job.measures[measure].kind.is_light())?;
-    Ok(Reply { cut: Some((Axis::Keys, last)), ..page.into() })
+    let source = Source { all: partial.bytes() as u64, at_one_peer: 0 };
+    Ok(Reply { cut: Some((Axis::Keys, last)), source, ..page.into() })
 }
 
 pub(super) fn of_values(
@@ -161,6 +193,7 @@ pub(super) fn trim(reply: &mut Reply) -> Result<()> {
 
 /// So many pages that arrive together take about as much as two merged ones.
 pub(super) fn share(reply: &mut Reply, among: usize, page: usize) -> Result<()> {
+    reply.source.at_one_peer = reply.source.all;
     let most = (2 * MERGED_BYTES / among.max(1)).max(TASK_BYTES / 2);
     cut_to(reply, room(page, reply.partial.bytes(), most))
 }
@@ -198,6 +231,8 @@ pub(crate) struct Pager<'a> {
     /// The measure whose values are paged, or `None` for the groups themselves.
     measure: Option<usize>,
     unasked: Vec<Hashes>,
+    /// See [`Source`].
+    most_at_one_peer: u64,
     /// A guess at the widest range that will not be cut.
     width: u64,
     asked: usize,
@@ -214,6 +249,7 @@ impl<'a> Pager<'a> {
             groups,
             measure,
             unasked,
+            most_at_one_peer: 0,
             width: u64::MAX,
             asked: 0,
             last_bytes: 0,
@@ -234,14 +270,15 @@ impl<'a> Pager<'a> {
                     Question::Frequencies { measure, groups: self.groups.clone(), values: range }
                 }
             };
+            let pass = if self.measure.is_none() { self.groups.range } else { Hashes::ALL };
             let (scatter, job, ask) =
-                (self.scatter, self.job, Ask::Part(Part { question, page: self.asked }));
+                (self.scatter, self.job, Ask::Part(Part { question, page: self.asked, pass }));
             self.asked += 1;
             self.flying.push_back(Box::pin(async move { (range, scatter.scatter(job, &ask).await) }));
         }
         let Some((asked, reply)) = self.flying.next().await else { return Ok(None) };
         let reply = reply?;
-        self.last_bytes = reply.bytes();
+        (self.last_bytes, self.most_at_one_peer) = (reply.bytes(), reply.source.at_one_peer);
         let range = Hashes { last: reply.cut.map_or(asked.last, |(_, last)| last), ..asked };
         if !asked.contains(range.last) {
             return Err(Error::Mismatch);
@@ -262,6 +299,17 @@ impl<'a> Pager<'a> {
             self.width.saturating_add(self.width / 64 + 1)
         };
         Ok(Some((reply.partial, Groups { range, ..self.groups.clone() })))
+    }
+
+    /// If the first page of all has shown that passes are needed, gives up the rest of the groups, and names those passes.
+    pub fn later_passes(&mut self) -> Vec<Groups> {
+        let passes = self.most_at_one_peer.div_ceil(PASS_BYTES as u64) as usize;
+        // Other states are asked about in rounds of their own, which need the whole partial result.
+        let is_light = self.job.measures.iter().all(|measure| measure.kind.is_light());
+        if passes <= 1 || self.asked > 1 || self.groups.range != Hashes::ALL || !is_light {
+            return Vec::new();
+        }
+        self.unasked.drain(..).flat_map(|rest| rest.split(passes)).map(Groups::within).collect()
     }
 
     fn postpone(&mut self, range: Hashes, after: u64) {

@@ -92,8 +92,8 @@ fn query(data: &Data, random: &mut StdRng) -> Aggregation {
     let sort = |&column| Sort { column, descending: random.random_bool(0.7), nulls_first: random.random() };
     let order = sortable.iter().rev().take(2).map(sort).collect();
     let top = Top { order, limit: random.random_range(0..6), with_ties: random.random() };
-    let top = random.random_bool(0.4).then_some(top);
-    Aggregation { table: data.table.id, filter: some(random, &TESTS, 2), keys, aggregates, top }
+    let wanted = Wanted { top: random.random_bool(0.4).then_some(top), ..Wanted::default() };
+    Aggregation { table: data.table.id, filter: some(random, &TESTS, 2), keys, aggregates, wanted }
 }
 
 #[test]
@@ -112,7 +112,7 @@ fn random_queries_agree_with_a_plain_computation() {
                     answered += 1;
                 }
                 // A sum may overflow in a group that is not among the first.
-                (Ok(_), Err(Error::Overflow)) if query.top.is_some() => {}
+                (Ok(_), Err(Error::Overflow)) if query.wanted.top.is_some() => {}
                 (finished, truth) => assert_eq!(finished.err(), truth.err()),
             }
         }));

@@ -129,7 +129,7 @@ fn compute(function: Function, ty: ValueType, mut values: Vec<Value>) -> Result<
 
 pub type Rows = Vec<Vec<Value>>;
 
-/// Every group, in order of key, whatever `query.top` says.
+/// Every group, in order of key, whatever `query.wanted.top` says.
 pub fn answer(data: &Data, query: &Aggregation) -> Result<Rows> {
     let evaluate = |expr: &Expr| expr.evaluate(&data.columns, data.rows()).map(|array| values(&array));
     let all = |exprs: &[Expr]| exprs.iter().map(evaluate).collect::<Result<Vec<_>>>();
@@ -191,7 +191,7 @@ pub fn check(query: &Aggregation, finished: &Finished, truth: &Rows) {
             assert!(is_right, "{row:?} should be {:?}", truth[group]);
         }
     }
-    let Some(top) = &query.top else { return assert_eq!(finished.rows, truth.len()) };
+    let Some(top) = &query.wanted.top else { return assert_eq!(finished.rows, truth.len()) };
     assert!(finished.rows >= top.limit.min(truth.len()));
     let groups = |wanted: bool| {
         truth.iter().zip(&found).filter(move |(_, found)| **found == wanted).map(|(row, _)| row)

@@ -37,7 +37,7 @@ fn query(data: &Data, keys: &[&str], aggregates: &[(Function, &str)]) -> Aggrega
             .iter()
             .map(|&(function, argument)| data.aggregate(function, argument))
             .collect(),
-        top: None,
+        wanted: Wanted::default(),
     }
 }
 
@@ -47,7 +47,8 @@ fn top(query: Aggregation, limit: usize, descending: bool, nulls_first: bool) ->
         Sort { column: 1, descending, nulls_first },
         Sort { column: 0, descending: false, nulls_first: false },
     ];
-    Aggregation { top: Some(Top { order, limit, with_ties: false }), ..query }
+    let top = Some(Top { order, limit, with_ties: false });
+    Aggregation { wanted: Wanted { top, ..Wanted::default() }, ..query }
 }
 
 fn run(data: &Data, query: &Aggregation, tasks: usize) -> Traffic {
@@ -219,7 +220,8 @@ fn a_slack_counts_only_where_its_task_has_the_key_s_values_and_there_in_full() {
         });
         let order = [2, 0, 1].map(|column| Sort { column, descending: true, nulls_first: false }).into();
         let top = Some(Top { order, limit: 3, with_ties: false });
-        let traffic = run(&data, &Aggregation { top, ..query(&data, &keys, &[(Function::Sum, "v")]) }, 16);
+        let wanted = Wanted { top, ..Wanted::default() };
+        let traffic = run(&data, &Aggregation { wanted, ..query(&data, &keys, &[(Function::Sum, "v")]) }, 16);
         fewest_rounds = fewest_rounds.min(traffic.rounds);
     }
     assert!(fewest_rounds <= 3, "{fewest_rounds}");
