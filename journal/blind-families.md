@@ -44,7 +44,7 @@ astray. `SELECT a % 3, sum(c) ... GROUP BY 1` had left some groups with one row 
 peer that was blind to `c` and had been shown the rest. We had listed aggregates of single rows as a caveat, thinking of
 contrived queries; an ordinary one on a small table was enough.
 
-It is not fixed. Masks that cancel across the ten slices would hide sums from the peer that leads a slice, but not from
+For leads it has since been fixed: see [blind-leads.md](blind-leads.md). For relays it is not. Masks that cancel across the ten slices would hide sums from the peer that leads a slice, but not from
 the relay, not minima, and not keys. The limit is stated in docs/privacy.md and has a test of its own. The other tests
 sum `c % 1000`, so that any cell found in any message was sent raw. (They first summed `c / 2`, and the spy still found
 `c`: it is that sum's zigzag encoding.)

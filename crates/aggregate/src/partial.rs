@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::group::{Column, Union};
 use crate::state::State;
-use crate::{Error, Job, Keys, Result, States};
+use crate::{Error, Job, Keys, Kind, Result, States};
 
 /// The default has no groups, and merges with that of any job.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -16,6 +16,31 @@ pub struct Partial {
 impl Partial {
     pub fn new(keys: Keys, states: Vec<States>) -> Self {
         Self { keys, states: states.into_iter().map(|states| states.0).collect() }
+    }
+
+    /// For a task that takes only some of the measures. Other tasks take the rest, of the same rows.
+    pub fn of_some(keys: Keys, states: Vec<Option<States>>) -> Self {
+        Self {
+            keys,
+            states: states
+                .into_iter()
+                .map(|states| states.map_or(State::Withheld, |states| states.0))
+                .collect(),
+        }
+    }
+
+    pub(crate) fn lacks(&self, measure: usize) -> bool {
+        matches!(self.states.get(measure), Some(State::Withheld))
+    }
+
+    /// Gives the `wanted` measures that it lacks the states of no rows, which merge with those of the tasks that have them.
+    pub(crate) fn filled(mut self, job: &Job, wanted: impl Fn(Kind) -> bool) -> Self {
+        for (state, measure) in self.states.iter_mut().zip(&job.measures) {
+            if matches!(state, State::Withheld) && wanted(measure.kind) {
+                *state = State::new(measure, self.keys.len());
+            }
+        }
+        self
     }
 
     /// Of no rows.

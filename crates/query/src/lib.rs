@@ -41,7 +41,7 @@ use tokio::sync::Semaphore;
 
 use crate::error::Failure;
 pub use crate::error::{LostRange, QueryError};
-use crate::protocol::{Batch, Filter, Fold, Prepare, Round, Spent, Sum, Trim};
+use crate::protocol::{Batch, Filter, Fold, Number, Prepare, Round, Spent, Sum, Trim};
 pub use crate::report::{Report, Route};
 use crate::root::Root;
 
@@ -113,7 +113,7 @@ impl Engine {
                 });
             )*};
         }
-        serve!(Round, Sum, Batch, Spent, Trim, Filter, Prepare, Fold);
+        serve!(Round, Sum, Batch, Spent, Trim, Filter, Number, Prepare, Fold);
         serve!(rollups::Read, rollups::Put, rollups::Merge);
         tokio::spawn(host::vital(rollups::tend(node.clone())));
         tokio::spawn(host::vital(root::keep_connected(node.clone())));

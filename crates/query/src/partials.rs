@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::error::Failure;
-use crate::protocol::{Done, Effort, Origin};
+use crate::protocol::{Done, Effort, Origin, Portion};
 use crate::quorum::digest_of;
 use crate::{Node, memory};
 
@@ -28,6 +28,7 @@ const LIFETIME_FACTOR: u32 = 20;
 /// A later round waits for no scan, and is usually the last. Whatever outstays its query makes the next one fault in
 /// fresh memory, so after such a round it is kept for only this part of its lifetime.
 const LATER_ROUND_PARTS: u32 = 4;
+const MOST_LENGTHY: usize = 256;
 /// A partial result this small answers in less time than it takes to wake another thread.
 const INLINE_BYTES: usize = 8 << 10;
 
@@ -79,7 +80,11 @@ async fn read<T: Send + 'static>(node: &Node, bytes: usize, work: impl FnOnce() 
 }
 
 #[derive(Default)]
-pub(crate) struct Partials(Mutex<VecDeque<Entry>>);
+pub(crate) struct Partials {
+    kept: Mutex<VecDeque<Entry>>,
+    /// The latest tasks that ended in [`Failure::Lengthy`], each with how far it got.
+    lengthy: Mutex<VecDeque<(Digest, usize)>>,
+}
 
 struct Entry {
     name: Digest,
@@ -97,14 +102,36 @@ struct Kept {
 }
 
 impl Partials {
+    /// A task that has proved too much is asked in chunks, but the next round asks for it whole again. It gets the same
+    /// answer at once, so it is cut into the same chunks, whose results have been kept.
+    pub async fn unless_lengthy<T>(
+        &self,
+        task: Digest,
+        portion: &Portion,
+        work: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        if let Some(&(_, stripes)) = self.lengthy.lock().iter().find(|(known, _)| *known == task) {
+            return Err(Failure::Lengthy { stripes });
+        }
+        let outcome = work.await;
+        if let Err(Failure::Lengthy { stripes }) = outcome
+            && portion.share.cuts.len() > 1
+        {
+            let mut lengthy = self.lengthy.lock();
+            lengthy.truncate(MOST_LENGTHY - 1);
+            lengthy.push_front((task, stripes));
+        }
+        outcome
+    }
+
     fn get(&self, name: Digest) -> Option<Arc<Kept>> {
-        self.0.lock().iter().find(|entry| entry.name == name).map(|entry| entry.kept.clone())
+        self.kept.lock().iter().find(|entry| entry.name == name).map(|entry| entry.kept.clone())
     }
 
     /// Keeps it for `stay` from now.
     fn put(self: &Arc<Self>, name: Digest, kept: Arc<Kept>, stay: Duration) {
         let until = Instant::now() + stay;
-        let mut entries = self.0.lock();
+        let mut entries = self.kept.lock();
         entries.retain(|entry| entry.name != name);
         entries.push_back(Entry { name, until, kept });
         drop(entries);
@@ -112,18 +139,18 @@ impl Partials {
         let partials = self.clone();
         tokio::spawn(async move {
             tokio::time::sleep_until(until).await;
-            partials.0.lock().retain(|entry| entry.until > until);
+            partials.kept.lock().retain(|entry| entry.until > until);
         });
     }
 }
 
 impl Cache for Partials {
     fn bytes(&self) -> usize {
-        self.0.lock().iter().map(|entry| entry.kept.bytes).sum()
+        self.kept.lock().iter().map(|entry| entry.kept.bytes).sum()
     }
 
     fn shrink_to(&self, bytes: usize) {
-        let mut entries = self.0.lock();
+        let mut entries = self.kept.lock();
         while entries.iter().map(|entry| entry.kept.bytes).sum::<usize>() > bytes {
             entries.pop_front();
         }

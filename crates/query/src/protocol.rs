@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use aggregate::{Ask, Job, Measure, States};
+use aggregate::{Ask, Expr, Job, Keys, Measure, States};
 use flow::Claim;
 use layout::{Digest, GroupId, Lane, Slice, Slot, SlotSet};
 use net::{PeerId, Request};
@@ -34,6 +34,7 @@ requests! {
     Spent => Traffic, "query.spent";
     Trim => Done<Vec<Selection>>, "query.trim";
     Filter => Done<Vec<Selection>>, "query.filter";
+    Number => Done<Numbered>, "query.number";
     Prepare => Done<()>, "query.prepare";
     Fold => Done<Vec<States>>, "query.fold";
 }
@@ -106,7 +107,7 @@ pub(crate) struct Task {
     pub portion: Portion,
     /// See [`crate::plan::candidates`].
     pub spread: usize,
-    /// Shared by the ten tasks that were first made of the same stripes, for as long as they are not cut again.
+    /// Shared by the tasks that were first made of the same stripes, for as long as they are not cut again.
     pub siblings: Option<u32>,
 }
 
@@ -118,6 +119,8 @@ pub(crate) struct Portion {
     pub slice: Slice,
     /// See [`crate::plan::Needs::hourly`].
     pub hourly: bool,
+    /// Which of [`crate::plan::Steps::of_parts`].
+    pub part: u8,
     /// The members to do without.
     pub avoid: SlotSet,
     pub size: Size,
@@ -166,6 +169,29 @@ pub(crate) struct Filter {
     pub test: Test,
 }
 
+/// Numbers the groups of `rows`, and takes `measures` in the same pass.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Number {
+    pub portion: Portion,
+    pub rows: Rows,
+    pub keys: Vec<Expr>,
+    /// See [`Ask::lets_keys_repeat`].
+    pub may_repeat: bool,
+    pub measures: Vec<Measure>,
+    /// Whether a [`Fold`] will follow, which needs each row's number.
+    pub for_fold: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Numbered {
+    pub keys: Keys,
+    pub numbers: Numbers,
+    pub states: Vec<States>,
+}
+
+/// By stripe, one for each selected row. `None` if there are no keys.
+pub(crate) type Numbers = Option<Arc<Vec<Packed>>>;
+
 /// Has a stand-in rebuild the columns of a [`Fold`] while the lead is still numbering its rows.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Prepare {
@@ -179,8 +205,7 @@ pub(crate) struct Prepare {
 pub(crate) struct Fold {
     pub portion: Portion,
     pub rows: Rows,
-    /// By stripe, one for each selected row. `None` if there are no keys.
-    pub numbers: Option<Arc<Vec<Packed>>>,
+    pub numbers: Numbers,
     pub groups: usize,
     pub measures: Vec<Measure>,
 }

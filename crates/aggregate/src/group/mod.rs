@@ -14,9 +14,8 @@ pub use self::keys::Keys;
 pub(crate) use self::keys::{Column, Fingerprints, Union};
 pub(crate) use self::numberer::Numberer;
 use crate::batch::{Program, repeat_runs};
-use crate::state::State;
 use crate::words::Words;
-use crate::{Ask, Batch, Expr, Job, Measure, Result, ValueType};
+use crate::{Ask, Batch, Expr, Job, Result, ValueType};
 
 pub struct Grouper {
     keys: Vec<Key>,
@@ -43,18 +42,18 @@ impl Grouper {
         Ok(Self { keys: keys.iter().map(key).collect::<Result<_>>()?, numberer, by_tag })
     }
 
-    /// For a partial that is first put to `ask`. If that is for the top groups, most keys will never be
-    /// looked at, so it may give a key several numbers and leave it to the answer to join them.
+    /// For a partial that is first put to `ask`.
     pub fn for_ask(job: &Job, ask: &Ask, table: &Arc<Table>) -> Result<Self> {
-        let mut grouper = Self::new(&job.keys, table)?;
-        let is_small = |measure: &Measure| {
-            matches!(State::new(measure, 0), State::Counts(_) | State::Totals(_) | State::Least(_))
-        };
-        if ask.is_for_leaders() && job.measures.iter().all(is_small) {
-            grouper.numberer.may_repeat = true;
-            grouper.keys.iter_mut().for_each(|key| key.interner = Interner::forgetful());
+        Ok(Self::new(&job.keys, table)?.repeating(ask.lets_keys_repeat(job)))
+    }
+
+    /// See [`Ask::lets_keys_repeat`].
+    pub fn repeating(mut self, may_repeat: bool) -> Self {
+        if may_repeat {
+            self.numberer.may_repeat = true;
+            self.keys.iter_mut().for_each(|key| key.interner = Interner::forgetful());
         }
-        Ok(grouper)
+        self
     }
 
     /// Appends each row's group number. Numbers are dense, and given in order of first sight.

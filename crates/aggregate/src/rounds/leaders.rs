@@ -82,6 +82,8 @@ impl Ranking {
             State::Least(least) => {
                 least.iter().map(|word| word.map_or(null, |word| -(word as f64))).enumerate().for_each(visit)
             }
+            // Another task scores these rows.
+            State::Withheld => {}
             State::Exact(sums) => {
                 let finite = |sum: Result<f64>| sum.ok().filter(|sum| sum.is_finite()).unwrap_or(f64::NAN);
                 let scores = sums.iter().map(|sum| score(finite(sum.value().divided(1.0, false)), sum.count));

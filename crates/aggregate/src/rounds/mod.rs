@@ -21,7 +21,7 @@ use self::quantile::Window;
 pub(crate) use self::quantile::{Search, refine};
 use crate::group::Union;
 use crate::state::{State, Tally};
-use crate::{Error, Job, Keys, Kind, Partial, Result};
+use crate::{Error, Job, Keys, Kind, Measure, Partial, Result};
 
 /// All that the distributed side offers.
 #[async_trait]
@@ -100,6 +100,15 @@ impl Ask {
         ask
     }
 
+    /// If it is for the top groups, most keys will never be looked at. A task may then give a key several numbers, and
+    /// leave it to the answer to join them.
+    pub fn lets_keys_repeat(&self, job: &Job) -> bool {
+        let is_small = |measure: &Measure| {
+            matches!(State::new(measure, 0), State::Counts(_) | State::Totals(_) | State::Least(_))
+        };
+        self.is_for_leaders() && job.measures.iter().all(is_small)
+    }
+
     /// Questions of the same pass can be put to the same [`Partial::for_pass`].
     pub fn pass(&self) -> impl Serialize + use<> {
         self.hashes()
@@ -150,18 +159,24 @@ impl Partial {
         }
         self.check(job)?;
         let &Ask::Part(Part { ref question, page, .. }) = ask else {
-            return Self::merge(vec![self.clone()]).map(Reply::from);
+            return Ok(Self::merge(vec![self.clone()])?.filled(job, |_| true).into());
         };
-        match question {
-            Question::Page(groups) => pages::of_groups(self, job, groups, page),
+        let reply = match question {
+            Question::Page(groups) => pages::of_groups(self, job, groups, page)?,
+            Question::Leaders(leaders) => leaders.answer(self, job)?,
+            Question::Frequencies { measure, .. } | Question::Histograms { measure, .. }
+                if self.lacks(*measure) =>
+            {
+                return Ok(Reply::default());
+            }
             Question::Frequencies { measure, groups, values } => {
-                pages::of_values(self, *measure, groups, *values, page)
+                return pages::of_values(self, *measure, groups, *values, page);
             }
             Question::Histograms { measure, windows } => {
-                Ok(quantile::histograms(self, *measure, windows)?.into())
+                return Ok(quantile::histograms(self, *measure, windows)?.into());
             }
-            Question::Leaders(leaders) => leaders.answer(self, job),
-        }
+        };
+        Ok(Reply { partial: reply.partial.filled(job, Kind::is_light), ..reply })
     }
 
     /// A partial of nothing but `tally`, whose groups are ours, with only the keys that it needs.

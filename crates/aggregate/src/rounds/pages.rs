@@ -18,9 +18,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Ask, Part, Question, Reply, Scatter};
 use crate::group::Fingerprints;
-use crate::state::Tally;
+use crate::state::{State, Tally};
 use crate::words::indices;
-use crate::{Error, Job, Keys, Partial, Result};
+use crate::{Error, Job, Keys, Measure, Partial, Result};
 
 /// Roughly the most that a task puts in a page, and that a merged page holds.
 const TASK_BYTES: usize = 1 << 20;
@@ -147,7 +147,11 @@ fn check_groups(tally: &Tally, groups: usize) -> Result<()> {
 
 pub(super) fn light_bytes(partial: &Partial, job: &Job) -> usize {
     let light = partial.states.iter().zip(&job.measures).filter(|(_, measure)| measure.kind.is_light());
-    partial.keys.bytes() + light.map(|(state, _)| state.bytes()).sum::<usize>()
+    let bytes = |(state, measure): (&State, &Measure)| match state {
+        State::Withheld => partial.len() * measure.group_bytes(),
+        state => state.bytes(),
+    };
+    partial.keys.bytes() + light.map(bytes).sum::<usize>()
 }
 
 pub(super) fn of_groups(partial: &Partial, job: &Job, groups: &Groups, page: usize) -> Result<Reply> {

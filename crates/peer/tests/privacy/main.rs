@@ -157,6 +157,13 @@ impl Cluster {
         rebuilt
     }
 
+    /// The replies that peers have merged as relays and roots since the last haul.
+    fn forget_what_relays_got(&self) {
+        for Watched { inbox, .. } in &self.peers {
+            inbox.lock().retain(|(name, _)| !["query.batch", "query.round"].contains(name));
+        }
+    }
+
     /// Each peer's haul so far, by table.
     fn hauls(&mut self) -> [Vec<Haul>; TABLES.len()] {
         for (id, Watched { inbox, spy, .. }) in self.peers.iter_mut().enumerate() {
@@ -238,14 +245,53 @@ async fn the_spy_catches_leaks() {
     assert!((0..TABLES.len()).all(|table| thief.haul(&cluster.secrets, table).complete_records.len() == 672));
 }
 
-/// A known limit, which docs/privacy.md states: whoever merges aggregates of single rows reads those rows.
+/// Every group is one row. Between them these read each family as a key and as a measure, and all at once.
+const OF_SINGLE_ROWS: [&str; 8] = [
+    "SELECT a, sum(b), max(c), sum(d) FROM four GROUP BY a",
+    "SELECT c, d, min(a), quantile_disc(b, 0.5) FROM four GROUP BY c, d",
+    "SELECT b, sum(d) AS total, sum(a), count(DISTINCT c) FROM four GROUP BY b ORDER BY total DESC LIMIT 3",
+    "SELECT a, max(b), sum(c) FROM three GROUP BY a",
+    "SELECT b, sum(a), sum(c) FROM three GROUP BY b",
+    "SELECT c, sum(a) FROM three GROUP BY c",
+    "SELECT c, max(b) FROM three GROUP BY c",
+    "SELECT max(a), max(b), max(c) FROM three WHERE a % 50 = 0",
+];
+
+/// A known limit, which docs/privacy.md states: a relay or root that merges aggregates of single rows reads those rows.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn aggregates_of_single_rows_do_reveal_them() {
     let mut cluster = Cluster::start(14, 3_600_000).await;
     cluster.load().await;
-    cluster.sql("SELECT a, sum(b), max(c), sum(d) FROM four GROUP BY a", None).await;
+    cluster.sql(OF_SINGLE_ROWS[0], None).await;
     let [four, ..] = cluster.hauls();
     assert!(four.iter().any(|haul| !haul.complete_records.is_empty()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn aggregates_of_single_rows_complete_no_record_at_a_lead_or_a_holder() {
+    let mut cluster = Cluster::start(14, 3_600_000).await;
+    cluster.load().await;
+    // The spies are first shown the raw values that they may see, so that one family more completes a record.
+    cluster.ask_everything(Some(Route::Rebuilt)).await;
+    for (route, dead) in [(None, None), (Some(Route::Rebuilt), None), (None, Some(4)), (None, Some(9))] {
+        dead.inspect(|&dead| cluster.peers[dead].peer.net().shutdown());
+        for question in OF_SINGLE_ROWS {
+            cluster.sql(question, route).await;
+        }
+        cluster.forget_what_relays_got();
+        cluster.assert_no_complete_record();
+    }
+
+    // The documented exception, which also shows that the spies can read states: the keys and one measure name every family.
+    cluster.sql("SELECT a, b, sum(c) FROM three GROUP BY a, b", None).await;
+    cluster.forget_what_relays_got();
+    let [_, three, _] = cluster.hauls();
+    assert!(
+        three
+            .iter()
+            .flat_map(|haul| &haul.complete_records)
+            .any(|(.., sources)| sources.contains(&"query.fold"))
+    );
 }
 
 /// Bare columns take other paths than expressions do. They may leak by that limit, and by nothing else.
@@ -269,7 +315,7 @@ async fn sums_of_bare_columns_reveal_only_rows_that_are_alone_in_their_group() {
     assert!(exposed.len() < cluster.secrets.appends.len() * 2, "only the short appends may be excused");
     for (table, hauls) in cluster.hauls().iter().enumerate() {
         for record @ (line, .., sources) in hauls.iter().flat_map(|haul| &haul.complete_records) {
-            let by_aggregate = |source: &&str| ["query.fold", "query.batch", "solved"].contains(source);
+            let by_aggregate = |source: &&str| ["query.batch", "solved"].contains(source);
             assert!(exposed.contains(&(table, *line)) && sources.iter().any(by_aggregate), "{record:?}");
         }
     }

@@ -1,13 +1,16 @@
-//! The two-phase route: one slice of a share, led by the holder of the keys.
+//! The two-phase route: one slice of a share, led by the holder of its keys or of a measure.
 //!
-//! The lead has the filters' holders narrow a bitmap, numbers the groups of the rows that are left,
-//! and has the measures' holders aggregate under those numbers. Every step is a call that can be
-//! made again elsewhere, so a stalled holder costs one step and not the task.
+//! The lead has the filters' holders narrow a bitmap, the keys' holder number the groups of the rows that are left, and
+//! the measures' holders aggregate under those numbers. Every step is a call that can be made again elsewhere, so a
+//! stalled holder costs one step and not the task.
+//!
+//! Keys and states meet here, and may be single rows' values. So the relay chooses a lead that may see their families:
+//! see [`plan::leads`].
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use aggregate::{Accumulator, Ask, Grouper, Job, Keys, Measure, Partial, Reply, States};
+use aggregate::{Ask, Job, Partial, Reply, States};
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use host::Priority;
@@ -16,12 +19,13 @@ use net::{Health, PeerId, Request};
 use pack::{Packed, Selection};
 use parking_lot::Mutex;
 
-use super::source::{Source, read_by};
 use super::steps as step;
 use crate::error::{Failure, unable};
 use crate::failover::first_of;
 use crate::plan::{self, Steps, Tally, Test};
-use crate::protocol::{Done, Effort, Filter, Fold, Portion, Prepare, Rows, Size, Task, Trim};
+use crate::protocol::{
+    Done, Effort, Filter, Fold, Number, Numbered, Numbers, Portion, Prepare, Rows, Size, Task, Trim,
+};
 use crate::{Node, memory, partials};
 
 /// The relay notices a peer that is out far sooner. This is for one that only the lead cannot reach.
@@ -41,15 +45,24 @@ impl Task {
             }
             let table = node.table(&self.portion.share.scan, relay).await?;
             self.portion.check(&table, job.expressions(), &job.ranges)?;
-            let steps = Steps::new(job, self.portion.needs(&table));
+            let steps =
+                Steps::of_parts(job, self.portion.needs(&table)).into_iter().nth(self.portion.part.into());
+            let steps = steps.ok_or_else(|| unable("a task names a part that its job lacks"))?;
             // A holder that lacks its fragments would have to be sent what a stand-in can use where it is.
             if self.portion.is_awaited_from(node.net.me(), &table, steps.anchor) {
                 node.reader.local(&self.portion.share.scan, relay).await?;
             }
             let lead = Lead { node, task: self, job, ask, table, effort: Mutex::default() };
-            Ok(Done { value: lead.partial(&steps).await?, effort: lead.effort.into_inner() })
+            let (value, effort) = (lead.partial(&steps).await?, lead.effort.into_inner());
+            // All of a job's parts read the same rows.
+            Ok(Done {
+                value,
+                effort: Effort { rows: if self.portion.part == 0 { effort.rows } else { 0 }, ..effort },
+            })
         };
-        partials::answer(node, self.portion.name(job), &self.portion.origin, job, ask, work).await
+        let name = self.portion.name(job);
+        let work = node.partials.unless_lengthy(name, &self.portion, work);
+        partials::answer(node, name, &self.portion.origin, job, ask, work).await
     }
 }
 
@@ -62,17 +75,6 @@ struct Lead<'a> {
     effort: Mutex<Effort>,
 }
 
-/// As in [`Fold::numbers`].
-type Numbers = Option<Arc<Vec<Packed>>>;
-
-/// What the lead makes of the selected rows by itself.
-struct Numbered {
-    keys: Keys,
-    groups: usize,
-    numbers: Numbers,
-    states: Vec<States>,
-}
-
 impl Lead<'_> {
     async fn partial(&self, steps: &Steps) -> Result<Partial, Failure> {
         let job = self.job;
@@ -81,19 +83,31 @@ impl Lead<'_> {
             return Ok(Partial::default());
         }
 
-        let (near, far): (Vec<&Tally>, Vec<&Tally>) =
-            steps.tallies.iter().partition(|tally| tally.only.is_none() && self.is_best_for(tally.families));
-        let measures = near.iter().flat_map(|tally| tally.measures.clone()).collect();
+        let numbers_here = self.is_best_for(steps.keys) || !self.sees(steps.keys);
+        let is_near = |tally: &&Tally| match numbers_here {
+            _ if tally.only.is_some() => false,
+            true => self.is_best_for(tally.families),
+            false => steps.keys.contains_all(tally.families),
+        };
+        let (near, far): (Vec<&Tally>, Vec<&Tally>) = steps.tallies.iter().partition(is_near);
+        let number = |portion| Number {
+            portion,
+            rows: rows.clone(),
+            keys: job.keys.clone(),
+            may_repeat: self.ask.lets_keys_repeat(job),
+            measures: near.iter().flat_map(|tally| tally.measures.clone()).collect(),
+            for_fold: !far.is_empty(),
+        };
         let fold = |numbers: Numbers, groups| {
             try_join_all(far.iter().map(|tally| self.fold(tally, &rows, numbers.clone(), groups)))
         };
         let tallied = async {
-            let number = self.number(rows.clone(), measures, !far.is_empty());
+            let number = self.number(numbers_here, steps.keys, number);
             if job.keys.is_empty() {
                 return tokio::try_join!(number, fold(None, 1));
             }
             let numbered = number.await?;
-            let folded = fold(numbered.numbers.clone(), numbered.groups).await?;
+            let folded = fold(numbered.numbers.clone(), numbered.keys.len()).await?;
             Ok::<_, Failure>((numbered, folded))
         };
         let prepared = join_all(far.iter().map(|tally| self.prepare(tally, &rows)));
@@ -103,11 +117,15 @@ impl Lead<'_> {
             never = prepared.then(|_| std::future::pending()) => never,
         };
 
+        if numbered.states.len() != near.iter().map(|tally| tally.places.len()).sum::<usize>() {
+            return Err(unable("a numbering returned other measures"));
+        }
         let places = near.iter().chain(&far).flat_map(|tally| &tally.places);
-        let mut states: Vec<_> =
-            places.zip(numbered.states.into_iter().chain(folded.into_iter().flatten())).collect();
-        states.sort_by_key(|(place, _)| *place);
-        Ok(Partial::new(numbered.keys, states.into_iter().map(|(_, states)| states).collect()))
+        let mut states: Vec<_> = job.measures.iter().map(|_| None).collect();
+        for (&place, taken) in places.zip(numbered.states.into_iter().chain(folded.into_iter().flatten())) {
+            states[place] = Some(taken);
+        }
+        Ok(Partial::of_some(numbered.keys, states))
     }
 
     /// The rows that pass the job's whole filter.
@@ -152,43 +170,16 @@ impl Lead<'_> {
         Ok(Arc::new(self.call(test.families, request).await?))
     }
 
-    /// Numbers the rows' groups, and takes `measures` in the same pass.
-    async fn number(&self, rows: Rows, measures: Vec<Measure>, send: bool) -> Result<Numbered, Failure> {
-        let (job, ask) = (self.job.clone(), self.ask.clone());
-        let portion = &self.task.portion;
-        let columns = portion.needs(&self.table).columns(job.keys.iter().chain(step::arguments(&measures)));
-        let memory = self.node.host.memory().clone();
-        let number = move |source: &Source, rows: Rows| {
-            let keyed = !job.keys.is_empty();
-            let mut grouper = Grouper::for_ask(&job, &ask, &source.table)?;
-            let mut accumulators = step::accumulators(&measures, &source.table)?;
-            let mut packed = vec![Packed::default(); rows.len()];
-            let (wanted, mut numbers) =
-                (read_by(job.keys.iter().chain(step::arguments(&measures))), Vec::new());
-            for (stripe, lines) in rows.iter().enumerate().filter(|(_, lines)| !lines.is_empty()) {
-                numbers.clear();
-                source.batches(stripe, lines, &wanted, |batch| {
-                    let start = if send { numbers.len() } else { 0 };
-                    numbers.truncate(start);
-                    if keyed {
-                        grouper.number(batch, &mut numbers)?;
-                    }
-                    for accumulator in &mut accumulators {
-                        accumulator.update(batch, keyed.then(|| &numbers[start..]), grouper.len())?;
-                    }
-                    Ok(())
-                })?;
-                if keyed && send {
-                    packed[stripe] = Packed::encode_narrow(&numbers);
-                }
-                let states: usize = accumulators.iter().map(Accumulator::bytes).sum();
-                memory::to_grow(&memory, grouper.bytes() + states, stripe + 1)?;
-            }
-            let groups = grouper.len();
-            let states = accumulators.into_iter().map(|accumulator| accumulator.finish(groups)).collect();
-            Ok(Numbered { keys: grouper.finish()?, groups, numbers: keyed.then(|| Arc::new(packed)), states })
-        };
-        let done = portion.with_columns(self.node, self.table.clone(), columns, rows, number).await?;
+    async fn number(
+        &self,
+        here: bool,
+        keys: FamilySet,
+        request: impl Fn(Portion) -> Number,
+    ) -> Result<Numbered, Failure> {
+        if !here {
+            return self.call(keys, request).await;
+        }
+        let done = request(self.task.portion.clone()).run(self.node, self.node.net.me()).await?;
         self.effort.lock().add(done.effort);
         Ok(done.value)
     }
@@ -249,6 +240,11 @@ impl Lead<'_> {
             peers.sort_by_key(|&peer| peer != self.node.net.me());
         }
         peers
+    }
+
+    fn sees(&self, families: FamilySet) -> bool {
+        let Portion { share, slice, .. } = &self.task.portion;
+        rebuild::sees(&self.table, &share.scan, self.node.net.me(), *slice).contains_all(families)
     }
 
     fn is_best_for(&self, families: FamilySet) -> bool {

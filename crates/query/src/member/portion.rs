@@ -26,7 +26,7 @@ impl Portion {
 
     /// Tells a task from all others, in whichever round it is asked.
     pub fn name(&self, job: &Job) -> Digest {
-        digest_of(&(self.origin.claim.query, job, &self.share, self.slice))
+        digest_of(&(self.origin.claim.query, job, &self.share, self.slice, self.part))
     }
 
     /// Refuses a request whose portion, expressions or ranges name what the table or the share does not have.

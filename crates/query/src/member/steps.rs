@@ -1,11 +1,11 @@
 //! One step of a task, done where its columns are.
 //!
-//! What arrives is a bitmap and group numbers, and what leaves is a bitmap or aggregates. The keys
-//! that the numbers stand for stay with the lead.
+//! What arrives is a bitmap and group numbers, and what leaves is a bitmap, group numbers or aggregates. The keys that
+//! the numbers stand for go only to a lead that may see them.
 
 use std::sync::Arc;
 
-use aggregate::{Accumulator, Expr, Measure};
+use aggregate::{Accumulator, Expr, Grouper, Measure};
 use host::Priority;
 use layout::Table;
 use net::{PeerId, Request};
@@ -14,7 +14,7 @@ use pack::{Packed, Selection};
 use super::source::{Source, read_by};
 use crate::error::{Failure, unable};
 use crate::plan::Reach;
-use crate::protocol::{Done, Effort, Filter, Fold, Prepare, Rows, Trim};
+use crate::protocol::{Done, Effort, Filter, Fold, Number, Numbered, Prepare, Rows, Trim};
 use crate::{Node, memory};
 
 /// What the coded route leaves to the tasks.
@@ -134,6 +134,51 @@ impl Filter {
             return portion.with_derived(node, local, columns, LEFT, filter).await;
         };
         portion.with_columns(node, table, columns, rows, filter).await
+    }
+}
+
+impl Number {
+    pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
+        let Number { portion, rows, keys, may_repeat, measures, for_fold } = self;
+        let table = node.table(&portion.share.scan, asker).await?;
+        portion.check(&table, keys.iter().chain(arguments(&measures)), &[])?;
+        let columns = portion.needs(&table).columns(keys.iter().chain(arguments(&measures)));
+        let may_see = rebuild::sees(&table, &portion.share.scan, asker, portion.slice);
+        if asker != node.net.me() && !may_see.contains_all(portion.needs(&table).families_of(columns.clone()))
+        {
+            return Err(unable("a lead asked for keys that it is blind to"));
+        }
+        let memory = node.host.memory().clone();
+        let number = move |source: &Source, rows: Rows| {
+            let keyed = !keys.is_empty();
+            let mut grouper = Grouper::new(&keys, &source.table)?.repeating(may_repeat);
+            let mut accumulators = accumulators(&measures, &source.table)?;
+            let mut packed = vec![Packed::default(); rows.len()];
+            let (wanted, mut numbers) = (read_by(keys.iter().chain(arguments(&measures))), Vec::new());
+            for (stripe, lines) in rows.iter().enumerate().filter(|(_, lines)| !lines.is_empty()) {
+                numbers.clear();
+                source.batches(stripe, lines, &wanted, |batch| {
+                    let start = if for_fold { numbers.len() } else { 0 };
+                    numbers.truncate(start);
+                    if keyed {
+                        grouper.number(batch, &mut numbers)?;
+                    }
+                    for accumulator in &mut accumulators {
+                        accumulator.update(batch, keyed.then(|| &numbers[start..]), grouper.len())?;
+                    }
+                    Ok(())
+                })?;
+                if keyed && for_fold {
+                    packed[stripe] = Packed::encode_narrow(&numbers);
+                }
+                let states: usize = accumulators.iter().map(Accumulator::bytes).sum();
+                memory::to_grow(&memory, grouper.bytes() + states, stripe + 1)?;
+            }
+            let groups = grouper.len();
+            let states = accumulators.into_iter().map(|accumulator| accumulator.finish(groups)).collect();
+            Ok(Numbered { keys: grouper.finish()?, numbers: keyed.then(|| Arc::new(packed)), states })
+        };
+        portion.with_columns(node, table, columns, rows, number).await
     }
 }
 

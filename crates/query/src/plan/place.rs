@@ -6,9 +6,10 @@
 use layout::{Family, FamilySet, Slot, Table};
 use net::{Health, PeerId};
 
+use super::Steps;
 use crate::Node;
 use crate::error::Failure;
-use crate::protocol::Portion;
+use crate::protocol::{Portion, Task};
 
 /// An expression over all families but one has too few places in its group to survive any four
 /// losses, so this many peers from outside the group may stand in.
@@ -59,6 +60,30 @@ pub(crate) fn candidates(
         peers.splice(members..members, outsiders.filter(fit).take(OUTSIDERS));
     }
     peers
+}
+
+/// Who may lead a task, best first: one that does a step of it anyway, and may see all that it will be shown.
+///
+/// As few as four members may see that much. Any four can be lost, so those that may see only the keys come last.
+pub(crate) fn leads(node: &Node, table: &Table, task: &Task, steps: &Steps) -> Vec<PeerId> {
+    let Task { portion, spread, .. } = task;
+    let places = |families| candidates(node, table, portion, families, *spread);
+    if steps.anchor.contains_all(steps.shown) {
+        return places(steps.anchor);
+    }
+    let (scan, for_anchor) = (&portion.share.scan, places(steps.anchor));
+    let for_tallies = steps.tallies.iter().filter(|tally| !tally.families.is_empty());
+    let working =
+        for_anchor.first().copied().into_iter().chain(for_tallies.map(|tally| places(tally.families)[0]));
+    let sees = |peer: &PeerId| rebuild::sees(table, scan, *peer, portion.slice).contains_all(steps.shown);
+    let mut leads = Vec::new();
+    for peer in working.chain(places(steps.shown)).filter(sees).chain(for_anchor) {
+        if !leads.contains(&peer) {
+            leads.push(peer);
+        }
+    }
+    leads.sort_by_key(|&peer| portion.avoided().any(|avoided| avoided == peer));
+    leads
 }
 
 /// What it means that every one of the `candidates` for a step over `families` has failed.

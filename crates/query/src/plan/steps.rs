@@ -2,6 +2,10 @@
 //!
 //! It is a pure function of the job and the schema, so the relay and the lead both work it out
 //! rather than send it.
+//!
+//! A lead knows which rows are in which group, and the aggregate of one row is that row's value. So it should be a peer
+//! that may see the families of both keys and measures. Nobody may see them all, so a job that reads them all is done in
+//! *parts*, each with a lead of its own, which group the same rows but take different measures.
 
 use aggregate::{Between, Expr, Job, Measure};
 use layout::{ColumnId, FamilySet, Schema, Table};
@@ -74,14 +78,18 @@ pub(crate) struct Tally {
     pub measures: Vec<Measure>,
 }
 
+/// Of one part of a job.
 pub(crate) struct Steps {
     /// Tests that are safe on any row, most selective first, as far as one can guess.
     pub safe: Vec<Test>,
     /// Tests that may fail, such as by dividing by zero. They run last and in the order written.
     pub risky: Vec<Test>,
     pub tallies: Vec<Tally>,
-    /// What the lead should hold: the keys, or failing that something else that it can do itself.
+    pub keys: FamilySet,
+    /// What the lead had best hold: the keys, or failing that something else that it can do itself.
     pub anchor: FamilySet,
+    /// What the lead should not be blind to. It leaves out a tally that, with the keys, reads every family.
+    pub shown: FamilySet,
 }
 
 impl Test {
@@ -97,19 +105,8 @@ impl Test {
     }
 }
 
-impl Steps {
-    pub fn new(job: &Job, needs: Needs) -> Self {
-        let (mut safe, mut risky) = (Vec::new(), Vec::new());
-        for range in job.ranges.iter().filter(|range| Some(range.column) != needs.schema.time()) {
-            test_for(&mut safe, needs.families_of([range.column])).ranges.push(*range);
-        }
-        for filter in &job.filters {
-            match filter.can_fail() {
-                true => risky.push(Test::of(filter, needs)),
-                false => test_for(&mut safe, needs.families([filter])).filters.push(filter.clone()),
-            }
-        }
-
+impl Tally {
+    fn all(job: &Job, needs: Needs) -> Vec<Tally> {
         let mut tallies: Vec<Tally> = Vec::new();
         for (place, measure) in job.measures.iter().enumerate() {
             let families = needs.families(&measure.argument);
@@ -128,9 +125,44 @@ impl Steps {
             tallies[tally].places.push(place);
             tallies[tally].measures.push(measure.clone());
         }
+        tallies
+    }
+}
+
+impl Steps {
+    /// There is at least one part, and usually just one.
+    pub fn of_parts(job: &Job, needs: Needs) -> Vec<Self> {
+        let (keys, all) = (needs.families(&job.keys), needs.schema.diagonal().all());
+        let mut parts = vec![(keys, Vec::new())];
+        for tally in Tally::all(job, needs) {
+            let families = Some(keys.union(tally.families)).filter(|&both| both != all).unwrap_or_default();
+            let fits = |(shown, _): &&mut (FamilySet, _)| families.is_empty() || shown.union(families) != all;
+            match parts.iter_mut().find(fits) {
+                Some((shown, tallies)) => {
+                    *shown = shown.union(families);
+                    tallies.push(tally);
+                }
+                None => parts.push((families, vec![tally])),
+            }
+        }
+        parts.into_iter().map(|(shown, tallies)| Self::new(job, needs, shown, tallies)).collect()
+    }
+
+    fn new(job: &Job, needs: Needs, shown: FamilySet, tallies: Vec<Tally>) -> Self {
+        let (mut safe, mut risky) = (Vec::new(), Vec::new());
+        for range in job.ranges.iter().filter(|range| Some(range.column) != needs.schema.time()) {
+            test_for(&mut safe, needs.families_of([range.column])).ranges.push(*range);
+        }
+        for filter in &job.filters {
+            match filter.can_fail() {
+                true => risky.push(Test::of(filter, needs)),
+                false => test_for(&mut safe, needs.families([filter])).filters.push(filter.clone()),
+            }
+        }
 
         let others = tallies.iter().map(|tally| tally.families).chain(safe.iter().map(|test| test.families));
-        let anchor = Some(needs.families(&job.keys))
+        let keys = needs.families(&job.keys);
+        let anchor = Some(keys)
             .filter(|keys| !keys.is_empty())
             .or_else(|| others.into_iter().find(|families| families.len() == 1))
             .unwrap_or_default();
@@ -141,7 +173,7 @@ impl Steps {
         }
         let exact = |test: &Test| test.ranges.first().is_some_and(|range| range.lo == range.hi);
         safe.sort_by_key(|test| (test.families.len() > 1, !exact(test), anchor.contains_all(test.families)));
-        Self { safe, risky, tallies, anchor }
+        Self { safe, risky, tallies, keys, anchor, shown }
     }
 
     /// What each step reads.

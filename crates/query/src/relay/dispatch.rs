@@ -106,8 +106,7 @@ impl<'a> Dispatch<'a> {
 
     fn leads(&self, pending: &Pending) -> Vec<PeerId> {
         let (Relay { node, table, .. }, task) = (self.relay, &pending.task);
-        let mut leads =
-            plan::candidates(node, table, &task.portion, self.relay.steps(&task.portion).anchor, task.spread);
+        let mut leads = plan::leads(node, table, task, self.relay.steps(&task.portion));
         leads.sort_by_key(|lead| (pending.failed.contains(lead), self.watch.is_out(*lead)));
         leads
     }
@@ -115,10 +114,8 @@ impl<'a> Dispatch<'a> {
     /// A task's lead, and the peers that it will ask.
     fn place(&self, pending: &Pending) -> (PeerId, impl Iterator<Item = PeerId> + use<>) {
         let (Relay { node, table, .. }, task) = (self.relay, &pending.task);
-        let anchor = self.relay.steps(&task.portion).anchor;
-        let elsewhere = self.relay.families(&task.portion).filter(|&families| !anchor.contains_all(families));
         let first = |families| plan::candidates(node, table, &task.portion, families, task.spread)[0];
-        (self.leads(pending)[0], Vec::from_iter(elsewhere.map(first)).into_iter())
+        (self.leads(pending)[0], Vec::from_iter(self.relay.families(&task.portion).map(first)).into_iter())
     }
 
     async fn race(&self, lead: PeerId, batch: Assigned) -> Result<Gathered, Failure> {

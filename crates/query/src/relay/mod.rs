@@ -121,7 +121,7 @@ pub(crate) struct Relay<'a> {
     pub rollups: Vec<Candidate>,
     cell: CellId,
     /// Without and with [`Needs::hourly`].
-    steps: [Steps; 2],
+    steps: [Vec<Steps>; 2],
     began: Instant,
     traffic: Mutex<Traffic>,
 }
@@ -136,7 +136,7 @@ impl<'a> Relay<'a> {
             rollups: Candidate::all(view, table, round),
             cell: view.cell(),
             steps: [false, true]
-                .map(|hourly| Steps::new(&round.job, Needs { schema: &table.schema, hourly })),
+                .map(|hourly| Steps::of_parts(&round.job, Needs { schema: &table.schema, hourly })),
             began: Instant::now(),
             traffic: Mutex::default(),
         }

@@ -44,7 +44,7 @@ pub(super) struct Tasks {
 }
 
 impl Tasks {
-    /// Adds a task for each slice of each part of `wanted`. Returns the numbers of those sets of [`Task::siblings`],
+    /// Adds a task for each slice of each run of `wanted`, and each part of the job. Returns the numbers of those sets of [`Task::siblings`],
     /// unless a stripe is in none.
     pub fn add(
         &mut self,
@@ -66,15 +66,15 @@ impl Tasks {
             alike.entry((by_hour && stripe.summary.hourly, class)).or_default().push(stripe);
         }
         for (&(hourly, class), stripes) in &alike {
-            for part in even_parts(stripes, lines) {
-                let (share, lines) =
-                    (Arc::new(relay.share(group, part, linear)), part.iter().map(lines).sum());
-                let cost = relay.cost(lines, part.len());
+            for run in even_parts(stripes, lines) {
+                let (share, lines) = (Arc::new(relay.share(group, run, linear)), run.iter().map(lines).sum());
+                let cost = relay.cost(lines, run.len());
                 let size = if lines < SMALL_STEP { Size::Small } else { Size::Large };
                 group.members.iter().for_each(|&peer| _ = self.work.entry(peer).or_default());
-                for slice in Slice::all() {
+                let parts = 0..relay.steps[usize::from(hourly)].len() as u8;
+                for (part, slice) in parts.flat_map(|part| Slice::all().map(move |slice| (part, slice))) {
                     let (origin, share, avoid) = (relay.round.origin, share.clone(), SlotSet::EMPTY);
-                    let portion = Portion { origin, share, slice, hourly, avoid, size };
+                    let portion = Portion { origin, share, slice, hourly, part, avoid, size };
                     let holders = relay.holders(&portion);
                     for slot in holders.iter() {
                         *self.work.entry(portion.share.scan.member(slot)).or_default() +=
@@ -109,7 +109,7 @@ impl Relay<'_> {
     }
 
     pub(super) fn steps(&self, portion: &Portion) -> &Steps {
-        &self.steps[usize::from(portion.hourly)]
+        &self.steps[usize::from(portion.hourly)][usize::from(portion.part)]
     }
 
     /// What each of a task's steps reads.
@@ -126,7 +126,7 @@ impl Relay<'_> {
 
     /// Only its order of magnitude matters: the queue corrects it by what the work really takes.
     fn cost(&self, lines: u64, stripes: usize) -> Duration {
-        let (job, steps) = (&self.round.job, &self.steps[0]);
+        let (job, steps) = (&self.round.job, &self.steps[0][0]);
         let tests: usize =
             steps.safe.iter().chain(&steps.risky).map(|test| test.ranges.len() + test.filters.len()).sum();
         let for_a_key = if self.round.ask.is_for_leaders() { 48 } else { 12 };
