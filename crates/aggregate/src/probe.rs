@@ -8,14 +8,12 @@ use layout::{ColumnId, Dictionary, Table, TextKey, Texts, Values};
 use memchr::memmem::Finder;
 
 use crate::expr::Subnet;
-use crate::text::{FIRST_IPV4, stored};
+use crate::text::{FIRST_IPV4, IPV6, stored};
 use crate::words::{each_where, indices};
 use crate::{Batch, Comparison, Error, Expr, Input, Node, Op, Result, ValueType};
 
 /// In a list this short, each constant gets a vectorised pass over the rows.
 const MOST_CONSTANTS: usize = 4;
-/// All have the same tag.
-const IPV6: TextKey = TextKey::Ipv6([0; 16]);
 
 pub(crate) struct Probe {
     /// Stands for the result in the rest of the expression. No table has so many columns.

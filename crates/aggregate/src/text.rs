@@ -15,6 +15,8 @@ use crate::words::{Words, indices, span};
 use crate::{Error, Result};
 
 const IPV6_MARK: u8 = 0xff;
+/// All have the same tag.
+pub(crate) const IPV6: TextKey = TextKey::Ipv6([0; 16]);
 
 static NO_LABELS: LazyLock<Dictionary> = LazyLock::new(Dictionary::default);
 
@@ -58,12 +60,18 @@ impl Speller {
         }
         let mut values: Vec<i64> = tags.iter().map(|tag| tag.wrapping_sub(first_ipv4)).collect();
         let mut named = indices(tags, |tag| tag < first_ipv4);
-        for &row in named.iter().filter(|&&row| tags[row as usize] >= 0) {
-            values[row as usize] = *known.get(tags[row as usize] as usize).ok_or(Error::Mismatch)?;
-        }
-        named.retain(|&row| tags[row as usize] < 0);
-        for &row in &named {
-            unless_label(stored(texts, row as usize), &mut heap);
+        let addresses = texts.heap().as_chunks().0;
+        // The usual column of addresses: every row that is not IPv4 is IPv6, so the heap can be taken whole.
+        if lo == IPV6.tag() && addresses.len() == named.len() {
+            heap = Heap::of_records(addresses.iter().map(marked));
+        } else {
+            for &row in named.iter().filter(|&&row| tags[row as usize] >= 0) {
+                values[row as usize] = *known.get(tags[row as usize] as usize).ok_or(Error::Mismatch)?;
+            }
+            named.retain(|&row| tags[row as usize] < 0);
+            for &row in &named {
+                unless_label(stored(texts, row as usize), &mut heap);
+            }
         }
         named.iter().zip(namer.names(&heap)).for_each(|(&row, name)| values[row as usize] = name);
         Ok(Words { values: values.into(), nulls })
@@ -79,13 +87,16 @@ pub(crate) fn word(text: &str, heap: &mut Heap) -> i64 {
 fn unless_label(key: TextKey, heap: &mut Heap) -> Option<i64> {
     match key {
         TextKey::Tag(_) => key.ipv4().map(|address| address.to_bits().into()),
-        TextKey::Ipv6(octets) => {
-            let mut marked = [IPV6_MARK; 17];
-            marked[1..].copy_from_slice(&octets);
-            Some(heap.push(&marked))
-        }
+        TextKey::Ipv6(octets) => Some(heap.push(&marked(&octets))),
         TextKey::Opaque(bytes) => Some(heap.push(bytes)),
     }
+}
+
+#[inline]
+fn marked(octets: &[u8; 16]) -> [u8; 17] {
+    let mut marked = [IPV6_MARK; 17];
+    marked[1..].copy_from_slice(octets);
+    marked
 }
 
 /// Prints a word that is its own value, or the bytes that one names.

@@ -185,7 +185,8 @@ impl Texts {
         self.heap.is_empty()
     }
 
-    pub(crate) fn heap(&self) -> &[u8] {
+    /// The bytes of the rows whose tags are negative, in order.
+    pub fn heap(&self) -> &[u8] {
         &self.heap
     }
 

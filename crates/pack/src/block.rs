@@ -55,11 +55,15 @@ impl<'a> Block<'a> {
     pub fn write_narrow(values: &[u32], out: &mut Vec<u8>) {
         let (min, max) = values.iter().fold((u32::MAX, 0), |(min, max), &v| (min.min(v), max.max(v)));
         let width = (32 - (max - min).leading_zeros()) as u8;
-        varint::put(out, varint::zigzag(min.into()));
+        // A base is worth subtracting only if it saves a bit.
+        let base = if max.unbounded_shr(width.into()) == 0 { 0 } else { min };
+        varint::put(out, varint::zigzag(base.into()));
         out.push(width);
-        let mut offsets = [0; BLOCK];
-        offsets.iter_mut().zip(values).for_each(|(offset, value)| *offset = value - min);
-        Plane::write(&offsets[..values.len()], width, out);
+        if base == 0 {
+            Plane::write(values, width, out);
+        } else {
+            Plane::write(&values.iter().map(|value| value - base).collect::<Vec<_>>(), width, out);
+        }
         varint::put(out, 0);
     }
 
@@ -108,6 +112,18 @@ impl<'a> Block<'a> {
             });
         }
         self.marks.within(range.clone(), |place, value| out[start + place - range.start] = meaning(value));
+    }
+
+    /// Appends the low 32 bits of the stored values in `range`.
+    pub fn decode_narrow(&self, range: Range<usize>, scratch: &mut Scratch, out: &mut Vec<u32>) {
+        if self.in_runs {
+            return self.runs(range, |run, value| out.resize(out.len() + run.len(), value as u32));
+        }
+        let (start, base) = (out.len(), self.body.frame().base as u32);
+        self.body.unpacked(range.clone(), scratch, |low, _| {
+            out.extend(low[range.clone()].iter().map(|low| low.wrapping_add(base)))
+        });
+        self.marks.within(range.clone(), |place, value| out[start + place - range.start] = value as u32);
     }
 
     /// Appends the values whose bits are set in `words`.

@@ -122,6 +122,17 @@ impl Blocks {
         self.over(range).for_each(|(block, part)| self.fetch(block, Which::Range(part), scratch, out))
     }
 
+    /// Whether each value is stored as itself.
+    pub fn is_plain(&self) -> bool {
+        self.dictionary.is_none() && self.style.step == 1
+    }
+
+    /// Only if it [is plain](Self::is_plain).
+    pub fn decode_narrow(&self, range: Range<usize>, out: &mut Vec<u32>) {
+        let scratch = &mut Scratch::default();
+        self.over(range).for_each(|(block, part)| block.decode_narrow(part, scratch, out))
+    }
+
     pub fn select(&self, words: &[u64], out: &mut Vec<i64>) {
         let scratch = &mut Scratch::default();
         for (index, words) in words.chunks(BLOCK_WORDS).enumerate().filter(|(_, words)| !is_clear(words)) {

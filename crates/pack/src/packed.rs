@@ -243,6 +243,17 @@ impl Packed {
         }
     }
 
+    /// Appends the low 32 bits of the values in `range`. It undoes [`Packed::encode_narrow`] without widening them.
+    pub fn decode_narrow(&self, range: Range<usize>, out: &mut Vec<u32>) {
+        self.check(&range);
+        if let Some(blocks) = self.blocks().filter(|blocks| blocks.is_plain()) {
+            return blocks.decode_narrow(range, out);
+        }
+        let mut wide = Vec::new();
+        self.decode(range, &mut wide);
+        out.extend(wide.into_iter().map(|value| value as u32));
+    }
+
     /// The low seven bytes of each value in `range`. Text is lent as it is, and the rest is put in `buffer`.
     pub fn text<'a>(&'a self, range: Range<usize>, buffer: &'a mut Vec<u8>) -> &'a [u8] {
         self.check(&range);

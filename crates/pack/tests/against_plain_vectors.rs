@@ -97,6 +97,12 @@ proptest! {
         let flags = &flags[..if short % 2 == 0 { values.len() } else { short }];
         let [lo, hi] = [3, 4].map(|i| values.get(cuts[i] % (values.len() + 1)).map_or(0, |v| v.saturating_add(nudge)));
         let narrow: Vec<u32> = values.iter().map(|&value| value as u32).collect();
+        for packed in [Packed::encode_narrow(&narrow), Packed::encode(&values), Packed::compress(&values)] {
+            let (mut decoded, cut) = (Vec::new(), values.len() / 3);
+            packed.decode_narrow(0..cut, &mut decoded);
+            packed.decode_narrow(cut..values.len(), &mut decoded);
+            prop_assert_eq!(&decoded, &narrow);
+        }
         prop_assert!(resent(&Packed::encode_narrow(&narrow)).to_vec().into_iter().eq(narrow.iter().map(|&v| i64::from(v))));
         for packed in [Packed::encode(&values), Packed::compress(&values)].iter().map(resent) {
             prop_assert_eq!(&packed.to_vec(), &values);

@@ -20,7 +20,8 @@ const FILES: u64 = 2048;
 /// A long query visits every directory, so once they do not all fit, most are read and unpacked anew each time.
 const DIRECTORY_BYTES: u64 = 128 << 20;
 const JOINED_BYTES: u64 = 32 << 20;
-const PRESENCE_BYTES: u64 = 6 << 20;
+/// Enough for a column of a week's 11 million lines, even if no stripe repeats a value.
+const PRESENCE_BYTES: u64 = 16 << 20;
 
 #[derive(Clone)]
 struct AsGiven;

@@ -16,6 +16,15 @@ pub(crate) struct Heap {
 }
 
 impl Heap {
+    /// Of entries that all have one length.
+    pub fn of_records<const N: usize>(records: impl Iterator<Item = [u8; N]>) -> Self {
+        let records: Vec<[u8; N]> = records.collect();
+        Self {
+            ends: (1..records.len() + 1).map(|count| (count * N) as u64).collect(),
+            bytes: records.into_flattened(),
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.ends.len()
     }

@@ -4,6 +4,8 @@
 //! short, and a hash table if not; only tuples wider than a word are compared field by field. The
 //! ranges are learnt from the data, and a value outside them causes a new packing.
 
+use std::borrow::Cow;
+
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
@@ -212,14 +214,18 @@ impl Numberer {
     }
 }
 
-fn pack(fields: &[Field], columns: &[Words], rows: usize) -> Option<Vec<u64>> {
+/// A lone column that counts from zero is packed as it is, and so is not copied.
+fn pack<'w>(fields: &[Field], columns: &'w [Words], rows: usize) -> Option<Cow<'w, [u64]>> {
     if let ([field], [Words { values, nulls: None }]) = (fields, columns) {
-        let packed: Vec<u64> = values.iter().map(|word| word.wrapping_sub(field.base) as u64).collect();
+        let packed: Cow<[u64]> = match field.base {
+            0 => Cow::Borrowed(bytemuck::cast_slice(values)),
+            base => values.iter().map(|word| word.wrapping_sub(base) as u64).collect(),
+        };
         return (packed.iter().fold(0, |seen, code| seen | code).unbounded_shr(field.bits) == 0)
             .then_some(packed);
     }
     let mut packed = vec![0; rows];
-    fields.iter().zip(columns).all(|(field, column)| field.pack(column, &mut packed)).then_some(packed)
+    fields.iter().zip(columns).all(|(field, column)| field.pack(column, &mut packed)).then_some(packed.into())
 }
 
 fn tuple_hashes(columns: &[Words], rows: usize) -> Vec<u32> {

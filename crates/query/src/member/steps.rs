@@ -209,22 +209,20 @@ impl Fold {
         let columns = portion.needs(&table).columns(arguments(&measures));
         let fold = move |source: &Source, rows: Rows| {
             let mut accumulators = accumulators(&measures, &source.table)?;
-            let (wanted, mut wide, mut narrow) = (read_by(arguments(&measures)), Vec::new(), Vec::new());
+            let (wanted, mut of_batch) = (read_by(arguments(&measures)), Vec::new());
             for (stripe, lines) in rows.iter().enumerate().filter(|(_, lines)| !lines.is_empty()) {
                 let mut done = 0;
                 source.batches(stripe, lines, &wanted, |batch| {
                     if let Some(numbers) = &numbers {
-                        wide.clear();
-                        numbers[stripe].decode(done..done + batch.rows, &mut wide);
-                        if wide.iter().fold(0, |most, &number| (number as u64).max(most)) >= groups as u64 {
+                        of_batch.clear();
+                        numbers[stripe].decode_narrow(done..done + batch.rows, &mut of_batch);
+                        if of_batch.iter().fold(0, |most, &number| number.max(most)) as usize >= groups {
                             return Err(unable("a fold numbers more groups than it has"));
                         }
-                        narrow.clear();
-                        narrow.extend(wide.iter().map(|&number| number as u32));
                         done += batch.rows;
                     }
                     for accumulator in &mut accumulators {
-                        accumulator.update(batch, numbers.is_some().then_some(&narrow), groups)?;
+                        accumulator.update(batch, numbers.is_some().then_some(&of_batch), groups)?;
                     }
                     Ok(())
                 })?;
