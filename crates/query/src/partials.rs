@@ -3,14 +3,15 @@
 //! A round's request describes its task in full, so losing one of these costs only time. They are
 //! named by query, and never serve another.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use aggregate::{Ask, Job, Partial, Reply};
 use host::{Cache, Priority};
 use layout::Digest;
 use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
 use crate::error::Failure;
@@ -28,6 +29,8 @@ const LIFETIME_FACTOR: u32 = 20;
 /// A later round waits for no scan, and is usually the last. Whatever outstays its query makes the next one fault in
 /// fresh memory, so after such a round it is kept for only this part of its lifetime.
 const LATER_ROUND_PARTS: u32 = 4;
+/// When it is certain that another page will be asked for, that may wait for the slowest task of all.
+const BETWEEN_PAGES: Duration = Duration::from_secs(10);
 const MOST_LENGTHY: usize = 256;
 /// A partial result this small answers in less time than it takes to wake another thread.
 const INLINE_BYTES: usize = 8 << 10;
@@ -66,8 +69,12 @@ pub(crate) async fn answer(
     } else if ask.is_of_a_later_pass() {
         effort.rows = 0;
     }
-    let (bytes, job, ask) = (kept.bytes, job.clone(), ask.clone());
-    Ok(Done { value: read(node, bytes, move || kept.partial.answer(&job, &ask)).await?, effort })
+    let (job, ask, source) = (job.clone(), ask.clone(), kept.clone());
+    let reply = read(node, kept.bytes, move || source.partial.answer(&job, &ask)).await?;
+    if reply.ends_early() && !origin.options.background {
+        node.partials.put(name, kept, stay.max(BETWEEN_PAGES));
+    }
+    Ok(Done { value: reply, effort })
 }
 
 /// Does `work` on a partial result of so many `bytes`.
@@ -84,6 +91,7 @@ pub(crate) struct Partials {
     kept: Mutex<VecDeque<Entry>>,
     /// The latest tasks that ended in [`Failure::Lengthy`], each with how far it got.
     lengthy: Mutex<VecDeque<(Digest, usize)>>,
+    computing: Mutex<BTreeMap<Digest, Weak<tokio::sync::Mutex<()>>>>,
 }
 
 struct Entry {
@@ -102,6 +110,24 @@ struct Kept {
 }
 
 impl Partials {
+    /// Several pages are asked for at once. If they all miss a task's result, one computes it while the others wait here.
+    /// A hedge avoids other peers, and so does not wait.
+    pub async fn turn(&self, task: Digest, portion: &Portion, ask: &Ask) -> Option<OwnedMutexGuard<()>> {
+        let name = digest_of(&(task, ask.pass()));
+        if ask.page() == 0 || self.get(name).is_some() {
+            return None;
+        }
+        let lock = {
+            let mut computing = self.computing.lock();
+            computing.retain(|_, lock| lock.strong_count() > 0);
+            let known = computing.entry(digest_of(&(name, portion.avoid))).or_default();
+            let lock = known.upgrade().unwrap_or_default();
+            *known = Arc::downgrade(&lock);
+            lock
+        };
+        Some(lock.lock_owned().await)
+    }
+
     /// A task that has proved too much is asked in chunks, but the next round asks for it whole again. It gets the same
     /// answer at once, so it is cut into the same chunks, whose results have been kept.
     pub async fn unless_lengthy<T>(

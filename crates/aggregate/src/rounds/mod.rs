@@ -234,6 +234,11 @@ impl Reply {
         leaders::thin(self, among);
     }
 
+    /// Whether it is a page, and not the one with the greatest hashes.
+    pub fn ends_early(&self) -> bool {
+        self.cut.is_some_and(|(_, last)| last < u64::MAX)
+    }
+
     pub fn bytes(&self) -> usize {
         self.partial.bytes() + self.standings.as_ref().map_or(0, Standings::bytes)
     }

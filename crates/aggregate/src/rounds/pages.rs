@@ -59,7 +59,7 @@ impl Hashes {
     }
 }
 
-/// How many bytes of partial results a page was cut from.
+/// How many bytes of partial results a first page was cut from.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Source {
     all: u64,
@@ -159,9 +159,9 @@ pub(super) fn of_groups(partial: &Partial, job: &Job, groups: &Groups, page: usi
     let chosen = groups.select(&partial.keys);
     let room = room(page, chosen.len() * bytes_each, TASK_BYTES);
     let chosen = shorten(chosen, &mut last, bytes_each, room);
-    let page = partial.take(&chosen, |measure| job.measures[measure].kind.is_light())?;
-    let source = Source { all: partial.bytes() as u64, at_one_peer: 0 };
-    Ok(Reply { cut: Some((Axis::Keys, last)), source, ..page.into() })
+    let groups = partial.take(&chosen, |measure| job.measures[measure].kind.is_light())?;
+    let source = Source { all: if page == 0 { partial.bytes() as u64 } else { 0 }, at_one_peer: 0 };
+    Ok(Reply { cut: Some((Axis::Keys, last)), source, ..groups.into() })
 }
 
 pub(super) fn of_values(

@@ -61,6 +61,7 @@ impl Task {
             })
         };
         let name = self.portion.name(job);
+        let _turn = node.partials.turn(name, &self.portion, ask).await;
         let work = node.partials.unless_lengthy(name, &self.portion, work);
         partials::answer(node, name, &self.portion.origin, job, ask, work).await
     }
