@@ -5,7 +5,8 @@
 //! slice, every slot is *blind* to one family, for ever, and is never sent its values.
 //!
 //! With three or more families a slot is never blind to a family whose parity it stores. So neither
-//! a lone row's parity nor decoding that whole family can complete a record.
+//! a lone row's parity nor decoding that whole family can complete a record. And of any two holders of a
+//! slice, at least one may see the other's family, so keys and measures can meet without a third peer.
 //!
 //! With two, a slot that stores one family's parity also stores a slice of the other. It must never
 //! learn enough of the first to solve its parity for a row of which it knows the rest. Rows fill a
@@ -81,8 +82,13 @@ impl Diagonal {
     /// Matches the slots with 14 seats, which are shared evenly among the families.
     fn balanced_sight(self, slice: Slice) -> [FamilySet; WIDTH] {
         let family_of = |seat: usize| Family(((seat + usize::from(slice.0)) % self.families()) as u8);
-        let fits =
-            |slot, seat| self.position(family_of(seat), slot).slice().is_some_and(|held| held != slice);
+        // A holder is blind to the family on one side of its own: the side whose parity it does not store.
+        let side = if usize::from(slice.0) < DATA / 2 { self.families - 1 } else { 1 };
+        let fits = |slot, seat| {
+            let own = self.all().iter().find(|&family| self.holder(family, slice) == slot);
+            self.position(family_of(seat), slot).slice().is_some_and(|held| held != slice)
+                && own.is_none_or(|own| family_of(seat) == Family((own.0 + side) % self.families))
+        };
         let mut seats = [None; WIDTH];
         for slot in Slot::all() {
             assert!(find_seat(slot, &fits, &mut seats, &mut [false; WIDTH]), "no balanced choice exists");

@@ -44,6 +44,17 @@ fn any_two_families_can_meet() {
 }
 
 #[test]
+fn of_two_holders_one_may_see_both_families() {
+    for diagonal in (3..=MAX_FAMILIES).map(Diagonal::new) {
+        let pairs = diagonal.all().iter().flat_map(|a| diagonal.all().iter().map(move |b| (a, b)));
+        for (slice, (a, b)) in Slice::all().flat_map(|slice| pairs.clone().map(move |pair| (slice, pair))) {
+            let sees = |own, other| diagonal.sees(diagonal.holder(own, slice), slice).contains(other);
+            assert!(sees(a, b) || sees(b, a), "{diagonal:?}, slice {slice}");
+        }
+    }
+}
+
+#[test]
 fn each_of_two_families_has_a_stand_in_after_four_losses() {
     for (slice, family) in Slice::all().flat_map(|slice| [(slice, 0), (slice, 1)]) {
         assert!(slots_seeing(Diagonal::new(2), slice, [family; 2]) >= 5, "slice {slice}");
@@ -75,8 +86,8 @@ fn who_is_blind_to_what_never_changes() {
         let unseen = |slot| diagonal.all().without(diagonal.sees(Slot(slot as u8), Slice(slice)));
         std::array::from_fn(|slot| unseen(slot).iter().next().unwrap().0)
     };
-    assert_eq!(blind(3, 0), [2, 0, 0, 2, 0, 1, 1, 0, 1, 0, 2, 1, 2, 1]);
-    assert_eq!(blind(4, 7), [3, 2, 0, 0, 3, 3, 1, 1, 0, 0, 2, 2, 1, 3]);
+    assert_eq!(blind(3, 0), [2, 0, 0, 2, 0, 0, 1, 0, 1, 1, 2, 1, 2, 1]);
+    assert_eq!(blind(4, 7), [3, 3, 0, 0, 0, 3, 0, 1, 2, 1, 2, 2, 1, 3]);
 }
 
 fn schema(columns: &[(&str, Type)], families: &[&[&str]], index: &[&str]) -> Result<Schema, SchemaError> {
