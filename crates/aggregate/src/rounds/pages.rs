@@ -51,9 +51,8 @@ impl Hashes {
         (Fingerprints::of(self.first) <= fingerprint) & (fingerprint <= Fingerprints::of(self.last))
     }
 
-    /// In ranges that are each at most one in `parts` of all hashes.
-    fn split(self, parts: usize) -> impl Iterator<Item = Self> {
-        let width = u64::MAX / parts as u64;
+    /// In ranges of at most `width + 1` hashes.
+    fn split(self, width: u64) -> impl Iterator<Item = Self> {
         let from = move |first: u64| Self { first, last: self.last.min(first.saturating_add(width)) };
         successors(Some(from(self.first)), move |part| (part.last < self.last).then(|| from(part.last + 1)))
     }
@@ -305,15 +304,16 @@ impl<'a> Pager<'a> {
         Ok(Some((reply.partial, Groups { range, ..self.groups.clone() })))
     }
 
-    /// If the first page of all has shown that passes are needed, gives up the rest of the groups, and names those passes.
+    /// If the first page has shown that this pass is too much for some peer, gives up the rest of the groups, and names smaller passes.
     pub fn later_passes(&mut self) -> Vec<Groups> {
-        let passes = self.most_at_one_peer.div_ceil(PASS_BYTES as u64) as usize;
+        let passes = self.most_at_one_peer.div_ceil(PASS_BYTES as u64);
         // Other states are asked about in rounds of their own, which need the whole partial result.
         let is_light = self.job.measures.iter().all(|measure| measure.kind.is_light());
-        if passes <= 1 || self.asked > 1 || self.groups.range != Hashes::ALL || !is_light {
+        if passes <= 1 || self.asked > 1 || !is_light {
             return Vec::new();
         }
-        self.unasked.drain(..).flat_map(|rest| rest.split(passes)).map(Groups::within).collect()
+        let width = (self.groups.range.last - self.groups.range.first) / passes;
+        self.unasked.drain(..).flat_map(|rest| rest.split(width)).map(Groups::within).collect()
     }
 
     fn postpone(&mut self, range: Hashes, after: u64) {

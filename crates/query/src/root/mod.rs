@@ -39,7 +39,7 @@ pub(crate) struct Root {
     options: Options,
     /// The catalog when the query began, which still has a table that is dropped meanwhile.
     tables: Arc<View>,
-    /// The jobs of which a round has been answered, each with the holders that were done without.
+    /// The passes of jobs of which a round has been answered, each with the holders that the first did without.
     answered: Mutex<BTreeMap<Digest, BTreeSet<PeerId>>>,
     pub report: Mutex<Report>,
     /// Why a round was aborted. The planner's errors have no room for it.
@@ -64,7 +64,7 @@ impl Root {
     }
 
     async fn round(&self, job: &Job, ask: &Ask) -> Result<Gathered, Failure> {
-        let (name, job, ask) = (digest_of(job), Arc::new(job.clone()), Arc::new(ask.clone()));
+        let (name, job, ask) = (digest_of(&(job, ask.pass())), Arc::new(job.clone()), Arc::new(ask.clone()));
         let claim = Claim { query: self.query, age: self.began.elapsed(), cost: Duration::ZERO };
         let origin =
             Origin { claim, round: self.rounds.fetch_add(1, Ordering::Relaxed), options: self.options };
@@ -78,7 +78,8 @@ impl Root {
         let mut gathered = Gathered::all(cells, &self.node).await?;
         gathered.merge(&self.node).await?;
         if gathered.lost.is_empty() {
-            self.answered.lock().insert(name, std::mem::take(&mut gathered.bypassed));
+            // Were later rounds to add theirs, a query of many pages would end up doing without everyone.
+            self.answered.lock().entry(name).or_insert(std::mem::take(&mut gathered.bypassed));
         }
         Ok(gathered)
     }
