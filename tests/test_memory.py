@@ -80,7 +80,7 @@ def test_many_large_queries_at_once(reference, sql, one_root):
 
 
 @pytest.mark.parametrize("sql", [
-    "SELECT k, sum(v) FROM wide GROUP BY 1 HAVING sum(v) = 7 AND sum(d) > 900000 ORDER BY 1",
+    "SELECT k, sum(v) FROM wide GROUP BY 1 HAVING sum(v) = 7 AND max(k) > 7000000 ORDER BY 1",
     "SELECT k, sum(v), sum(d) FROM wide GROUP BY 1 HAVING sum(v) > 0 ORDER BY sum(d) / sum(v) DESC, k LIMIT 10",
 ], ids=["having", "ratio"])
 def test_more_groups_than_a_peer_can_hold(reference, sql):
