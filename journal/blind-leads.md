@@ -1,0 +1,34 @@
+# A lead that is shown nothing that it is blind to
+
+## The problem
+
+The holder of a task's keys was its lead. It numbered the rows, and each measure's holder sent it states by those numbers. The
+sum of a group of one row is that row's value, and the lead knew which row. In about half of the slices it is blind to the measure's family, so
+an ordinary `GROUP BY` on a key with many values gave it records. The privacy test had to excuse that.
+
+## The options
+
+| option | why not |
+| --- | --- |
+| States go from their holder straight to the relay | Keys and states must be together to pick a task's leaders, and to be merged before they travel. A relay would get every key |
+| They meet at a member that does not know the numbers | It is as blind, and still reads a key beside a value. Numbers are given in order of first sight, so they must be shuffled too. And it is a third peer for every task |
+| Masks that cancel across the slices | Not for minima, and no task could rank its groups |
+| **Choose a lead that may see both** | Chosen. It is sent nothing that it could not be sent raw, which a test can check |
+
+Numbering became a step like any other. Where the keys' holder may not see the measure, the measure's holder leads: it asks for the keys and
+the numbers, where before it was sent the numbers and returned states. The calls are as many, and the bytes about the same.
+
+## Two things stood in the way
+
+**Two holders could be blind to each other.** A third peer then led, and the numbers travelled twice. That was so for `top_networks` in two
+slices of ten, and it sent 93 MB instead of 79 for 38 million rows. But who is blind to what was only the first matching that had been found. Now
+each holder is blind to the family on one side of its own, the side whose parity it does not store. Such a matching exists for 3 to 8 families,
+is as balanced, and has no such pair.
+
+**Nobody may see every family.** A job whose keys and measures read them all is done in parts, with a lead for each. The parts filter and number the same
+rows, and each gives the other's measures the states of no rows, which merging ignores. The price is that filters and numbering are done twice.
+
+## What is left
+
+The keys and one measure may name every family by themselves, and all the four or five members that may see two of three families may be out. We
+answer in both cases, with a blind lead, since any four losses must be survived. Relays and roots still see aggregates of single rows.
