@@ -28,6 +28,17 @@ is as balanced, and has no such pair.
 **Nobody may see every family.** A job whose keys and measures read them all is done in parts, with a lead for each. The parts filter and number the same
 rows, and each gives the other's measures the states of no rows, which merging ignores. The price is that filters and numbering are done twice.
 
+## What it costs
+
+All peers' CPU in ms (the least and the median of 24) and MB between peers, for 28.5 million rows on 14 peers. The two versions ran in turn on the same
+files, on a machine whose load changed much, so only the bytes are exact. The later one also has the small savings of [cost-of-a-row.md](cost-of-a-row.md).
+
+| | before | after |
+| --- | --- | --- |
+| `top_networks` | 460, 620; 59.2 MB | 460, 530; 57.8 MB |
+| `loss_to_network`, of the busiest network | 180, 245; 5.2 MB | 200, 250; 4.5 MB |
+| sums in all three families by `app`, which is in two parts | 400, 565; 37.2 MB | 460, 560; 37.2 MB |
+
 ## What is left
 
 The keys and one measure may name every family by themselves, and all the four or five members that may see two of three families may be out. We
