@@ -22,7 +22,7 @@ const SMALL_CLUSTER: usize = 64;
 const FEEDERS: usize = 3;
 /// A peer keeps to its feeders until all are gone, or have been silent for this long and for some patiences.
 const LOYALTY: Duration = Duration::from_secs(1);
-const LOYAL_PATIENCES: u32 = 5;
+const LOYAL_TIMEOUTS: u32 = 5;
 
 /// The order in which a cell's peers take on its duties: detectors from the lowest, and feeders mostly from the highest. Ids
 /// would not do, since a machine's peers have neighbouring ones, and a few machines would get every cell's duties.
@@ -97,7 +97,7 @@ impl Node {
         let is_useless = |&feeder: &PeerId| match self.net.health(feeder) {
             Health::Up | Health::Late => false,
             Health::Suspect => {
-                self.net.unanswered(feeder) > LOYALTY.max(self.net.patience() * LOYAL_PATIENCES)
+                self.net.unanswered(feeder) > LOYALTY.max(self.net.timeout() * LOYAL_TIMEOUTS)
             }
             Health::Down => true,
         };
@@ -125,6 +125,6 @@ impl Node {
 
     /// How long to wait for one peer before asking another too. When all are slow, asking more only makes it worse.
     pub fn hedge_after(&self, least: Duration) -> Duration {
-        least.max(self.net.patience() / 2)
+        least.max(self.net.timeout() / 2)
     }
 }

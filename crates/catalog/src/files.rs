@@ -1,4 +1,4 @@
-//! The catalog's files: a header with the version, then records, each with its length and checksum.
+//! The catalog's files: a header with the version and the file's name, then records, each with its length and checksum.
 //!
 //! Reading stops at the first damaged record. A torn write and bit rot therefore both look like an older
 //! file, which is safe because no voter trusts its own disk to be new (see `voter::rejoin`).
@@ -45,7 +45,10 @@ pub(crate) fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Resu
     let mut bytes = vec![0; file.len()?.min(MOST_BYTES) as usize];
     file.read_at(&mut bytes, 0)?;
     let mut rest = bytes.as_slice();
+    let is_misplaced = next_record::<(u32, String)>(&mut { rest }).is_none_or(|(_, own)| own != name);
     match next_record::<u32>(&mut rest) {
+        // Another file's records might decode to something that never was.
+        Some(VERSION) if is_misplaced => Ok(Vec::new()),
         Some(VERSION) => Ok(std::iter::from_fn(|| next_record(&mut rest)).collect()),
         Some(other) => Err(io::Error::other(format!(
             "{DIRECTORY}/{name} has version {other}, and this program reads only {VERSION}"
@@ -61,7 +64,7 @@ pub(crate) fn replace<T: Serialize>(
     records: impl IntoIterator<Item = T>,
 ) -> io::Result<Arc<dyn File>> {
     let mut bytes = Vec::new();
-    push_record(&mut bytes, &VERSION);
+    push_record(&mut bytes, &(VERSION, name));
     records.into_iter().for_each(|record| push_record(&mut bytes, &record));
     let draft = format!("{DIRECTORY}/{name}.new");
     let file = disk.create(&draft)?;
@@ -70,4 +73,21 @@ pub(crate) fn replace<T: Serialize>(
     disk.rename(&draft, &format!("{DIRECTORY}/{name}"))?;
     disk.sync_dir(DIRECTORY)?;
     Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use host::LocalDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_file_under_another_name_counts_as_lost() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = LocalDisk::new(dir.path());
+        replace(&disk, "tokens", [7u32]).unwrap();
+        assert_eq!(read::<u32>(&disk, "tokens").unwrap(), [7]);
+        disk.rename("catalog/tokens", "catalog/roster").unwrap();
+        assert!(read::<u32>(&disk, "roster").unwrap().is_empty());
+    }
 }

@@ -30,7 +30,7 @@ const HOLD_LIMIT: Duration = Duration::from_secs(2);
 /// Watching a peer takes pings, and most batches have been answered by now.
 const UNWATCHED: Duration = Duration::from_millis(100);
 /// Long enough to notice a stall, even of a dial.
-const WATCHED_PATIENCES: u32 = 6;
+const WATCHED_TIMEOUTS: u32 = 6;
 
 pub(crate) type Receipt = (Snapshot, Verdict);
 
@@ -176,7 +176,7 @@ impl Node {
             loop {
                 sleep(rest).await;
                 rest = (rest * 2).min(HOLD_LIMIT);
-                if timeout(self.net.patience() * WATCHED_PATIENCES, self.net.stalled(relay)).await.is_err() {
+                if timeout(self.net.timeout() * WATCHED_TIMEOUTS, self.net.stalled(relay)).await.is_err() {
                     continue;
                 }
                 // When all look stalled, the one that has the batch is as good as any.

@@ -129,7 +129,7 @@ async fn stalls(net: &Net, peers: &[PeerId], children: &[Child]) {
     let (alarms, calls) = (net.traffic().stalls - before, rounds * peers.len());
     println!(
         "false alarms while every peer computes: {alarms} in {calls} calls, patience {:.0?}",
-        net.patience()
+        net.timeout()
     );
 }
 

@@ -74,7 +74,7 @@ impl Net {
     }
 
     /// How long a ping may now go unanswered: 20 ms when peers are prompt, more when many are slow.
-    pub fn patience(&self) -> Duration {
+    pub fn timeout(&self) -> Duration {
         self.usual().timeout
     }
 
@@ -112,7 +112,7 @@ impl Net {
 
     /// How often to ping a peer that has been awaited for so long. The longer that is, the less a moment matters.
     pub fn ping_gap(&self, waited: Duration) -> Duration {
-        (waited / 2).min(MOST_GAP).max(self.patience() / 2)
+        (waited / 2).min(MOST_GAP).max(self.timeout() / 2)
     }
 
     /// Resolves once `peer` is not Up, pinging it meanwhile. For this peer itself, that is if its disk is slow.
@@ -121,7 +121,7 @@ impl Net {
         while self.health(peer) == Health::Up {
             // Most calls end within the first gap, and cost no ping.
             let gap = self.ping_gap(began.elapsed());
-            let pause = if link.awaits_answer(self) { self.patience() / STEPS } else { gap };
+            let pause = if link.awaits_answer(self) { self.timeout() / STEPS } else { gap };
             if timeout(pause, link.changed.notified()).await.is_err() {
                 // If this process was held up, the answer may lie unread.
                 tokio::task::yield_now().await;
@@ -144,7 +144,7 @@ impl Net {
 
     /// A time limit that grows while all peers are slow to answer, or no work would end before it was thrown away.
     pub fn stretched(&self, limit: Duration) -> Duration {
-        limit.mul_f32(self.patience().div_duration_f32(STRETCHED_FROM).max(1.0)).max(limit)
+        limit.mul_f32(self.timeout().div_duration_f32(STRETCHED_FROM).max(1.0)).max(limit)
     }
 
     /// Like [`sleep`], for a [`Net::stretched`] time. It is counted in steps, so that a slowdown which begins meanwhile

@@ -103,7 +103,7 @@ impl Peer {
             (
                 "peer_patience_seconds",
                 "How long a ping may go unanswered",
-                self.0.net.patience().as_secs_f64(),
+                self.0.net.timeout().as_secs_f64(),
             ),
         ];
         for (name, help, value) in gauges {

@@ -90,7 +90,7 @@ impl Reader {
                         let before = std::mem::replace(&mut needed, accept(slot, reply));
                         // A slow disk or link answers pings. It shows only against the other members.
                         if before > half && needed <= half {
-                            lagging_at = Some(Instant::now() + started.elapsed().max(self.net.patience()));
+                            lagging_at = Some(Instant::now() + started.elapsed().max(self.net.timeout()));
                         }
                     }
                 }

@@ -107,7 +107,7 @@ impl Node {
                 sleep(self.hedge_after(RETRY)).await;
                 // Nobody is known to be silent unless somebody watches.
                 let stalls = self.go_betweens().into_iter().map(|feeder| self.net.stalled(feeder));
-                _ = timeout(WATCH.max(self.net.patience() * 2), join_all(stalls)).await;
+                _ = timeout(WATCH.max(self.net.timeout() * 2), join_all(stalls)).await;
             }
             self.read_mark().await
         };

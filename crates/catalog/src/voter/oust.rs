@@ -22,7 +22,7 @@ use crate::node::Node;
 const HEARING: Duration = Duration::from_millis(60);
 /// A stall that is shorter than this, or than some patiences, is not worth an election.
 const BORNE: Duration = Duration::from_millis(150);
-const BORNE_PATIENCES: u32 = 4;
+const BORNE_TIMEOUTS: u32 = 4;
 /// When one leader after another stalls the cause is load. Each within this time doubles what is borne.
 const MEMORY: Duration = Duration::from_secs(30);
 /// Voters stand at random within this, so that usually one is elected before the next stands.
@@ -35,7 +35,7 @@ impl Voter {
             self.doubted.notified().await;
             let Some(leader) = self.stalled_leader(&node).await else { continue };
             doubted.retain(|&(earlier, when)| earlier != leader && when.elapsed() < MEMORY);
-            let borne = BORNE.max(node.net.patience() * BORNE_PATIENCES) * (1 << doubted.len().min(4));
+            let borne = BORNE.max(node.net.timeout() * BORNE_TIMEOUTS) * (1 << doubted.len().min(4));
             doubted.push((leader, Instant::now()));
             sleep(borne + Duration::from_millis(node.host.random() % SPREAD_MS)).await;
             if self.release(&node).await == Some(leader) {

@@ -151,6 +151,6 @@ impl Node {
 
     /// Resolves once `peer` is frozen rather than slow, for calls that are costly to start again.
     pub async fn stays_stalled(&self, peer: PeerId) {
-        self.net.stays_silent(peer, STALL_GRACE.max(self.net.patience() * 4)).await;
+        self.net.stays_silent(peer, STALL_GRACE.max(self.net.timeout() * 4)).await;
     }
 }

@@ -250,7 +250,7 @@ impl<'a> Dispatch<'a> {
             }
         };
         let asked = peers.into_iter().filter(|&peer| !self.watch.is_out(peer)).map(ask);
-        _ = timeout(node.net.patience(), futures::future::join_all(asked)).await;
+        _ = timeout(node.net.timeout(), futures::future::join_all(asked)).await;
     }
 }
 

@@ -52,7 +52,7 @@ impl Relay<'_> {
             groups.push((group, tasks.add(self, group, &wanted, linear), wanted, linear));
         }
         let watch = Watch::begin(&node.net, round, tasks.work)?;
-        let overdue = (node.net.patience() + watch.most_work()) * OVERDUE;
+        let overdue = (node.net.timeout() + watch.most_work()) * OVERDUE;
 
         // Set when the tasks have ended: to their witnesses, if they succeeded.
         let ended = watch::Sender::<Option<Option<BTreeMap<u32, SlotSet>>>>::default();

@@ -93,7 +93,7 @@ impl<'a> Watch<'a> {
         loop {
             let gap = self.net.ping_gap(self.began.elapsed()) * 2;
             let pause =
-                if pings.is_empty() { gap.saturating_sub(pinged.elapsed()) } else { self.net.patience() / 4 };
+                if pings.is_empty() { gap.saturating_sub(pinged.elapsed()) } else { self.net.timeout() / 4 };
             tokio::select! {
                 biased;
                 Some(()) = pings.next() => {}

@@ -92,7 +92,7 @@ impl Root {
         round: &Round,
     ) -> Result<Gathered, Failure> {
         let node = &*self.node;
-        let is_fit = node.net.patience() < MOST_TIMEOUT && node.net.health(node.net.me()) == Health::Up;
+        let is_fit = node.net.timeout() < MOST_TIMEOUT && node.net.health(node.net.me()) == Health::Up;
         // Where there is one cell, each root is its own relay, and saves a hop.
         if view.cells().len() == 1 && round.ask.page() == 0 && is_fit {
             return round.relay(node, view).await;

@@ -53,7 +53,7 @@ pub(crate) async fn keep_connected(node: Arc<Node>) {
         if view.cells().len() == 1 || view.feeders(view.cell()).contains(&me) {
             for peer in view.peers_of(view.cell()).filter(|peer| peer.up) {
                 node.net.connect(peer.id);
-                _ = timeout(node.net.patience(), node.net.answered(peer.id)).await;
+                _ = timeout(node.net.timeout(), node.net.answered(peer.id)).await;
             }
         }
         drop(view);

@@ -110,3 +110,15 @@ fn a_peer_that_reports_a_forgotten_slot_gets_no_other() {
         assert_eq!(script.stripe().moving_to, Some(target));
     }
 }
+
+/// The script names every placement by hand, so only a change of the formats or of applying changes the digest. Raise
+/// `files::VERSION` then, and take the digest anew.
+#[test]
+fn the_log_and_the_state_are_encoded_as_when_the_files_got_their_version() {
+    let mut script = admitted_by_hand();
+    let Outcome::Group(home) = form(&mut script, run_of(0), Purpose::Home) else { panic!() };
+    script.append(home, 100, None);
+    script.run_for_group(script.stripe().move_to(Target::New(with(run_of(0), 2, 20))));
+    let digest = xxhash_rust::xxh3::xxh3_64(&encode(&(&script.log, &script.state)));
+    assert_eq!((crate::files::VERSION, digest), (0, 0));
+}
