@@ -96,9 +96,7 @@ impl Node {
         feeders.sort_by_cached_key(|&feeder| self.net.health(feeder));
         let is_useless = |&feeder: &PeerId| match self.net.health(feeder) {
             Health::Up | Health::Late => false,
-            Health::Suspect => {
-                self.net.unanswered(feeder) > LOYALTY.max(self.net.timeout() * LOYAL_TIMEOUTS)
-            }
+            Health::Suspect => self.net.unanswered(feeder) > LOYALTY.max(self.net.timeout() * LOYAL_TIMEOUTS),
             Health::Down => true,
         };
         if self.feed.bypassed.load(Relaxed) || feeders.iter().all(is_useless) {

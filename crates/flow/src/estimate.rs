@@ -17,7 +17,9 @@ const MARGIN: u32 = 3;
 const LEAST_SLOW: Duration = Duration::from_millis(80);
 /// For how long an answer says something of its peer.
 const MEMORY: Duration = Duration::from_secs(4);
-/// For how long a report of a queue does. An unanswered ping that is older is taken for a fault, and not for load.
+/// For how long a report of a queue does. A queue empties at once when its queries are cancelled.
+const FRESH: Duration = Duration::from_millis(250);
+/// An unanswered ping that is older is taken for a fault, and not for load.
 const RECENT: Duration = Duration::from_secs(1);
 /// A dial is three round trips and two signatures.
 const DIAL_TRIPS: u32 = 4;
@@ -170,8 +172,8 @@ impl<P: Ord + Copy> Estimates<P> {
         let usual = Usual {
             timeout: (nth_longest(round_trips, ignored) * MARGIN).clamp(LEAST_TIMEOUT, MOST_TIMEOUT),
             load: Load {
-                short: reported(RECENT, STRAGGLERS, |load| load.short),
-                long: reported(RECENT, STRAGGLERS, |load| load.long),
+                short: reported(FRESH, STRAGGLERS, |load| load.short),
+                long: reported(FRESH, STRAGGLERS, |load| load.long),
                 disk: reported(MEMORY, ignored, |load| load.disk),
             },
         };
@@ -243,6 +245,14 @@ mod tests {
             assert!(!estimates.answered(0, Load::default(), now));
             assert_eq!(estimates.of(0, now).has_slow_link(&estimates.usual(now)), is_slow);
         }
+    }
+
+    #[test]
+    fn long_queues_refuse_a_query_only_while_the_news_is_fresh() {
+        let (mut estimates, now) = pinged();
+        answer(&mut estimates, 0..14, Load { short: ms(900), ..Load::default() }, now);
+        assert!(!estimates.usual(now + ms(100)).load.admits(true));
+        assert!(estimates.usual(now + FRESH).load.admits(true));
     }
 
     #[test]

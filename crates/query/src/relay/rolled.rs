@@ -76,7 +76,7 @@ impl Relay<'_> {
         };
         let answers: FuturesUnordered<_> = group.members.iter().map(answers).collect();
         let ten = answers.filter(|&is_heard| std::future::ready(is_heard)).take(DATA).count();
-        if timeout(net.patience(), ten).await == Ok(DATA) {
+        if timeout(net.timeout(), ten).await == Ok(DATA) {
             return Ok(Gathered::default());
         }
         self.sum(group, stripes.iter().copied().cloned().collect(), None, 0).await

@@ -95,11 +95,11 @@ fn stripes_crowded_by_an_outage_spread_out_when_the_machine_returns() {
 fn a_crowded_group_is_thinned_out_when_a_new_machine_joins() {
     // With 26 the one home has 14 of them, and with 39 there are two homes.
     for (peers, homes) in [(26, 1), (39, 2)] {
-    let mut churn = Churn::of(machines(peers, 13), 1);
-    churn.homes().into_iter().for_each(|home| _ = churn.script.append(home, 100, None));
-    assert_eq!(crowded_stripes(&churn.script.followed), homes);
-    churn.script.join(100..102, |_| 100);
-    (0..3).for_each(|_| churn.settle());
-    assert_eq!(crowded_stripes(&churn.script.followed), 0);
-}
+        let mut churn = Churn::of(machines(peers, 13), 1);
+        churn.homes().into_iter().for_each(|home| _ = churn.script.append(home, 100, None));
+        assert_eq!(crowded_stripes(&churn.script.followed), homes);
+        churn.script.join(100..102, |_| 100);
+        (0..3).for_each(|_| churn.settle());
+        assert_eq!(crowded_stripes(&churn.script.followed), 0);
+    }
 }
