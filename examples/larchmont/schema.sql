@@ -50,7 +50,7 @@ CREATE TABLE errors (
 
 -- Rollups, for the dashboards only: none of them can serve an adhoc or a heavy query of queries.sql.
 -- Errors by switch, port and code have about as many keys as rows, so they get none.
--- Traffic with few keys goes by minute, which leaves few rows at the edges of a window.
+-- Those with few keys go by minute, which leaves few rows at the edges of a window.
 
 CREATE ROLLUP traffic_totals AS
 SELECT date_trunc('minute', ts), count(*), sum(bytes), sum(packets), avg(duration_ms) FROM traffic GROUP BY 1;
@@ -68,4 +68,4 @@ CREATE ROLLUP traffic_durations AS
 SELECT date_trunc('minute', ts), width_bucket(duration_ms, 0, 60000, 30), count(*) FROM traffic GROUP BY 1, 2;
 
 CREATE ROLLUP errors_by_severity AS
-SELECT date_trunc('hour', ts), severity, count(*), sum(occurrences) FROM errors GROUP BY 1, 2;
+SELECT date_trunc('minute', ts), severity, count(*), sum(occurrences) FROM errors GROUP BY 1, 2;

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use layout::{GroupId, PARITY, Snapshot, StripeId, Summary, TableId};
+use net::PeerId;
 use serde::{Deserialize, Serialize};
 
 use crate::{Group, Stripe, View, WIDTH};
@@ -32,6 +33,8 @@ pub struct Rollup {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Build {
     pub id: BuildId,
+    /// The peer that made it, and so has the first turn at the next.
+    pub builder: PeerId,
     pub stripes: Vec<StripeId>,
     /// Of all its stripes together.
     pub summary: Summary,

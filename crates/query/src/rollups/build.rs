@@ -6,11 +6,13 @@ use std::time::Duration;
 use aggregate::Ask;
 use catalog::{Build, BuildId, Command, Group, Rechain, Rollup, SheetSize, Stripe, View};
 use code::{DATA, PARITY};
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use host::Priority;
 use layout::{Slot, Summary};
 use net::{Health, Meter, Request};
 use rollup::{Cells, Definition, Names, Sheet};
+use tokio::time::{Instant, timeout};
 
 use super::cover::{NO_TIME, codeword, decode, position};
 use super::store::Leaf;
@@ -23,15 +25,16 @@ use crate::{Node, Options};
 
 /// A new build may have so many rows even if each is a cell by itself. That bounds the builder's memory.
 const BUILD_ROWS: u64 = 2_000_000;
-/// It may have so many times more, as far as the chain's rows have shared their cells.
-const MOST_GROWTH: u64 = 8;
+/// It may have up to this many, if the last build shows that they will make no more than [`NEW_LINES`].
+const MOST_BUILD_ROWS: u64 = 16_000_000;
+const NEW_LINES: u64 = 80_000;
 /// The most lines in a merged build, which bounds a member's.
 const MERGED_LINES: u64 = 250_000;
 /// The most lines that go into a merge. Late rows make builds overlap, so these can be many more than come out.
 const MERGING_LINES: u64 = 4 * MERGED_LINES;
 /// Builds are merged this many at a time, or more.
 const MERGED_BUILDS: usize = 4;
-/// A member that has stalled for this long is left to mend its sheets later.
+/// A member that has stalled for this long, or is this far behind the tenth, is left to mend its sheets later.
 const GRACE: Duration = Duration::from_millis(200);
 
 pub(super) struct Chain<'a> {
@@ -147,6 +150,7 @@ impl Chain<'_> {
         let lines = self.tell_members(put).await?;
         let build = Build {
             id,
+            builder: self.node.net.me(),
             stripes: stripes.iter().map(|stripe| stripe.id).collect(),
             summary: total(stripes.iter().map(|stripe| stripe.summary)),
             last: stripes.iter().map(|stripe| stripe.last).max().unwrap_or_default(),
@@ -165,6 +169,7 @@ impl Chain<'_> {
         let names = |sheet: usize| parts.iter().map(|part| part.sheets[sheet].names).sum();
         let build = Build {
             id: merge.into,
+            builder: self.node.net.me(),
             stripes: parts.iter().flat_map(|part| part.stripes.iter().copied()).collect(),
             summary: total(parts.iter().map(|part| part.summary)),
             last: parts.iter().map(|part| part.last).max().unwrap_or_default(),
@@ -220,8 +225,12 @@ impl Chain<'_> {
                 }
             }
         };
-        let replies = join_all(catalog::seats(&self.group.members).map(tell)).await;
-        replies.into_iter().flatten().nth(DATA - 1).ok_or(Failure::Unable)
+        let began = Instant::now();
+        let mut calls: FuturesUnordered<_> = catalog::seats(&self.group.members).map(tell).collect();
+        let mut ten: Vec<_> = calls.by_ref().filter_map(std::future::ready).take(DATA).collect().await;
+        // The whole cell's chain would otherwise go at the pace of one slow member.
+        _ = timeout(began.elapsed().max(GRACE), calls.count()).await;
+        (ten.len() == DATA).then(|| ten.swap_remove(0)).ok_or(Failure::Unable)
     }
 
     async fn rechain(&self, keep: usize, build: Option<Build>) -> Result<(), Failure> {
@@ -253,8 +262,9 @@ fn lines_of(build: &Build) -> u64 {
 
 /// How many rows the next build may have.
 fn next_rows(chain: &[Arc<Build>]) -> u64 {
-    let growth = |build: &Arc<Build>| build.summary.rows / (lines_of(build) * DATA as u64).max(1);
-    BUILD_ROWS * chain.last().map_or(1, growth).clamp(1, MOST_GROWTH)
+    let last = chain.last().filter(|build| lines_of(build) <= NEW_LINES);
+    let rows = last.map_or(0, |build| build.summary.rows.saturating_mul(NEW_LINES) / lines_of(build).max(1));
+    rows.clamp(BUILD_ROWS, MOST_BUILD_ROWS)
 }
 
 /// Where the builds that should be merged begin. Each is no larger than all after it together, so a

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::{BuildId, View};
-use net::PeerId;
+use catalog::{BuildId, RollupId, View};
+use code::PARITY;
 use tokio::time::Instant;
 
 use super::build::Chain;
@@ -18,13 +18,40 @@ const RETRY: Duration = Duration::from_secs(2);
 /// recorded, or a query that is still reading one that was merged.
 const LINGER: Duration = Duration::from_secs(10);
 
+/// If a chain has not grown for this long while stripes wait, the next member builds too. Each further one waits
+/// [`LONGER`] times as long, so that a cell which is only busy does little twice.
+const STALL: Duration = Duration::from_secs(5);
+const LONGER: u32 = 4;
+
+/// For each chain at which this peer may get a turn.
+type Stalls = BTreeMap<RollupId, Stall>;
+
+/// Stripes have waited behind a chain's `last` build since then.
+#[derive(Clone, Copy)]
+struct Stall {
+    last: Option<BuildId>,
+    since: Instant,
+}
+
+impl Stall {
+    fn observe(earlier: Option<Stall>, last: Option<BuildId>, now: Instant) -> Stall {
+        earlier.filter(|stall| stall.last == last).unwrap_or(Stall { last, since: now })
+    }
+
+    /// Whether the member at `place` in line, from 1, should build too.
+    fn calls_for(self, place: usize, now: Instant) -> bool {
+        now - self.since >= STALL * LONGER.pow(place as u32 - 1)
+    }
+}
+
 pub(crate) async fn tend(node: Arc<Node>) {
     node.rollups.recover().await;
     let mut views = node.catalog.watch();
     let mut unlisted: BTreeMap<BuildId, Instant> = BTreeMap::new();
+    let mut stalls = Stalls::new();
     loop {
         let view = views.borrow_and_update().clone();
-        let (listed, failed) = work(&node, &view).await;
+        let (listed, failed) = work(&node, &view, &mut stalls).await;
 
         let (now, held) = (Instant::now(), node.rollups.held());
         let strays = held.difference(&listed).filter(|_| view.peer(node.net.me()).is_some());
@@ -35,14 +62,16 @@ pub(crate) async fn tend(node: Arc<Node>) {
 
         tokio::time::sleep(if failed { RETRY } else { PACE }).await;
         // Damage is found by reads, which do not change the catalog, so look again now and then.
-        let _ = tokio::time::timeout(if failed { Duration::ZERO } else { LINGER }, views.changed()).await;
+        let idle = if stalls.is_empty() { LINGER } else { RETRY };
+        let _ = tokio::time::timeout(if failed { Duration::ZERO } else { idle }, views.changed()).await;
     }
 }
 
 /// Returns the builds that this peer should hold, and whether anything must be tried again.
-async fn work(node: &Node, view: &View) -> (BTreeSet<BuildId>, bool) {
+async fn work(node: &Node, view: &View, stalls: &mut Stalls) -> (BTreeSet<BuildId>, bool) {
     let (me, held) = (node.net.me(), node.rollups.held());
     let (mut listed, mut failed) = (BTreeSet::new(), false);
+    let earlier = std::mem::take(stalls);
     for rollup in view.rollups() {
         let Some(group) = view.keeper(rollup.id) else { continue };
         let Some(slot) = group.slot_of(me) else { continue };
@@ -51,14 +80,46 @@ async fn work(node: &Node, view: &View) -> (BTreeSet<BuildId>, bool) {
             listed.insert(build.id);
             failed |= !held.contains(&build.id) && chain.mend(build, slot).await.is_err();
         }
-        failed |= builder(&chain) == Some(me) && chain.advance().await.is_err();
+        let has_turn = match place_in_line(&chain) {
+            Some(0) => true,
+            Some(place) if view.unrolled(rollup).next().is_some() => {
+                let (last, now) = (chain.builds().last().map(|build| build.id), Instant::now());
+                let stall = Stall::observe(earlier.get(&rollup.id).copied(), last, now);
+                stalls.insert(rollup.id, stall);
+                stall.calls_for(place, now)
+            }
+            _ => false,
+        };
+        failed |= has_turn && chain.advance().await.is_err();
     }
     (listed, failed)
 }
 
-/// Chains are dealt round the members. Two who both believe it their turn only waste work.
-fn builder(chain: &Chain) -> Option<PeerId> {
+/// This peer's place among the five members who may build, the last builder first. New chains are dealt round the
+/// members. Two who build at once only waste work, since the catalog takes the first.
+fn place_in_line(chain: &Chain) -> Option<usize> {
     let members = chain.group.members;
-    let first = (chain.group.id.0 + chain.rollup.id.0) as usize % members.len();
-    members.into_iter().cycle().skip(first).take(members.len()).find(|&peer| chain.view.is_up(peer))
+    let last = chain.builds().last().and_then(|build| members.iter().position(|&peer| peer == build.builder));
+    let first = last.unwrap_or((chain.group.id.0 + chain.rollup.id.0) as usize % members.len());
+    let line =
+        members.into_iter().cycle().skip(first).take(members.len()).filter(|&peer| chain.view.is_up(peer));
+    line.take(PARITY + 1).position(|peer| peer == chain.node.net.me())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn members_join_in_one_by_one_until_the_chain_grows() {
+        let (began, mut stall) = (Instant::now(), None);
+        let mut helpers = |seconds, last| {
+            let now = began + Duration::from_secs(seconds);
+            let stall = *stall.insert(Stall::observe(stall, Some(BuildId(last)), now));
+            (1..=PARITY).filter(|&place| stall.calls_for(place, now)).count()
+        };
+        let seen =
+            [(0, 1), (4, 1), (5, 1), (20, 1), (21, 2), (26, 2)].map(|(seconds, last)| helpers(seconds, last));
+        assert_eq!(seen, [0, 0, 1, 2, 0, 1]);
+    }
 }
