@@ -125,6 +125,18 @@ They are kept for 20 s now.
 one 64 MiB string is itself over 256 MiB. What is not work or cache, such as a voter's state and clients' connections, is counted, and leaves
 less for work, but nothing shrinks it.
 
+## Queries that fill a peer by themselves
+
+An outside check found queries that were `overloaded` on an idle cluster, and took a peer to between 260 and 297 MiB. The budget
+cannot tell whose the memory is, so a query's own limit must come first.
+
+- **Strings in a step's tables** were weighed only after each stripe, against 96 MiB. `count(DISTINCT rpad(x, 3000))` kept 60 MB in each
+  of ten steps, which starved each other, and one stripe cannot be cut shorter. One stripe may now add 32 MiB of strings, checked after
+  each batch. A lower limit on all tables would have refused large stripes of plain numbers.
+- **An aggregate at the root** ran in two halves, and DataFusion answers a full pool by copying the first half's groups to the second.
+  It now runs in one piece, and gives up. Its strings count twice, since its results are a copy: 119 MB of them had taken a root to 282 MiB.
+- **A window's input, and the values of a subquery under `IN`,** are now weighed against their limits as they come.
+
 ## Idle
 
 Caches of a peer's own disk are emptied after 20 to 40 s without a query or a commit. Fresh peers have 5 MiB. 75 s after a run with 5 million rows

@@ -36,6 +36,7 @@ ANSWERED = {
     "filter": ("SELECT count(*) FROM t WHERE length(rpad(s, 5000)) = 5000", ROWS),
     "case": (f"SELECT max(length(CASE WHEN x % 2 = 0 THEN {LONG} ELSE s END)) FROM t WHERE x < 9000", 400_000),
     "numbers": (f"SELECT count(*) FROM t WHERE x IN ({listed(3000, 'x + 1 + {}')})", 0),
+    "many pages of long values": ("SELECT count(DISTINCT rpad(x::varchar, 1500, s)) FROM t", ROWS),
     "constant above": (f"SELECT max(length(c)) FROM (SELECT {LONG} AS c, x FROM {FEW} a) b", 400_000),
     "columns above": (f"SELECT count(c0) FROM (SELECT {listed(100, 'rpad(x::varchar, 1000 + {0}) AS c{0}')} FROM {FEW} a) b", 9000),
     "join above": (f"SELECT count(c) FROM (SELECT repeat('z', 300000 + count(*)::int) AS c FROM t) a, {FEW} b", 9000),
@@ -52,6 +53,13 @@ TOO_LARGE = {
     "long keys": f"SELECT x, CASE WHEN x >= 0 THEN repeat('z', 6000) END FROM t GROUP BY 1, 2",
     "long extremes": f"SELECT x, max(CASE WHEN x >= 0 THEN {LONG} ELSE 'a' END) FROM t GROUP BY 1",
     "many extremes": f"SELECT x, {listed(300, 'max(rpad(s, 200 + {}))')} FROM t GROUP BY 1",
+    "long distinct values": "SELECT count(DISTINCT rpad(x::varchar, 3000, s)) FROM t",
+    "top of long keys": "SELECT rpad(x::varchar, 3000), count(*) FROM t GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3",
+    "long extremes above": f"SELECT a.x, b.x, length(max(repeat('z', 7000) || b.x)) FROM {FEW} a, {FEW} b GROUP BY 1, 2 ORDER BY 3 LIMIT 1",
+    "extremes and their copy": f"SELECT count(c) FROM (SELECT max(repeat('z', 7000) || b.x) AS c FROM {FEW} a, {FEW} b "
+                               "WHERE a.x < 17 AND b.x < 1000 GROUP BY a.x, b.x) d",
+    "long keys above": f"SELECT count(*) FROM (SELECT DISTINCT repeat(a.x::varchar, 1000) || b.x FROM {FEW} a, {FEW} b) c",
+    "long lists above": f"SELECT a.x, length(string_agg(repeat('z', 700) || b.x, '')) FROM {FEW} a, {FEW} b GROUP BY 1",
     "separator": f"SELECT length(string_agg(x::varchar, {LONG})) FROM {FEW} a",
     "ordered separator": f"SELECT length(string_agg(x::varchar, {LONG} ORDER BY x)) FROM {FEW} a",
     "running strings": f"SELECT max(length(c)) FROM (SELECT string_agg(x::varchar, ',') OVER () AS c FROM {GROUPS} a) b",
@@ -63,9 +71,6 @@ TOO_LARGE = {
     "one regular expression": "SELECT count(*) FROM t WHERE repeat(s, 100000) ~ '(.?){200}(.?){200}[0-4].{150}q'",
     "one pattern": "SELECT count(*) FROM t WHERE repeat(s, 100000) LIKE '%' || repeat('_', 10000) || 'q%'",
 }
-
-# These grow a little at a time, until a peer that cannot tell whose the memory is has none left.
-FILL_THE_BUDGET = {"many extremes", "window over a join", "inlined subquery"}
 
 ENDLESS = {
     "strings": f"SELECT sum(length({nested(20, 'reverse({})', 'repeat(s, 300000)')})) FROM t",
@@ -91,7 +96,7 @@ def test_wide_rows_are_taken_a_few_at_a_time(loaded, name):
 def test_what_cannot_fit_is_refused(loaded, name):
     with within_the_limit(loaded):
         code = refused(loaded.ask, TOO_LARGE[name]).code
-    assert code == "too_large" or code == "overloaded" and name in FILL_THE_BUDGET
+    assert code == "too_large"
 
 
 @pytest.mark.parametrize("sql", [ANSWERED["operands"][0], ANSWERED["columns above"][0], TOO_LARGE["many extremes"],

@@ -4,6 +4,8 @@ use arrow::error::ArrowError;
 use datafusion::error::DataFusionError;
 use serde::{Deserialize, Serialize};
 
+use crate::ValueType;
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -28,9 +30,20 @@ pub enum Error {
     /// The [`Scatter`](crate::Scatter) gave up and keeps its own reason, or nobody waits for the work.
     #[error("the query was aborted")]
     Aborted,
+    #[error("a subquery used as a value gave more than one row")]
+    ManyRows,
+    /// PostgreSQL would have had a value.
+    #[error("a value is out of range: more than 38 digits are not supported; cast it to DOUBLE first")]
+    TooManyDigits,
 }
 
 impl Error {
+    /// The widest decimals stand for PostgreSQL's `numeric`, so their overflow is our limit, and no fault of the query.
+    pub(crate) fn in_making(self, ty: ValueType) -> Self {
+        let is_widest = matches!(ty, ValueType::Decimal { precision: 37.., .. });
+        if self == Self::Overflow && is_widest { Self::TooManyDigits } else { self }
+    }
+
     pub(crate) fn misspelled(text: &str, what: &str) -> Self {
         Self::Invalid(format!("'{text:.60}' is not {what}"))
     }

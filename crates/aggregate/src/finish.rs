@@ -154,7 +154,7 @@ impl Recipe {
                 State::Totals(totals) => (Some(totals[group].sum()), totals[group].count),
                 _ => state.sum(group).map(|(sum, count)| (sum.to_integer(), count))?,
             };
-            let sum = sum.filter(|sum| (least..=most).contains(sum)).ok_or(Error::Overflow)?;
+            let sum = sum.filter(|sum| (least..=most).contains(sum)).ok_or(Error::TooManyDigits)?;
             Ok((count > 0).then_some(sum))
         };
         Ok(Arc::new(

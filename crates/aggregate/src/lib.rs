@@ -29,8 +29,8 @@ pub use aggregation::{
 pub use batch::{Batch, Input, Predicate};
 pub use error::{Error, Result};
 pub use expr::{
-    Arithmetic, Comparison, Expr, Interval, Literal, Node, Op, ValueType, checkpoint, comparable,
-    distinguishable, functions, signatures,
+    Arithmetic, Comparison, Expr, Interval, Literal, Node, Op, ValueType, check_expressions, checkpoint,
+    comparable, distinguishable, functions, signatures,
 };
 pub use group::{Grouper, Keys};
 pub use job::{Between, Job, Kind, Measure};

@@ -14,6 +14,9 @@ use crate::error::Failure;
 
 /// The most that one step's keys or states may take, however idle the peer. Chunks can be no shorter than a stripe.
 const STEP_BYTES: usize = 96 << 20;
+/// The most strings that one stripe may add to a step's tables. Only an expression makes so many. The ten steps of such
+/// a stripe can be cut no shorter, and would fill their peers between them however idle those were.
+const STRIPE_TEXT_BYTES: usize = 32 << 20;
 /// A large task begins only with this much to spare, so that few have to be given up halfway.
 const TASK_BYTES: usize = 24 << 20;
 /// How many pages of long answers a peer relays at once. Replies arrive unasked for room, and a page's are tens of MiB.
@@ -45,6 +48,18 @@ pub(crate) fn to_receive(
 ) -> Result<Reservation, Failure> {
     let bytes = groups * measures.iter().map(Measure::group_bytes).sum::<usize>();
     node.host.memory().try_reserve(3 * bytes).map_err(|_| Failure::Lengthy { stripes })
+}
+
+/// The strings that the stripe at hand has added to a step's tables.
+#[derive(Default)]
+pub(crate) struct NewText(usize);
+
+impl NewText {
+    /// After each batch that a table has taken in.
+    pub fn add(&mut self, before: usize, after: usize) -> Result<(), Failure> {
+        self.0 = (self.0 + after).saturating_sub(before);
+        if self.0 > STRIPE_TEXT_BYTES { Err(aggregate::Error::TooLarge.into()) } else { Ok(()) }
+    }
 }
 
 /// For a step whose tables take `bytes` after so many `stripes`. They grow by doubling, though seldom all at once.

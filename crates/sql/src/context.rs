@@ -11,7 +11,7 @@ use datafusion::logical_expr::planner::{
     ContextProvider, ExprPlanner, PlannerResult, RawBinaryExpr, TypePlanner,
 };
 use datafusion::logical_expr::{
-    AggregateUDF, Expr, ExprSchemable, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF,
+    AggregateUDF, Expr, ExprSchemable, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF, cast,
 };
 use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo};
 use layout::Table;
@@ -122,7 +122,15 @@ impl ExprPlanner for Operators {
         use ast::BinaryOperator::{Divide, Minus, Multiply, Plus, StringConcat};
         let is_arithmetic = matches!(raw.op, Plus | Minus | Multiply | Divide);
         let is_quoted = |side: &Expr| side.as_literal().is_some_and(|value| value.data_type().is_string());
-        if !is_arithmetic && (raw.op == StringConcat || !is_quoted(&raw.left) && !is_quoted(&raw.right)) {
+        if raw.op == StringConcat {
+            for side in [&mut raw.left, &mut raw.right] {
+                if side.get_type(schema).is_ok_and(|ty| ty.is_null()) {
+                    *side = cast(std::mem::take(side), DataType::Utf8);
+                }
+            }
+            return Ok(PlannerResult::Original(raw));
+        }
+        if !is_arithmetic && !is_quoted(&raw.left) && !is_quoted(&raw.right) {
             return Ok(PlannerResult::Original(raw));
         }
         let [left, right] =

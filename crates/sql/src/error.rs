@@ -72,10 +72,6 @@ impl SqlError {
         Self::Unsupported(brief(&format!("{what} is not supported")))
     }
 
-    pub(crate) fn many_rows() -> Self {
-        Self::Mistaken(Mistake::ManyRows, "a subquery used as a value gave more than one row".into())
-    }
-
     pub(crate) fn too_complex() -> Self {
         Self::TooLarge("the statement is too deeply nested or too complex; simplify it".into())
     }
@@ -113,7 +109,10 @@ impl From<aggregate::Error> for SqlError {
         match error {
             aggregate::Error::Aborted | aggregate::Error::NoRoom => Self::Aborted,
             aggregate::Error::TooLarge => Self::TooLarge(error.to_string()),
-            aggregate::Error::Unsupported(_) => Self::Unsupported(brief(&error.to_string())),
+            aggregate::Error::ManyRows => Self::Mistaken(Mistake::ManyRows, error.to_string()),
+            aggregate::Error::Unsupported(_) | aggregate::Error::TooManyDigits => {
+                Self::Unsupported(brief(&error.to_string()))
+            }
             aggregate::Error::DivisionByZero => Self::Mistaken(Mistake::DivisionByZero, error.to_string()),
             aggregate::Error::Overflow => Self::Mistaken(Mistake::Overflow, error.to_string()),
             aggregate::Error::Invalid(why) => Self::Mistaken(Mistake::BadValue, brief(&why)),
@@ -149,6 +148,9 @@ impl From<DataFusionError> for SqlError {
                 if LIMITATIONS.iter().any(|limitation| why.contains(limitation)) =>
             {
                 Self::Unsupported(brief(&format!("not supported: {why}")))
+            }
+            DataFusionError::Plan(why) if why.contains("Time64(") && why.contains("Interval(") => {
+                Self::unsupported("a time of day in place of an interval")
             }
             // It got as far as an assertion, so nothing that DataFusion checks is wrong with the statement.
             DataFusionError::Internal(why) => Self::Unsupported(brief(&format!("not supported: {why}"))),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use aggregate::{Aggregation, Finished, Job, Scatter, checkpoint};
+use aggregate::{Aggregation, Finished, Job, Scatter, check_expressions, checkpoint};
 use arrow::array::RecordBatch;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue};
@@ -12,7 +12,8 @@ use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use host::Priority;
 
-use crate::above::compute;
+use crate::above::{compute, used_bytes};
+use crate::functions::only_value;
 use crate::gather::{Gather, Leaf};
 use crate::typing::fold_all;
 use crate::{Output, OutputColumn, Planner, SqlError, bounds, describe, output};
@@ -127,6 +128,7 @@ impl Run {
 
 /// Writes each subquery's answer in its place, where it can become a range like any other constant.
 fn inline(expr: Expr, answers: &[(Arc<LogicalPlan>, Vec<RecordBatch>)]) -> Result<Expr> {
+    let mut written = 0;
     let inlined = expr.transform_down(|node| {
         let Some(plan) = crate::gather::subquery(&node).map(|subquery| subquery.subquery.clone()) else {
             return Ok(Transformed::no(node));
@@ -134,10 +136,10 @@ fn inline(expr: Expr, answers: &[(Arc<LogicalPlan>, Vec<RecordBatch>)]) -> Resul
         let (_, batches) =
             answers.iter().find(|(known, _)| Arc::ptr_eq(known, &plan)).expect("each has been run");
         let rows: usize = batches.iter().map(RecordBatch::num_rows).sum();
+        let bytes = batches.iter().map(used_bytes).sum::<Result<usize>>()?;
         // A subquery may be written in many places.
-        checkpoint(
-            batches.iter().map(RecordBatch::get_array_memory_size).sum::<usize>() + rows * size_of::<Expr>(),
-        )?;
+        written += if matches!(node, Expr::Exists(_)) { 0 } else { bytes };
+        check_expressions(written).and_then(|()| checkpoint(bytes + rows * size_of::<Expr>()))?;
         let mut values = batches.iter().flat_map(|batch| {
             (0..batch.num_rows()).map(|row| ScalarValue::try_from_array(batch.column(0), row).map(lit))
         });
@@ -150,10 +152,11 @@ fn inline(expr: Expr, answers: &[(Arc<LogicalPlan>, Vec<RecordBatch>)]) -> Resul
                 return Err(SqlError::TooLarge(why).into());
             }
             Expr::InSubquery(test) => test.expr.in_list(values.collect::<Result<_>>()?, test.negated),
-            _ if rows > 1 => return Err(SqlError::many_rows().into()),
-            _ => values
-                .next()
-                .unwrap_or_else(|| ScalarValue::try_from(plan.schema().field(0).data_type()).map(lit))?,
+            _ => {
+                let ty = plan.schema().field(0).data_type();
+                let first = values.next().unwrap_or_else(|| ScalarValue::try_from(ty).map(lit))?;
+                if rows > 1 { only_value(first, ty, lit(rows as i64)) } else { first }
+            }
         }))
     })?;
     fold_all(inlined.data)

@@ -222,6 +222,9 @@ impl Converter<'_> {
         if call.name() == "random" {
             return Err(Error::Unsupported("the volatile function random".into()));
         }
+        if call.name() == "only_value" {
+            return Ok(Expr::apply(ty, Op::Only, operands));
+        }
         let bound = functions::bind(call.name(), operands)?;
         // Ranges and rollups know the day of a time as a cast.
         if let ("date", [time]) = (call.name(), bound.operands()) {

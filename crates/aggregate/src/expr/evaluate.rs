@@ -258,7 +258,8 @@ impl Frame {
                 let constant = values.iter().all(|value| value.constant);
                 let rows = if constant { 1 } else { self.rows };
                 check_steps(op, &values, rows)?;
-                let array = apply(expr.ty, op, operands, &values, rows)?;
+                let array =
+                    apply(expr.ty, op, operands, &values, rows).map_err(|error| error.in_making(expr.ty))?;
                 checkpoint(text_bytes(&array))?;
                 Ok(Value { array, constant })
             }
@@ -422,6 +423,13 @@ fn apply(ty: ValueType, op: &Op, operands: &[Expr], values: &[Value], rows: usiz
             Arc::new(concat_elements::concat_elements_utf8(&strings(left)?, &strings(right)?)?)
         }
         (Op::Floor { width, origin }, [time]) => arithmetic::floor(&time.array, *width, *origin)?,
+        (Op::Only, [value, count]) => {
+            let counts = count.array.as_primitive_opt::<Int64Type>().ok_or(Error::Mismatch)?;
+            if counts.iter().flatten().any(|count| count > 1) {
+                return Err(Error::ManyRows);
+            }
+            value.spread(rows)?
+        }
         (Op::Call(name), _) => functions::call(name, ty, operands, values, rows)?,
         _ => return Err(Error::Mismatch),
     })

@@ -43,7 +43,8 @@ pub(super) fn check_result(bytes: usize) -> Result<()> {
     at_most(bytes, RESULT_BYTES)
 }
 
-pub(crate) fn check_expressions(bytes: usize) -> Result<()> {
+/// Before a job's expressions grow to `bytes`.
+pub fn check_expressions(bytes: usize) -> Result<()> {
     at_most(bytes, EXPRESSION_BYTES)
 }
 

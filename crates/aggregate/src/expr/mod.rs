@@ -26,8 +26,7 @@ pub(crate) use self::cast::{conform, logical};
 pub(crate) use self::evaluate::{Frame, Source, holds};
 pub use self::functions::{functions, signatures};
 pub use self::interval::Interval;
-pub(crate) use self::limits::check_expressions;
-pub use self::limits::checkpoint;
+pub use self::limits::{check_expressions, checkpoint};
 pub(crate) use self::subnet::Subnet;
 pub use self::types::ValueType;
 
@@ -96,6 +95,8 @@ pub enum Op {
     Weighted,
     /// One of [`functions`].
     Call(String),
+    /// A subquery's value, and how many rows it gave. More than one is an error.
+    Only,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -188,7 +189,7 @@ impl Expr {
                 let lossy_but_total = self.ty == ValueType::Double && from.ty.scale().is_some();
                 !(*or_null || lossy_but_total || from.ty.widens_to(self.ty))
             }
-            (Op::Arithmetic(_) | Op::Negate | Op::Floor { .. }, _) => true,
+            (Op::Arithmetic(_) | Op::Negate | Op::Floor { .. } | Op::Only, _) => true,
             (Op::Call(name), _) => !matches!(&**name, "lower" | "upper" | "starts_with"),
             _ => false,
         };

@@ -97,6 +97,11 @@ impl Grouper {
         self.numberer.bytes() + self.keys.iter().map(of_key).sum::<usize>()
     }
 
+    /// The part of [`Self::bytes`] that is strings.
+    pub fn text_bytes(&self) -> usize {
+        self.keys.iter().map(|key| key.interner.heap.bytes()).sum()
+    }
+
     pub fn finish(self) -> Result<Keys> {
         if self.keys.is_empty() {
             return Ok(Keys::none());

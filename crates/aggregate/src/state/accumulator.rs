@@ -23,6 +23,8 @@ pub struct Accumulator {
     argument: Option<Program>,
     weight: Option<Program>,
     total_weight: u64,
+    /// Of the strings among the extremes.
+    extreme_bytes: usize,
     state: State,
     /// Builds the state, if that is a tally or is made from one.
     tallier: Tallier,
@@ -96,6 +98,7 @@ impl Accumulator {
             argument: compile(argument)?,
             weight: compile(weight)?,
             total_weight: 0,
+            extreme_bytes: 0,
             state: if measure.is_integer_sum() {
                 State::Running(Running::default())
             } else {
@@ -121,7 +124,8 @@ impl Accumulator {
         let ty = argument.ty();
         let words = match (self.kind, &mut self.state) {
             (kind, State::Extremes(extremes)) => {
-                return offer(extremes, argument.evaluate(batch)?, numbers, kind == Kind::Max);
+                let values = argument.evaluate(batch)?;
+                return offer(extremes, &mut self.extreme_bytes, values, numbers, kind == Kind::Max);
             }
             (Kind::Sum | Kind::Squares | Kind::LogBuckets, _) if !ty.fits_word() => {
                 let wides = wides(&argument.evaluate(batch)?.decode()?)?;
@@ -221,6 +225,11 @@ impl Accumulator {
         self.state.bytes() + self.tallier.bytes()
     }
 
+    /// The part of [`Self::bytes`] that is strings. It takes no time to tell.
+    pub fn text_bytes(&self) -> usize {
+        self.extreme_bytes + self.tallier.interner.heap.bytes()
+    }
+
     pub fn finish(mut self, groups: usize) -> States {
         self.state.resize(groups);
         match &mut self.state {
@@ -243,7 +252,13 @@ fn count(state: &mut State, rows: usize, nulls: Option<&NullBuffer>, groups: Opt
     Ok(())
 }
 
-fn offer(extremes: &mut [Extreme], source: Source, groups: Option<&[u32]>, greatest: bool) -> Result<()> {
+fn offer(
+    extremes: &mut [Extreme],
+    text_bytes: &mut usize,
+    source: Source,
+    groups: Option<&[u32]>,
+    greatest: bool,
+) -> Result<()> {
     let (codes, values) = match source {
         Source::Plain(values) => ((0..values.len() as u32).collect(), values),
         Source::Coded { codes, dictionary } => (codes.values().clone(), dictionary),
@@ -253,7 +268,9 @@ fn offer(extremes: &mut [Extreme], source: Source, groups: Option<&[u32]>, great
     if let Some(texts) = values.as_string_opt::<i32>() {
         rows.fold(extremes, |extreme, code| {
             if is_valid(code) {
+                let others = *text_bytes - extreme.extra_bytes();
                 extreme.offer(texts.value(code as usize).as_bytes(), greatest);
+                *text_bytes = others + extreme.extra_bytes();
             }
         });
     } else {

@@ -27,7 +27,7 @@ n + 1                                          => -6 1 2147483648 NULL
 n * 9223372036854775807                        => overflow
 -CAST(-2147483648 AS INT)                      => overflow
 CAST('1e9' AS DOUBLE) * CAST('1e300' AS DOUBLE) => overflow
-CAST(n AS DECIMAL(38, 0)) * 60000000000000000000000000000 => overflow
+CAST(n AS DECIMAL(38, 0)) * 60000000000000000000000000000 => too many digits
 CAST(n AS SMALLINT)                            => overflow
 CAST(n AS DECIMAL(5, 2))                       => overflow
 TRY_CAST(n AS SMALLINT)                        => -7 0 NULL NULL
@@ -49,7 +49,7 @@ CAST(CAST(2.5 AS DOUBLE) AS INT)               => 2
 CAST(CAST(2.6 AS DOUBLE) AS INT)               => 3
 CAST(CAST('1.005' AS DOUBLE) AS DECIMAL(5, 2)) => 1.01
 CAST(CAST('1e-30' AS DOUBLE) AS DECIMAL(5, 2)) => 0.00
-CAST(CAST('1e40' AS DOUBLE) AS DECIMAL(38, 0)) => overflow
+CAST(CAST('1e40' AS DOUBLE) AS DECIMAL(38, 0)) => too many digits
 CAST(CAST('NaN' AS DOUBLE) AS INT)             => overflow
 CAST(' 12 ' AS INT)                            => 12
 -CAST(0 AS DOUBLE) = 0                         => true
@@ -98,6 +98,7 @@ fn expressions_follow_postgresql() {
             Err(Error::DivisionByZero) => "division by zero".into(),
             Err(Error::TooLarge) => "too large".into(),
             Err(Error::Overflow) => "overflow".into(),
+            Err(Error::TooManyDigits) => "too many digits".into(),
             Err(Error::Invalid(_)) => "invalid".into(),
             Err(other) => other.to_string(),
         };

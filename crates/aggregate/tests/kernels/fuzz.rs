@@ -112,7 +112,7 @@ fn random_queries_agree_with_a_plain_computation() {
                     answered += 1;
                 }
                 // A sum may overflow in a group that is not among the first.
-                (Ok(_), Err(Error::Overflow)) if query.wanted.top.is_some() => {}
+                (Ok(_), Err(Error::Overflow | Error::TooManyDigits)) if query.wanted.top.is_some() => {}
                 (finished, truth) => assert_eq!(finished.err(), truth.err()),
             }
         }));

@@ -109,7 +109,7 @@ fn compute(function: Function, ty: ValueType, mut values: Vec<Value>) -> Result<
                 sum.sum::<BigInt>()
                     .to_i128()
                     .filter(|sum| sum.abs() < 10i128.pow(38))
-                    .ok_or(Error::Overflow)?,
+                    .ok_or(Error::TooManyDigits)?,
             )
         }
         F::Sum | F::Avg if special != 0.0 => Value::Double(special),

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use aggregate::{Accumulator, Expr, Grouper, Measure};
+use aggregate::{Accumulator, Batch, Expr, Grouper, Measure};
 use host::Priority;
 use layout::Table;
 use net::{PeerId, Request};
@@ -13,6 +13,7 @@ use pack::{Packed, Selection};
 
 use super::source::{Source, read_by};
 use crate::error::{Failure, unable};
+use crate::memory::NewText;
 use crate::plan::Reach;
 use crate::protocol::{Done, Effort, Filter, Fold, Number, Numbered, Prepare, Rows, Trim};
 use crate::{Node, memory};
@@ -157,16 +158,17 @@ impl Number {
             let (wanted, mut numbers) = (read_by(keys.iter().chain(arguments(&measures))), Vec::new());
             for (stripe, lines) in rows.iter().enumerate().filter(|(_, lines)| !lines.is_empty()) {
                 numbers.clear();
+                let mut text = NewText::default();
                 source.batches(stripe, lines, &wanted, |batch| {
                     let start = if for_fold { numbers.len() } else { 0 };
                     numbers.truncate(start);
                     if keyed {
+                        let before = grouper.text_bytes();
                         grouper.number(batch, &mut numbers)?;
+                        text.add(before, grouper.text_bytes())?;
                     }
-                    for accumulator in &mut accumulators {
-                        accumulator.update(batch, keyed.then(|| &numbers[start..]), grouper.len())?;
-                    }
-                    Ok(())
+                    let numbers = keyed.then(|| &numbers[start..]);
+                    update(&mut accumulators, batch, numbers, grouper.len(), &mut text)
                 })?;
                 if keyed && for_fold {
                     packed[stripe] = Packed::encode_narrow(&numbers);
@@ -211,7 +213,7 @@ impl Fold {
             let mut accumulators = accumulators(&measures, &source.table)?;
             let (wanted, mut of_batch) = (read_by(arguments(&measures)), Vec::new());
             for (stripe, lines) in rows.iter().enumerate().filter(|(_, lines)| !lines.is_empty()) {
-                let mut done = 0;
+                let (mut done, mut text) = (0, NewText::default());
                 source.batches(stripe, lines, &wanted, |batch| {
                     if let Some(numbers) = &numbers {
                         of_batch.clear();
@@ -221,10 +223,8 @@ impl Fold {
                         }
                         done += batch.rows;
                     }
-                    for accumulator in &mut accumulators {
-                        accumulator.update(batch, numbers.is_some().then_some(&of_batch), groups)?;
-                    }
-                    Ok(())
+                    let numbers = numbers.is_some().then_some(&of_batch[..]);
+                    update(&mut accumulators, batch, numbers, groups, &mut text)
                 })?;
                 memory::to_grow(&memory, accumulators.iter().map(Accumulator::bytes).sum(), stripe + 1)?;
             }
@@ -232,6 +232,20 @@ impl Fold {
         };
         portion.with_columns(node, table, columns, rows, fold).await
     }
+}
+
+fn update(
+    accumulators: &mut [Accumulator],
+    batch: &Batch,
+    numbers: Option<&[u32]>,
+    groups: usize,
+    text: &mut NewText,
+) -> Result<(), Failure> {
+    accumulators.iter_mut().try_for_each(|accumulator| {
+        let before = accumulator.text_bytes();
+        accumulator.update(batch, numbers, groups)?;
+        text.add(before, accumulator.text_bytes())
+    })
 }
 
 pub(crate) fn arguments(measures: &[Measure]) -> impl Iterator<Item = &Expr> {

@@ -132,11 +132,11 @@ impl ScalarUDFImpl for Checked {
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let rows = call.number_rows;
+        let leaves = call.args.into_iter().map(|leaf| leaf.into_array(rows)).collect::<Result<Vec<_>>>()?;
+        let values = self.expr.evaluate(&leaves, rows).map_err(SqlError::from)?;
         if self.ty.is_null() {
             return Ok(ColumnarValue::Array(new_null_array(&self.ty, rows)));
         }
-        let leaves = call.args.into_iter().map(|leaf| leaf.into_array(rows)).collect::<Result<Vec<_>>>()?;
-        let values = self.expr.evaluate(&leaves, rows).map_err(SqlError::from)?;
         if rows * longest_text(&values) > self.most_bytes {
             return Err(oversized().into());
         }

@@ -189,6 +189,6 @@ pub(super) fn longest_text(array: &dyn Array) -> usize {
     longest.unwrap_or(0)
 }
 
-pub(super) fn used_bytes(batch: &RecordBatch) -> Result<usize> {
+pub(crate) fn used_bytes(batch: &RecordBatch) -> Result<usize> {
     batch.columns().iter().map(|column| Ok(column.to_data().get_slice_memory_size()?)).sum()
 }

@@ -41,6 +41,7 @@ use crate::context::Operators;
 use crate::gather::Leaf;
 pub(crate) use checked::is_scalar_operation;
 pub(crate) use execute::compute;
+pub(crate) use guard::used_bytes;
 use stage::Stage;
 
 /// For the sorts, joins and groups of all the queries of which this peer is the root; and for each answer.
@@ -79,9 +80,13 @@ impl Above {
             .with_window_functions(SessionStateDefaults::default_window_functions())
             .with_physical_optimizer_rules(Vec::new())
             .build();
-        // Only the rules without which a plan could not run.
-        let physical_rules: Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> =
-            vec![Arc::new(physical::join_selection::JoinSelection::new()), Arc::new(arrange::Arrange)];
+        // Only the rules without which a plan could not run, or not within its memory: an aggregate in two halves would
+        // copy all its groups from the first to the second when memory runs out, where one in one piece gives up.
+        let physical_rules: Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> = vec![
+            Arc::new(physical::join_selection::JoinSelection::new()),
+            Arc::new(physical::combine_partial_final_agg::CombinePartialFinalAggregate::new()),
+            Arc::new(arrange::Arrange),
+        ];
         Self { state, physical_rules }
     }
 
@@ -106,7 +111,7 @@ impl Above {
         let (mut leaves, mut room) = (Leaves { gathered, stages: Vec::new() }, MEMORY_BYTES);
         for stage in stages {
             let rows = self.run(stage, Arc::new(leaves.clone()), room, scatter).await?;
-            room -= rows.iter().map(guard::used_bytes).sum::<Result<usize>>()?;
+            room -= rows.iter().map(used_bytes).sum::<Result<usize>>()?;
             leaves.stages.push(rows);
         }
         Ok(leaves.stages.pop().unwrap_or_default())

@@ -22,7 +22,7 @@ use super::joins::is_inner_join;
 use super::stage::Stage;
 use crate::SqlError;
 use crate::algebra::{self, Names, columns, columns_read, outer_columns};
-use crate::functions::{count_rows, named, only_value};
+use crate::functions::{any_value, count_rows, named, only_value};
 use crate::gather::subquery;
 
 /// The plan's stages, in the order in which they must run. The last gives its rows.
@@ -144,9 +144,10 @@ impl Unnester<'_> {
             Expr::InSubquery(test) => negate_if(test.negated, self.is_in(*test.expr, inner, value, outer)?),
             Expr::SetComparison(test) => self.compare(test, inner, value, outer)?,
             _ => {
-                let only = only_value(&value.get_type(plan.schema())?).call(vec![value]);
-                let [only] = self.summarise(inner, [only], outer)?;
-                only
+                let ty = value.get_type(plan.schema())?;
+                let [any, rows] =
+                    self.summarise(inner, [any_value(&ty).call(vec![value]), count_rows()], outer)?;
+                only_value(any, &ty, rows)
             }
         })
     }

@@ -1,4 +1,4 @@
-//! Bounds the results of window functions, which DataFusion may make for all rows at once and does not account for.
+//! Bounds the rows and results of window functions, which DataFusion may hold all at once and does not account for.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use datafusion::physical_expr::window::{PlainAggregateWindowExpr, SlidingAggrega
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 
-use super::guard::{is_text, longest_text};
+use super::guard::{is_text, longest_text, used_bytes};
 use crate::SqlError;
 
 const MOST_BYTES: usize = 96 << 20;
@@ -19,6 +19,8 @@ pub(super) struct Window {
     texts: Vec<TextFunction>,
     others: usize,
     rows: usize,
+    /// The bytes of its input, if it is an operator that keeps them all.
+    kept: Option<usize>,
 }
 
 #[derive(Clone, Debug)]
@@ -33,7 +35,7 @@ impl Window {
     pub fn of(operator: &Arc<dyn ExecutionPlan>) -> Option<Self> {
         let bounded = || operator.downcast_ref().map(BoundedWindowAggExec::window_expr);
         let functions = operator.downcast_ref().map(WindowAggExec::window_expr).or_else(bounded)?;
-        let mut window = Self::default();
+        let mut window = Self { kept: operator.is::<WindowAggExec>().then_some(0), ..Self::default() };
         for function in functions {
             if !function.field().is_ok_and(|field| is_text(field.data_type())) {
                 window.others += 1;
@@ -52,6 +54,9 @@ impl Window {
     /// Fails if the results could be too large once the operator has this batch too.
     pub fn admit(&mut self, batch: &RecordBatch) -> Result<(), SqlError> {
         self.rows += batch.num_rows();
+        if let Some(kept) = &mut self.kept {
+            *kept += used_bytes(batch)?;
+        }
         let mut row_bytes = self.others * size_of::<i64>();
         for function in &mut self.texts {
             let mut width = size_of::<i32>();
@@ -61,7 +66,7 @@ impl Window {
             function.widest = function.widest.max(width);
             row_bytes += function.widest * if function.joins_rows { self.rows } else { 1 };
         }
-        if self.rows.saturating_mul(row_bytes) > MOST_BYTES {
+        if self.rows.saturating_mul(row_bytes).saturating_add(self.kept.unwrap_or(0)) > MOST_BYTES {
             return Err(SqlError::TooLarge(
                 "the window functions need too much memory; give them fewer rows".into(),
             ));

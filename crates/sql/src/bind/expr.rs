@@ -9,9 +9,11 @@ use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, DataFusionError, Result, Spans};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
-use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Subquery};
+use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Subquery, lit};
 use datafusion::sql::planner::{PlannerContext, SqlToRel};
-use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Ident, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, VisitMut, VisitorMut,
+};
 
 use super::scope::Scope;
 use super::{Binder, unsupported, window, wrong};
@@ -87,9 +89,37 @@ impl VisitorMut for Leaves<'_> {
         }
         ControlFlow::Continue(())
     }
+
+    fn post_visit_expr(&mut self, written: &mut ast::Expr) -> ControlFlow<DataFusionError> {
+        let ast::Expr::Function(call) = written else { return ControlFlow::Continue(()) };
+        self.whole_rows(call).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
 }
 
 impl Leaves<'_> {
+    /// Binds the argument of `count(t.*)`. Nothing else takes a whole row.
+    fn whole_rows(&mut self, call: &mut ast::Function) -> Result<()> {
+        let FunctionArguments::List(list) = &mut call.args else { return Ok(()) };
+        for argument in &mut list.args {
+            let FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(path)) = argument else { continue };
+            let last = |path: &ast::ObjectName| path.0.last().and_then(|part| part.as_ident()).map(folded);
+            let table = last(path).unwrap_or_default();
+            if !self.scope.sees_table(&table) {
+                return wrong(format!("there is no table {table} in FROM"));
+            }
+            let counts = last(&call.name).as_deref() == Some("count")
+                && list.duplicate_treatment != Some(ast::DuplicateTreatment::Distinct);
+            let ours = self.scope.attributes.iter().find(|attribute| counts && attribute.is_of(Some(&table)));
+            let Some(attribute) = ours else {
+                return unsupported(format!("the whole row {table} as a value"));
+            };
+            let presence = attribute.presence.clone().unwrap_or(lit(1i64));
+            let leaf = self.leaf(format!("{table}.*"), presence, DataType::Boolean);
+            *argument = FunctionArg::Unnamed(FunctionArgExpr::Expr(leaf));
+        }
+        Ok(())
+    }
+
     fn bind(&mut self, written: ast::Expr) -> Result<ast::Expr> {
         use ast::Expr as Sql;
         let is_query = |operand: &Sql| matches!(operand, Sql::Subquery(_));
@@ -101,6 +131,9 @@ impl Leaves<'_> {
                 return Ok(Sql::Function(call));
             }
             Sql::Tuple(_) => return unsupported("a row value such as (a, b)"),
+            Sql::QualifiedWildcard(table, _) => {
+                return unsupported(format!("the whole row {table} as a value"));
+            }
             Sql::Subquery(query) => {
                 let value = self.one_column(*query)?;
                 let ty = value.subquery.schema().field(0).data_type().clone();
@@ -119,6 +152,7 @@ impl Leaves<'_> {
             Sql::AllOp { left, compare_op, right } if is_query(&right) => {
                 self.quantified(*left, &compare_op, SetQuantifier::All, *right)?
             }
+            Sql::AnyOp { .. } | Sql::AllOp { .. } => return unsupported("this form of ANY or ALL"),
             other => return Ok(other),
         };
         Ok(self.subquery_leaf(test, DataType::Boolean))

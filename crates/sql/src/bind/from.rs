@@ -1,9 +1,10 @@
 //! The `FROM` clause: tables, subqueries and joins.
 
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, TableReference};
 use datafusion::logical_expr::planner::ContextProvider;
-use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder};
+use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, lit};
 use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
     JoinConstraint, JoinOperator, ObjectName, TableAlias, TableFactor, TableWithJoins,
@@ -14,7 +15,7 @@ use super::scope::{Attribute, Cte, Scope, find};
 use super::{Binder, outputs, shown_names, unsupported, wrong};
 use crate::algebra;
 use crate::syntax::folded;
-use crate::typing::built_in;
+use crate::typing::{built_in, read_literal};
 
 pub(super) struct Relation {
     pub plan: LogicalPlan,
@@ -30,7 +31,7 @@ impl Relation {
         self.attributes.retain(|attribute| attribute.is_of(None));
         let names = renamed(self.attributes.iter().map(|attribute| attribute.name.clone()).collect(), alias)?;
         for (attribute, name) in self.attributes.iter_mut().zip(names) {
-            (attribute.table, attribute.name) = (Some(folded(&alias.name)), name);
+            (attribute.table, attribute.name, attribute.presence) = (Some(folded(&alias.name)), name, None);
         }
         Ok(self)
     }
@@ -122,7 +123,18 @@ impl Binder<'_> {
         self.project(copy, outputs(&cte.plan))
     }
 
+    /// For a side that an outer join may fill with NULLs, which `count(t.*)` must tell from a row of NULLs.
+    fn marked(&self, Relation { plan, mut attributes }: Relation) -> Result<Relation> {
+        let (mark, presence) = self.names.define("", lit(true));
+        for attribute in &mut attributes {
+            attribute.presence.get_or_insert_with(|| presence.clone());
+        }
+        Ok(Relation { plan: algebra::extend(plan, vec![mark])?, attributes })
+    }
+
     fn join(&self, left: Relation, kind: JoinType, right: Relation, tests: Vec<Expr>) -> Result<Relation> {
+        let left = if matches!(kind, JoinType::Right | JoinType::Full) { self.marked(left)? } else { left };
+        let right = if matches!(kind, JoinType::Left | JoinType::Full) { self.marked(right)? } else { right };
         let plan = self.typed(algebra::join(left.plan, kind, right.plan, tests)?)?;
         Ok(Relation { plan, attributes: [left.attributes, right.attributes].concat() })
     }
@@ -142,7 +154,9 @@ impl Binder<'_> {
             JoinConstraint::None => return self.join(left, kind, right, Vec::new()),
             JoinConstraint::On(test) => {
                 let both = scope.inner([&left.attributes[..], &right.attributes].concat());
-                return self.join(left, kind, right, vec![self.row_expr(test, &both, "ON")?]);
+                let mut test = self.row_expr(test, &both, "ON")?;
+                read_literal(&mut test, &DataType::Boolean)?;
+                return self.join(left, kind, right, vec![test]);
             }
             JoinConstraint::Using(names) => {
                 names.iter().filter_map(|name| name.0.last()?.as_ident().map(folded)).collect()

@@ -17,14 +17,14 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::Result;
-use datafusion::logical_expr::{Expr, FetchType, Limit, LogicalPlan, SkipType};
+use datafusion::logical_expr::{Expr, FetchType, Limit, LogicalPlan, SkipType, cast};
 use datafusion::sql::sqlparser::ast::{self, LimitClause, SetExpr};
 
 use crate::SqlError;
 use crate::algebra::{self, Names, shown_name};
 use crate::context::Context;
 use crate::syntax::folded;
-use crate::typing::{Budget, type_operator};
+use crate::typing::{Budget, read_literal, type_operator};
 pub(crate) use parameters::Unbound;
 use scope::{Cte, Scope};
 
@@ -92,7 +92,8 @@ impl Binder<'_> {
             }
             _ => return unsupported("this form of LIMIT"),
         };
-        let rows = |count| self.expr_as(count, scope, Some(&DataType::Int64)).map(Box::new);
+        let whole = |count| Box::new(cast(count, DataType::Int64));
+        let rows = |count| self.expr_as(count, scope, Some(&DataType::Int64)).map(whole);
         let count = |count: Option<_>| count.map(rows).transpose();
         let limit = Limit { skip: count(skip)?, fetch: count(fetch)?, input: Arc::new(input) };
         let plan = self.typed(LogicalPlan::Limit(limit))?;
@@ -109,7 +110,8 @@ impl Binder<'_> {
         type_operator(operator, self.now, self.budget)
     }
 
-    fn filter(&self, input: LogicalPlan, test: Expr) -> Result<LogicalPlan> {
+    fn filter(&self, input: LogicalPlan, mut test: Expr) -> Result<LogicalPlan> {
+        read_literal(&mut test, &DataType::Boolean)?;
         self.typed(algebra::filter(input, vec![test])?)
     }
 

@@ -21,6 +21,8 @@ pub(super) struct Attribute {
     pub needs_table: bool,
     pub column: Column,
     pub field: FieldRef,
+    /// Under an outer join, a column that is NULL just where this one's table has no row.
+    pub presence: Option<Expr>,
 }
 
 impl Attribute {
@@ -32,6 +34,7 @@ impl Attribute {
             needs_table: false,
             column: Column::from((qualifier, field)),
             field: field.clone(),
+            presence: None,
         };
         plan.schema().iter().zip(names).map(attribute).collect()
     }

@@ -8,11 +8,11 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, WindowFrameBound, cast, lit, when};
 use datafusion::sql::sqlparser::ast::{
-    Function, Ident, NamedWindowDefinition, NamedWindowExpr, WindowSpec, WindowType,
+    self, Function, Ident, NamedWindowDefinition, NamedWindowExpr, WindowSpec, WindowType,
 };
 
 use super::scope::Scope;
-use super::{Binder, wrong};
+use super::{Binder, unsupported, wrong};
 use crate::algebra;
 use crate::syntax::folded;
 
@@ -36,8 +36,26 @@ pub(super) fn spell_out(call: &mut Function, scope: &Scope) -> Result<()> {
         Some(WindowType::WindowSpec(window)) => inherit(window, scope)?,
         None => return Ok(()),
     };
+    if window.window_frame.as_ref().is_some_and(has_odd_count) {
+        return unsupported("a frame whose number of rows is not written as an integer");
+    }
     call.over = Some(WindowType::WindowSpec(window));
     Ok(())
+}
+
+fn has_odd_count(frame: &ast::WindowFrame) -> bool {
+    use ast::WindowFrameBound::{Following, Preceding};
+    let is_odd = |bound: &_| match bound {
+        Preceding(Some(count)) | Following(Some(count)) => match &**count {
+            ast::Expr::Value(count) => {
+                matches!(&count.value, ast::Value::Number(digits, _) if digits.parse::<u64>().is_err())
+            }
+            other => matches!(other, ast::Expr::Interval(_)),
+        },
+        _ => false,
+    };
+    frame.units != ast::WindowFrameUnits::Range
+        && [&frame.start_bound].into_iter().chain(&frame.end_bound).any(is_odd)
 }
 
 fn named(name: &Ident, scope: &Scope) -> Result<WindowSpec> {

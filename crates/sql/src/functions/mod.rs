@@ -3,6 +3,7 @@
 //! Over a table they are only names and types: `gather` turns them into measures. Over the results of other
 //! aggregates, and as window functions, they run here, and give the same types and the same exact answers.
 
+mod copied;
 mod moments;
 mod only;
 mod pairs;
@@ -25,7 +26,7 @@ use datafusion::physical_expr::expressions::Literal;
 
 use crate::SqlError;
 use crate::typing::decimal;
-pub(crate) use only::only_value;
+pub(crate) use only::{any_value, only_value};
 
 /// DataFusion's own, which we offer above the aggregates only. Its approximate ones state no bound.
 const BORROWED: [&str; 5] = ["bit_and", "bit_or", "first_value", "grouping", "last_value"];
@@ -191,7 +192,9 @@ impl AggregateUDFImpl for Ours {
 
     fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         if let Some((function, is_distinct)) = self.delegate(args.is_distinct) {
-            return function.accumulator(AccumulatorArgs { is_distinct, ..args });
+            let is_text = args.return_type().is_string();
+            let inner = function.accumulator(AccumulatorArgs { is_distinct, ..args })?;
+            return Ok(if is_text { Box::new(copied::Copied(inner)) } else { inner });
         }
         let second =
             args.exprs.get(1).and_then(|second| second.downcast_ref::<Literal>()).map(Literal::value);

@@ -145,7 +145,7 @@ impl Accumulator for Moments {
             return Ok(ScalarValue::Float64(self.double().map_err(SqlError::from)?));
         };
         let sum = self.totals[SUM].to_i128().filter(|sum| sum.unsigned_abs() < 10u128.pow(precision.into()));
-        let sum = sum.ok_or_else(|| SqlError::from(aggregate::Error::Overflow))?;
+        let sum = sum.ok_or_else(|| SqlError::from(aggregate::Error::TooManyDigits))?;
         Ok(ScalarValue::Decimal128((!self.totals[COUNT].is_zero()).then_some(sum), precision, scale))
     }
 

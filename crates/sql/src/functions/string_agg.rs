@@ -92,7 +92,8 @@ impl Accumulator for Counted {
         self.joined.state()
     }
 
+    /// With room for the copy that is its result.
     fn size(&self) -> usize {
-        self.joined.size().max(self.bytes)
+        self.joined.size().max(self.bytes) + self.bytes
     }
 }

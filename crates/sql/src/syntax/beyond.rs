@@ -3,7 +3,7 @@
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 /// The tokens that give each away, where `_` is any one, and its name.
-const CONSTRUCTS: [(&str, &str); 18] = [
+const CONSTRUCTS: [(&str, &str); 20] = [
     ("EXCLUDE CURRENT ROW", "EXCLUDE in a frame"),
     ("EXCLUDE GROUP", "EXCLUDE in a frame"),
     ("EXCLUDE TIES", "EXCLUDE in a frame"),
@@ -21,6 +21,8 @@ const CONSTRUCTS: [(&str, &str); 18] = [
     (") OVERLAPS (", "OVERLAPS"),
     ("FOR KEY SHARE", "a FOR clause"),
     ("FOR NO KEY", "a FOR clause"),
+    (". * IS", "a whole row as a value"),
+    (". * ::", "a whole row as a value"),
     ("WITH RECURSIVE", "WITH RECURSIVE"),
 ];
 

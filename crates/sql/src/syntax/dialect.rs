@@ -1,15 +1,17 @@
-//! PostgreSQL's dialect, with a bound on backtracking.
+//! PostgreSQL's dialect, with its order of operators, and a bound on backtracking.
 //!
 //! The parser tries some constructs twice, so ten nested ones that are wrong take it minutes to give up on.
 
 use std::any::TypeId;
 use std::cell::Cell;
 
-use datafusion::sql::sqlparser::ast::Expr;
+use datafusion::sql::sqlparser::ast::{Expr, UnaryOperator};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
+
+use super::is_keyword;
 
 const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
 
@@ -41,6 +43,51 @@ fn starts_set_operation(parser: &Parser) -> bool {
     matches!(tokens.next(), Some(Token::Word(word)) if matches!(word.keyword, UNION | INTERSECT | EXCEPT | LIMIT | OFFSET | FETCH))
 }
 
+/// Stands before an operator that was written `OPERATOR(pg_catalog.*)`, and so ranks with `||`. No text gives this token.
+pub(crate) fn spelled_operator() -> Token {
+    Token::CustomBinaryOperator("OPERATOR".into())
+}
+
+fn take_spelled_operator(parser: &mut Parser) -> bool {
+    matches!(parser.peek_token_ref().token, Token::CustomBinaryOperator(_))
+        && parser.consume_token(&spelled_operator())
+}
+
+/// Takes a prefix operator, and gives the precedence at which its operand ends. The parser's own are not PostgreSQL's,
+/// where `-2 ^ 2` is 4, `~1 + 1` is -3, and `NOT EXISTS` is two operators.
+fn prefix_operator(parser: &mut Parser) -> Option<(UnaryOperator, Precedence)> {
+    let sign = if take_spelled_operator(parser) { Precedence::PgOther } else { Precedence::AtTz };
+    let operator = match &parser.peek_token_ref().token {
+        Token::Plus => (UnaryOperator::Plus, sign),
+        Token::Minus => (UnaryOperator::Minus, sign),
+        Token::Tilde => (UnaryOperator::BitwiseNot, Precedence::PgOther),
+        token if is_keyword(token, &[Keyword::NOT]) => (UnaryOperator::Not, Precedence::UnaryNot),
+        _ => return None,
+    };
+    parser.advance_token();
+    Some(operator)
+}
+
+/// The parser ranks these with `=`. In PostgreSQL they rank with `||`, as all operators do that are not the standard's.
+fn is_other_operator(token: &Token) -> bool {
+    use Token::*;
+    let is_regex =
+        matches!(token, Tilde | TildeAsterisk | ExclamationMarkTilde | ExclamationMarkTildeAsterisk);
+    let is_like = matches!(
+        token,
+        DoubleTilde | DoubleTildeAsterisk | ExclamationMarkDoubleTilde | ExclamationMarkDoubleTildeAsterisk
+    );
+    is_regex || is_like || is_keyword(token, &[Keyword::OPERATOR])
+}
+
+/// Nothing but its `AND` ends the lower bound, so that may be a comparison.
+fn between(parser: &mut Parser, subject: &Expr, negated: bool) -> Result<Expr, ParserError> {
+    let low = Box::new(parser.parse_subexpr(POSTGRES.prec_value(Precedence::And))?);
+    parser.expect_keyword(Keyword::AND)?;
+    let high = Box::new(parser.parse_subexpr(POSTGRES.prec_value(Precedence::Between))?);
+    Ok(Expr::Between { expr: Box::new(subject.clone()), negated, low, high })
+}
+
 macro_rules! as_postgres {
     ($(fn $name:ident($($argument:ident: $ty:ty),*) -> $result:ty;)*) => {
         $(fn $name(&self, $($argument: $ty),*) -> $result { POSTGRES.$name($($argument),*) })*
@@ -53,13 +100,27 @@ impl Dialect for Bounded {
             return Some(Err(ParserError::RecursionLimitExceeded));
         };
         self.attempts.set(left);
+        if let Some((op, precedence)) = prefix_operator(parser) {
+            let operand = parser.parse_subexpr(self.prec_value(precedence));
+            return Some(operand.map(|operand| Expr::UnaryOp { op, expr: Box::new(operand) }));
+        }
         starts_set_operation(parser).then(|| parser.parse_query().map(Expr::Subquery))
     }
 
+    fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
+        match is_other_operator(&parser.peek_token_ref().token) {
+            true => Some(Ok(self.prec_value(Precedence::PgOther))),
+            false => POSTGRES.get_next_precedence(parser),
+        }
+    }
+
     /// The parser would take all that follows `IS DISTINCT FROM` for its operand, an `AND` included.
-    fn parse_infix(&self, parser: &mut Parser, left: &Expr, _: u8) -> Option<Result<Expr, ParserError>> {
-        use Keyword::{DISTINCT, FROM, IS, NOT};
+    fn parse_infix(&self, parser: &mut Parser, left: &Expr, rank: u8) -> Option<Result<Expr, ParserError>> {
+        use Keyword::{BETWEEN, DISTINCT, FROM, IS, NOT};
         let test = match () {
+            () if take_spelled_operator(parser) => return Some(parser.parse_infix(left.clone(), rank)),
+            () if parser.parse_keyword(BETWEEN) => return Some(between(parser, left, false)),
+            () if parser.parse_keywords(&[NOT, BETWEEN]) => return Some(between(parser, left, true)),
             () if parser.parse_keywords(&[IS, DISTINCT, FROM]) => Expr::IsDistinctFrom,
             () if parser.parse_keywords(&[IS, NOT, DISTINCT, FROM]) => Expr::IsNotDistinctFrom,
             () => return None,
@@ -73,7 +134,6 @@ impl Dialect for Bounded {
         fn is_identifier_start(ch: char) -> bool;
         fn is_identifier_part(ch: char) -> bool;
         fn is_reserved_for_identifier(keyword: Keyword) -> bool;
-        fn get_next_precedence(parser: &Parser) -> Option<Result<u8, ParserError>>;
         fn prec_value(precedence: Precedence) -> u8;
         fn allow_extract_single_quotes() -> bool;
         fn supports_array_typedef_with_brackets() -> bool;

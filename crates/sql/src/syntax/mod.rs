@@ -7,6 +7,7 @@ mod beyond;
 mod ddl;
 mod depth;
 mod dialect;
+mod joins;
 mod names;
 mod parameters;
 mod respell;
@@ -23,6 +24,7 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 
 use crate::{Session, SqlError, Statement, Tables, system};
+pub(crate) use dialect::spelled_operator;
 pub(crate) use names::default_name;
 pub(crate) use parameters::place as parameter_place;
 
@@ -56,6 +58,7 @@ pub(crate) fn parse(
     if names_system {
         tokens = system::unqualify(tokens);
     }
+    let tokens = joins::bracket_nested(tokens);
     depth::check(&tokens)?;
     let dialect = dialect::Bounded::for_tokens(tokens.len());
     let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens::spell_out(tokens));

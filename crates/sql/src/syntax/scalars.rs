@@ -3,7 +3,7 @@
 use aggregate::Interval;
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, CastKind, CharacterLength, DataType, DateTimeField, ExactNumberInfo, Expr,
-    FunctionArguments, TimezoneInfo, UnaryOperator, Value,
+    FunctionArg, FunctionArgExpr, FunctionArguments, TimezoneInfo, UnaryOperator, Value,
 };
 
 use super::respell::{call, number, take, text};
@@ -11,11 +11,11 @@ use crate::SqlError;
 
 pub(super) fn respell(expr: &mut Expr) -> Result<(), SqlError> {
     literal(expr)?;
+    untyped_operands(expr);
     operator(expr)?;
     function(expr);
     // Last, since the others write casts.
-    cast_with_limit(expr);
-    Ok(())
+    cast_with_limit(expr)
 }
 
 fn literal(expr: &mut Expr) -> Result<(), SqlError> {
@@ -23,6 +23,7 @@ fn literal(expr: &mut Expr) -> Result<(), SqlError> {
         Expr::TypedString(typed) => *expr = cast(Expr::Value(typed.value.clone()), typed.data_type.clone()),
         Expr::Interval(written) => *written = interval(written)?,
         Expr::Value(value) => match &value.value {
+            Value::Number(number, _) => check_digits(number)?,
             Value::UnicodeStringLiteral(string) => *expr = text(string.clone()),
             Value::HexStringLiteral(_)
             | Value::SingleQuotedByteStringLiteral(_)
@@ -36,8 +37,48 @@ fn literal(expr: &mut Expr) -> Result<(), SqlError> {
     Ok(())
 }
 
-fn is_power(expr: &Expr) -> bool {
-    matches!(expr, Expr::BinaryOp { op: BinaryOperator::PGExp, .. })
+/// A literal with a great exponent is a `DOUBLE`. One with so many digits was meant to keep them.
+fn check_digits(number: &str) -> Result<(), SqlError> {
+    let digits: String =
+        number.chars().take_while(|c| !matches!(c, 'e' | 'E')).filter(char::is_ascii_digit).collect();
+    if digits.trim_matches('0').len() > 38 { Err(aggregate::Error::TooManyDigits.into()) } else { Ok(()) }
+}
+
+/// Gives NULL, or a literal in quotes, the type that its place calls for.
+fn assume(operand: &mut Expr, ty: DataType) {
+    match operand {
+        Expr::Nested(inner) => assume(inner, ty),
+        Expr::Value(value) if matches!(value.value, Value::Null | Value::SingleQuotedString(_)) => {
+            *operand = cast(take(operand), ty);
+        }
+        _ => {}
+    }
+}
+
+/// The operators that take one type only, or prefer one.
+fn untyped_operands(expr: &mut Expr) {
+    match expr {
+        Expr::BinaryOp { left, op: BinaryOperator::And | BinaryOperator::Or, right } => {
+            assume(left, DataType::Boolean);
+            assume(right, DataType::Boolean);
+        }
+        Expr::UnaryOp { op: UnaryOperator::Not, expr: test }
+        | Expr::IsTrue(test)
+        | Expr::IsNotTrue(test)
+        | Expr::IsFalse(test)
+        | Expr::IsNotFalse(test)
+        | Expr::IsUnknown(test)
+        | Expr::IsNotUnknown(test) => assume(test, DataType::Boolean),
+        Expr::UnaryOp { op: UnaryOperator::Plus, expr: number } => assume(number, DataType::DoublePrecision),
+        Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. })
+            if matches!(&*name.to_string().to_ascii_lowercase(), "bool_and" | "bool_or") =>
+        {
+            if let [FunctionArg::Unnamed(FunctionArgExpr::Expr(test))] = &mut list.args[..] {
+                assume(test, DataType::Boolean);
+            }
+        }
+        _ => {}
+    }
 }
 
 fn operator(expr: &mut Expr) -> Result<(), SqlError> {
@@ -46,16 +87,8 @@ fn operator(expr: &mut Expr) -> Result<(), SqlError> {
         Expr::UnaryOp { op: UnaryOperator::Minus, expr: span } if matches!(**span, Expr::Interval(_)) => {
             **span = Expr::Nested(Box::new(take(span)));
         }
-        // A sign binds more tightly than `^`, so `-2 ^ 2` is 4.
-        Expr::UnaryOp { op: UnaryOperator::Minus, expr: power } if is_power(power) => {
-            *expr = take(power);
-            negate_base(expr);
-        }
-        Expr::BinaryOp { op: BinaryOperator::PGExp, right, .. } if is_power(right) => {
-            return Err(SqlError::unsupported("a sign within a chain of ^, without parentheses,"));
-        }
         Expr::UnaryOp { op: UnaryOperator::BitwiseNot, expr: bits } => {
-            let ones = Box::new(signed_number("-1"));
+            let ones = Box::new(cast(signed_number("-1"), DataType::SmallInt(None)));
             *expr =
                 Expr::BinaryOp { left: Box::new(take(bits)), op: BinaryOperator::PGBitwiseXor, right: ones };
         }
@@ -95,13 +128,6 @@ fn operator(expr: &mut Expr) -> Result<(), SqlError> {
     Ok(())
 }
 
-fn negate_base(expr: &mut Expr) {
-    match expr {
-        Expr::BinaryOp { left, op: BinaryOperator::PGExp, .. } => negate_base(left),
-        base => *base = Expr::UnaryOp { op: UnaryOperator::Minus, expr: Box::new(take(base)) },
-    }
-}
-
 fn function(expr: &mut Expr) {
     match expr {
         Expr::Extract { field: DateTimeField::Custom(field), .. } => field.quote_style = None,
@@ -130,7 +156,7 @@ fn function(expr: &mut Expr) {
 }
 
 /// `NUMERIC` with no precision keeps every digit, and `VARCHAR(n)` cuts a string short.
-fn cast_with_limit(expr: &mut Expr) {
+fn cast_with_limit(expr: &mut Expr) -> Result<(), SqlError> {
     match expr {
         Expr::Cast {
             expr: value,
@@ -138,7 +164,9 @@ fn cast_with_limit(expr: &mut Expr) {
             ..
         } => {
             let is_number = |digits: &&str| digits.parse::<f64>().is_ok_and(f64::is_finite);
-            let written = string(value).map(str::trim).filter(is_number).map(signed_number);
+            let written = string(value).map(str::trim).filter(is_number);
+            written.map(check_digits).transpose()?;
+            let written = written.map(signed_number);
             *expr = call("numeric", [written.unwrap_or_else(|| take(value))]);
         }
         Expr::Cast { data_type: DataType::Varchar(limit) | DataType::CharacterVarying(limit), .. } => {
@@ -148,6 +176,7 @@ fn cast_with_limit(expr: &mut Expr) {
         }
         _ => {}
     }
+    Ok(())
 }
 
 fn cast(value: Expr, data_type: DataType) -> Expr {

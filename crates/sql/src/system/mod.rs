@@ -19,7 +19,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use crate::syntax::{default_name, folded, is_keyword};
+use crate::syntax::{default_name, folded, is_keyword, spelled_operator};
 use crate::{Session, SqlError, Tables};
 
 /// How much SQL the rewriting of one statement may write.
@@ -50,7 +50,8 @@ pub(crate) fn unqualify(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             [.., word, _, operator]
                 if next.token == Token::RParen && is_keyword(&word.token, &[Keyword::OPERATOR]) =>
             {
-                kept.splice(kept.len() - 3.., [operator.clone()]);
+                let mark = TokenWithSpan::new(spelled_operator(), word.span);
+                kept.splice(kept.len() - 3.., [mark, operator.clone()]);
             }
             _ => kept.push(next),
         }

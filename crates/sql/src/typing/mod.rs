@@ -7,6 +7,7 @@
 mod fold;
 mod numeric;
 mod rules;
+mod union;
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::binary::type_union_resolution;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Projection, ScalarUDF, Union};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, ScalarUDF};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use crate::SqlError;
@@ -104,12 +105,14 @@ pub(crate) fn constants(column: Vec<Expr>, now: i64, budget: &Budget) -> Result<
     let schema = DFSchema::empty_ref();
     let typer = rules::Typer { schema, now, budget };
     let typed = |value: Expr| Ok(value.transform_up(|node| typer.node(node).map(Transformed::yes))?.data);
-    let values = column.into_iter().map(typed).collect::<Result<Vec<_>>>()?;
-    let Some(types) =
-        values.iter().map(|value| Some(value.as_literal()?.data_type())).collect::<Option<Vec<_>>>()
-    else {
-        return Ok(None);
+    let mut values = column.into_iter().map(typed).collect::<Result<Vec<_>>>()?;
+    let types_of = |values: &[Expr]| -> Option<Vec<_>> {
+        values.iter().map(|value| Some(value.as_literal()?.data_type())).collect()
     };
+    if let Some(beside) = types_of(&values).as_deref().and_then(rules::leading_type) {
+        values.iter_mut().try_for_each(|value| rules::read_in_column(value, beside))?;
+    }
+    let Some(types) = types_of(&values) else { return Ok(None) };
     let ty = rules::common_type(&types).or_else(|| type_union_resolution(&types));
     let ty = ty.ok_or_else(|| SqlError::BadSql("the rows of VALUES must have matching types".into()))?;
     values.into_iter().map(|value| fold_all(value.cast_to(&ty, schema)?)).collect::<Result<_>>().map(Some)
@@ -120,7 +123,7 @@ pub(crate) fn type_operator(plan: LogicalPlan, now: i64, budget: &Budget) -> Res
     budget.spend(Budget::OPERATOR)?;
     let schema = match (&plan, &plan.inputs()[..]) {
         (LogicalPlan::TableScan(_), _) => return Ok(plan),
-        (LogicalPlan::Union(union), _) => return type_union(union),
+        (LogicalPlan::Union(union), _) => return union::type_union(union),
         (_, [input]) => input.schema().clone(),
         (_, inputs) => Arc::new(merge_schema(inputs)),
     };
@@ -149,32 +152,4 @@ pub(crate) fn type_operator(plan: LogicalPlan, now: i64, budget: &Budget) -> Res
         }
         plan => plan.recompute_schema(),
     }
-}
-
-/// The binder fixed the union's types before we had typed its inputs, so they are chosen again.
-fn type_union(union: &Union) -> Result<LogicalPlan> {
-    let types = (0..union.schema.fields().len()).map(|column| {
-        let types: Vec<_> =
-            union.inputs.iter().map(|input| input.schema().field(column).data_type().clone()).collect();
-        rules::common_type(&types)
-    });
-    let types: Vec<_> = types.collect();
-    let inputs =
-        union.inputs.iter().map(|input| cast_columns(input.clone(), &types)).collect::<Result<_>>()?;
-    TypeCoercionRewriter::coerce_union(Union::try_new_with_loose_types(inputs)?)
-}
-
-fn cast_columns(plan: Arc<LogicalPlan>, types: &[Option<DataType>]) -> Result<Arc<LogicalPlan>> {
-    if types.iter().all(Option::is_none) {
-        return Ok(plan);
-    }
-    let schema: &DFSchema = plan.schema();
-    let columns = schema.columns().into_iter().zip(types).map(|(column, ty)| match ty {
-        Some(ty) => Ok(Expr::Column(column.clone())
-            .cast_to(ty, schema)?
-            .alias_qualified(column.relation, column.name)),
-        None => Ok(Expr::Column(column)),
-    });
-    let columns = columns.collect::<Result<_>>()?;
-    Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(columns, plan)?)))
 }

@@ -12,7 +12,8 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use super::fold::fold;
-use super::{Budget, HUGEINT, TIMESTAMP, built_in, cast_columns, decimal};
+use super::union::cast_columns;
+use super::{Budget, HUGEINT, TIMESTAMP, built_in, decimal};
 use crate::SqlError;
 
 const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
@@ -66,6 +67,20 @@ pub(crate) fn read_literal(expr: &mut Expr, beside: &DataType) -> Result<()> {
     };
     *expr = fold(datafusion::logical_expr::cast(take(expr), ty))?;
     Ok(())
+}
+
+/// The type that literals in quotes take among values of these types: the widest that is not a string.
+pub(super) fn leading_type(types: &[DataType]) -> Option<&DataType> {
+    let known = types.iter().filter(|ty| !ty.is_string() && !ty.is_null());
+    known.max_by_key(|ty| (**ty == DataType::Float64, ty.primitive_width()))
+}
+
+/// Like [`read_literal`], for one of a column's values. Those are never compared with a date as timestamps.
+pub(super) fn read_in_column(value: &mut Expr, beside: &DataType) -> Result<()> {
+    if beside.is_temporal() && matches!(value, Expr::Literal(ScalarValue::Utf8(_), _)) {
+        *value = fold(datafusion::logical_expr::cast(take(value), beside.clone()))?;
+    }
+    read_literal(value, beside)
 }
 
 impl Typer<'_> {
@@ -137,6 +152,7 @@ impl Typer<'_> {
 
     fn unify_with_rows(&self, value: &mut Expr, rows: &mut Subquery) -> Result<()> {
         let found = rows.subquery.schema().field(0).data_type().clone();
+        read_in_column(value, &found)?;
         if let Some(ty) = common_type(&[self.type_of(value)?, found]) {
             *value = self.cast(take(value), &ty)?;
             rows.subquery = cast_columns(rows.subquery.clone(), &[Some(ty)])?;

@@ -82,7 +82,12 @@ fn choice(name: &str, op: Op, operands: Vec<Expr>) -> Result<Expr> {
     }
     let mut types = operands.iter().filter(|operand| !operand.is_untyped_null()).map(|operand| operand.ty);
     let first = types.next().unwrap_or(ValueType::Boolean);
-    let mismatch = || Error::Invalid(format!("the arguments of {name} must have matching types"));
+    let mismatch = || match first {
+        ValueType::Time | ValueType::Interval => {
+            Error::Unsupported(format!("{name} of {first} and another type"))
+        }
+        _ => Error::Invalid(format!("the arguments of {name} must have matching types")),
+    };
     let ty = types.try_fold(first, ValueType::meet).ok_or_else(mismatch)?;
     let is_date = op == Op::NullIf && operands[0].ty == ValueType::Date;
     let chosen = Expr::apply(ty, op, operands.into_iter().map(|operand| operand.cast(ty).folded()).collect());
