@@ -28,12 +28,12 @@ pub(crate) fn push_record(bytes: &mut Vec<u8>, value: &impl Serialize) {
     bytes.extend(payload);
 }
 
-fn next_record<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+fn next_payload<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     let (length, rest) = bytes.split_first_chunk()?;
     let (checksum, rest) = rest.split_first_chunk()?;
     let (payload, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
     *bytes = rest;
-    (xxh3_64(payload) == u64::from_le_bytes(*checksum)).then(|| postcard::from_bytes(payload).ok())?
+    (xxh3_64(payload) == u64::from_le_bytes(*checksum)).then_some(payload)
 }
 
 /// The sound records at the start of a file. A missing file has none.
@@ -45,12 +45,14 @@ pub(crate) fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Resu
     let mut bytes = vec![0; file.len()?.min(MOST_BYTES) as usize];
     file.read_at(&mut bytes, 0)?;
     let mut rest = bytes.as_slice();
-    let is_misplaced = next_record::<(u32, String)>(&mut { rest }).is_none_or(|(_, own)| own != name);
-    match next_record::<u32>(&mut rest) {
-        // Another file's records might decode to something that never was.
-        Some(VERSION) if is_misplaced => Ok(Vec::new()),
-        Some(VERSION) => Ok(std::iter::from_fn(|| next_record(&mut rest)).collect()),
-        Some(other) => Err(io::Error::other(format!(
+    // Another file's records might decode to something that never was. So might those of a file that was emptied
+    // while it was being written, and has no header. Early versions have no name.
+    let header = next_payload(&mut rest).and_then(|header| postcard::take_from_bytes::<u32>(header).ok());
+    match header.filter(|&(_, own)| own.is_empty() || own == encode(&name)) {
+        Some((VERSION, _)) => {
+            Ok(std::iter::from_fn(|| postcard::from_bytes(next_payload(&mut rest)?).ok()).collect())
+        }
+        Some((other, _)) => Err(io::Error::other(format!(
             "{DIRECTORY}/{name} has version {other}, and this program reads only {VERSION}"
         ))),
         None => Ok(Vec::new()),
@@ -89,5 +91,20 @@ mod tests {
         assert_eq!(read::<u32>(&disk, "tokens").unwrap(), [7]);
         disk.rename("catalog/tokens", "catalog/roster").unwrap();
         assert!(read::<u32>(&disk, "roster").unwrap().is_empty());
+    }
+
+    #[test]
+    fn a_file_without_a_header_counts_as_lost_but_another_version_is_an_error() {
+        fn read_after(first: impl Serialize) -> io::Result<Vec<u32>> {
+            let (dir, mut bytes) = (tempfile::tempdir()?, Vec::new());
+            let disk = LocalDisk::new(dir.path());
+            push_record(&mut bytes, &first);
+            push_record(&mut bytes, &7u32);
+            disk.create("catalog/log")?.write_at(&bytes, 0)?;
+            read(&disk, "log")
+        }
+        assert!(read_after((1u32, 5u64)).unwrap().is_empty());
+        assert!(read_after(1u32).is_err());
+        assert!(read_after((VERSION + 1, "log")).is_err());
     }
 }
