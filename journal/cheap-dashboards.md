@@ -31,8 +31,8 @@ A stripe can now move between homes and stay rolled up. A read names only the bu
 
 What it took:
 - **Ten members of every group.** Reading the rollup used to show that. The rollup's answer would be exact without them, but a query must fail if its stripes
-  are out of reach. So each group must answer ten pings, any ten, and is asked what it holds only if it does not.
-  That does not see a group whose five members came back with empty disks. The rollup then answers, exactly, for stripes that are lost.
+  are out of reach. So ten members of each group must say that they hold them. Up to d777b3b ten answered pings were enough, and the table above was measured so.
+  That did not see five members who came back with empty disks: the rollup answered, exactly, for stripes that were lost. The brief wants an error there.
 - **No single peer or group may hold up a chain.** A builder passes over lost stripes. It goes on soon after ten members have stored a build. If the chain stands
   still for 5 s, the next member builds too, and whoever made the last build has the first turn at the next. With one
   of 14 peers 1.8 s away, 14 new rollups took 9 s and had taken 17; on three milder links they took 9 s either way.

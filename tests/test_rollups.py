@@ -247,3 +247,8 @@ def test_one_group_keeps_a_rollup_for_its_cell_and_hides_no_loss_of_another(star
     unreadable = eventually(lambda: cluster.status()["stripes"]["unreadable"], "status to show the loss")
     cluster.ask("CREATE ROLLUP wide_by_note AS SELECT note, count(*) FROM wide GROUP BY 1")
     eventually(lambda: cluster.status()["rollups"]["pending"] == unreadable, "the other stripes to be rolled up")
+
+    # Members that answer but hold nothing do not count.
+    cluster.restart(*victims, empty=True)
+    eventually(lambda: cluster.status()["peers"]["up"] == 28, "the emptied peers to be back")
+    assert refused(cluster.ask, everything, peer=keepers[0]).code == "range_unavailable"
