@@ -8,9 +8,11 @@
 //! Two members that compare notes learn the symbols of those between them.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use code::DATA;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use layout::{ColumnId, Digest, Part, Position, Slot, SlotSet, Symbols, Type};
 use net::{PeerId, Request};
@@ -26,7 +28,7 @@ use crate::gather::Errand;
 use crate::hop::{Break, Hop, LAP_SYMBOLS, Lap};
 use crate::lanes::Pick;
 use crate::scan::{Stamp, digest_of};
-use crate::{Context, ReadError, Reader, Result};
+use crate::{Context, ReadError, Reader, Result, Scan};
 
 const STRIPES_AT_ONCE: usize = 8;
 
@@ -109,7 +111,7 @@ impl Ring<'_> {
         for ((lane, pick), part) in lanes.iter_mut().zip(picks).zip(Part::ALL) {
             let (len, mut symbols) = (if possible(part) { pick.count() } else { 0 }, Vec::new());
             while symbols.len() < len {
-                let (members, patient) = self.choose(failed)?;
+                let (members, patient) = self.choose(&context.scan, failed).await?;
                 let lap = Lap {
                     scan: context.scan.clone(),
                     column,
@@ -138,11 +140,21 @@ impl Ring<'_> {
     }
 
     /// The best ten, and whether one of them has stalled before.
-    fn choose(&self, failed: SlotSet) -> Result<([Slot; DATA], bool)> {
-        let mut slots: Vec<_> = self.sources.iter().copied().filter(|&slot| !failed.contains(slot)).collect();
-        let stalled = *self.stalled.lock();
-        slots.sort_by_key(|&slot| stalled.contains(slot));
-        let prompt = slots.iter().filter(|&&slot| !stalled.contains(slot)).count();
+    async fn choose(&self, scan: &Scan, failed: SlotSet) -> Result<([Slot; DATA], bool)> {
+        let (net, stalled) = (&self.reader.net, *self.stalled.lock());
+        let sources = self.sources.iter().copied().filter(|&slot| !failed.contains(slot));
+        let (doubted, mut slots): (Vec<_>, Vec<_>) = sources.partition(|&slot| stalled.contains(slot));
+        let prompt = slots.len();
+        if prompt < DATA && prompt + doubted.len() >= DATA {
+            // The lap will wait for these however long they take, so they must not be the frozen ones.
+            let answer = async |slot| {
+                net.ping(scan.member(slot), Duration::ZERO);
+                net.answered(scan.member(slot)).await;
+                slot
+            };
+            let answers: FuturesUnordered<_> = doubted.into_iter().map(answer).collect();
+            slots.extend(answers.take(DATA - prompt).collect::<Vec<_>>().await);
+        }
         let ten = slots.first_chunk().ok_or(ReadError::TooFew { reachable: prompt as u8 })?;
         Ok((*ten, prompt < DATA))
     }
