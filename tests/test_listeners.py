@@ -70,6 +70,9 @@ def test_logger_in_both_formats(cluster, transport):
     ]
     recent = "ts BETWEEN now() - INTERVAL '1 hour' AND now()"
     assert listener.rows(f"SELECT sender, pid, count(host) FROM t WHERE {recent} GROUP BY 1, 2") == [["127.0.0.1", "42", 80]]
+    for file in Path(cluster.peers[PEER]["dir"]).rglob("*"):
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+            assert not re.search(rb"<27>[A-Z][a-z]{2} [ \d]\d ", file.read_bytes())
 
 
 def has_the_flows(listener, overhead=0):
