@@ -13,6 +13,10 @@ const LEAST_TIMEOUT: Duration = Duration::from_millis(20);
 const MOST_TIMEOUT: Duration = Duration::from_secs(2);
 /// A timeout is this many usual round trips.
 const MARGIN: u32 = 3;
+/// A round trip or a disk is unusual only if no more than one peer in so many has as slow a one.
+const UNUSUAL: usize = 5;
+/// Long queues mean overload only at more than one peer in so many. The stand-ins of a few stragglers are fewer.
+const CROWD: usize = 3;
 /// No link or disk is slow at less, since doing without a peer for long costs more than hedging one stall.
 const LEAST_SLOW: Duration = Duration::from_millis(80);
 /// For how long an answer says something of its peer.
@@ -160,29 +164,27 @@ impl<P: Ord + Copy> Estimates<P> {
             let slowest = record.slowest.filter(|slowest| is_within(slowest.when, MEMORY));
             waited.map(|(asked, trips)| (now - asked) / trips).max(slowest.map(|slowest| slowest.round_trip))
         };
-        let round_trips: Vec<_> = self.peers.values().filter_map(round_trip).collect();
-        let ignored = STRAGGLERS.max(round_trips.len() / 5);
-        let reported = |span, ignored, part: fn(Load) -> Duration| {
+        let reported = |span, part: fn(Load) -> Duration| {
             let answers = self.peers.values().filter_map(|record| record.latest);
-            nth_longest(
-                answers.filter(|it| is_within(it.when, span)).map(|it| part(it.load)).collect(),
-                ignored,
-            )
+            answers.filter(move |it| is_within(it.when, span)).map(move |it| part(it.load))
         };
+        let round_trip = reached(self.peers.values().filter_map(round_trip), UNUSUAL);
         let usual = Usual {
-            timeout: (nth_longest(round_trips, ignored) * MARGIN).clamp(LEAST_TIMEOUT, MOST_TIMEOUT),
+            timeout: (round_trip * MARGIN).clamp(LEAST_TIMEOUT, MOST_TIMEOUT),
             load: Load {
-                short: reported(FRESH, STRAGGLERS, |load| load.short),
-                long: reported(FRESH, STRAGGLERS, |load| load.long),
-                disk: reported(MEMORY, ignored, |load| load.disk),
+                short: reached(reported(FRESH, |load| load.short), CROWD),
+                long: reached(reported(FRESH, |load| load.long), CROWD),
+                disk: reached(reported(MEMORY, |load| load.disk), UNUSUAL),
             },
         };
         self.usual.insert((usual, now)).0
     }
 }
 
-/// Counting from 0, and zero if there are not so many.
-fn nth_longest(mut times: Vec<Duration>, n: usize) -> Duration {
+/// The longest of `times`, once one in so many are set aside, and at least the stragglers. Zero if none is left.
+fn reached(times: impl Iterator<Item = Duration>, one_in: usize) -> Duration {
+    let mut times = Vec::from_iter(times);
+    let n = STRAGGLERS.max(times.len() / one_in);
     if n < times.len() { *times.select_nth_unstable_by(n, |a, b| b.cmp(a)).1 } else { Duration::ZERO }
 }
 
@@ -253,6 +255,17 @@ mod tests {
         answer(&mut estimates, 0..14, Load { short: ms(900), ..Load::default() }, now);
         assert!(!estimates.usual(now + ms(100)).load.admits(true));
         assert!(estimates.usual(now + FRESH).load.admits(true));
+    }
+
+    #[test]
+    fn the_long_queues_of_a_few_groups_refuse_no_query() {
+        for (busy, is_admitted) in [(36, true), (70, false)] {
+            let (mut estimates, now) = (Estimates::default(), epoch());
+            (0..140).for_each(|peer| assert!(estimates.ping(peer, Duration::ZERO, now)));
+            answer(&mut estimates, 0..busy, Load { long: ms(9_000), ..Load::default() }, now);
+            answer(&mut estimates, busy..140, Load::default(), now);
+            assert_eq!(estimates.usual(now).load.admits(false), is_admitted);
+        }
     }
 
     #[test]

@@ -37,6 +37,8 @@ pub struct Hedge<P> {
     hedged: BTreeSet<P>,
     /// Since when only a few calls have been left.
     tail: Option<Instant>,
+    /// When all but a few had been heard from.
+    quorum: Option<Instant>,
 }
 
 /// The calls of a round.
@@ -52,7 +54,7 @@ impl<P: Ord + Copy> Hedge<P> {
     pub fn new(work: BTreeMap<P, Duration>, began: Instant) -> Self {
         let most = work.values().copied().max().unwrap_or_default();
         let budget = work.values().sum::<Duration>() / BUDGET;
-        Self { began, work, most, budget, hedged: BTreeSet::new(), tail: None }
+        Self { began, work, most, budget, hedged: BTreeSet::new(), tail: None, quorum: None }
     }
 
     /// The most work that any peer has.
@@ -86,9 +88,13 @@ impl<P: Ord + Copy> Hedge<P> {
 
         let borne = usual.timeout + (self.most / 2).min(MOST_GRACE);
         let mut out = those(&|peer| peer.lag > borne || peer.has_slow_disk(usual));
-        if progress.is_awaited && now - self.began >= self.most.saturating_sub(TRIFLE) * REBUILDING {
-            let unheard = those(&|peer| peer.heard.is_none_or(|heard| heard < self.began));
-            out.extend(Some(unheard).filter(|unheard| unheard.len() <= few(peers.len())).unwrap_or_default());
+        let unheard = those(&|peer| peer.heard.is_none_or(|heard| heard < self.began));
+        if progress.is_awaited && self.is_small() && unheard.len() <= few(peers.len()) {
+            // Not since the round began: the last of many pings leave long after the first.
+            let waited = now - *self.quorum.get_or_insert(now);
+            if waited >= self.most.saturating_sub(TRIFLE) * REBUILDING {
+                out.extend(unheard);
+            }
         }
         if progress.is_awaited && self.is_overdue(now, usual, progress) {
             // A call may be waiting for any of its peers. The one with the longest queue is the likeliest.
@@ -164,6 +170,14 @@ mod tests {
         assert_eq!(round.out(0, 14, 5, silent(0)), NONE);
         assert_eq!(round.out(0, 14, 4, silent(0)), [0, 1, 2, 3]);
         assert_eq!(round.out(0, 14, 1, silent(0)), [0]);
+    }
+
+    #[test]
+    fn the_last_few_get_their_time_after_the_others_have_answered() {
+        let mut round = Round::of(140, 4);
+        assert_eq!(round.out(15, 140, 8, silent(15)), NONE);
+        assert_eq!(round.out(20, 140, 2, silent(20)), NONE);
+        assert_eq!(round.out(24, 140, 1, silent(20)), [0]);
     }
 
     #[test]
