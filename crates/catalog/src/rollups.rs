@@ -89,9 +89,12 @@ impl View {
         if let Some(chain) = self.holdings.chains.get(&rollup) {
             return self.group(chain.home);
         }
-        let up = |home: &Group| home.members.iter().filter(|&&peer| self.is_up(peer)).count();
-        let homes: Vec<&Group> = self.homes().filter(|home| up(home) >= WIDTH - PARITY).collect();
+        let homes: Vec<&Group> = self.homes().filter(|home| self.has_ten_up(home)).collect();
         homes.get((rollup.0 as usize).checked_rem(homes.len())?).copied()
+    }
+
+    pub fn has_ten_up(&self, group: &Group) -> bool {
+        group.members.iter().filter(|&&peer| self.is_up(peer)).count() >= WIDTH - PARITY
     }
 
     /// This cell's stripes that are ready to be rolled up, and have not been.

@@ -57,7 +57,9 @@ impl Chain<'_> {
         if keep < self.builds().len() {
             return self.merge(keep).await;
         }
-        let mut waiting: Vec<&Stripe> = self.view.unrolled(self.rollup).collect();
+        let is_in_reach =
+            |stripe: &&Stripe| self.view.group(stripe.group).is_some_and(|group| self.view.has_ten_up(group));
+        let mut waiting: Vec<&Stripe> = self.view.unrolled(self.rollup).filter(is_in_reach).collect();
         let mut most = next_rows(self.builds());
         while !waiting.is_empty() {
             let mut rows = 0;
