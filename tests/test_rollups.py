@@ -227,6 +227,13 @@ def test_one_group_keeps_a_rollup_for_its_cell_and_hides_no_loss_of_another(star
     load(cluster, "wide", rollup_first=True)
     for number in range(12, 24):
         append(cluster, "wide", number)
+
+    # The second group is formed in the background, and a quick load is over by then.
+    def has_spread():
+        append(cluster, "wide", 24)
+        return all(any(Path(peer["dir"]).glob("fragments/*")) for peer in cluster.peers)
+
+    eventually(has_spread, "both groups to hold stripes")
     cluster.await_whole()
     await_rollups(cluster)
     everything = SERVED[0].format("wide")
