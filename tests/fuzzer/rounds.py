@@ -39,11 +39,13 @@ class Round:
             if "complete records" not in error.message:
                 raise
 
-    def ask(self, count, threads=4):
-        """Returns a description of each query that went wrong."""
+    def cases(self, count):
         rng, queries, snapshots = self.rng, self.queries, self.reference.snapshots
         moments = [{}] * len(snapshots) + [{"snapshot": snapshot - back} for snapshot in snapshots[1:] for back in (0, 1)]
-        cases = [(queries.next(), rng.choice(PLANS) | rng.choice(moments)) for _ in range(count)]
+        return [(queries.next(), rng.choice(PLANS) | rng.choice(moments)) for _ in range(count)]
+
+    def ask(self, cases, threads=4):
+        """Returns a description of each query that went wrong."""
         with ThreadPoolExecutor(threads) as pool:
             return [failure for failure in pool.map(self.failure, cases) if failure]
 
@@ -61,15 +63,26 @@ class Round:
         self.cluster.ask(f"DROP TABLE {self.table.name}")
 
 
-def fuzz(cluster, seed, queries, threads=4):
+def fuzz(cluster, seed, queries, threads=4, confined=None):
     """Asks half of the queries of a healthy cluster, and half with up to 4 peers frozen.
+
+    `confined` is the beginning of a query that only some of the frozen peers may evaluate, and those peers (see "Every
+    expression on barely 14 peers" in docs/promises.md). It must be answered when any one of them is thawed.
 
     Returns the failures, and how many answers used each route.
     """
     current = Round(cluster, seed)
     current.load()
-    failures = current.ask(queries // 2, threads)
-    with cluster.while_frozen(*current.rng.sample(range(len(cluster.peers)), current.rng.choice([1, 2, 4, 4]))):
-        failures += current.ask(queries - queries // 2, threads)
+    failures = current.ask(current.cases(queries // 2), threads)
+    frozen = current.rng.sample(range(len(cluster.peers)), current.rng.choice([1, 2, 4, 4]))
+    cases = current.cases(queries - queries // 2)
+    beginning, places = confined or ((), ())
+    apart = [case for case in cases if case[0].sql.startswith(beginning)]
+    assert len(apart) == bool(confined) and set(places) <= set(frozen)
+    with cluster.while_frozen(*frozen):
+        failures += current.ask([case for case in cases if case not in apart], threads)
+    for place in places:
+        with cluster.while_frozen(*(peer for peer in frozen if peer != place)):
+            failures += current.ask(apart, threads)
     current.drop()
     return failures, current.routes
