@@ -95,3 +95,8 @@ about 300. Only a family's four parity slots may decode it, so each takes in 75 
 [A coded second phase](second-phase.md) does not serve keys and filters. What is left to try: partial sums at members that may see
 both slices, which would spread the traffic over all 13; and scanning batches as they arrive. What was done instead is to make cold rebuilds
 rare: see [stash.md](stash.md).
+
+## A ring that waited for the frozen
+
+With four members frozen and a fifth doubted for a moment, a ring had nine prompt members. It took the first doubted one as its tenth, usually a frozen one, and then waited for it: 4 of 729
+queries took 3 to 9 s. It now pings the doubted and takes those that answer first. Under like load 1 of 644 then took over 3 s. A member that freezes during such a lap is still waited for.

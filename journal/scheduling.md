@@ -41,6 +41,35 @@ We had guessed that fewer and later hedges would be enough. They were not, becau
 We did not trace the pings. But it had some 20 MB on its way to it at any time, on a link of about 100 MB a second, where a relay bears 70 to 120 ms; and bounding just that ended the collapse.
 One machine's pause of 100 ms, of which virtual machines have many, was enough to start it.
 
+## The whole cell
+
+140 machines and 1.14 billion rows, with appends. Single runs of 200 to 800 queries, each with other queries, and answers unchecked. One burst of heavy queries moves a p99 twofold, so read only large differences.
+
+| | dashboard p50, p99 | adhoc | heavy | refused |
+| --- | --- | --- | --- | --- |
+| calm, with a rollup that was far behind, so that its dashboards scanned | 179, 1,280 | 436, 4,628 | 2,317, 10,194 | 0 |
+| the same, hedging only silent peers and small work | 171, 12,656 | 3,945, 15,155 | 6,310, 35,134 | 0 of 220 |
+| calm, with the rollup mended | 170, 485 | 186, 1,089 | 480, 1,962 | 0 of 250 |
+| the same with a timeout from the 96th percentile of pings, not the 80th, and twice the grace | 133, 358 | 188, 567 | 490, 2,785 | 0 of 250 |
+| rough, nothing fetched ahead | 273, 1,480 | 456, 3,838 | 983, 5,969 | 0 of 350 |
+| the same with that longer timeout and grace | 329, refused | 667, 5,046 | 2,370, 13,360 | 1 of 350 |
+
+We blamed false hedges for the first row, and tuned them. The second row showed the mistake: it rebuilt 0.1% of its rows, and was worse. One peer had 610 MiB, and was probably the
+builder of a rollup whose keys by minute lay in two families ([cheap-dashboards.md](cheap-dashboards.md)). We saw no such stall once that was mended. But it shows a weakness: a task keeps its permit while it waits for a busy peer.
+
+The longer timeout won one pair and lost the other, so the constants stayed. Two faults did show in counts:
+
+- **Queries were refused while two thirds of the cores were idle:** 14 of 350 in one rough run, and 16 of 800 in another. A relay refused when five peers had long queues, and three stragglers have up to 36 stand-ins. It now takes a third of the peers.
+- **The last peers to be pinged were hedged in calm rounds.** A trace showed the eight with the highest numbers, 15 to 20 ms into a round. Their time ran from the round's start, and one core needs about that long to
+  send to 140. It now runs from when the others have answered.
+
+What is left, none of it yet profiled:
+
+- **A dashboard takes 143 ms at the median** in a calm cell with hedges off, and 25 to 67 ms alone. Its edges, 1% of its rows, still make tasks in every group, so it waits for the slowest of about 140 machines.
+- **`top_networks` sets the heavy p99.** Its key and its measure are in different families, and a week of it moves 3.5 to 4 GB of group numbers. Its median was 2.8 s in the rough run.
+- **A first rebuild takes seconds** ([prefetching.md](prefetching.md)).
+- **Clients ask 60 to 80% of queries twice,** as a root is silent for 50 ms at some moment. With clients that bear a second, dashboards took 116 ms at the median against 156.
+
 ## The order of the queue
 
 A query is due when it began plus a multiple of its cost, so all peers agree on the order without talking. With a multiple of 4, a burst of three heavy
@@ -67,7 +96,7 @@ A dashboard's edges and newest rows need holders. To have every call go to 14 an
 decode ten replies: 66 calls a step where there are 10, and 52 times the bytes, in every calm query. That was reckoned and not built.
 
 Instead the relay pings all members with its requests. *The moment that all but four have answered,* it deals those four's tasks out again, to stand-ins that have answered, from the ten that have. If one of the four answers
-after all, that is cancelled. No timer is involved when a peer has no more than 1 ms of work; with more, the four get three times the excess. `tools/frozen.py` measures it.
+after all, that is cancelled. No timer is involved when a peer has no more than 1 ms of work; with up to 5 ms, the four get three times the excess. A real cell's dashboards have 3 or 4 ms, so they do wait for a timer, of under 10 ms. `tools/frozen.py` measures it.
 
 It covers peers that were frozen when the query began. One that freezes between its answer to the ping and its reply is noticed by the timeout, 20 ms later.
 
