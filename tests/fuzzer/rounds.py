@@ -3,7 +3,7 @@ import random
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import Refused, eventually
+from cluster import Refused, eventually, refused
 from reference import Mismatch, Reference
 
 from .queries import Queries
@@ -67,7 +67,7 @@ def fuzz(cluster, seed, queries, threads=4, confined=None):
     """Asks half of the queries of a healthy cluster, and half with up to 4 peers frozen.
 
     `confined` is the beginning of a query that only some of the frozen peers may evaluate, and those peers (see "Every
-    expression on barely 14 peers" in docs/promises.md). It must be answered when any one of them is thawed.
+    expression on barely 14 peers" in docs/promises.md).
 
     Returns the failures, and how many answers used each route.
     """
@@ -81,8 +81,23 @@ def fuzz(cluster, seed, queries, threads=4, confined=None):
     assert len(apart) == bool(confined) and set(places) <= set(frozen)
     with cluster.while_frozen(*frozen):
         failures += current.ask([case for case in cases if case not in apart], threads)
-    for place in places:
-        with cluster.while_frozen(*(peer for peer in frozen if peer != place)):
-            failures += current.ask(apart, threads)
+    for case in apart:
+        failures += ask_confined(current, case, frozen, places)
     current.drop()
     return failures, current.routes
+
+
+def ask_confined(current, case, frozen, places):
+    """Any one of the `places` is enough, with as many peers frozen as before. Without them all it is refused."""
+    cluster, sql, failures = current.cluster, case[0].sql, []
+    another = min(set(cluster.healthy()) - set(frozen))
+    for place in places:
+        with cluster.while_frozen(*({another, *frozen} - {place})):
+            failures += current.ask([case])
+    with cluster.while_frozen(*frozen):
+        assert refused(cluster.ask, sql, timeout_ms=1000).code in {"too_few_peers", "timeout"}
+    cluster.kill(*places)
+    eventually(lambda: refused(cluster.ask, sql).code == "too_few_peers", "a refusal that says why")
+    cluster.restart(*places)
+    cluster.await_whole()
+    return failures
