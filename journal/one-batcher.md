@@ -31,3 +31,8 @@ The beat bought its CPU with latency, and this trades it back. At that rate each
 wait. A real cell makes 56 appends a second, where nothing shared a message before either.
 
 Not measured: 9,000 peers on 250 machines, for which the postman and the longer election timeouts were built.
+
+## On a quiet machine
+
+Three rough runs each, in turn, with 28 peers and all the appends: the median acknowledgement fell from 100 ms (4a65fbf) to 35 to 38 (47be936), not to the baseline's 15. Its p99 rose from 192 to 225 ms to 504 to 537, and the peers' CPU from
+6.3 to 6.9 cores to 12.3 to 12.6. Those commits differ in much besides the batcher, and the rise in the p99 has not been traced.

@@ -67,6 +67,7 @@ What is left, none of it yet profiled:
 
 - **A dashboard takes 143 ms at the median** in a calm cell with hedges off, and 25 to 67 ms alone. Its edges, 1% of its rows, still make tasks in every group, so it waits for the slowest of about 140 machines.
 - **`top_networks` sets the heavy p99.** Its key and its measure are in different families, and a week of it moves 3.5 to 4 GB of group numbers. Its median was 2.8 s in the rough run.
+  `tools/cell.py` shows a like tail on one machine: a heavy p99 of 8.5 s in a calm run of 200 queries, with the peers on 3.7 of their 21 cores.
 - **A first rebuild takes seconds** ([prefetching.md](prefetching.md)).
 - **Clients ask 60 to 80% of queries twice,** as a root is silent for 50 ms at some moment. With clients that bear a second, dashboards took 116 ms at the median against 156.
 
@@ -96,7 +97,8 @@ A dashboard's edges and newest rows need holders. To have every call go to 14 an
 decode ten replies: 66 calls a step where there are 10, and 52 times the bytes, in every calm query. That was reckoned and not built.
 
 Instead the relay pings all members with its requests. *The moment that all but four have answered,* it deals those four's tasks out again, to stand-ins that have answered, from the ten that have. If one of the four answers
-after all, that is cancelled. No timer is involved when a peer has no more than 1 ms of work; with up to 5 ms, the four get three times the excess. A real cell's dashboards have 3 or 4 ms, so they do wait for a timer, of under 10 ms. `tools/frozen.py` measures it.
+after all, that is cancelled. No timer is involved when a peer has no more than 1 ms of work; with up to 5 ms, the four get three times the excess. A real cell's dashboards have 3 or 4 ms, so they do wait for a timer, of under 10 ms. `tools/frozen.py` measures it: on 14 peers 4a65fbf took 3.8 ms
+when calm and 329 (90 to 488) with 4 just frozen, and 0e0ad49 takes 4.3 and 6.7 (5.3 to 7.4). One run each.
 
 It covers peers that were frozen when the query began. One that freezes between its answer to the ping and its reply is noticed by the timeout, 20 ms later.
 
