@@ -58,6 +58,8 @@ pub struct Stats {
     pub rows_by_route: Vec<(&'static str, u64)>,
     pub peers_asked: u64,
     pub network_bytes: u64,
+    /// Who replied, and whose replies were used.
+    pub report: Report,
 }
 
 impl Answer {
@@ -71,7 +73,7 @@ impl Answer {
         }
     }
 
-    fn rows(snapshot: Snapshot, output: Output, report: &Report) -> Self {
+    fn rows(snapshot: Snapshot, output: Output, report: Report) -> Self {
         let stats = Stats {
             elapsed: Duration::ZERO,
             routes: report.routes().into_iter().map(|route| route.name()).collect(),
@@ -82,6 +84,7 @@ impl Answer {
                 .collect(),
             peers_asked: report.peers_asked,
             network_bytes: report.network_bytes,
+            report,
         };
         Self { snapshot, command: None, output, stats, reads_catalog: false }
     }
@@ -178,7 +181,7 @@ impl Peer {
         match statement {
             Statement::Query(query) => {
                 let (output, report) = self.0.engine.run(query, snapshot, routing).await?;
-                Ok(Answer { reads_catalog: told.listed_tables, ..Answer::rows(snapshot, output, &report) })
+                Ok(Answer { reads_catalog: told.listed_tables, ..Answer::rows(snapshot, output, report) })
             }
             Statement::Explain { analyze, query } => {
                 let (mut text, mut report) = (query.describe(), Report::default());
@@ -186,7 +189,7 @@ impl Peer {
                     report = self.0.engine.run(query, snapshot, routing).await?.1;
                     text = format!("{}\n{report}", text.trim_end());
                 }
-                Ok(Answer::rows(snapshot, Output::text("plan", &text), &report))
+                Ok(Answer::rows(snapshot, Output::text("plan", &text), report))
             }
             _ if permit.require(Role::Admin).is_err() => Err(Error::Forbidden),
             _ if at.is_some() => {

@@ -42,7 +42,8 @@ use tokio::sync::Semaphore;
 use crate::error::Failure;
 pub use crate::error::{LostRange, QueryError};
 use crate::protocol::{Batch, Filter, Fold, Number, Prepare, Round, Spent, Sum, Trim};
-pub use crate::report::{Report, Route};
+pub use crate::relay::is_linear;
+pub use crate::report::{Decoding, Report, Route};
 use crate::root::Root;
 
 /// One peer's part in every query: root, relay, lead and member.
@@ -59,6 +60,8 @@ pub struct Options {
     pub no_hedges: bool,
     /// Nobody waits for the answer, so other work goes first.
     pub background: bool,
+    /// The report names the peers that took part. Other queries are spared those bytes.
+    pub trace: bool,
 }
 
 impl Options {
@@ -139,7 +142,7 @@ impl Engine {
     ) -> Result<(Output, Report), QueryError> {
         let root = Arc::new(Root::new(self.0.clone(), snapshot, options));
         match query.run(root.clone()).await {
-            Ok(output) => Ok((output, std::mem::take(&mut root.report.lock()))),
+            Ok(output) => Ok((output, root.take_report())),
             Err(error) => Err(root.aborted.lock().take().unwrap_or(error.into())),
         }
     }

@@ -1,8 +1,11 @@
 //! How a query was answered: the figures in a reply's `stats`, and the text of EXPLAIN ANALYZE.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use catalog::View;
 use layout::{GroupId, Slot, SlotSet};
+use net::PeerId;
 use serde::{Deserialize, Serialize};
 
 /// A fleet has over a thousand groups, and nobody reads that many lines.
@@ -33,7 +36,7 @@ impl Route {
 
 /// One group's replies to one linear question.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Decoding {
+pub struct Decoding {
     pub group: GroupId,
     /// The rollup that was read, or `None` for the stripes themselves.
     pub rollup: Option<String>,
@@ -51,10 +54,17 @@ pub struct Report {
     rows: [u64; 3],
     pub peers_asked: u64,
     pub network_bytes: u64,
-    pub(crate) rounds: u32,
+    pub rounds: u32,
     pub(crate) tasks: u64,
-    decodings: Vec<Decoding>,
-    more_decodings: usize,
+    pub decodings: Vec<Decoding>,
+    pub more_decodings: usize,
+    /// The peer in each slot of the groups of `decodings`. Only a traced query has them.
+    pub members: BTreeMap<GroupId, Vec<PeerId>>,
+    /// The leads whose replies were used, and how many tasks each led. Only a traced query has them.
+    pub leads: BTreeMap<PeerId, u64>,
+    /// The members that tasks did without. The root knows them already, so they do not travel.
+    #[serde(skip)]
+    pub bypassed: BTreeSet<PeerId>,
 }
 
 impl Report {
@@ -79,6 +89,11 @@ impl Report {
         }
     }
 
+    pub(crate) fn name_members(&mut self, view: &View) {
+        let groups = self.decodings.iter().filter_map(|decoding| view.group(decoding.group));
+        self.members = groups.map(|group| (group.id, group.members.to_vec())).collect();
+    }
+
     /// Adds the report of work that other peers did.
     pub(crate) fn add(&mut self, other: Report) {
         Route::ALL.into_iter().for_each(|route| self.count(route, other.rows(route)));
@@ -87,6 +102,8 @@ impl Report {
         self.rounds += other.rounds;
         self.tasks += other.tasks;
         self.more_decodings += other.more_decodings;
+        self.members.extend(other.members);
+        other.leads.into_iter().for_each(|(lead, tasks)| *self.leads.entry(lead).or_default() += tasks);
         other.decodings.into_iter().for_each(|decoding| self.note(decoding));
     }
 }

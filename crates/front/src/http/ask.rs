@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 use sql::OutputColumn;
 
 use super::error::Refusal;
-use super::{Bearer, Front};
+use super::{Bearer, Front, trace};
 use crate::cells::{Cell, bound_in_json};
 use crate::connections::{Connection, Stage};
 use crate::{MAX_SQL_BYTES, MAX_TIMEOUT};
@@ -40,6 +40,7 @@ struct Question {
     route: Option<query::Route>,
     rollups: Option<bool>,
     hedges: Option<bool>,
+    trace: Option<bool>,
 }
 
 pub async fn ask(
@@ -55,11 +56,12 @@ pub async fn ask(
         Refusal::bad_request(format!(r#"send a JSON object such as {{"sql": "SELECT ..."}}: {error}"#))
     })?;
     let answer = front.peer.sql(permit, &question.sql, question.options()).await?;
+    let trace = (question.trace == Some(true)).then(|| trace::in_json(front.peer.id(), &answer.stats.report));
     let memory = front.host.memory().clone();
     let chunks = if answer.output.rows() * answer.output.columns.len() <= INLINE_CELLS {
-        render(answer, &memory)
+        render(answer, trace, &memory)
     } else {
-        front.host.compute(Priority::Urgent, move || render(answer, &memory)).await
+        front.host.compute(Priority::Urgent, move || render(answer, trace, &memory)).await
     }?;
     let length = chunks.iter().map(String::len).sum::<usize>().to_string();
     let body = Body::from_stream(stream::iter(chunks).map(Ok::<_, Infallible>));
@@ -77,6 +79,7 @@ impl Question {
                 no_rollups: self.rollups == Some(false),
                 no_hedges: self.hedges == Some(false),
                 background: false,
+                trace: self.trace == Some(true),
             },
             ..Options::default()
         }
@@ -89,7 +92,7 @@ impl Question {
 }
 
 /// In chunks, which need no room to grow. Each batch is freed as it is written, and each chunk as it is sent.
-fn render(answer: Answer, memory: &Memory) -> Result<Vec<String>, Error> {
+fn render(answer: Answer, trace: Option<Value>, memory: &Memory) -> Result<Vec<String>, Error> {
     let Answer { snapshot, output, stats, .. } = answer;
     let columns: Value = output.columns.iter().map(describe).collect();
     let mut out = format!(r#"{{"snapshot":{},"columns":{columns},"rows":["#, snapshot.0);
@@ -119,13 +122,16 @@ fn render(answer: Answer, memory: &Memory) -> Result<Vec<String>, Error> {
             chunks.push(std::mem::take(&mut out));
         }
     }
-    let stats = json!({
+    let mut stats = json!({
         "elapsed_ms": stats.elapsed.as_micros() as f64 / 1000.0,
         "routes": stats.routes,
         "rows_by_route": stats.rows_by_route.iter().copied().collect::<BTreeMap<_, _>>(),
         "peers_asked": stats.peers_asked,
         "network_bytes": stats.network_bytes,
     });
+    if let Some(trace) = trace {
+        stats["trace"] = trace;
+    }
     write!(out, r#"],"stats":{stats}}}"#).expect("a string takes any text");
     chunks.push(out);
     Ok(chunks)

@@ -10,6 +10,7 @@ mod error;
 mod intake;
 mod members;
 mod tables;
+mod trace;
 mod watch;
 
 use std::sync::Arc;

@@ -47,6 +47,10 @@ impl Batch {
                     let route = if effort.rebuilt { Route::Rebuilt } else { Route::TwoPhase };
                     gathered.report.count(route, effort.rows);
                     gathered.report.tasks = 1;
+                    gathered
+                        .report
+                        .leads
+                        .extend(task.portion.origin.options.trace.then(|| (node.net.me(), 1)));
                     gathered.witnesses.extend(task.siblings.map(|siblings| (siblings, effort.witnesses)));
                     if effort.rebuilt {
                         gathered.bypassed.extend(task.portion.avoided());

@@ -36,6 +36,11 @@ pub(super) struct Linear {
     pub columns: Vec<ColumnId>,
 }
 
+/// Whether the coded route can serve a job with no rollup.
+pub fn is_linear(job: &Job, schema: &Schema) -> bool {
+    Linear::of(job, schema).is_some()
+}
+
 impl Linear {
     pub fn of(job: &Job, schema: &Schema) -> Option<Linear> {
         let bounded = |column| Some(column) == schema.time() || schema.index().contains(&column);

@@ -20,6 +20,7 @@ use net::{PeerId, Request};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+pub use self::coded::is_linear;
 use crate::Node;
 use crate::error::{Failure, LostRange, unable};
 use crate::merge::Gathered;
@@ -101,6 +102,9 @@ impl Round {
         let mut traffic = relay.traffic.into_inner();
         traffic.add(node.traffic(&self.origin));
         (gathered.report.peers_asked, gathered.report.network_bytes) = (peers_asked, traffic.total());
+        if self.origin.options.trace {
+            gathered.report.name_members(view);
+        }
         Ok(gathered)
     }
 

@@ -41,7 +41,7 @@ pub(crate) struct Root {
     tables: Arc<View>,
     /// The passes of jobs of which a round has been answered, each with the holders that the first did without.
     answered: Mutex<BTreeMap<Digest, BTreeSet<PeerId>>>,
-    pub report: Mutex<Report>,
+    report: Mutex<Report>,
     /// Why a round was aborted. The planner's errors have no room for it.
     pub aborted: Mutex<Option<QueryError>>,
 }
@@ -61,6 +61,12 @@ impl Root {
             report: Mutex::default(),
             aborted: Mutex::default(),
         }
+    }
+
+    pub fn take_report(&self) -> Report {
+        let mut report = std::mem::take(&mut *self.report.lock());
+        report.bypassed = self.answered.lock().values().flatten().copied().collect();
+        report
     }
 
     async fn round(&self, job: &Job, ask: &Ask) -> Result<Gathered, Failure> {
