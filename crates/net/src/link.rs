@@ -206,6 +206,7 @@ struct Attempt {
 impl Attempt {
     async fn drive(&self, (stream, hello): Greeted, dialled_here: bool) {
         let Self { net, link, connection } = self;
+        let mut was_slow = false;
         {
             let mut state = link.state.lock();
             if state.revoked {
@@ -222,7 +223,7 @@ impl Attempt {
                 state.open.iter().for_each(|former| former.leave());
                 state.current = Some(connection.clone());
                 // Whatever was asked on another connection will not be answered on this one.
-                net.0.estimates.lock().answered(link.peer, flow::Load::default(), now());
+                was_slow = net.0.estimates.lock().answered(link.peer, flow::Load::default(), now());
             } else {
                 connection.leave();
             }
@@ -230,6 +231,10 @@ impl Attempt {
             state.is_down = false;
         }
         link.heard(net);
+        // Otherwise one slow handshake would have the peer thought late until somebody next asks.
+        if was_slow {
+            link.ping(net, Duration::ZERO);
+        }
         link.changed.notify_waiters();
         if let Err(error) = Driver::new(net, link, connection, stream).run().await {
             tracing::debug!(peer = %link.peer, %error, "lost a connection");

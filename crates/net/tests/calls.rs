@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use shardcount_net::identity::{Authority, Credentials};
 use shardcount_net::{Config, Health, Meter, Net, NetError, PeerId, Request};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::task::yield_now;
+use tokio::time::{advance, sleep, timeout};
 
 #[derive(Serialize, Deserialize)]
 struct Echo(Bytes);
@@ -63,6 +64,20 @@ async fn eventually(holds: impl Fn() -> bool) {
     timeout(Duration::from_secs(60), wait).await.expect("it never came to hold");
 }
 
+/// A paused clock leaps ahead whenever the runtime waits for a socket. This keeps it busy, so only `advance` moves it.
+async fn while_time_stands_still(test: impl Future<Output = ()>) {
+    const MOST_TURNS: usize = 50_000_000;
+    let spin = async {
+        for _ in 0..MOST_TURNS {
+            yield_now().await;
+        }
+    };
+    tokio::select! {
+        () = test => {}
+        () = spin => panic!("it waits for something that never comes"),
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn peers_that_flood_each_other_at_once_get_their_own_replies_and_keep_one_connection() {
     let (a, b, _) = pair().await;
@@ -80,7 +95,23 @@ async fn peers_that_flood_each_other_at_once_get_their_own_replies_and_keep_one_
     });
     join_all(calls).await.into_iter().for_each(Result::unwrap);
     eventually(|| a.traffic().connections == 1 && b.traffic().connections == 1).await;
-    assert_eq!((a.health(B), b.health(A)), (Health::Up, Health::Up));
+    assert_eq!((a.is_down(B), b.is_down(A)), (false, false));
+    // A ping that was answered during the flood may well have been slow.
+    eventually(|| (a.health(B), b.health(A)) == (Health::Up, Health::Up)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_handshake_does_not_leave_a_prompt_peer_late() {
+    while_time_stands_still(async {
+        let (a, _b, _) = pair().await;
+        a.connect(B);
+        advance(Duration::from_millis(400)).await;
+        assert_ne!(a.health(B), Health::Up);
+        echo(&a, B).await.unwrap();
+        a.answered(B).await;
+        assert_eq!(a.health(B), Health::Up);
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -156,22 +187,35 @@ async fn a_frozen_peer_stalls_and_recovers_with_its_calls_intact() {
 
     let watch = async {
         a.stalled(B).await;
-        assert_eq!(a.health(B), Health::Suspect);
+        eventually(|| a.health(B) == Health::Suspect).await;
         thaw.wait();
     };
     assert_eq!(tokio::join!(a.call(B, Act), watch).0, Ok(()));
-    assert_eq!(a.health(B), Health::Up);
+    assert!(!a.health(B).is_silent());
+    // Its answer to the ping is as late as it was frozen for, and the next one is prompt.
+    eventually(|| a.health(B) == Health::Up).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_slow_handler_is_no_stall() {
-    let (a, b, _) = pair().await;
-    echo(&a, B).await.unwrap();
-    b.serve(|_, Act| sleep(Duration::from_millis(300)));
-    tokio::select! {
-        reply = a.call(B, Act) => reply.unwrap(),
-        () = a.stalled(B) => panic!("it answers pings"),
-    }
+    while_time_stands_still(async {
+        let (a, b, _) = pair().await;
+        echo(&a, B).await.unwrap();
+        b.serve(|_, Act| sleep(Duration::from_millis(300)));
+        let clock = async {
+            loop {
+                a.answered(B).await;
+                advance(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::select! {
+            reply = a.call(B, Act) => reply.unwrap(),
+            () = a.stalled(B) => panic!("it answers pings"),
+            () = clock => {}
+        }
+        assert!(a.calls()["ping"] > 1);
+    })
+    .await;
 }
 
 #[tokio::test]
