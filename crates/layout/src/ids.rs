@@ -3,13 +3,13 @@
 use std::fmt;
 
 use code::WIDTH;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 macro_rules! ids {
-    ($($(#[$doc:meta])* $name:ident($inner:ty);)*) => {$(
+    ($($(#[$doc:meta])* $name:ident($(#[$field:meta])? $inner:ty);)*) => {$(
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-        pub struct $name(pub $inner);
+        pub struct $name($(#[$field])? pub $inner);
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -21,7 +21,7 @@ macro_rules! ids {
 
 ids! {
     /// One of a group's 14 places.
-    Slot(u8);
+    Slot(#[serde(deserialize_with = "below_width")] u8);
     /// Columns that are stored together.
     Family(u8);
     /// A column's place in its schema.
@@ -39,6 +39,12 @@ impl Slot {
     pub fn all() -> impl Iterator<Item = Slot> + Clone {
         (0..WIDTH as u8).map(Slot)
     }
+}
+
+/// Slots index arrays, so one from a file or a message is checked as it is read.
+fn below_width<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u8, D::Error> {
+    let slot = u8::deserialize(deserializer)?;
+    if usize::from(slot) < WIDTH { Ok(slot) } else { Err(de::Error::custom("a group has no such slot")) }
 }
 
 macro_rules! sets {

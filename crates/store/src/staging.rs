@@ -48,7 +48,7 @@ impl Parcel {
     }
 
     pub fn slot(&self) -> Option<Slot> {
-        postcard::from_bytes(&self.0).ok().filter(|slot: &Slot| usize::from(slot.0) < WIDTH)
+        postcard::from_bytes(&self.0).ok()
     }
 
     pub fn open(&self) -> Result<Piece, FragmentError> {
@@ -77,9 +77,7 @@ impl Store {
         let mut records = Vec::with_capacity(pieces.len());
         for Staged { append, table, group, born, piece } in pieces {
             let Parcel(piece) = piece.into();
-            let head =
-                postcard::from_bytes(&piece).ok().filter(|(slot, _): &(Slot, _)| usize::from(slot.0) < WIDTH);
-            let (slot, directory) = head.ok_or(FragmentError::Corrupt)?;
+            let (slot, directory) = postcard::from_bytes(&piece).map_err(|_| FragmentError::Corrupt)?;
             let bytes = envelope::wrap_with(&Staged { append, table, group, born, piece: () }, &piece);
             records.push((Record::new(append, group, born, slot, &directory), bytes));
         }

@@ -58,28 +58,43 @@ proptest! {
         });
     }
 
-    /// With its checksum made good, damage gets as far as the parsers. They may believe it, but must not panic.
     #[test]
     fn a_forged_envelope_does_not_panic(seal: bool, splices in splices()) {
-        let forge = |file: &mut Vec<u8>| {
-            let marker: Vec<u8> = file.drain(..if seal { 0 } else { MARKER_BYTES }).collect();
-            let end = 12 + u32::from_le_bytes(file[..4].try_into().unwrap()) as usize;
-            let mut content = file[13..end].to_vec();
-            mangle(&mut content, splices);
-            content.insert(0, file[12]);
-            let (len, checksum) = ((content.len() as u32).to_le_bytes(), xxh3_64(&content).to_le_bytes());
-            file.splice(..end, [&marker[..], &len, &checksum, &content].concat());
-        };
-        run(async |sample| {
-            let store = open(&damaged(&sample, seal, forge).await).await;
-            store.extend(sample.name().id, |from| sample.entries.iter().copied().skip(from));
-            for fragment in (1..=3).filter_map(|appends| store.fragment(&sample.prefix(appends)).ok()) {
-                _ = (fragment.directory(), fragment.whole());
-                for lane in (0..3).map(ColumnId).flat_map(Lane::of) {
-                    _ = fragment.lane(lane);
-                }
-            }
-            _ = store.seal(&sample.name()).await;
-        });
+        read_forged(seal, |content| mangle(content, splices));
     }
+}
+
+/// Random splices meet a given field only now and then. This meets each, among them the slot, which once went unchecked.
+#[test]
+fn no_forged_byte_of_a_header_panics() {
+    const HEADER_BYTES: usize = 100;
+    for seal in [false, true] {
+        for (at, byte) in (0..HEADER_BYTES).flat_map(|at| [0, 14, 0x7f, 0xff].map(|byte| (at, byte))) {
+            read_forged(seal, |content| content[at] = byte);
+        }
+    }
+}
+
+/// With its checksum made good, damage gets as far as the parsers. They may believe it, but must not panic.
+fn read_forged(seal: bool, damage: impl FnOnce(&mut Vec<u8>)) {
+    let forge = |file: &mut Vec<u8>| {
+        let marker: Vec<u8> = file.drain(..if seal { 0 } else { MARKER_BYTES }).collect();
+        let end = 12 + u32::from_le_bytes(file[..4].try_into().unwrap()) as usize;
+        let mut content = file[13..end].to_vec();
+        damage(&mut content);
+        content.insert(0, file[12]);
+        let (len, checksum) = ((content.len() as u32).to_le_bytes(), xxh3_64(&content).to_le_bytes());
+        file.splice(..end, [&marker[..], &len, &checksum, &content].concat());
+    };
+    run(async |sample| {
+        let store = open(&damaged(&sample, seal, forge).await).await;
+        store.extend(sample.name().id, |from| sample.entries.iter().copied().skip(from));
+        for fragment in (1..=3).filter_map(|appends| store.fragment(&sample.prefix(appends)).ok()) {
+            _ = (fragment.directory(), fragment.whole());
+            for lane in (0..3).map(ColumnId).flat_map(Lane::of) {
+                _ = fragment.lane(lane);
+            }
+        }
+        _ = store.seal(&sample.name()).await;
+    });
 }
