@@ -84,6 +84,7 @@ def test_the_examples_for_psql(cluster, oracle):
     printed = psql(cluster, "".join(examples("sql")), "--set=ON_ERROR_STOP=1")
     for part in ["public | traffic | table", "rtt_us        | integer", "p99 is approximate: within", '{"p99":{', "| 5min"]:
         assert part in printed
+    assert all(line in printed for line in "".join(examples("text")).splitlines())
 
 
 def test_the_examples_in_python(cluster, oracle, token, monkeypatch):

@@ -1,5 +1,7 @@
 //! An aggregate query as SQL sees it.
 
+use std::fmt;
+
 use arrow::array::ArrayRef;
 use arrow::datatypes::i256;
 use layout::TableId;
@@ -116,6 +118,13 @@ impl Fraction {
             (i256::from_parts(self.digits, 0) * i256::from_i128(count.into()), 10i128.pow(self.scale.into()));
         let rank = (product + i256::from_i128(one - 1)) / i256::from_i128(one);
         (count > 0).then_some((rank.as_i128() as u64).max(1))
+    }
+}
+
+impl fmt::Display for Fraction {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (one, places) = (10u128.pow(self.scale.into()), usize::from(self.scale));
+        write!(f, "{}.{:0places$}", self.digits / one, self.digits % one)
     }
 }
 

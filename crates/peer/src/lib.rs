@@ -7,6 +7,7 @@ mod config;
 mod define;
 mod detector;
 mod error;
+mod explain;
 mod membership;
 mod metrics;
 mod producers;

@@ -184,7 +184,7 @@ impl Peer {
                 Ok(Answer { reads_catalog: told.listed_tables, ..Answer::rows(snapshot, output, report) })
             }
             Statement::Explain { analyze, query } => {
-                let (mut text, mut report) = (query.describe(), Report::default());
+                let (mut text, mut report) = (self.explain(query.clone(), view).await, Report::default());
                 if analyze {
                     report = self.0.engine.run(query, snapshot, routing).await?.1;
                     text = format!("{}\n{report}", text.trim_end());

@@ -155,7 +155,7 @@ fn hides_part_of_every_family(table: &Table, shown: Vec<ColumnId>) -> bool {
 }
 
 /// The start of a row's bucket.
-pub(crate) fn bucket(table: &Table, width: i64) -> Option<Expr> {
+pub fn bucket(table: &Table, width: i64) -> Option<Expr> {
     let time = Expr::column(table, table.schema.time()?);
     Some(Expr { ty: time.ty, node: Node::Apply(Op::Floor { width, origin: 0 }, vec![time]) })
 }

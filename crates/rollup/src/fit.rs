@@ -72,6 +72,27 @@ impl Rewriter<'_> {
         Some(Expr::apply(expression.ty, op.clone(), operands.iter().map(operand).collect::<Option<_>>()?))
     }
 
+    /// The same test of a key. If the column is no key, keys such as `bytes > 1000` may together say the same.
+    fn range(&self, wanted: &Between) -> Option<Vec<Between>> {
+        if let Some(key) = self.rewrite(&Expr::column(self.table, wanted.column)) {
+            return Some(vec![Between { column: key.as_column()?, ..*wanted }]);
+        }
+        let (mut tests, mut lo, mut hi) = (Vec::new(), i64::MIN, i64::MAX);
+        for (place, key) in (1..).zip(&self.definition.keys).filter(|(_, key)| key.ty == ValueType::Boolean) {
+            let job = Job::new(self.table.id, std::slice::from_ref(key), Vec::new(), Vec::new());
+            if let ([range], []) = (&job.ranges[..], &job.filters[..])
+                && range.column == wanted.column
+                && range.lo <= wanted.lo
+                && wanted.hi <= range.hi
+            {
+                (lo, hi) = (lo.max(range.lo), hi.min(range.hi));
+                tests.push(Between { column: ColumnId(place), lo: 1, hi: 1 });
+            }
+        }
+        // Even a range of all numbers leaves out NULL.
+        (!tests.is_empty() && (lo, hi) == (wanted.lo, wanted.hi)).then_some(tests)
+    }
+
     fn is_constant_in_a_bucket(&self, expression: &Expr, time: ColumnId) -> bool {
         let width = self.width;
         match &expression.node {
@@ -109,10 +130,7 @@ impl Fit {
         let rewriter = Rewriter { definition, table, width };
         let (mut ranges, mut filters) = (Vec::new(), Vec::new());
         for range in job.ranges.iter().filter(|range| Some(range.column) != table.schema.time()) {
-            ranges.push(Between {
-                column: rewriter.rewrite(&Expr::column(table, range.column))?.as_column()?,
-                ..*range
-            });
+            ranges.extend(rewriter.range(range)?);
         }
         let (risky, safe): (Vec<&Expr>, Vec<&Expr>) =
             job.filters.iter().partition(|filter| filter.can_fail());

@@ -14,13 +14,15 @@ mod cells;
 mod defaults;
 mod definition;
 mod fit;
+mod keys;
 mod names;
 mod sheet;
 
 pub use cells::Cells;
 pub use defaults::defaults;
-pub use definition::{Definition, Refusal};
+pub use definition::{Definition, Refusal, bucket};
 pub use fit::Fit;
+pub use keys::keys_for;
 pub use names::Names;
 pub use sheet::{Reading, Sheet};
 

@@ -1,6 +1,7 @@
 //! A plan as `EXPLAIN` prints it: the operators at the root, and under them what the peers are asked.
 
 use std::fmt::Write;
+use std::sync::Arc;
 
 use aggregate::{
     Aggregate, Aggregation, Arithmetic, Comparison, Expr, Function, Literal, Node, Op, ValueType,
@@ -8,12 +9,18 @@ use aggregate::{
 use arrow::util::display::array_value_to_string;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
+use itertools::Itertools;
+use layout::{HOUR, MINUTE, Table};
 
 use crate::gather::{Gather, Leaf};
+use crate::system::identifier;
 
-pub(crate) fn describe(plan: &LogicalPlan) -> String {
+/// The lines to print under an aggregate, from a caller that knows how it will be gathered.
+pub type Notes<'a> = &'a dyn Fn(&Arc<Table>, &Aggregation) -> Vec<String>;
+
+pub(crate) fn describe(plan: &LogicalPlan, notes: Notes) -> String {
     let mut text = String::new();
-    operator(plan, 0, &mut text);
+    operator(plan, 0, notes, &mut text);
     text
 }
 
@@ -21,9 +28,9 @@ fn line(depth: usize, content: &str, text: &mut String) {
     let _ = writeln!(text, "{:1$}{content}", "", 2 * depth);
 }
 
-fn operator(plan: &LogicalPlan, depth: usize, text: &mut String) {
+fn operator(plan: &LogicalPlan, depth: usize, notes: Notes, text: &mut String) {
     if let Some(gather) = Leaf::of(plan) {
-        return self::gather(gather, depth, text);
+        return self::gather(gather, depth, notes, text);
     }
     let title = match plan {
         LogicalPlan::Projection(_) | LogicalPlan::Subquery(_) => None,
@@ -39,21 +46,21 @@ fn operator(plan: &LogicalPlan, depth: usize, text: &mut String) {
     };
     title.iter().for_each(|title| line(depth, title, text));
     let depth = depth + usize::from(title.is_some());
-    plan.inputs().into_iter().for_each(|input| operator(input, depth, text));
+    plan.inputs().into_iter().for_each(|input| operator(input, depth, notes, text));
     let _ = plan.apply_subqueries(|subquery| {
-        operator(subquery, depth, text);
+        operator(subquery, depth, notes, text);
         Ok(TreeNodeRecursion::Continue)
     });
 }
 
-fn gather(gather: &Gather, depth: usize, text: &mut String) {
+fn gather(gather: &Gather, depth: usize, notes: Notes, text: &mut String) {
     line(depth, &format!("Aggregate of {} on the peers", gather.table.name), text);
-    let Ok(Aggregation { filter, keys, aggregates, wanted, .. }) = gather.lower(&gather.parts) else {
-        line(depth + 1, "planned with the answers of", text);
-        return gather.parts.subqueries().iter().for_each(|plan| operator(plan, depth + 2, text));
+    let Ok(aggregation) = gather.lower(&gather.parts) else {
+        line(depth + 1, "planned, and its route chosen, with the answers of", text);
+        return gather.parts.subqueries().iter().for_each(|plan| operator(plan, depth + 2, notes, text));
     };
-    let names: Vec<_> = gather.table.schema.columns().iter().map(|column| column.name.clone()).collect();
-    let names = &names[..];
+    let Aggregation { filter, keys, aggregates, wanted, .. } = &aggregation;
+    let names = &column_names(&gather.table)[..];
     let keys: Vec<_> = keys.iter().map(|key| sql(key, names)).collect();
     let aggregates: Vec<_> = aggregates.iter().map(|each| call(each, names)).collect();
     let filter: Vec<_> = filter.iter().map(|test| sql(test, names)).collect();
@@ -68,7 +75,7 @@ fn gather(gather: &Gather, depth: usize, text: &mut String) {
     if let Some(having) = &wanted.having {
         line(depth + 1, &format!("having: {}", sql(having, &columns)), text);
     }
-    if let Some(top) = wanted.top {
+    if let Some(top) = &wanted.top {
         let formulas = wanted.formulas.iter().map(|formula| sql(formula, &columns)).collect();
         let columns = [columns, formulas].concat();
         let order = top
@@ -77,16 +84,44 @@ fn gather(gather: &Gather, depth: usize, text: &mut String) {
             .map(|key| format!("{}{}", columns[key.column], if key.descending { " DESC" } else { "" }));
         line(depth + 1, &format!("top {} by: {}", top.limit, order.collect::<Vec<_>>().join(", ")), text);
     }
+    notes(&gather.table, &aggregation).iter().for_each(|note| line(depth + 1, note, text));
+}
+
+fn column_names(table: &Table) -> Vec<String> {
+    table.schema.columns().iter().map(|column| identifier(&column.name)).collect()
+}
+
+/// A `CREATE ROLLUP` statement. Not every expression can be written back as SQL, so plan it before you trust it.
+pub fn write_rollup(name: &str, table: &Table, keys: &[Expr], aggregates: &[Aggregate]) -> String {
+    let names = &column_names(table);
+    let columns = keys.iter().map(|key| sql(key, names)).chain(aggregates.iter().map(|it| call(it, names)));
+    let (name, table, columns) = (identifier(name), identifier(&table.name), columns.format(", "));
+    let group_by = if keys.is_empty() { "" } else { " GROUP BY " };
+    format!(
+        "CREATE ROLLUP {name} AS SELECT {columns} FROM {table}{group_by}{};",
+        (1..=keys.len()).format(", ")
+    )
 }
 
 fn call(call: &Aggregate, names: &[String]) -> String {
     let distinct = if call.function == Function::CountDistinct { "DISTINCT " } else { "" };
-    let argument = call.argument.as_ref().map_or_else(|| "*".into(), |argument| sql(argument, names));
+    let mut arguments = match &call.argument {
+        None => vec!["*".into()],
+        Some(Expr { node: Node::Apply(Op::Weighted, both), .. }) => {
+            both.iter().map(|it| sql(it, names)).collect()
+        }
+        Some(argument) => vec![sql(argument, names)],
+    };
+    match call.function {
+        Function::QuantileDisc(q) | Function::ApproxQuantile(q) => arguments.push(q.to_string()),
+        Function::ApproxTopK(k) => arguments.insert(1, k.to_string()),
+        _ => {}
+    }
     let filter = call.filter.as_ref().map(|test| format!(" FILTER (WHERE {})", sql(test, names)));
-    format!("{}({distinct}{argument}){}", call.function.name(), filter.unwrap_or_default())
+    format!("{}({distinct}{}){}", call.function.name(), arguments.join(", "), filter.unwrap_or_default())
 }
 
-/// Close to SQL, and meant only to be read.
+/// SQL, or close to it where an operation has no spelling of its own.
 fn sql(expr: &Expr, names: &[String]) -> String {
     let (op, operands) = match &expr.node {
         Node::Column(id) => return names[usize::from(id.0)].clone(),
@@ -98,16 +133,16 @@ fn sql(expr: &Expr, names: &[String]) -> String {
             return if is_bare {
                 value.unwrap_or_default()
             } else {
-                format!("'{}'", value.unwrap_or_default())
+                format!("'{}'", value.unwrap_or_default().replace('\'', "''"))
             };
         }
         Node::Apply(op, operands) => (op, operands),
     };
     let parts = operands.iter().map(|operand| match &operand.node {
         Node::Apply(inner, _)
-            if infix(inner)
-                .is_some_and(|_| !(*op == Op::And && matches!(inner, Op::Compare(_) | Op::And)))
-                && infix(op).is_some() =>
+            if is_operator(op)
+                && is_operator(inner)
+                && !(*op == Op::And && matches!(inner, Op::Compare(_) | Op::And)) =>
         {
             format!("({})", sql(operand, names))
         }
@@ -122,10 +157,35 @@ fn sql(expr: &Expr, names: &[String]) -> String {
         (Op::Extreme(_), _) => format!("greatest({})", parts.join(", ")),
         (Op::IsNull, _) => format!("{} IS NULL", parts[0]),
         (Op::In, _) => format!("{} IN ({})", parts[0], parts[1..].join(", ")),
-        (Op::Floor { width, .. }, _) => format!("date_bin('{} s', {})", *width as f64 / 1e6, parts[0]),
+        (Op::Not, _) => format!("NOT {}", parts[0]),
+        (Op::Negate, _) => format!("-({})", parts[0]),
+        (Op::Case, _) => {
+            let arms = parts.iter().tuples().map(|(when, then)| format!("WHEN {when} THEN {then}"));
+            format!("CASE {} ELSE {} END", arms.format(" "), parts[parts.len() - 1])
+        }
+        (&Op::Floor { width, origin }, _) => floor(width, origin, &parts[0]),
         (Op::Call(name), _) => format!("{name}({})", parts.join(", ")),
         _ => format!("{}({})", format!("{op:?}").to_lowercase(), parts.join(", ")),
     }
+}
+
+fn floor(width: i64, origin: i64, time: &str) -> String {
+    let span = |micros: i64| match micros % MINUTE {
+        0 => format!("INTERVAL '{} minutes'", micros / MINUTE),
+        _ => format!("INTERVAL '{} seconds'", micros as f64 / 1e6),
+    };
+    let units = [(MINUTE, "minute"), (HOUR, "hour"), (24 * HOUR, "day")];
+    match units.iter().find(|(length, _)| *length == width) {
+        _ if origin != 0 => {
+            format!("date_bin({}, {time}, TIMESTAMP '1970-01-01' + {})", span(width), span(origin))
+        }
+        Some((_, unit)) => format!("date_trunc('{unit}', {time})"),
+        None => format!("date_bin({}, {time})", span(width)),
+    }
+}
+
+fn is_operator(op: &Op) -> bool {
+    infix(op).is_some() || matches!(op, Op::IsNull | Op::In | Op::Not)
 }
 
 fn infix(op: &Op) -> Option<&str> {

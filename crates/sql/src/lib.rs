@@ -26,6 +26,7 @@ mod top;
 mod typing;
 
 pub use aggregate::{Bound, BoundKind};
+pub use describe::write_rollup;
 pub use error::{Mistake, SqlError, place_of_error};
 pub use output::{Output, OutputColumn};
 pub use planner::{Planner, Statement, Tables};

@@ -65,7 +65,12 @@ impl Query {
 
     /// The plan, for people.
     pub fn describe(&self) -> String {
-        describe::describe(&self.written)
+        self.explain(&|_, _| Vec::new())
+    }
+
+    /// The plan, with `notes` under each aggregate over a table.
+    pub fn explain(&self, notes: describe::Notes) -> String {
+        describe::describe(&self.written, notes)
     }
 
     /// Dropping the future stops all of the query's work.

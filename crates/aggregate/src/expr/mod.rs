@@ -234,7 +234,7 @@ impl Expr {
     }
 
     /// What lies under any casts that change no value.
-    pub(crate) fn unwidened(&self) -> &Self {
+    pub fn unwidened(&self) -> &Self {
         match (&self.node, self.operands()) {
             (Node::Apply(Op::Cast { .. }, _), [from]) if from.ty.widens_to(self.ty) => from.unwidened(),
             _ => self,

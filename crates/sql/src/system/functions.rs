@@ -42,6 +42,15 @@ const RESERVED: &str = "all|analyse|analyze|and|any|array|as|asc|asymmetric|auth
     real|references|returning|right|row|select|session_user|similar|smallint|some|substring|symmetric|table|then|time|\
     timestamp|to|trailing|trim|true|union|unique|user|using|values|varchar|variadic|verbose|when|where|window|with";
 
+/// A name as a statement must write it.
+pub(crate) fn identifier(name: &str) -> String {
+    let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
+        && name.chars().all(|it| matches!(it, 'a'..='z' | '0'..='9' | '_'))
+        && !name.starts_with("current_")
+        && !RESERVED.split('|').contains(&name);
+    if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}
+
 fn plain(name: &str) -> Option<&'static str> {
     PLAIN.iter().find(|(names, _)| names.split(' ').any(|known| known == name)).map(|(_, sql)| *sql)
 }

@@ -19,6 +19,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
+pub(crate) use self::functions::identifier;
 use crate::syntax::{default_name, folded, is_keyword, spelled_operator};
 use crate::{Session, SqlError, Tables};
 
