@@ -14,6 +14,7 @@ mod finish;
 mod group;
 mod job;
 mod kept;
+mod lookup;
 mod partial;
 mod probe;
 mod rounds;
@@ -34,6 +35,7 @@ pub use expr::{
 };
 pub use group::{Grouper, Keys};
 pub use job::{Between, Job, Kind, Measure};
+pub use lookup::read_lookup;
 pub use partial::Partial;
 pub use probe::Sieve;
 pub use rounds::{Ask, PASS_BYTES, Reply, Scatter};

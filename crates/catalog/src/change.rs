@@ -7,6 +7,7 @@ use layout::{ColumnId, Digest, Entry, GroupId, Slot, SlotSet, StripeId, Summary,
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
+use crate::lookups::Contents;
 use crate::rollups::Chain;
 use crate::view::{Common, Holdings};
 use crate::{CellId, Group, PeerInfo, Rechain, Rollup, RollupId, Stripe, View};
@@ -22,6 +23,7 @@ pub(crate) enum CommonChange {
     Table(Arc<Table>),
     TableDropped(TableId),
     Labels { table: TableId, column: ColumnId, labels: Vec<String> },
+    Lookup(TableId, Contents),
     Rollup(Arc<Rollup>),
     RollupDropped(RollupId),
     Peer(Arc<PeerInfo>),
@@ -76,7 +78,11 @@ impl Common {
     pub fn apply(&mut self, change: &CommonChange) {
         match change {
             CommonChange::Table(table) => drop(self.tables.insert(table.id, table.clone())),
-            CommonChange::TableDropped(table) => drop(self.tables.remove(table)),
+            CommonChange::TableDropped(table) => {
+                self.tables.remove(table);
+                self.lookups.remove(table);
+            }
+            CommonChange::Lookup(table, contents) => drop(self.lookups.insert(*table, *contents)),
             CommonChange::Labels { table, column, labels } => {
                 let table = Arc::make_mut(&mut self.tables[table]);
                 for label in labels {

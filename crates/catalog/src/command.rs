@@ -156,6 +156,8 @@ pub struct Commit {
     /// The snapshot of the view in which the writer chose the group.
     pub born: Snapshot,
     pub summary: Summary,
+    /// What it adds to the size of a look-up table. For a log it is 0.
+    pub lookup_bytes: u64,
     /// A producer's name and sequence.
     pub producer: Option<(String, u64)>,
 }
@@ -200,6 +202,8 @@ pub enum Refusal {
     TooMany,
     #[error("it is the last administrator's token")]
     LastAdministrator,
+    #[error("the look-up table would be too large")]
+    LookupFull,
 }
 
 /// A command as it is stored in the log.

@@ -18,6 +18,7 @@ mod files;
 mod handle;
 mod join;
 mod latest;
+mod lookups;
 mod node;
 mod placement;
 mod propose;
@@ -34,6 +35,7 @@ pub use access::{Access, AccessChange, Fingerprint, Invitation, ROOT_TOKEN, Role
 pub use command::{Command, Commit, Outcome, Purpose, Refusal, Target};
 pub use feeders::seniority;
 pub use handle::{Catalog, CatalogError};
+pub use lookups::MAX_LOOKUP_BYTES;
 pub use placement::Loads;
 pub use records::{CellId, Condition, Group, Members, PeerInfo, Stripe, seats};
 pub use rollups::{Build, BuildId, Rechain, Rollup, RollupId, SheetSize};

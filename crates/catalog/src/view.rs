@@ -9,6 +9,7 @@ use layout::{GroupId, Slot, Snapshot, StripeId, Table, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
+use crate::lookups::Contents;
 use crate::rollups::Chain;
 use crate::{CellId, Group, PeerInfo, Rollup, RollupId, Stripe, seats};
 
@@ -16,6 +17,8 @@ use crate::{CellId, Group, PeerInfo, Rollup, RollupId, Stripe, seats};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Common {
     pub tables: OrdMap<TableId, Arc<Table>>,
+    /// The look-up tables that have rows.
+    pub lookups: OrdMap<TableId, Contents>,
     pub rollups: OrdMap<RollupId, Arc<Rollup>>,
     pub peers: OrdMap<PeerId, Arc<PeerInfo>>,
     pub cells: OrdMap<CellId, OrdSet<PeerId>>,

@@ -86,6 +86,8 @@ pub struct Column {
 pub enum SchemaError {
     #[error("a table needs 2 to {MAX_COLUMNS} columns, so that no peer holds a whole record")]
     ColumnCount,
+    #[error("a look-up table needs 1 to {MAX_COLUMNS} columns")]
+    LookupColumnCount,
     #[error("column {0} is named twice")]
     Repeated(String),
     #[error("there is no column {0}")]
@@ -114,6 +116,7 @@ pub struct Schema {
     families: u8,
     time: Option<ColumnId>,
     index: Vec<ColumnId>,
+    is_lookup: bool,
 }
 
 impl Schema {
@@ -126,7 +129,30 @@ impl Schema {
         if !(2..=MAX_COLUMNS).contains(&columns.len()) {
             return Err(SchemaError::ColumnCount);
         }
-        let mut schema = Schema { columns: Vec::new(), families: 0, time: None, index: Vec::new() };
+        let mut schema = Schema::in_one_family(columns)?;
+        schema.time = schema.ids().find(|&id| schema.column(id).ty == Type::Timestamp);
+        schema.set_index(index)?;
+        let families = match families {
+            Some(named) => named.into_iter().map(|names| schema.resolve(names)).collect::<Result<_, _>>()?,
+            None => families::choose(&schema)?,
+        };
+        schema.set_families(&families)?;
+        Ok(schema)
+    }
+
+    /// A look-up table holds no records to protect, and is always read whole. So its columns share one family, which
+    /// one holder reads by itself, and it has no time column.
+    pub fn lookup(columns: Vec<(String, Type, bool)>) -> Result<Schema, SchemaError> {
+        if !(1..=MAX_COLUMNS).contains(&columns.len()) {
+            return Err(SchemaError::LookupColumnCount);
+        }
+        // With fewer, no parity slot may decode the family of a holder that is out. The other two stay empty.
+        Ok(Schema { families: 3, is_lookup: true, ..Schema::in_one_family(columns)? })
+    }
+
+    fn in_one_family(columns: Vec<(String, Type, bool)>) -> Result<Schema, SchemaError> {
+        let mut schema =
+            Schema { columns: Vec::new(), families: 0, time: None, index: Vec::new(), is_lookup: false };
         for (name, ty, nullable) in columns {
             if schema.find(&name).is_some() {
                 return Err(SchemaError::Repeated(name));
@@ -137,13 +163,6 @@ impl Schema {
             }
             schema.columns.push(Column { name, ty, nullable, family: Family(0) });
         }
-        schema.time = schema.ids().find(|&id| schema.column(id).ty == Type::Timestamp);
-        schema.set_index(index)?;
-        let families = match families {
-            Some(named) => named.into_iter().map(|names| schema.resolve(names)).collect::<Result<_, _>>()?,
-            None => families::choose(&schema)?,
-        };
-        schema.set_families(&families)?;
         Ok(schema)
     }
 
@@ -216,7 +235,11 @@ impl Schema {
         self.ids().find(|&id| self.column(id).name == name)
     }
 
-    /// The first `TIMESTAMP` column.
+    pub fn is_lookup(&self) -> bool {
+        self.is_lookup
+    }
+
+    /// The first `TIMESTAMP` column of a log.
     pub fn time(&self) -> Option<ColumnId> {
         self.time
     }

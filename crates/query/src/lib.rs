@@ -31,7 +31,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use catalog::Catalog;
-use host::Host;
+use host::{Cache, Host};
 use layout::{GroupId, Snapshot, StripeId, Table};
 use net::{Net, PeerId};
 use rebuild::{Reader, Scan};
@@ -76,6 +76,7 @@ struct Node {
     catalog: Catalog,
     reader: Reader,
     partials: Arc<partials::Partials>,
+    lookups: Arc<root::Lookups>,
     rollups: rollups::RollupStore,
     meters: traffic::Meters,
     pages: Semaphore,
@@ -99,6 +100,7 @@ impl Engine {
         let node = Arc::new(Node {
             rollups: rollups::RollupStore::new(host.clone()),
             partials: host.memory().enrol(partials::Partials::default()),
+            lookups: host.memory().enrol(root::Lookups::default()),
             meters: traffic::Meters::default(),
             pages: Semaphore::new(memory::PAGES_AT_ONCE),
             host,
@@ -128,9 +130,10 @@ impl Engine {
         self.0.rows_scanned.load(Ordering::Relaxed)
     }
 
-    /// Forgets the rollups that were read from the disk.
+    /// Forgets the rollups and the look-up tables that were read.
     pub fn shed_cache(&self) {
         self.0.rollups.shed_cache();
+        self.0.lookups.shrink_to(0);
     }
 
     /// Answers `query` over exactly the appends that `snapshot` contains.

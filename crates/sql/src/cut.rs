@@ -3,11 +3,12 @@
 //! That refusal is the guard against gathering raw rows, and it does not depend on recognising a query's shape.
 
 use std::collections::BTreeSet;
+use std::mem::take;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchemaRef, Result};
-use datafusion::logical_expr::{Distinct, Expr, Extension, LogicalPlan};
+use datafusion::logical_expr::{Distinct, Expr, Extension, LogicalPlan, TableScan};
 use layout::Table;
 
 use crate::SqlError;
@@ -38,15 +39,19 @@ struct Cutter<'a> {
     gathers: usize,
 }
 
-/// Whether a plan only projects, filters or sorts the rows of one table.
+/// Whether a plan only projects, filters or sorts the rows of one log.
 pub(crate) fn reads_rows(plan: &LogicalPlan) -> bool {
     match plan {
-        LogicalPlan::TableScan(_) => true,
+        LogicalPlan::TableScan(scan) => !table_of(scan).schema.is_lookup(),
         LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Sort(_) => {
             reads_rows(plan.inputs()[0])
         }
         _ => false,
     }
+}
+
+fn table_of(scan: &TableScan) -> &Arc<Table> {
+    &scan.source.downcast_ref::<Source>().expect("every table is a Source").table
 }
 
 fn raw_rows(how: &str) -> SqlError {
@@ -58,6 +63,14 @@ impl Cutter<'_> {
     fn cut(&mut self, mut plan: LogicalPlan, needed: Needed, aggregated: bool) -> Result<LogicalPlan> {
         if reads_rows(&plan) {
             return Err(raw_rows("this query").into());
+        }
+        if let LogicalPlan::TableScan(lookup) = &plan {
+            return Ok(self.leaf(
+                self.rows(&plan)?,
+                Parts::default(),
+                &lookup.projected_schema,
+                Needed::default(),
+            ));
         }
         if plan.inputs().into_iter().any(reads_rows) {
             let what = match &plan {
@@ -102,12 +115,17 @@ impl Cutter<'_> {
         needed: Needed,
     ) -> Result<LogicalPlan> {
         assert_eq!(keys.len() + aggregates.len(), output.fields().len(), "columns are matched by position");
-        let rows = self.rows(input)?;
+        let mut rows = self.rows(input)?;
         let (keys, aggregates) = (self.restate_all(keys, &rows)?, self.restate_all(aggregates, &rows)?);
         if keys.iter().filter_map(whole_column).collect::<BTreeSet<_>>().len() == rows.input.fields().len() {
             return Err(raw_rows("grouping by every column").into());
         }
-        let parts = Parts { filter: rows.filter, keys, aggregates }.try_map(|expr| self.cut_inner(expr))?;
+        let parts = Parts { filter: take(&mut rows.filter), keys, aggregates }
+            .try_map(|expr| self.cut_inner(expr))?;
+        Ok(self.leaf(rows, parts, output, needed))
+    }
+
+    fn leaf(&mut self, rows: Rows, parts: Parts, output: &DFSchemaRef, needed: Needed) -> LogicalPlan {
         self.gathers += 1;
         let gather = Gather {
             number: self.gathers,
@@ -117,7 +135,7 @@ impl Cutter<'_> {
             parts,
             needed,
         };
-        Ok(LogicalPlan::Extension(Extension { node: Arc::new(Leaf(Arc::new(gather))) }))
+        LogicalPlan::Extension(Extension { node: Arc::new(Leaf(Arc::new(gather))) })
     }
 
     /// Cuts the subqueries of an expression that peers will evaluate.
@@ -145,7 +163,7 @@ impl Cutter<'_> {
 
     fn rows(&self, plan: &LogicalPlan) -> Result<Rows> {
         if let LogicalPlan::TableScan(scan) = plan {
-            let table = scan.source.downcast_ref::<Source>().expect("every table is a Source").table.clone();
+            let table = table_of(scan).clone();
             let schema = &scan.projected_schema;
             return Ok(Rows {
                 table,

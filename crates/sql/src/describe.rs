@@ -54,6 +54,9 @@ fn operator(plan: &LogicalPlan, depth: usize, notes: Notes, text: &mut String) {
 }
 
 fn gather(gather: &Gather, depth: usize, notes: Notes, text: &mut String) {
+    if gather.table.schema.is_lookup() {
+        return line(depth, &format!("Rows of the look-up table {}", gather.table.name), text);
+    }
     line(depth, &format!("Aggregate of {} on the peers", gather.table.name), text);
     let Ok(aggregation) = gather.lower(&gather.parts) else {
         line(depth + 1, "planned, and its route chosen, with the answers of", text);

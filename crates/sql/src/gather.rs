@@ -15,7 +15,7 @@ use crate::SqlError;
 use crate::functions::function_of;
 use crate::top::Needed;
 
-/// Its output is the keys, then the aggregates.
+/// Its output is the keys, then the aggregates. That of a look-up table has neither, and gives all its rows.
 #[derive(Debug)]
 pub(crate) struct Gather {
     /// Its place among the query's gathers.
@@ -29,7 +29,7 @@ pub(crate) struct Gather {
 }
 
 /// Expressions over the table's columns. They may hold subqueries, which must be answered first.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Parts {
     pub filter: Vec<Expr>,
     pub keys: Vec<Expr>,

@@ -40,7 +40,7 @@ impl<F: Fn(&str) -> Option<Arc<Table>>> Tables for F {
 
 #[derive(Clone, Debug)]
 pub enum Statement {
-    /// It is `plain` if it declares neither families nor an index.
+    /// It is `plain` if it is a log that declares neither families nor an index.
     CreateTable {
         name: String,
         schema: Schema,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use aggregate::{Aggregation, Finished, Job, Scatter, check_expressions, checkpoint};
+use aggregate::{Aggregation, Finished, Job, Scatter, check_expressions, checkpoint, read_lookup};
 use arrow::array::RecordBatch;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue};
@@ -11,6 +11,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use host::Priority;
+use layout::Table;
 
 use crate::above::{compute, used_bytes};
 use crate::functions::only_value;
@@ -54,12 +55,13 @@ impl Query {
         while let LogicalPlan::Projection(projection) = plan {
             plan = &projection.input;
         }
-        let gather =
-            Leaf::of(plan).filter(|gather| gather.parts.subqueries().is_empty()).ok_or_else(|| {
-                SqlError::BadSql(
-                    "a rollup is one SELECT of aggregates from a table, with at most a GROUP BY".into(),
-                )
-            })?;
+        let is_plain =
+            |gather: &&Arc<Gather>| !gather.table.schema.is_lookup() && gather.parts.subqueries().is_empty();
+        let gather = Leaf::of(plan).filter(is_plain).ok_or_else(|| {
+            SqlError::BadSql(
+                "a rollup is one SELECT of aggregates from one table of logs, with at most a GROUP BY".into(),
+            )
+        })?;
         Ok(gather.lower(&gather.parts)?.job()?)
     }
 
@@ -92,7 +94,22 @@ type Pending = Shared<BoxFuture<'static, Result<Finished, aggregate::Error>>>;
 struct Run {
     scatter: Arc<dyn Scatter>,
     /// A CTE that is read twice is gathered once.
-    started: Mutex<Vec<(Aggregation, Pending)>>,
+    started: Mutex<Vec<(Arc<Request>, Pending)>>,
+}
+
+#[derive(PartialEq)]
+enum Request {
+    Aggregation(Aggregation),
+    Lookup(Arc<Table>),
+}
+
+impl Request {
+    async fn run(&self, scatter: &dyn Scatter) -> Result<Finished, aggregate::Error> {
+        match self {
+            Self::Aggregation(aggregation) => aggregation.run(scatter).await,
+            Self::Lookup(table) => read_lookup(table, scatter).await,
+        }
+    }
 }
 
 impl Run {
@@ -103,6 +120,9 @@ impl Run {
     }
 
     async fn gather(&self, gather: Arc<Gather>) -> Result<Finished, SqlError> {
+        if gather.table.schema.is_lookup() {
+            return Ok(self.start(Request::Lookup(gather.table.clone())).await?);
+        }
         let mut answers = Vec::new();
         for plan in gather.parts.subqueries() {
             let above = &Planner::shared().above;
@@ -116,17 +136,18 @@ impl Run {
             false => gather.lower(&gather.parts.clone().try_map(|expr| inline(expr, &answers))?),
         };
         let aggregation = compute(&*self.scatter, Priority::Urgent, lower).await?;
-        Ok(self.start(aggregation).await?)
+        Ok(self.start(Request::Aggregation(aggregation)).await?)
     }
 
-    fn start(&self, aggregation: Aggregation) -> Pending {
+    fn start(&self, request: Request) -> Pending {
         let mut started = self.started.lock().expect("nothing panics under this lock");
-        if let Some((_, pending)) = started.iter().find(|(known, _)| *known == aggregation) {
+        if let Some((_, pending)) = started.iter().find(|(known, _)| **known == request) {
             return pending.clone();
         }
-        let (scatter, asked) = (self.scatter.clone(), aggregation.clone());
+        let request = Arc::new(request);
+        let (scatter, asked) = (self.scatter.clone(), request.clone());
         let pending = async move { asked.run(&*scatter).await }.boxed().shared();
-        started.push((aggregation, pending.clone()));
+        started.push((request, pending.clone()));
         pending
     }
 }

@@ -10,6 +10,7 @@ mod quantile;
 mod reach;
 
 use async_trait::async_trait;
+use layout::Table;
 use serde::{Deserialize, Serialize};
 
 use self::leaders::{Leaders, Standings};
@@ -21,7 +22,7 @@ use self::quantile::Window;
 pub(crate) use self::quantile::{Search, refine};
 use crate::group::Union;
 use crate::state::{State, Tally};
-use crate::{Error, Job, Keys, Kind, Measure, Partial, Result};
+use crate::{Error, Finished, Job, Keys, Kind, Measure, Partial, Result};
 
 /// All that the distributed side offers.
 #[async_trait]
@@ -38,6 +39,13 @@ pub trait Scatter: Send + Sync {
     async fn compute(&self, _priority: host::Priority, work: host::Job) {
         work();
     }
+
+    /// The rows of a look-up table, if an earlier query read the very same.
+    fn cached_lookup(&self, _table: &Table) -> Option<Finished> {
+        None
+    }
+
+    fn cache_lookup(&self, _table: &Table, _rows: &Finished) {}
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,8 +5,9 @@ use net::PeerId;
 
 use super::producers::Producer;
 use super::{Decision, State};
-use crate::change::CellChange;
+use crate::change::{CellChange, CommonChange};
 use crate::command::Verdict;
+use crate::lookups::{Contents, MAX_LOOKUP_BYTES};
 use crate::{CellId, Commit, Outcome, Refusal, Stripe};
 
 /// Every peer of a cell keeps an open stripe's entries, so tiny appends close it early.
@@ -51,7 +52,7 @@ impl State {
     }
 
     pub(super) fn commit(&mut self, commit: Commit) -> Decision {
-        let Commit { table, group, append, born, summary, producer } = commit;
+        let Commit { table, group, append, born, summary, lookup_bytes, producer } = commit;
         self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
         if let Some((name, sequence)) = &producer {
             match self.producers.get(table, name) {
@@ -71,6 +72,9 @@ impl State {
         if rows > 0 {
             if !self.group(group).is_ok_and(|group| group.open && group.floor <= born) {
                 return Err(Refusal::GroupClosed);
+            }
+            if lookup_bytes > 0 {
+                self.grow_lookup(table, lookup_bytes)?;
             }
             if let Some(&filling) = self.filling.get(&(group, table))
                 && self.stripe(filling)?.summary.weight + summary.weight > MOST_WEIGHT
@@ -97,6 +101,15 @@ impl State {
             self.producers.record(table, &name, Producer { sequence, snapshot, rows });
         }
         Ok(Outcome::Committed { snapshot, rows })
+    }
+
+    fn grow_lookup(&mut self, table: TableId, added: u64) -> Result<(), Refusal> {
+        let bytes = added + self.common.lookups.get(&table).map_or(0, |contents| contents.bytes);
+        if bytes > MAX_LOOKUP_BYTES {
+            return Err(Refusal::LookupFull);
+        }
+        self.change_common(CommonChange::Lookup(table, Contents { bytes, last_append: self.snapshot }));
+        Ok(())
     }
 
     pub(super) fn forget_producers(&mut self, table: TableId, prefix: &str) -> Decision {

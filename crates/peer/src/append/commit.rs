@@ -3,7 +3,7 @@
 use catalog::{Command, Commit, Outcome, Refusal};
 use layout::{AppendId, GroupId, Snapshot, Summary, Table, TableId};
 
-use super::{Ack, Producer};
+use super::{Ack, Producer, lookup};
 use crate::{Error, Peer};
 
 impl Peer {
@@ -13,6 +13,7 @@ impl Peer {
             (_, Outcome::Committed { snapshot, rows }) => Ok(Ok(Ack { snapshot, rows })),
             (_, Outcome::Refused(Refusal::StaleSequence { latest })) => Err(Error::StaleSequence { latest }),
             (_, Outcome::Refused(Refusal::TooMany)) => Err(Error::TooManyProducers),
+            (_, Outcome::Refused(Refusal::LookupFull)) => Err(lookup::full(table)),
             (_, Outcome::Refused(Refusal::UnknownTable)) => Err(Error::UnknownTable(table.name.clone())),
             (snapshot, Outcome::Refused(_)) => Ok(Err(snapshot)),
             (_, other) => unreachable!("a commit gave {other:?}"),
@@ -39,6 +40,6 @@ impl Peer {
     fn nowhere(&self, table: TableId, rows: u64, producer: Producer) -> Commit {
         let (append, born) = (AppendId(self.0.host.random()), self.0.catalog.view().snapshot());
         let summary = Summary { rows, ..Summary::default() };
-        Commit { table, group: GroupId(u64::MAX), append, born, summary, producer }
+        Commit { table, group: GroupId(u64::MAX), append, born, summary, lookup_bytes: 0, producer }
     }
 }

@@ -8,6 +8,7 @@ mod admission;
 mod commit;
 mod deliver;
 mod encode;
+mod lookup;
 #[cfg(test)]
 mod tests;
 
@@ -98,6 +99,7 @@ impl Peer {
         if rows.num_rows() == 0 {
             return self.commit_nowhere(table, 0, producer).await;
         }
+        let lookup_bytes = if table.schema.is_lookup() { lookup::size(table, &rows) } else { 0 };
         self.room_for_append(rows.get_array_memory_size()).await;
         let recovered_at = self.0.catalog.view().recovered_at();
         let (pieces, summary) = self.encode(table, rows).await?;
@@ -108,7 +110,15 @@ impl Peer {
             if self.0.catalog.view().recovered_at() != recovered_at {
                 break;
             }
-            let commit = Commit { table: table.id, group, append, born, summary, producer: producer.clone() };
+            let commit = Commit {
+                table: table.id,
+                group,
+                append,
+                born,
+                summary,
+                lookup_bytes,
+                producer: producer.clone(),
+            };
             match self.commit(table, commit).await? {
                 Ok(ack) => return Ok(ack),
                 Err(refused_at) => _ = self.0.catalog.view_at(refused_at, None).await,

@@ -1,5 +1,6 @@
 //! The peer that a client asked. It puts each round of a query to one relay in every cell.
 
+mod lookups;
 mod relays;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,16 +8,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use aggregate::{Ask, Job, Reply, Scatter};
+use aggregate::{Ask, Finished, Job, Reply, Scatter};
 use catalog::{CellId, View};
 use flow::Claim;
 use futures::stream::FuturesUnordered;
-use layout::{Digest, Snapshot};
+use layout::{Digest, Snapshot, Table};
 use net::{Health, Meter, PeerId};
 use parking_lot::Mutex;
 use sql::SqlError;
 use tokio::time::Instant;
 
+pub(crate) use self::lookups::Lookups;
+use self::lookups::Version;
 pub(crate) use self::relays::keep_connected;
 use crate::error::{Failure, LostRange, QueryError};
 use crate::failover::first_of;
@@ -122,6 +125,11 @@ impl Root {
         self.tables.table_by_id(job.table).map(|table| table.name.clone()).unwrap_or_default()
     }
 
+    fn version_of(&self, lookup: &Table) -> Version {
+        let snapshot = self.tables.lookup_unchanged_since(lookup.id, self.snapshot);
+        Version { table: lookup.id, columns: lookup.schema.columns().len(), snapshot }
+    }
+
     fn abort(&self, why: QueryError) -> aggregate::Error {
         self.aborted.lock().get_or_insert(why);
         aggregate::Error::Aborted
@@ -158,6 +166,14 @@ impl Scatter for Root {
 
     async fn compute(&self, priority: host::Priority, work: host::Job) {
         self.node.host.compute(priority, work).await;
+    }
+
+    fn cached_lookup(&self, table: &Table) -> Option<Finished> {
+        self.node.lookups.get(self.version_of(table))
+    }
+
+    fn cache_lookup(&self, table: &Table, rows: &Finished) {
+        self.node.lookups.put(self.version_of(table), rows.clone());
     }
 
     fn make_room(&self, bytes: usize) -> aggregate::Result<()> {

@@ -25,6 +25,7 @@ const CONSTRAINTS: [Keyword; 9] = [
 
 /// What follows the word `CREATE`.
 pub(super) fn create(parser: &mut Parser) -> Result<Statement, SqlError> {
+    let is_lookup = word(parser, "LOOKUP");
     expect_table(parser, "CREATE")?;
     let (table, if_not_exists) = new_name(parser)?;
     if parser.peek_keyword(Keyword::AS) {
@@ -48,9 +49,25 @@ pub(super) fn create(parser: &mut Parser) -> Result<Statement, SqlError> {
     parser.expect_token(&Token::RParen)?;
     let plain = families.is_empty() && index.is_empty();
     let families = (!families.is_empty()).then_some(families);
-    let schema =
-        Schema::new(columns, families, index).map_err(|error| SqlError::BadSql(error.to_string()))?;
-    Ok(Statement::CreateTable { name: table, schema, plain, if_not_exists })
+    let schema = match (is_lookup, plain) {
+        (false, _) => Schema::new(columns, families, index),
+        (true, true) => Schema::lookup(columns),
+        (true, false) => {
+            return Err(SqlError::BadSql("a look-up table is read whole; leave out FAMILY and INDEX".into()));
+        }
+    };
+    let schema = schema.map_err(|error| SqlError::BadSql(error.to_string()))?;
+    Ok(Statement::CreateTable { name: table, schema, plain: plain && !is_lookup, if_not_exists })
+}
+
+/// Consumes a word of ours, which the parser does not know as a keyword.
+fn word(parser: &mut Parser, wanted: &str) -> bool {
+    let is_next = matches!(&parser.peek_token_ref().token, Token::Word(next)
+        if next.quote_style.is_none() && next.value.eq_ignore_ascii_case(wanted));
+    if is_next {
+        parser.advance_token();
+    }
+    is_next
 }
 
 /// `[IF NOT EXISTS] name`.
@@ -63,6 +80,7 @@ pub(super) fn new_name(parser: &mut Parser) -> Result<(String, bool), SqlError> 
 pub(super) fn drop(parser: &mut Parser) -> Result<Statement, SqlError> {
     let rollup = parser.parse_keyword(Keyword::ROLLUP);
     if !rollup {
+        word(parser, "LOOKUP");
         expect_table(parser, "DROP")?;
     }
     let if_exists = parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);

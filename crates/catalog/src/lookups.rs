@@ -1,0 +1,27 @@
+//! What the catalog knows of a look-up table beyond what it knows of any: how full it is, and when it last changed.
+//!
+//! Its rows are in stripes like a log's. Every peer hears of each append, so a root can tell whether its copy is current.
+
+use layout::{Snapshot, TableId};
+use serde::{Deserialize, Serialize};
+
+use crate::View;
+
+/// A root holds all of a look-up table's rows while it answers a query.
+pub const MAX_LOOKUP_BYTES: u64 = 16 << 20;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Contents {
+    pub bytes: u64,
+    pub last_append: Snapshot,
+}
+
+impl View {
+    /// The earliest snapshot that is known to see the same rows of a look-up table as `snapshot`.
+    pub fn lookup_unchanged_since(&self, table: TableId, snapshot: Snapshot) -> Snapshot {
+        match self.common.lookups.get(&table) {
+            Some(contents) if snapshot <= self.snapshot => snapshot.min(contents.last_append),
+            _ => snapshot,
+        }
+    }
+}
