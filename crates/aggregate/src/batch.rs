@@ -225,6 +225,7 @@ impl Program {
 fn is_costly(expr: &Expr) -> bool {
     let Node::Apply(op, operands) = &expr.node else { return false };
     let costly = match op {
+        Op::Lookup(_) => true,
         Op::Call(_) | Op::Case | Op::In | Op::Arithmetic(Arithmetic::Divide | Arithmetic::Remainder) => true,
         _ => !expr.ty.fits_word(),
     };

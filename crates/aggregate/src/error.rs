@@ -35,6 +35,10 @@ pub enum Error {
     /// PostgreSQL would have had a value.
     #[error("a value is out of range: more than 38 digits are not supported; cast it to DOUBLE first")]
     TooManyDigits,
+    #[error(
+        "the joined columns are too large to send to the peers: aggregate the log by its join keys, and join the result"
+    )]
+    JoinTooLarge,
 }
 
 impl Error {

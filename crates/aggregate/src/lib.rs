@@ -13,6 +13,7 @@ mod expr;
 mod finish;
 mod group;
 mod job;
+mod join;
 mod kept;
 mod lookup;
 mod partial;
@@ -30,11 +31,12 @@ pub use aggregation::{
 pub use batch::{Batch, Input, Predicate};
 pub use error::{Error, Result};
 pub use expr::{
-    Arithmetic, Comparison, Expr, Interval, Literal, Node, Op, ValueType, check_expressions, checkpoint,
+    Arithmetic, Comparison, Expr, Interval, Literal, Map, Node, Op, ValueType, check_expressions, checkpoint,
     comparable, distinguishable, functions, signatures,
 };
 pub use group::{Grouper, Keys};
 pub use job::{Between, Job, Kind, Measure};
+pub use join::{Join, JoinKind};
 pub use lookup::read_lookup;
 pub use partial::Partial;
 pub use probe::Sieve;

@@ -19,16 +19,23 @@ pub fn keys_for(query: &Aggregation, table: &Table) -> Vec<Expr> {
     keys.found
 }
 
+fn is_joined(expr: &Expr) -> bool {
+    matches!(&expr.node, Node::Apply(op, operands) if matches!(op, Op::Lookup(_)) || operands.iter().any(is_joined))
+}
+
 struct Keys {
     time: Option<ColumnId>,
     found: Vec<Expr>,
 }
 
 impl Keys {
-    /// The bucket stands for the time, so of an expression on it only the other operands are needed.
+    /// The bucket stands for the time, so of an expression on it only the other operands are needed. Of a joined
+    /// column, only the join's keys are.
     fn add(&mut self, key: &Expr) {
         let columns = key.columns();
-        if self.time.is_some_and(|time| columns.contains(&time)) {
+        if let Node::Apply(Op::Lookup(_), sought) = &key.node {
+            sought.iter().for_each(|part| self.add(part.unwidened()));
+        } else if is_joined(key) || self.time.is_some_and(|time| columns.contains(&time)) {
             if let Node::Apply(_, operands) = &key.node {
                 operands.iter().for_each(|operand| self.add(operand));
             }

@@ -2,19 +2,24 @@
 //!
 //! That refusal is the guard against gathering raw rows, and it does not depend on recognising a query's shape.
 
+mod joins;
+mod subqueries;
+
 use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchemaRef, Result};
+use datafusion::common::{DFSchemaRef, DataFusionError, Result};
 use datafusion::logical_expr::{Distinct, Expr, Extension, LogicalPlan, TableScan};
 use layout::Table;
 
+use self::joins::whole_column;
 use crate::SqlError;
+use crate::above::is_inner_join;
 use crate::algebra::outer_columns;
 use crate::context::Source;
-use crate::gather::{Gather, Leaf, Parts};
+use crate::gather::{Gather, Join, Leaf, Parts};
 use crate::top::Needed;
 use crate::typing::{Budget, check_depth};
 
@@ -22,13 +27,15 @@ pub(crate) fn cut(plan: LogicalPlan, budget: &Budget) -> Result<LogicalPlan> {
     Cutter { budget, spare: Budget::new(), gathers: 0 }.cut(plan, Needed::default(), false)
 }
 
-/// A table's rows, after any number of projections and filters.
+/// A table's rows, after any number of projections, filters and joins.
 struct Rows {
     table: Arc<Table>,
+    joins: Vec<Join>,
+    /// The columns of the last join, or else the table's.
     input: DFSchemaRef,
     filter: Vec<Expr>,
     output: DFSchemaRef,
-    /// Each output column in terms of the table's, unless they are the table's.
+    /// Each output column in terms of the input's, unless they are among the input's.
     columns: Option<Vec<Expr>>,
 }
 
@@ -39,19 +46,27 @@ struct Cutter<'a> {
     gathers: usize,
 }
 
-/// Whether a plan only projects, filters or sorts the rows of one log.
+/// Whether a plan only projects, filters or sorts the rows of one log, or joins them to something else.
 pub(crate) fn reads_rows(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::TableScan(scan) => !table_of(scan).schema.is_lookup(),
         LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Sort(_) => {
             reads_rows(plan.inputs()[0])
         }
+        LogicalPlan::Join(join) => reads_rows(&join.left) != reads_rows(&join.right),
         _ => false,
     }
 }
 
 fn table_of(scan: &TableScan) -> &Arc<Table> {
     &scan.source.downcast_ref::<Source>().expect("every table is a Source").table
+}
+
+fn correlated() -> DataFusionError {
+    SqlError::unsupported(
+        "a correlated subquery over a table's rows, unless it only picks rows of a look-up table,",
+    )
+    .into()
 }
 
 fn raw_rows(how: &str) -> SqlError {
@@ -116,12 +131,21 @@ impl Cutter<'_> {
     ) -> Result<LogicalPlan> {
         assert_eq!(keys.len() + aggregates.len(), output.fields().len(), "columns are matched by position");
         let mut rows = self.rows(input)?;
+        let exprs = self.unnest([keys, aggregates].concat(), &mut rows)?;
+        let (keys, aggregates) = exprs.split_at(keys.len());
         let (keys, aggregates) = (self.restate_all(keys, &rows)?, self.restate_all(aggregates, &rows)?);
-        if keys.iter().filter_map(whole_column).collect::<BTreeSet<_>>().len() == rows.input.fields().len() {
+        let shown: BTreeSet<_> = keys.iter().filter_map(|key| whole_column(key, &rows.joins)).collect();
+        if shown.len() == rows.table.schema.columns().len() {
             return Err(raw_rows("grouping by every column").into());
         }
-        let parts = Parts { filter: take(&mut rows.filter), keys, aggregates }
-            .try_map(|expr| self.cut_inner(expr))?;
+        let parts = Parts { joins: take(&mut rows.joins), filter: take(&mut rows.filter), keys, aggregates };
+        let mut parts = parts.try_map(|expr| self.cut_inner(expr))?;
+        for join in &mut parts.joins {
+            if !outer_columns(&join.other).is_empty() {
+                return Err(correlated());
+            }
+            join.other = Arc::new(self.cut((*join.other).clone(), Needed::default(), true)?);
+        }
         Ok(self.leaf(rows, parts, output, needed))
     }
 
@@ -140,7 +164,6 @@ impl Cutter<'_> {
 
     /// Cuts the subqueries of an expression that peers will evaluate.
     fn cut_inner(&mut self, expr: Expr) -> Result<Expr> {
-        let correlated = || SqlError::unsupported("a correlated subquery over a table's rows").into();
         let cut = expr.transform_up(|mut node| {
             let subquery = match &mut node {
                 Expr::ScalarSubquery(subquery) => subquery,
@@ -167,21 +190,30 @@ impl Cutter<'_> {
             let schema = &scan.projected_schema;
             return Ok(Rows {
                 table,
+                joins: Vec::new(),
                 input: schema.clone(),
                 filter: Vec::new(),
                 output: schema.clone(),
                 columns: None,
             });
         }
+        if is_inner_join(plan) {
+            return self.inner_joins(plan);
+        }
+        if let LogicalPlan::Join(join) = plan {
+            return self.outer_join(join);
+        }
         let mut rows = self.rows(plan.inputs()[0])?;
         match plan {
-            LogicalPlan::Filter(filter) => rows.filter.push(self.restate(&filter.predicate, &rows)?),
+            LogicalPlan::Filter(filter) => self.narrow(&mut rows, vec![filter.predicate.clone()])?,
             LogicalPlan::Projection(projection) => {
-                rows.columns = Some(self.restate_all(&projection.expr, &rows)?)
+                let exprs = self.unnest(projection.expr.clone(), &mut rows)?;
+                (rows.columns, rows.output) = (Some(self.restate_all(&exprs, &rows)?), plan.schema().clone());
+                return Ok(rows);
             }
             _ => {}
         }
-        rows.output = plan.schema().clone();
+        rows.project(plan.schema());
         Ok(rows)
     }
 
@@ -189,7 +221,7 @@ impl Cutter<'_> {
         exprs.iter().map(|expr| self.restate(expr, rows)).collect()
     }
 
-    /// An expression over `rows`, in terms of the table's own columns.
+    /// An expression over `rows`, in terms of their input's columns.
     fn restate(&self, expr: &Expr, rows: &Rows) -> Result<Expr> {
         let expr = expr.clone().unalias();
         let Some(columns) = &rows.columns else { return Ok(expr) };
@@ -201,14 +233,5 @@ impl Cutter<'_> {
         })?;
         check_depth(&restated.data)?;
         Ok(restated.data)
-    }
-}
-
-/// The column that a key shows in full.
-fn whole_column(key: &Expr) -> Option<&str> {
-    match key {
-        Expr::Column(column) => Some(&column.name),
-        Expr::Cast(cast) if cast.field.data_type().is_string() => whole_column(&cast.expr),
-        _ => None,
     }
 }

@@ -58,7 +58,7 @@ fn gather(gather: &Gather, depth: usize, notes: Notes, text: &mut String) {
         return line(depth, &format!("Rows of the look-up table {}", gather.table.name), text);
     }
     line(depth, &format!("Aggregate of {} on the peers", gather.table.name), text);
-    let Ok(aggregation) = gather.lower(&gather.parts) else {
+    let Some(aggregation) = gather.outline() else {
         line(depth + 1, "planned, and its route chosen, with the answers of", text);
         return gather.parts.subqueries().iter().for_each(|plan| operator(plan, depth + 2, notes, text));
     };
@@ -86,6 +86,10 @@ fn gather(gather: &Gather, depth: usize, notes: Notes, text: &mut String) {
             .iter()
             .map(|key| format!("{}{}", columns[key.column], if key.descending { " DESC" } else { "" }));
         line(depth + 1, &format!("top {} by: {}", top.limit, order.collect::<Vec<_>>().join(", ")), text);
+    }
+    for join in &gather.parts.joins {
+        line(depth + 1, "joined on the peers, where lookup(keys) is a column or a match, to", text);
+        operator(&join.other, depth + 2, notes, text);
     }
     notes(&gather.table, &aggregation).iter().for_each(|note| line(depth + 1, note, text));
 }
@@ -167,6 +171,7 @@ fn sql(expr: &Expr, names: &[String]) -> String {
             format!("CASE {} ELSE {} END", arms.format(" "), parts[parts.len() - 1])
         }
         (&Op::Floor { width, origin }, _) => floor(width, origin, &parts[0]),
+        (Op::Lookup(_), _) => format!("lookup({})", parts.join(", ")),
         (Op::Call(name), _) => format!("{name}({})", parts.join(", ")),
         _ => format!("{}({})", format!("{op:?}").to_lowercase(), parts.join(", ")),
     }

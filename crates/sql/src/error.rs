@@ -108,7 +108,7 @@ impl From<aggregate::Error> for SqlError {
     fn from(error: aggregate::Error) -> Self {
         match error {
             aggregate::Error::Aborted | aggregate::Error::NoRoom => Self::Aborted,
-            aggregate::Error::TooLarge => Self::TooLarge(error.to_string()),
+            aggregate::Error::TooLarge | aggregate::Error::JoinTooLarge => Self::TooLarge(error.to_string()),
             aggregate::Error::ManyRows => Self::Mistaken(Mistake::ManyRows, error.to_string()),
             aggregate::Error::Unsupported(_) | aggregate::Error::TooManyDigits => {
                 Self::Unsupported(brief(&error.to_string()))

@@ -5,11 +5,12 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use aggregate::{Aggregate, Aggregation, Function, Op, Wanted};
+use aggregate::{Aggregate, Aggregation, Function, JoinKind, Op, Wanted};
+use arrow::array::{ArrayRef, new_null_array};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchemaRef, Result};
+use datafusion::common::{DFSchema, DFSchemaRef, Result};
 use datafusion::logical_expr::{Expr, LogicalPlan, UserDefinedLogicalNodeCore};
-use layout::Table;
+use layout::{ColumnId, Table};
 
 use crate::SqlError;
 use crate::functions::function_of;
@@ -21,34 +22,83 @@ pub(crate) struct Gather {
     /// Its place among the query's gathers.
     pub number: usize,
     pub table: Arc<Table>,
-    /// The table's columns, as the expressions name them.
+    /// The columns of the last join, or else the table's, as the expressions name them.
     pub input: DFSchemaRef,
     pub output: DFSchemaRef,
     pub parts: Parts,
     pub needed: Needed,
 }
 
-/// Expressions over the table's columns. They may hold subqueries, which must be answered first.
+/// Expressions over the input's columns. They may hold subqueries, which must be answered first.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Parts {
+    pub joins: Vec<Join>,
     pub filter: Vec<Expr>,
     pub keys: Vec<Expr>,
     pub aggregates: Vec<Expr>,
 }
 
+/// See [`aggregate::Join`].
+#[derive(Clone, Debug)]
+pub(crate) struct Join {
+    /// What `filter` and `columns` read.
+    pub input: DFSchemaRef,
+    pub filter: Vec<Expr>,
+    pub columns: Vec<Expr>,
+    pub kind: JoinKind,
+    /// The root runs it first, as it does a subquery.
+    pub other: Arc<LogicalPlan>,
+    pub on: Vec<Expr>,
+    pub output: DFSchemaRef,
+}
+
+impl Join {
+    pub fn lower(&self, other: Vec<ArrayRef>) -> Result<aggregate::Join, SqlError> {
+        let (filter, columns) =
+            (convert_all(&self.filter, &self.input)?, convert_all(&self.columns, &self.input)?);
+        Ok(aggregate::Join {
+            filter,
+            columns,
+            kind: self.kind,
+            other,
+            on: convert_all(&self.on, &self.output)?,
+        })
+    }
+}
+
+fn convert(expr: &Expr, input: &DFSchema) -> Result<aggregate::Expr, SqlError> {
+    let place = |column: &_| Some(ColumnId(input.maybe_index_of_column(column)?.try_into().ok()?));
+    Ok(aggregate::Expr::from_logical(expr, input, &place)?)
+}
+
+fn convert_all(exprs: &[Expr], input: &DFSchema) -> Result<Vec<aggregate::Expr>, SqlError> {
+    exprs.iter().map(|expr| convert(expr, input)).collect()
+}
+
 impl Parts {
     pub fn iter(&self) -> impl Iterator<Item = &Expr> {
-        self.filter.iter().chain(&self.keys).chain(&self.aggregates)
+        let joined =
+            self.joins.iter().flat_map(|join| join.filter.iter().chain(&join.columns).chain(&join.on));
+        joined.chain(&self.filter).chain(&self.keys).chain(&self.aggregates)
     }
 
     pub fn try_map(self, mut f: impl FnMut(Expr) -> Result<Expr>) -> Result<Self> {
         let mut map = |exprs: Vec<Expr>| exprs.into_iter().map(&mut f).collect::<Result<_>>();
-        Ok(Self { filter: map(self.filter)?, keys: map(self.keys)?, aggregates: map(self.aggregates)? })
+        let join = |join: Join| {
+            Ok(Join { filter: map(join.filter)?, columns: map(join.columns)?, on: map(join.on)?, ..join })
+        };
+        let joins = self.joins.into_iter().map(join).collect::<Result<_>>()?;
+        Ok(Self {
+            joins,
+            filter: map(self.filter)?,
+            keys: map(self.keys)?,
+            aggregates: map(self.aggregates)?,
+        })
     }
 
-    /// The plans of the subqueries.
+    /// The plans of the joins' other sides, and then those of the subqueries.
     pub fn subqueries(&self) -> Vec<Arc<LogicalPlan>> {
-        let mut plans = Vec::new();
+        let mut plans: Vec<_> = self.joins.iter().map(|join| join.other.clone()).collect();
         for expr in self.iter() {
             let _ = expr.apply(|node| {
                 plans.extend(subquery(node).map(|subquery| subquery.subquery.clone()));
@@ -71,10 +121,11 @@ pub(crate) fn subquery(expr: &Expr) -> Option<&datafusion::logical_expr::Subquer
 
 impl Gather {
     /// What the peers are asked. `parts` are this gather's, with the answers of any subqueries written in.
+    ///
+    /// If it has joins, the result's columns are those of the last, and not the table's.
     pub fn lower(&self, parts: &Parts) -> Result<Aggregation, SqlError> {
-        let convert =
-            |exprs: &[Expr]| exprs.iter().map(|expr| self.convert(expr)).collect::<Result<Vec<_>, _>>();
-        let (filter, keys) = (convert(&parts.filter)?, convert(&parts.keys)?);
+        let (filter, keys) =
+            (convert_all(&parts.filter, &self.input)?, convert_all(&parts.keys, &self.input)?);
         let aggregates =
             parts.aggregates.iter().map(|call| self.aggregate(call)).collect::<Result<Vec<_>, _>>()?;
         let types = keys.iter().map(|key| Ok(key.ty)).chain(aggregates.iter().map(Aggregate::ty));
@@ -85,8 +136,21 @@ impl Gather {
         Ok(Aggregation { table: self.table.id, filter, keys, aggregates, wanted })
     }
 
+    /// What the peers will be asked, as far as that is known before anything has run.
+    pub fn outline(&self) -> Option<Aggregation> {
+        let aggregation = self.lower(&self.parts).ok()?;
+        let with_nulls = |join: &Join| {
+            let nulls = join.other.schema().fields().iter().map(|field| new_null_array(field.data_type(), 1));
+            join.lower(nulls.collect()).ok()
+        };
+        match &self.parts.joins.iter().map(with_nulls).collect::<Option<Vec<_>>>()?[..] {
+            [] => Some(aggregation),
+            joins => aggregation.outline_on_join(&self.table, joins),
+        }
+    }
+
     fn convert(&self, expr: &Expr) -> Result<aggregate::Expr, SqlError> {
-        Ok(aggregate::Expr::from_logical(expr, &self.input, &|column| self.table.schema.find(&column.name))?)
+        convert(expr, &self.input)
     }
 
     fn aggregate(&self, expr: &Expr) -> Result<Aggregate, SqlError> {
@@ -104,7 +168,7 @@ impl Gather {
                 aggregate::Expr::apply(argument.ty, Op::Weighted, vec![argument, self.convert(weight)?]);
         }
         let never_null = match argument.as_column() {
-            Some(column) => !self.table.schema.column(column).nullable,
+            Some(column) => self.parts.joins.is_empty() && !self.table.schema.column(column).nullable,
             None => arguments[0].as_literal().is_some_and(|value| !value.is_null()),
         };
         Ok(Aggregate {

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use aggregate::{Aggregation, Finished, Job, Scatter, check_expressions, checkpoint, read_lookup};
+use aggregate::{Aggregation, Bound, Finished, Job, Scatter, check_expressions, checkpoint, read_lookup};
 use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
@@ -79,10 +80,7 @@ impl Query {
     pub async fn run(&self, scatter: Arc<dyn Scatter>) -> Result<Output, SqlError> {
         let run = Run { scatter, started: Mutex::default() };
         let gathered = run.gather_all(&self.written).await?;
-        let bounds = match gathered.values().any(|finished| finished.bounds.iter().any(Option::is_some)) {
-            true => bounds::of_plan(&self.written, &|gather| gathered[&gather.number].bounds.clone()),
-            false => vec![None; self.written.schema().fields().len()],
-        };
+        let bounds = bounds_of(&self.written, &gathered);
         let batches = Planner::shared().above.execute(&self.runnable, gathered, &*run.scatter).await?;
         Output::new(output::columns(self.written.schema(), bounds), &batches)
     }
@@ -128,15 +126,22 @@ impl Run {
             let above = &Planner::shared().above;
             let written = (*plan).clone();
             let runnable = compute(&*self.scatter, Priority::Urgent, move || above.prepare(written)).await?;
-            let batches = above.execute(&runnable, self.gather_all(&plan).await?, &*self.scatter).await?;
-            answers.push((plan, batches));
+            let gathered = self.gather_all(&plan).await?;
+            // No bound could be given for what is computed from it.
+            if answers.len() < gather.parts.joins.len()
+                && bounds_of(&plan, &gathered).iter().any(Option::is_some)
+            {
+                return Err(SqlError::unsupported("a join of a table's rows with approximate values"));
+            }
+            answers.push((plan, above.execute(&runnable, gathered, &*self.scatter).await?));
         }
-        let lower = move || match answers.is_empty() {
-            true => gather.lower(&gather.parts),
-            false => gather.lower(&gather.parts.clone().try_map(|expr| inline(expr, &answers))?),
-        };
-        let aggregation = compute(&*self.scatter, Priority::Urgent, lower).await?;
-        Ok(self.start(Request::Aggregation(aggregation)).await?)
+        let table = gather.table.clone();
+        let (aggregation, joins) =
+            compute(&*self.scatter, Priority::Urgent, move || lower(&gather, &answers)).await?;
+        Ok(match joins.is_empty() {
+            true => self.start(Request::Aggregation(aggregation)).await?,
+            false => aggregation.run_on_join(&table, joins, &*self.scatter).await?,
+        })
     }
 
     fn start(&self, request: Request) -> Pending {
@@ -152,8 +157,34 @@ impl Run {
     }
 }
 
+fn bounds_of(plan: &LogicalPlan, gathered: &BTreeMap<usize, Finished>) -> Vec<Option<Bound>> {
+    match gathered.values().any(|finished| finished.bounds.iter().any(Option::is_some)) {
+        true => bounds::of_plan(plan, &|gather| gathered[&gather.number].bounds.clone()),
+        false => vec![None; plan.schema().fields().len()],
+    }
+}
+
+/// The rows of each of a gather's [subqueries](crate::gather::Parts::subqueries).
+type Answers = [(Arc<LogicalPlan>, Vec<RecordBatch>)];
+
+fn lower(gather: &Gather, answers: &Answers) -> Result<(Aggregation, Vec<aggregate::Join>), SqlError> {
+    if answers.is_empty() {
+        return Ok((gather.lower(&gather.parts)?, Vec::new()));
+    }
+    let parts = gather.parts.clone().try_map(|expr| inline(expr, answers))?;
+    let joins = parts.joins.iter().zip(answers).map(|(join, (plan, batches))| {
+        checkpoint(batches.iter().map(used_bytes).sum::<Result<usize>>()?)?;
+        let rows = concat_batches(
+            &batches.first().map_or(plan.schema().inner().clone(), RecordBatch::schema),
+            batches,
+        )?;
+        join.lower(rows.columns().to_vec())
+    });
+    Ok((gather.lower(&parts)?, joins.collect::<Result<_, _>>()?))
+}
+
 /// Writes each subquery's answer in its place, where it can become a range like any other constant.
-fn inline(expr: Expr, answers: &[(Arc<LogicalPlan>, Vec<RecordBatch>)]) -> Result<Expr> {
+fn inline(expr: Expr, answers: &Answers) -> Result<Expr> {
     let mut written = 0;
     let inlined = expr.transform_down(|node| {
         let Some(plan) = crate::gather::subquery(&node).map(|subquery| subquery.subquery.clone()) else {

@@ -14,7 +14,7 @@ use crate::words::Words;
 use crate::{Error, Result};
 
 /// Evaluation and serialisation recurse, on threads with ordinary stacks.
-const MAX_DEPTH: usize = 128;
+pub(super) const MAX_DEPTH: usize = 128;
 
 impl Expr {
     pub fn from_logical(

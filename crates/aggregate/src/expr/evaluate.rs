@@ -430,6 +430,9 @@ fn apply(ty: ValueType, op: &Op, operands: &[Expr], values: &[Value], rows: usiz
             }
             value.spread(rows)?
         }
+        (Op::Lookup(map), keys) => {
+            map.get(&keys.iter().map(|key| key.spread(rows)).collect::<Result<Vec<_>>>()?, rows)?
+        }
         (Op::Call(name), _) => functions::call(name, ty, operands, values, rows)?,
         _ => return Err(Error::Mismatch),
     })

@@ -12,9 +12,11 @@ mod evaluate;
 mod functions;
 mod interval;
 mod limits;
+mod map;
 mod numeric;
 mod spelling;
 mod subnet;
+mod substitute;
 mod types;
 mod unit;
 
@@ -27,6 +29,8 @@ pub(crate) use self::evaluate::{Frame, Source, holds};
 pub use self::functions::{functions, signatures};
 pub use self::interval::Interval;
 pub use self::limits::{check_expressions, checkpoint};
+pub use self::map::Map;
+pub(crate) use self::map::{Index, KeyColumns, Search, push_address};
 pub(crate) use self::subnet::Subnet;
 pub use self::types::ValueType;
 
@@ -97,6 +101,8 @@ pub enum Op {
     Call(String),
     /// A subquery's value, and how many rows it gave. More than one is an error.
     Only,
+    /// The map's value for the key that the operands make, or NULL.
+    Lookup(Map),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -15,6 +15,10 @@ impl Subnet {
         self.0.contains(&address)
     }
 
+    pub fn ends(&self) -> (IpAddr, IpAddr) {
+        self.0.clone().into_inner()
+    }
+
     pub fn ipv4(&self) -> Option<(u32, u32)> {
         let (IpAddr::V4(first), IpAddr::V4(last)) = (self.0.start(), self.0.end()) else { return None };
         Some((first.to_bits(), last.to_bits()))

@@ -22,7 +22,7 @@ pub(super) fn plan_joins(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan
 }
 
 /// Or a filter of one.
-pub(super) fn is_inner_join(plan: &LogicalPlan) -> bool {
+pub(crate) fn is_inner_join(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::Filter(filter) => is_inner_join(&filter.input),
         _ => matches!(plan, LogicalPlan::Join(join) if join.join_type == JoinType::Inner),
@@ -30,7 +30,7 @@ pub(super) fn is_inner_join(plan: &LogicalPlan) -> bool {
 }
 
 /// Takes a tree of inner joins and filters apart. The tests stay in the order in which they would have run.
-fn flatten(plan: LogicalPlan, inputs: &mut Vec<LogicalPlan>, tests: &mut Vec<Expr>) {
+pub(crate) fn flatten(plan: LogicalPlan, inputs: &mut Vec<LogicalPlan>, tests: &mut Vec<Expr>) {
     match plan {
         LogicalPlan::Filter(filter) if is_inner_join(&filter.input) => {
             flatten(Arc::unwrap_or_clone(filter.input), inputs, tests);

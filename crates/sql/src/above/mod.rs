@@ -42,6 +42,7 @@ use crate::gather::Leaf;
 pub(crate) use checked::is_scalar_operation;
 pub(crate) use execute::compute;
 pub(crate) use guard::used_bytes;
+pub(crate) use joins::{flatten as flatten_inner_joins, is_inner_join};
 use stage::Stage;
 
 /// For the sorts, joins and groups of all the queries of which this peer is the root; and for each answer.

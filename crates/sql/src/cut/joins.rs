@@ -1,0 +1,176 @@
+//! Joins under an aggregate: of one log with whatever the root can compute by itself, such as a look-up table.
+
+use std::sync::Arc;
+
+use aggregate::JoinKind;
+use arrow::datatypes::{DataType, Field};
+use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::utils::split_conjunction_owned;
+use datafusion::logical_expr::{self as logical, Expr, JoinType, LogicalPlan, Operator};
+
+use super::{Cutter, Rows, reads_rows};
+use crate::above::flatten_inner_joins;
+use crate::algebra::{self, columns_read, outer_columns};
+use crate::gather::Join;
+
+/// Whether all that the test reads, also in its subqueries, is in these schemas.
+fn reads_only(test: &Expr, schemas: &[&DFSchema]) -> bool {
+    !test.is_volatile()
+        && columns_read(test).iter().all(|column| schemas.iter().any(|it| it.has_column(column)))
+}
+
+fn take_tests(tests: &mut Vec<Expr>, schemas: &[&DFSchema]) -> Vec<Expr> {
+    tests.extract_if(.., |test| reads_only(test, schemas)).collect()
+}
+
+fn is_equality(test: &Expr) -> bool {
+    matches!(test, Expr::BinaryExpr(both) if both.op == Operator::Eq)
+}
+
+impl Cutter<'_> {
+    /// A tree of inner joins and filters. It starts from the log, and goes on to a table that some test links to what it
+    /// has so far, since a join with no test pairs every row with every other.
+    pub(super) fn inner_joins(&self, plan: &LogicalPlan) -> Result<Rows> {
+        let (mut others, mut tests) = (Vec::new(), Vec::new());
+        flatten_inner_joins(plan.clone(), &mut others, &mut tests);
+        let log = others.remove(others.iter().position(reads_rows).expect("one of them is a log"));
+        let mut rows = self.rows(&log)?;
+        self.narrow(&mut rows, take_tests(&mut tests, &[log.schema()]))?;
+        while !others.is_empty() {
+            let linked_by = |wanted: fn(&Expr) -> bool| {
+                others.iter().position(|other| {
+                    let links = |test| {
+                        reads_only(test, &[&rows.output, other.schema()])
+                            && !reads_only(test, &[other.schema()])
+                    };
+                    tests.iter().any(|test| wanted(test) && links(test))
+                })
+            };
+            let other = others.remove(linked_by(is_equality).or_else(|| linked_by(|_| true)).unwrap_or(0));
+            let (on, kind) = (take_tests(&mut tests, &[&rows.output, other.schema()]), JoinType::Inner);
+            self.join(&mut rows, kind, other, on)?;
+        }
+        self.narrow(&mut rows, tests)?;
+        rows.project(plan.schema());
+        Ok(rows)
+    }
+
+    pub(super) fn outer_join(&self, join: &logical::Join) -> Result<Rows> {
+        let (log, kind, other) = match reads_rows(&join.left) {
+            true => (&join.left, join.join_type, &join.right),
+            false => (&join.right, join.join_type.swap(), &join.left),
+        };
+        let mut rows = self.rows(log)?;
+        let on = join.filter.clone().map_or_else(Vec::new, split_conjunction_owned);
+        self.join(&mut rows, kind, (**other).clone(), on)?;
+        rows.project(&join.schema);
+        Ok(rows)
+    }
+
+    /// A test of one side goes down to that side, unless the join keeps the side's rows that fail it.
+    fn join(&self, rows: &mut Rows, kind: JoinType, other: LogicalPlan, mut on: Vec<Expr>) -> Result<()> {
+        if matches!(kind, JoinType::Inner | JoinType::Left) && !outer_columns(&other).is_empty() {
+            return self.lateral(rows, kind, &other, on);
+        }
+        if matches!(kind, JoinType::Inner | JoinType::Right) {
+            let ours = take_tests(&mut on, &[&rows.output]);
+            self.narrow(rows, ours)?;
+        }
+        let kind = match kind {
+            JoinType::Inner => JoinKind::Inner,
+            JoinType::Left => JoinKind::Left,
+            JoinType::Right => JoinKind::Right,
+            _ => JoinKind::Full,
+        };
+        rows.join(kind, other, on)
+    }
+
+    /// Keeps the rows that pass the tests. Those of an inner join's other side make that side smaller instead.
+    pub(super) fn narrow(&self, rows: &mut Rows, tests: Vec<Expr>) -> Result<()> {
+        for test in tests {
+            let test = self.unnest(vec![test], rows)?.remove(0);
+            let test = self.restate(&test, rows)?;
+            let Some(join) = rows.joins.last_mut().filter(|join| join.kind == JoinKind::Inner) else {
+                rows.filter.push(test);
+                continue;
+            };
+            let mut tests = split_conjunction_owned(test);
+            let theirs = take_tests(&mut tests, &[join.other.schema()]);
+            join.other = Arc::new(algebra::filter((*join.other).clone(), theirs)?);
+            rows.filter.extend(tests);
+        }
+        Ok(())
+    }
+}
+
+impl Rows {
+    pub(super) fn join(&mut self, kind: JoinKind, mut other: LogicalPlan, mut on: Vec<Expr>) -> Result<()> {
+        if !matches!(kind, JoinKind::Right | JoinKind::Full) {
+            let theirs = take_tests(&mut on, &[other.schema()]);
+            other = algebra::filter(other, theirs)?;
+        }
+        let mut output = self.output.join(other.schema())?;
+        if kind == JoinKind::First {
+            let flag = |name| Field::new(format!("{name}@{}", self.joins.len()), DataType::Boolean, true);
+            let flags = DFSchema::from_unqualified_fields(
+                [flag("any"), flag("several")].into_iter().collect(),
+                Default::default(),
+            )?;
+            output = output.join(&flags)?;
+        }
+        let (output, own) = (Arc::new(output), self.output.columns().into_iter().map(Expr::Column));
+        self.joins.push(Join {
+            input: std::mem::replace(&mut self.input, output.clone()),
+            filter: std::mem::take(&mut self.filter),
+            columns: self.columns.take().unwrap_or_else(|| own.collect()),
+            kind,
+            other: Arc::new(other),
+            on,
+            output: output.clone(),
+        });
+        self.output = output;
+        Ok(())
+    }
+
+    /// Keeps some of the output's columns, in any order.
+    pub(super) fn project(&mut self, output: &Arc<DFSchema>) {
+        if let Some(columns) = &mut self.columns {
+            let place = |column| self.output.index_of_column(&column).expect("it is one of the output's");
+            *columns = output.columns().into_iter().map(|column| columns[place(column)].clone()).collect();
+        }
+        self.output = output.clone();
+    }
+}
+
+/// The column of the log that a key shows in full: by itself, or as the column of another table that a join equates with it.
+pub(super) fn whole_column<'a>(key: &'a Expr, joins: &'a [Join]) -> Option<&'a str> {
+    match (key, joins.split_last()) {
+        (Expr::Cast(cast), _) if cast.field.data_type().is_string() || !joins.is_empty() => {
+            whole_column(&cast.expr, joins)
+        }
+        (Expr::Column(column), None) => Some(&column.name),
+        (Expr::Column(column), Some((join, earlier))) => {
+            let ours = |column| join.columns.get(join.output.maybe_index_of_column(column)?);
+            let equated = || {
+                let equalities = join.on.iter().filter_map(equated_columns);
+                equalities
+                    .flat_map(|[a, b]| [(a, b), (b, a)])
+                    .find_map(|(a, b)| ours(b).filter(|_| a == column))
+            };
+            whole_column(ours(column).or_else(equated)?, earlier)
+        }
+        // The column that `USING` makes.
+        (Expr::ScalarFunction(call), Some(_)) if call.name() == "coalesce" => {
+            call.args.iter().find_map(|side| whole_column(side, joins))
+        }
+        _ => None,
+    }
+}
+
+fn equated_columns(test: &Expr) -> Option<[&datafusion::common::Column; 2]> {
+    fn uncast(side: &Expr) -> &Expr {
+        if let Expr::Cast(cast) = side { &cast.expr } else { side }
+    }
+    let Expr::BinaryExpr(both) = test else { return None };
+    is_equality(test).then_some([uncast(&both.left).try_as_col()?, uncast(&both.right).try_as_col()?])
+}
