@@ -96,7 +96,8 @@ impl Job {
         }
     }
 
-    fn narrow(&mut self, range: Between) {
+    /// Requires `range` too.
+    pub fn narrow(&mut self, range: Between) {
         match self.ranges.iter_mut().find(|known| known.column == range.column) {
             Some(known) => (known.lo, known.hi) = (known.lo.max(range.lo), known.hi.min(range.hi)),
             None => self.ranges.push(range),

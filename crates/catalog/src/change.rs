@@ -29,6 +29,7 @@ pub(crate) enum CommonChange {
     Peer(Arc<PeerInfo>),
     PeerRemoved(PeerId),
     Access(crate::AccessChange),
+    Retention(TableId, Box<crate::Retention>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,6 +57,8 @@ pub(crate) enum CellChange {
         by: GroupId,
     },
     TableDropped(TableId),
+    /// All its rows have expired.
+    Deleted(StripeId),
 }
 
 impl Change {
@@ -81,6 +84,10 @@ impl Common {
             CommonChange::TableDropped(table) => {
                 self.tables.remove(table);
                 self.lookups.remove(table);
+                self.retentions.remove(table);
+            }
+            CommonChange::Retention(table, retention) => {
+                drop(self.retentions.insert(*table, *retention.clone()))
             }
             CommonChange::Lookup(table, contents) => drop(self.lookups.insert(*table, *contents)),
             CommonChange::Labels { table, column, labels } => {
@@ -131,14 +138,14 @@ impl Holdings {
                 };
                 self.chains = std::mem::take(&mut self.chains).into_iter().map(heir).collect();
             }
-            CellChange::Rechained(Rechain { group, rollup, keep, ref build, .. }) => {
+            CellChange::Rechained(Rechain { group, rollup, ref replace, ref build, .. }) => {
                 let mut builds = self.chains.remove(&rollup).map_or_else(Vec::new, |chain| chain.builds);
-                builds.truncate(keep);
-                builds.extend(build.clone());
+                builds.splice(replace.clone(), build.clone());
                 if !builds.is_empty() {
                     self.chains.insert(rollup, Chain { home: group, builds });
                 }
             }
+            CellChange::Deleted(stripe) => drop(self.stripes.remove(&stripe)),
             CellChange::TableDropped(table) => {
                 let kept = self.stripes.iter().filter(|(_, stripe)| stripe.table != table);
                 self.stripes = kept.map(|(&id, stripe)| (id, stripe.clone())).collect();

@@ -6,6 +6,8 @@
 //! A command may be delivered twice. Commits and DDL are remembered, and get their first reply again; for
 //! the others a second delivery changes nothing, or nothing that matters.
 
+use std::time::Duration;
+
 use layout::{AppendId, ColumnId, GroupId, Schema, Slot, Snapshot, StripeId, Summary, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
@@ -42,6 +44,25 @@ pub enum Command {
         why: String,
     },
     Rechain(Rechain),
+
+    /// With no period, nothing more expires.
+    SetRetention {
+        table: TableId,
+        period: Option<Duration>,
+    },
+    /// From now on no query sees a row before `horizon`. Refused unless `period`, from which that was worked out, is
+    /// still the table's.
+    Expire {
+        table: TableId,
+        period: Duration,
+        horizon: i64,
+    },
+    /// Raises the table's floor, at most to its horizon, and forgets those of `stripes` that lie wholly under it.
+    DeleteExpired {
+        table: TableId,
+        floor: i64,
+        stripes: Vec<StripeId>,
+    },
 
     /// Every peer's catalog sends this by itself. The peer then waits to be admitted.
     Join {

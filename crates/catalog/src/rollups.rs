@@ -3,11 +3,13 @@
 //!
 //! A cell's builds of one rollup form a *chain*, which one home keeps and its successor inherits. No stripe is in two
 //! builds of a chain, and every stripe in it is closed. Where a stripe is, or moves to, makes no difference.
+//! A build goes on listing a stripe that has expired, until it is *trimmed* of that stripe's cells.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
-use layout::{GroupId, PARITY, Snapshot, StripeId, Summary, TableId};
+use layout::{Digest, GroupId, PARITY, Snapshot, StripeId, Summary, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +43,8 @@ pub struct Build {
     /// The first snapshot that sees all its rows.
     pub last: Snapshot,
     pub sheets: Vec<SheetSize>,
+    /// Whether expired cells have been cut from it. It still has their keys.
+    pub trimmed: bool,
 }
 
 /// What it costs to read a build.
@@ -58,15 +62,17 @@ pub(crate) struct Chain {
     pub builds: Vec<Arc<Build>>,
 }
 
-/// Cuts a chain down to `keep` builds and adds one: a new build, a merge, or a fresh start.
+/// Puts one build or none in the place of some of a chain's: a new build, a merge, a trim, or a fresh start.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Rechain {
     /// The home that has the new build. Only a fresh start may name another than the chain's.
     pub group: GroupId,
     pub rollup: RollupId,
-    /// The chain's last build when this was worked out. If that has changed, nothing is done.
-    pub after: Option<BuildId>,
-    pub keep: usize,
+    /// The snapshot of the view in which this was worked out.
+    pub seen: Snapshot,
+    /// Of the chain's builds in that view. If they have changed, nothing is done.
+    pub digest: Digest,
+    pub replace: Range<usize>,
     pub build: Option<Arc<Build>>,
 }
 
@@ -82,6 +88,22 @@ impl View {
     /// Oldest first.
     pub fn chain(&self, rollup: RollupId) -> &[Arc<Build>] {
         self.holdings.chains.get(&rollup).map_or(&[], |chain| &chain.builds)
+    }
+
+    pub(crate) fn chain_digest(&self, rollup: RollupId) -> Digest {
+        self.chain(rollup).iter().fold(Digest::EMPTY, |digest, build| digest.mix(build.id.0))
+    }
+
+    /// The change that puts `build`, which `group` has, in the place of some builds of the chain as it is in this view.
+    pub fn rechain(
+        &self,
+        group: GroupId,
+        rollup: RollupId,
+        replace: Range<usize>,
+        build: Option<Build>,
+    ) -> Rechain {
+        let (seen, digest) = (self.snapshot, self.chain_digest(rollup));
+        Rechain { group, rollup, seen, digest, replace, build: build.map(Arc::new) }
     }
 
     /// The home that keeps the rollup's chain, or should begin it. New chains are dealt round the homes that can be read.
@@ -101,7 +123,9 @@ impl View {
     pub fn unrolled<'a>(&'a self, rollup: &Rollup) -> impl Iterator<Item = &'a Stripe> + use<'a> {
         let done: BTreeSet<_> = self.chain(rollup.id).iter().flat_map(|build| &build.stripes).collect();
         let wanted = rollup.abandoned.is_none();
-        self.stripes(rollup.table).filter(move |stripe| wanted && stripe.closed && !done.contains(&stripe.id))
+        let horizon = self.retention(rollup.table).map_or(i64::MIN, crate::Retention::horizon);
+        let is_ready = move |stripe: &&Stripe| wanted && stripe.closed && !stripe.lies_before(horizon);
+        self.stripes(rollup.table).filter(is_ready).filter(move |stripe| !done.contains(&stripe.id))
     }
 
     /// How many of this cell's stripes wait for a rollup, counted once for each.

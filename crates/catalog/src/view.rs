@@ -20,6 +20,7 @@ pub(crate) struct Common {
     /// The look-up tables that have rows.
     pub lookups: OrdMap<TableId, Contents>,
     pub rollups: OrdMap<RollupId, Arc<Rollup>>,
+    pub retentions: OrdMap<TableId, crate::Retention>,
     pub peers: OrdMap<PeerId, Arc<PeerInfo>>,
     pub cells: OrdMap<CellId, OrdSet<PeerId>>,
     pub access: crate::Access,

@@ -68,6 +68,8 @@ pub enum Failure {
         message: String,
         /// With `stale_sequence`, the producer's latest.
         latest: Option<u64>,
+        /// With `range_unavailable`, whether the rows are gone for good.
+        expired: bool,
     },
     #[error("cannot reach {address}: {cause}")]
     Unreachable {
@@ -92,7 +94,8 @@ impl Failure {
         let ranges = error["ranges"].as_array().into_iter().flatten().map(describe_range);
         let message = ranges.fold(message, |message, range| message + "\n  " + &range);
         let code = field("code").unwrap_or_else(|| format!("HTTP {status}"));
-        Failure::Refused { status, code, message, latest: error["latest"].as_u64() }
+        let expired = error["ranges"][0]["expired"] == true;
+        Failure::Refused { status, code, message, latest: error["latest"].as_u64(), expired }
     }
 
     /// The cluster's own word for what went wrong, if it gave one.
@@ -106,7 +109,10 @@ impl Failure {
 
     /// Whether another attempt could end differently.
     pub(crate) fn may_pass(&self) -> bool {
-        matches!(self, Failure::Unreachable { .. } | Failure::Refused { status: 429 | 500.., .. })
+        matches!(
+            self,
+            Failure::Unreachable { .. } | Failure::Refused { status: 429 | 500.., expired: false, .. }
+        )
     }
 }
 
@@ -117,5 +123,8 @@ fn describe_range(range: &Value) -> String {
         _ => "rows with no time".into(),
     };
     let table = range["table"].as_str().unwrap_or_default();
-    format!("{table}, {times}: {} fragments within reach", range["reachable"])
+    match range["expired"] == true {
+        true => format!("{table}, {times}: expired"),
+        false => format!("{table}, {times}: {} fragments within reach", range["reachable"]),
+    }
 }

@@ -49,6 +49,8 @@ pub enum Error {
         "some rows have fewer than 10 fragments within reach; bring peers back, or ask about other times"
     )]
     RangeUnavailable(Vec<LostRange>),
+    #[error("rows that this snapshot had have expired since; ask at a later snapshot, or about later times")]
+    Expired(LostRange),
     #[error("the catalog cannot be reached and a change may or may not have been made; send it again")]
     NoQuorum,
     #[error("the time ran out and a change may or may not have been made; send it again, or allow more time")]
@@ -76,7 +78,7 @@ impl Error {
             Self::TooLarge(_) => "too_large",
             Self::Overloaded => "overloaded",
             Self::TooFewPeers | Self::NoMeetingPlace => "too_few_peers",
-            Self::RangeUnavailable(_) => "range_unavailable",
+            Self::RangeUnavailable(_) | Self::Expired(_) => "range_unavailable",
             Self::NoQuorum => "no_quorum",
             Self::Timeout => "timeout",
             Self::Killed => "killed",
@@ -118,6 +120,7 @@ impl From<QueryError> for Error {
         match error {
             QueryError::Sql(error) => error.into(),
             QueryError::Unavailable(ranges) => Self::RangeUnavailable(ranges),
+            QueryError::Expired(range) => Self::Expired(range),
             QueryError::Catalog(error) => error.into(),
             QueryError::NoMeetingPlace => Self::NoMeetingPlace,
             QueryError::Overloaded => Self::Overloaded,

@@ -2,6 +2,7 @@
 //! in step with the catalog. It knows nothing of HTTP, PostgreSQL or the formats in which rows arrive.
 
 mod access;
+mod alter;
 mod append;
 mod config;
 mod define;

@@ -136,7 +136,7 @@ impl Peer {
     /// Dropping the future stops the query on every peer.
     pub async fn sql(&self, permit: Permit, text: &str, options: Options) -> Result<Answer, Error> {
         let (start, text) = (Instant::now(), Arc::<str>::from(text));
-        let answering = timeout(options.timeout, self.answer(permit, text.clone(), options));
+        let answering = timeout(options.timeout, self.answer(permit, text.clone(), &options));
         let answer =
             self.killable(permit, text, answering.map(|done| done.unwrap_or(Err(Error::Timeout)))).await;
         self.0.metrics.statements.record(&answer, start.elapsed());
@@ -158,8 +158,18 @@ impl Peer {
         timeout(options.timeout, describing).await.unwrap_or(Err(Error::Timeout))
     }
 
-    async fn answer(&self, permit: Permit, text: Arc<str>, options: Options) -> Result<Answer, Error> {
-        let Options { snapshot: at, routing, session, .. } = options;
+    /// A query that outlasts its snapshot's rows begins again at a newer one, unless it asked for that one.
+    async fn answer(&self, permit: Permit, text: Arc<str>, options: &Options) -> Result<Answer, Error> {
+        loop {
+            match self.attempt(permit, text.clone(), options).await {
+                Err(Error::Expired(_)) if options.snapshot.is_none() => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn attempt(&self, permit: Permit, text: Arc<str>, options: &Options) -> Result<Answer, Error> {
+        let Options { snapshot: at, routing, ref session, .. } = *options;
         permit.require(Role::Read)?;
         let _running = self.0.statements.try_acquire().map_err(|_| Error::Overloaded)?;
         let planning = self.plan(text.clone(), session.clone(), self.0.catalog.view(), None);
@@ -169,7 +179,7 @@ impl Peer {
         let snapshot = at.unwrap_or(latest);
         let (mut statement, mut told) = planning.await;
         if !told.holds_in(&view) {
-            (statement, told) = self.plan(text, session, view.clone(), Some(snapshot)).await;
+            (statement, told) = self.plan(text, session.clone(), view.clone(), Some(snapshot)).await;
         }
         let statement = statement?;
         if snapshot > latest {
@@ -200,6 +210,9 @@ impl Peer {
             }
             Statement::DropTable { name, if_exists } => {
                 Ok(Answer::done(self.drop_table(&view, name, if_exists).await?, "DROP TABLE"))
+            }
+            Statement::AlterTable { name, if_exists, change } => {
+                Ok(Answer::done(self.alter_table(&view, name, if_exists, change).await?, "ALTER TABLE"))
             }
             Statement::CreateRollup { name, job, if_not_exists } => {
                 Ok(Answer::done(self.create_rollup(&view, name, &job, if_not_exists).await?, "CREATE ROLLUP"))

@@ -17,6 +17,9 @@ pub enum QueryError {
     /// Stripes that the query needs have fewer than ten reachable fragments.
     #[error("{} time ranges cannot be read", .0.len())]
     Unavailable(Vec<LostRange>),
+    /// Rows that the query would see at its snapshot have since expired.
+    #[error("rows that the snapshot had have expired")]
+    Expired(LostRange),
     /// Every peer that may see an expression's families together is out (invariant 1).
     #[error("no live peer may see these columns together")]
     NoMeetingPlace,
@@ -60,7 +63,7 @@ impl LostRange {
 pub(crate) enum Failure {
     /// Give up: every peer would find the same overflow, or the same excess of keys.
     Data(aggregate::Error),
-    /// Give up: the table has been dropped meanwhile.
+    /// Give up: the table has been dropped meanwhile, or rows that the round needs have been deleted.
     Dropped,
     /// Give up: see [`QueryError::NoMeetingPlace`].
     NoMeetingPlace,

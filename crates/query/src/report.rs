@@ -54,6 +54,9 @@ pub struct Report {
     rows: [u64; 3],
     pub peers_asked: u64,
     pub network_bytes: u64,
+    /// For each table of which rows have expired, the time before which they were left out. The root sets it.
+    #[serde(skip)]
+    pub horizons: BTreeMap<String, i64>,
     pub rounds: u32,
     pub(crate) tasks: u64,
     pub decodings: Vec<Decoding>,

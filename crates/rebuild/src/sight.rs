@@ -34,7 +34,10 @@ impl Context {
 
     /// Refuses unless `allowed` holds for the peer's seat in every stripe.
     pub(crate) fn check_seat(&self, peer: PeerId, allowed: impl Fn(Option<Slot>) -> bool) -> Result<()> {
-        let all = self.scan.stripes.iter().all(|name| allowed(self.seat(name, peer)));
+        // Once a stripe has expired, nothing tells who had it before the scan's members.
+        let is_known =
+            |name: &StripeName| self.scan.slot_of(peer).is_some() || self.view.stripe(name.id).is_some();
+        let all = self.scan.stripes.iter().all(|name| is_known(name) && allowed(self.seat(name, peer)));
         all.then_some(()).ok_or(ReadError::Blind)
     }
 

@@ -179,6 +179,9 @@ pub struct Tuning {
     /// How often every fragment is read and checked [default: 86400; 600 under dev]
     #[arg(long, value_name = "SECONDS")]
     scrub_seconds: Option<NonZero<u32>>,
+    /// How long rows that have expired are kept for the queries that are reading them [default: 30]
+    #[arg(long, value_name = "SECONDS")]
+    expiry_seconds: Option<u32>,
     /// Disk for the columns that a peer is sent when it stands in for a straggler [default: 1024]
     #[arg(long, value_name = "MIB")]
     stash_mib: Option<u32>,
@@ -205,8 +208,16 @@ impl Tuning {
     }
 
     fn apply(&self, file: &mut PeerFile) {
-        let peer::Settings { catalog, grace_ms, slow_ms, stripe_age_ms, scrub_ms, stash_mib, .. } =
-            &mut file.peer.settings;
+        let peer::Settings {
+            catalog,
+            grace_ms,
+            slow_ms,
+            stripe_age_ms,
+            scrub_ms,
+            expiry_delay_ms,
+            stash_mib,
+            ..
+        } = &mut file.peer.settings;
         catalog.cell_size = self.cell_size.unwrap_or(catalog.cell_size);
         catalog.stripe_rows = self.stripe_rows.map_or(catalog.stripe_rows, NonZero::get);
         catalog.producer_bytes =
@@ -215,6 +226,7 @@ impl Tuning {
             (grace_ms, self.grace_seconds),
             (slow_ms, self.slow_seconds.map(NonZero::get)),
             (stripe_age_ms, self.stripe_seconds.map(NonZero::get)),
+            (expiry_delay_ms, self.expiry_seconds),
             (scrub_ms, self.scrub_seconds.map(NonZero::get)),
         ] {
             *millis = seconds.map_or(*millis, |seconds| u64::from(seconds) * 1000);

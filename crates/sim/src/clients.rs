@@ -81,6 +81,7 @@ impl World {
             snapshot,
             grid: table::grid(&output.batches),
             routes: stats.routes,
+            horizon: stats.report.horizons.get(table::NAME).copied().unwrap_or(i64::MIN),
         };
         let query =
             Exchange { peer, time: began..self.now(), request, reply: reply.map(|it| it.map(answer)) };

@@ -124,6 +124,12 @@ impl Disk {
         state.remains.clone().unwrap_or_else(|| state.after_power_loss())
     }
 
+    /// Every file's length, by name.
+    pub fn sizes(&self) -> BTreeMap<String, usize> {
+        let state = self.0.lock();
+        state.names.iter().map(|(name, &inode)| (name.clone(), state.inodes[inode].written.len())).collect()
+    }
+
     pub fn cut_power_after(&self, changes: u64, powered: Arc<AtomicBool>) {
         self.0.lock().fuse = Some((changes, powered));
     }

@@ -45,6 +45,8 @@ pub struct Answer {
     pub snapshot: Snapshot,
     pub grid: Grid,
     pub routes: Vec<&'static str>,
+    /// It says that it leaves out the rows before this time.
+    pub horizon: i64,
 }
 
 #[derive(Default)]
@@ -60,6 +62,8 @@ pub struct History {
     pub stuck: Option<String>,
     /// The snapshots that an operator's `recover` gave up.
     pub lost: Range<Snapshot>,
+    /// Each retention that was asked for, in microseconds, and when.
+    pub retentions: Vec<(Millis, i64)>,
 }
 
 impl<Q, R> Exchange<Q, R> {
@@ -103,9 +107,44 @@ impl History {
         self.appends.iter().filter(move |append| append.request.batch == batch)
     }
 
-    pub fn rows_at(&self, snapshot: Snapshot) -> impl Iterator<Item = &Row> {
-        let visible = self.batches.iter().filter(move |it| it.snapshot.is_some_and(|it| it <= snapshot));
-        visible.flat_map(|batch| &batch.rows)
+    pub fn censuses(&self) -> impl Iterator<Item = (&Exchange<Ask, Answer>, &Answer)> {
+        self.answers().filter(|(query, _)| query.request.question == Question::CENSUS)
+    }
+
+    /// How many rows a census should have of a batch, if it has the batch.
+    pub fn retained(&self, batch: usize, census: &Answer) -> usize {
+        self.batches[batch].rows.iter().filter(|row| row.ts >= census.horizon).count()
+    }
+
+    /// The rows that a query must count at a snapshot. No answer there may leave out a row that a later snapshot still has.
+    /// `None` if that depends on a batch in doubt, whose snapshot has expired before it could be found.
+    pub fn rows_for(&self, query: &Exchange<Ask, Answer>, snapshot: Snapshot) -> Option<Vec<&Row>> {
+        let later = self.answers().filter(|(_, answer)| answer.snapshot >= snapshot);
+        let horizon = later.map(|(_, answer)| answer.horizon).min()?;
+        let mut rows = Vec::new();
+        for (number, batch) in self.batches.iter().enumerate() {
+            let wanted =
+                || batch.rows.iter().filter(|row| row.ts >= horizon && query.request.question.wants(row));
+            if wanted().next().is_some() && self.is_visible(number, snapshot, query.time.end)? {
+                rows.extend(wanted());
+            }
+        }
+        Some(rows)
+    }
+
+    fn is_visible(&self, batch: usize, snapshot: Snapshot, when: Millis) -> Option<bool> {
+        if let Some(first) = self.batches[batch].snapshot {
+            return Some(first <= snapshot);
+        }
+        if self.retentions.is_empty()
+            || self.attempts(batch).all(|it| it.was_refused() || when < it.time.start)
+        {
+            return Some(false);
+        }
+        self.censuses().find_map(|(_, census)| match census.rows_of(batch) {
+            0 => (census.snapshot >= snapshot && self.retained(batch, census) > 0).then_some(false),
+            _ => (census.snapshot <= snapshot).then_some(true),
+        })
     }
 
     pub fn impaired_during(&self, time: &Range<Millis>) -> BTreeSet<PeerId> {

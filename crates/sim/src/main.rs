@@ -6,7 +6,9 @@
 
 #![allow(clippy::disallowed_methods, reason = "this is outside the peers")]
 
+mod alter;
 mod clients;
+mod clocks;
 mod dice;
 mod disk;
 mod history;
@@ -45,25 +47,29 @@ struct Args {
     /// Always two cells, and so feeders and relays.
     #[arg(long)]
     large: bool,
+    /// Let rows expire under load, while some clocks are years wrong.
+    #[arg(long)]
+    alter: bool,
     /// Tell the story: `warn` has the faults, `info` the clients too, `debug,openraft=off` everything.
     #[arg(long, value_name = "FILTER", conflicts_with = "count")]
     log: Option<String>,
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, large, log } = Args::parse();
+    let Args { seed, count, large, alter, log } = Args::parse();
     log.inspect(|filter| log::start(filter));
     let kept = match count {
-        Some(count) => run_many(seed, count, large),
+        Some(count) => run_many(seed, count, &[(large, "--large"), (alter, "--alter")]),
         None => {
-            let run = thread::Builder::new().stack_size(STACK_BYTES).spawn(move || run_one(seed, large));
+            let run =
+                thread::Builder::new().stack_size(STACK_BYTES).spawn(move || run_one(seed, large, alter));
             run.is_ok_and(|run| run.join().is_ok_and(|kept| kept))
         }
     };
     if kept { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run_one(seed: u64, large: bool) -> bool {
+fn run_one(seed: u64, large: bool, alter: bool) -> bool {
     // Peers survive some panics. None should happen all the same.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
@@ -71,7 +77,7 @@ fn run_one(seed: u64, large: bool) -> bool {
         report(panic);
         std::process::exit(1);
     }));
-    let world = World::new(seed, large);
+    let world = World::new(seed, large, alter);
     world.run(world.play());
     let history = world.history.take();
     let broken = promises::PROMISES.iter().filter_map(|(name, check)| Some((name, check(&history)?)));
@@ -87,23 +93,29 @@ fn run_one(seed: u64, large: bool) -> bool {
 fn tally(history: &History) -> String {
     let (acks, answers) = (history.acks().count(), history.answers().count());
     let refused = history.appends.iter().filter(|append| append.was_refused()).count();
-    let errors = history.queries.iter().filter_map(|query| query.error());
-    let unavailable = errors.filter(|error| matches!(error, peer::Error::RangeUnavailable(_))).count();
+    let errors = || history.queries.iter().filter_map(|query| query.error());
+    let unavailable = errors().filter(|error| matches!(error, peer::Error::RangeUnavailable(_))).count();
+    let expired = errors().filter(|error| matches!(error, peer::Error::Expired(_))).count();
+    let checked = promises::with_truths(history).count();
     let routes = Route::ALL.map(Route::name).map(|route| {
         format!("{route}={}", history.answers().filter(|(_, answer)| answer.routes.contains(&route)).count())
     });
-    format!("acks={acks} refused={refused} answers={answers} {} unavailable={unavailable}", routes.join(" "))
+    format!(
+        "acks={acks} refused={refused} answers={answers} checked={checked} {} unavailable={unavailable} expired={expired}",
+        routes.join(" ")
+    )
 }
 
 /// Each in a process of its own, just as it would be replayed.
-fn run_many(first: u64, count: u64, large: bool) -> bool {
+fn run_many(first: u64, count: u64, flags: &[(bool, &str)]) -> bool {
     let (next, broken) = (AtomicU64::new(first), AtomicU64::new(0));
     let work = || {
         while let seed = next.fetch_add(1, Relaxed)
             && seed < first + count
         {
             let status = std::env::current_exe().and_then(|me| {
-                Command::new(me).arg(seed.to_string()).args(large.then_some("--large")).status()
+                let flags = flags.iter().filter_map(|&(is_set, flag)| is_set.then_some(flag));
+                Command::new(me).arg(seed.to_string()).args(flags).status()
             });
             if !status.as_ref().is_ok_and(|status| status.success()) {
                 println!("seed {seed} failed: {status:?}");

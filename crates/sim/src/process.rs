@@ -27,15 +27,28 @@ pub struct Process {
     pub powered: Arc<AtomicBool>,
 }
 
+/// What a machine's wall clock says when its peer starts, and how many times faster than the peer's timers it runs.
+#[derive(Clone, Copy)]
+pub struct WallClock {
+    pub start: SystemTime,
+    pub pace: u32,
+}
+
 impl Process {
-    pub fn start(config: Config, disk: Disk, port: Port, dice: Dice, now: Millis) -> Process {
+    pub fn start(
+        config: Config,
+        disk: Disk,
+        port: Port,
+        dice: Dice,
+        wall_clock: WallClock,
+        now: Millis,
+    ) -> Process {
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
         let runtime = runtime.expect("a runtime without threads or sockets needs nothing");
         let machine = Arc::new(Machine {
             runtime: runtime.handle().clone(),
             started: runtime.block_on(async { Instant::now() }),
-            // Clocks disagree by up to a day.
-            wall_clock: SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000 + dice.roll(0..86_400)),
+            wall_clock,
             sloth: AtomicU64::new(0),
             dice,
         });
@@ -82,7 +95,7 @@ struct Machine {
     runtime: Handle,
     dice: Dice,
     started: Instant,
-    wall_clock: SystemTime,
+    wall_clock: WallClock,
     sloth: AtomicU64,
 }
 
@@ -102,7 +115,7 @@ impl host::Machine for Machine {
     }
 
     fn wall_clock(&self) -> SystemTime {
-        self.wall_clock + self.started.elapsed()
+        self.wall_clock.start + self.started.elapsed() * self.wall_clock.pace
     }
 
     fn cores(&self) -> usize {

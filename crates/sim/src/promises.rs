@@ -4,11 +4,12 @@ use layout::{PARITY, Snapshot};
 use peer::Error;
 
 use crate::history::{Answer, Ask, Exchange, History};
-use crate::table::{Grid, Question, Shape};
+use crate::table::{Grid, Shape, row_time};
+use crate::world::IDLE_STEP;
 
 type Checker = fn(&History) -> Option<String>;
 
-pub const PROMISES: [(&str, Checker); 13] = [
+pub const PROMISES: [(&str, Checker); 15] = [
     ("durable", durable),
     ("exact", exact),
     ("bounded", bounded),
@@ -19,6 +20,8 @@ pub const PROMISES: [(&str, Checker); 13] = [
     ("atomic", atomic),
     ("safe-retries", safe_retries),
     ("old-snapshots", old_snapshots),
+    ("never-early", never_early),
+    ("expired-ranges", expired_ranges),
     ("errors", errors),
     ("available", available),
     ("live", |history| history.stuck.clone()),
@@ -31,8 +34,7 @@ fn describe(query: &Exchange<Ask, Answer>) -> String {
 
 /// With the snapshot and the batch of each acknowledgement, and every census of the whole table.
 fn refute_by_census(history: &History, wrong: impl Fn(Snapshot, usize, &Answer) -> bool) -> Option<String> {
-    let mut censuses = history.answers().filter(|(query, _)| query.request.question == Question::CENSUS);
-    censuses.find_map(|(query, census)| {
+    history.censuses().find_map(|(query, census)| {
         let (append, _) = history.acks().find(|(it, ack)| wrong(ack.snapshot, it.request.batch, census))?;
         let rows = census.rows_of(append.request.batch);
         Some(format!("{} has {rows} rows at {} of {append:?}", describe(query), census.snapshot))
@@ -42,7 +44,8 @@ fn refute_by_census(history: &History, wrong: impl Fn(Snapshot, usize, &Answer) 
 /// What was acknowledged is there in the end, and is readable while at most four peers are impaired.
 fn durable(history: &History) -> Option<String> {
     let lost = history.last_census.as_ref().and_then(|census| {
-        let (append, _) = history.acks().find(|(append, _)| census.rows_of(append.request.batch) == 0)?;
+        let lacks = |batch| census.rows_of(batch) == 0 && history.retained(batch, census) > 0;
+        let (append, _) = history.acks().find(|(append, _)| lacks(append.request.batch))?;
         Some(format!("the last census lacks {append:?}"))
     });
     lost.or_else(|| {
@@ -59,20 +62,22 @@ fn durable(history: &History) -> Option<String> {
 
 /// Each answer with the truth. Without a last census, nobody knows when the appends in doubt were committed, or
 /// whether, so the answers after the first of those are left out.
-fn with_truths(history: &History) -> impl Iterator<Item = (&Exchange<Ask, Answer>, &Answer, Grid)> {
+pub fn with_truths(history: &History) -> impl Iterator<Item = (&Exchange<Ask, Answer>, &Answer, Grid)> {
     let in_doubt = history
         .appends
         .iter()
         .filter(|append| !append.was_refused() && history.batches[append.request.batch].snapshot.is_none());
     let unknown = in_doubt.map(|append| append.time.start).min().filter(|_| history.last_census.is_none());
     let known = history.answers().filter(move |(query, _)| unknown.is_none_or(|from| query.time.end < from));
-    known.map(|(query, it)| (query, it, query.request.question.answer(history.rows_at(it.snapshot))))
+    known.filter_map(|(query, it)| {
+        Some((query, it, query.request.question.answer(history.rows_for(query, it.snapshot)?.into_iter())))
+    })
 }
 
 fn exact(history: &History) -> Option<String> {
     let mut answers =
         with_truths(history).filter(|(query, ..)| query.request.question.shape != Shape::Sketches);
-    let (query, Answer { snapshot, grid, routes }, truth) =
+    let (query, Answer { snapshot, grid, routes, .. }, truth) =
         answers.find(|(_, it, truth)| it.grid != *truth)?;
     let first_beyond = |one: &Grid, other: &Grid| one.iter().find(|line| !other.contains(line)).cloned();
     let (got, wanted) = (first_beyond(grid, &truth), first_beyond(&truth, grid));
@@ -120,8 +125,9 @@ fn monotonic(history: &History) -> Option<String> {
 
 /// No census leaves out an append, and a query that fails names some rows that were sent.
 fn never_partial(history: &History) -> Option<String> {
-    let left_out =
-        |snapshot, batch, census: &Answer| snapshot <= census.snapshot && census.rows_of(batch) == 0;
+    let left_out = |snapshot, batch, census: &Answer| {
+        snapshot <= census.snapshot && census.rows_of(batch) == 0 && history.retained(batch, census) > 0
+    };
     refute_by_census(history, left_out).or_else(|| {
         history.queries.iter().find_map(|query| {
             let Error::RangeUnavailable(ranges) = query.error()? else { return None };
@@ -152,7 +158,7 @@ fn atomic(history: &History) -> Option<String> {
     miscounted.map(|(append, _)| format!("{append:?} has the wrong count")).or_else(|| {
         refute_by_census(history, |snapshot, batch, census| match census.rows_of(batch) {
             0 => false,
-            rows => rows < size(batch) || census.snapshot < snapshot,
+            rows => rows < history.retained(batch, census) || census.snapshot < snapshot,
         })
     })
 }
@@ -185,6 +191,38 @@ fn old_snapshots(history: &History) -> Option<String> {
     })
 }
 
+/// Whatever the wrong clocks say, no row expires before the shortest retention that had been asked for has passed.
+fn never_early(history: &History) -> Option<String> {
+    history.queries.iter().find_map(|query| {
+        let horizon = match query.reply.as_ref()? {
+            Ok(answer) => answer.horizon,
+            Err(Error::Expired(range)) => range.time?.1 + 1,
+            Err(_) => return None,
+        };
+        let asked = history.retentions.iter().filter(|(when, _)| *when <= query.time.end);
+        // A peer's clock is up to a step ahead of the world's.
+        let latest = asked.map(|(_, period)| row_time(query.time.end + IDLE_STEP) - period).max();
+        (horizon > latest.unwrap_or(i64::MIN))
+            .then(|| format!("{} has lost the rows before {horizon}, and not {latest:?}", describe(query)))
+    })
+}
+
+/// Only a query that names its snapshot fails for expired rows. It names a part of its window, before which it needs none.
+fn expired_ranges(history: &History) -> Option<String> {
+    history.queries.iter().find_map(|query| {
+        let Error::Expired(range) = query.error()? else { return None };
+        let window = query.request.question.window.clone().unwrap_or(i64::MIN..i64::MAX);
+        let is_sound = range.time.zip(query.request.snapshot).is_some_and(|((from, to), snapshot)| {
+            let needed = history.rows_for(query, snapshot).unwrap_or_default();
+            from <= to
+                && window.contains(&from)
+                && window.contains(&to)
+                && needed.iter().all(|row| from <= row.ts)
+        });
+        (!is_sound).then(|| format!("{} at {:?} names {range:?}", describe(query), query.request.snapshot))
+    })
+}
+
 /// Faults never make a sound request look like the client's mistake.
 fn errors(history: &History) -> Option<String> {
     let of_append = history.appends.iter().find(|append| {
@@ -193,7 +231,10 @@ fn errors(history: &History) -> Option<String> {
     });
     let of_query = history.queries.iter().find(|query| {
         use Error::*;
-        !matches!(query.error(), None | Some(NoQuorum | Overloaded | Timeout | RangeUnavailable(_)))
+        !matches!(
+            query.error(),
+            None | Some(NoQuorum | Overloaded | Timeout | RangeUnavailable(_) | Expired(_))
+        )
     });
     let of_query = of_query.map(|query| format!("{} got {:?}", describe(query), query.error()));
     of_append.map(|append| format!("{append:?}")).or(of_query)
@@ -203,7 +244,8 @@ fn errors(history: &History) -> Option<String> {
 fn available(history: &History) -> Option<String> {
     let query = history.queries.iter().find(|query| {
         let impaired = history.impaired_during(&query.time);
-        query.success().is_none() && impaired.len() <= PARITY && !impaired.contains(&query.peer)
+        let is_answered = matches!(query.reply, Some(Ok(_) | Err(Error::Expired(_))));
+        !is_answered && impaired.len() <= PARITY && !impaired.contains(&query.peer)
     });
     let append = history.appends.iter().find(|append| {
         append.error().is_some_and(|error| !matches!(error, Error::StaleSequence { .. }))

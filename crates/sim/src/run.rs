@@ -28,8 +28,8 @@ impl World {
             let until = self.now() + if self.dice.one_in(12) { 70_000 } else { 16_000 };
             let switches = [Some("north"), Some("south"), None].map(|name| self.switch(name, until));
             let analysts = [(); 3].map(|()| self.analyst(until));
-            join4(join_all(switches), join_all(analysts), self.administrator(until), nemesis.rage(until))
-                .await;
+            let administrators = join(self.administrator(until), self.operator(until));
+            join4(join_all(switches), join_all(analysts), administrators, nemesis.rage(until)).await;
             self.heal(&nemesis).await?;
             if self.dice.one_in(RECOVERS) {
                 self.lose_and_recover(&nemesis).await?;
@@ -43,13 +43,14 @@ impl World {
             if self.dice.one_in(6) {
                 nemesis.cut_power(&self.running()).await;
             }
-            self.read_back().await
+            self.read_back().await?;
+            OptionFuture::from(self.clocks.is_some().then(|| self.let_all_expire())).await.unwrap_or(Ok(()))
         };
         let stuck = outcome.await.err();
         self.history.borrow_mut().stuck = stuck;
     }
 
-    async fn eventually<T>(&self, what: &str, attempt: impl AsyncFn() -> Option<T>) -> Result<T, String> {
+    pub async fn eventually<T>(&self, what: &str, attempt: impl AsyncFn() -> Option<T>) -> Result<T, String> {
         let attempts = async {
             loop {
                 match attempt().await {
@@ -91,7 +92,7 @@ impl World {
         self.eventually(&format!("all peers are up, and all stripes rolled up and {how}"), settled).await
     }
 
-    async fn answer(
+    pub async fn answer(
         &self,
         peer: PeerId,
         question: Question,
@@ -177,7 +178,8 @@ impl World {
 
         let census = self.answer(self.any_running(), Question::CENSUS, None).await?;
         let batches = self.history.borrow().batches.len();
-        for batch in (0..batches).filter(|&batch| census.rows_of(batch) > 0) {
+        // Where rows expire, the old snapshots cannot be searched.
+        for batch in (0..batches).filter(|&batch| census.rows_of(batch) > 0 && self.clocks.is_none()) {
             if self.history.borrow().batches[batch].snapshot.is_none() {
                 let snapshot = self.first_snapshot_with(batch).await?;
                 self.history.borrow_mut().batches[batch].snapshot = Some(snapshot);

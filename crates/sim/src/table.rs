@@ -9,6 +9,7 @@ use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use arrow::temporal_conversions::timestamp_us_to_datetime;
 
+use crate::clocks::DAWN;
 use crate::dice::Dice;
 use crate::world::Millis;
 
@@ -41,8 +42,10 @@ pub struct Row {
 }
 
 /// The rows' time runs at ten minutes to the second.
-fn row_time(now: Millis) -> i64 {
-    500_000 * HOUR + now as i64 * MINUTE / 100
+pub const PACE: u32 = 600;
+
+pub fn row_time(now: Millis) -> i64 {
+    DAWN + now as i64 * 1000 * i64::from(PACE)
 }
 
 pub fn invent(dice: &Dice, batch: usize, now: Millis) -> Vec<Row> {

@@ -17,6 +17,7 @@ use net::PeerId;
 use parking_lot::Mutex;
 use peer::{Config, Peer, Settings};
 
+use crate::clocks::Clocks;
 use crate::dice::Dice;
 use crate::disk::{Disk, Image};
 use crate::history::History;
@@ -28,7 +29,7 @@ pub type Millis = u64;
 pub const SCRUB: Millis = 6000;
 pub const TOKEN: &str = "simulated";
 /// The step after one in which nothing arrived. It saves time, and delays the next message by this at most.
-const IDLE_STEP: Millis = 4;
+pub const IDLE_STEP: Millis = 4;
 
 pub struct Site {
     config: Config,
@@ -40,6 +41,8 @@ pub struct World {
     pub dice: Dice,
     pub wires: Arc<Mutex<Wires>>,
     pub history: RefCell<History>,
+    /// Only in a run in which rows expire.
+    pub clocks: Option<Clocks>,
     sites: Vec<RefCell<Site>>,
     /// How many of the sites are in use. The rest are for newcomers.
     enrolled: Cell<u32>,
@@ -68,13 +71,17 @@ fn settings(dice: &Dice, peers: u32) -> Settings {
 }
 
 impl World {
-    pub fn new(seed: u64, large: bool) -> World {
+    pub fn new(seed: u64, large: bool, alter: bool) -> World {
         let dice = Dice::new(seed);
         // Thirty make two cells, and so queries with relays.
         let peers = dice.pick(&[14, 14, 14, 15, 15, 16, 16, 17, 18, 18, 18, 30]);
         // Only a cluster of several cells has feeders.
         let peers = if large { 30 } else { peers };
-        let settings = settings(&dice, peers);
+        let mut settings = settings(&dice, peers);
+        let clocks = alter.then(|| {
+            settings.expiry_delay_ms = dice.pick(&[0, 0, 3000]);
+            Clocks::draw(&dice, peers, crate::table::PACE)
+        });
         tracing::info!(peers, ?settings);
         let site = |id: u32| {
             let config = Config {
@@ -94,7 +101,7 @@ impl World {
         let sites = (0..peers + PARITY as u32).map(site).collect();
         let wires = Arc::new(Mutex::new(Wires::new(dice.fork())));
         let (history, now, sleepers) = Default::default();
-        World { dice, wires, history, sites, enrolled: Cell::new(peers), now, sleepers }
+        World { dice, wires, history, clocks, sites, enrolled: Cell::new(peers), now, sleepers }
     }
 
     pub fn now(&self) -> Millis {
@@ -127,7 +134,9 @@ impl World {
         self.wires.lock().power_on(peer);
         process.get_or_insert_with(|| {
             let port = Port { wires: self.wires.clone(), peer, powered: Arc::new(AtomicBool::new(true)) };
-            Process::start(config.clone(), disk.clone(), port, self.dice.fork(), self.now())
+            let dice = self.dice.fork();
+            let clock = self.clocks.as_ref().map_or_else(|| Clocks::any(&dice), |it| it.of(peer, self.now()));
+            Process::start(config.clone(), disk.clone(), port, dice, clock, self.now())
         });
     }
 

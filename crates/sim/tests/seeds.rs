@@ -32,6 +32,13 @@ fn every_promise_holds_in_a_cluster_of_two_cells() {
     simulate(0, 48, &["--large"]);
 }
 
+#[test]
+fn every_promise_holds_while_the_table_is_altered() {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let lines = simulate(0, (SEEDS_PER_CORE * cores / 2).clamp(25, 200), &["--alter"]);
+    assert!(lines.iter().any(|line| !line.contains(" expired=0 ")), "no query met expired rows");
+}
+
 /// A line ends in a hash of every byte that crossed the network, and of when it arrived.
 #[test]
 #[cfg(target_os = "linux")]

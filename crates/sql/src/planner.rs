@@ -1,7 +1,7 @@
 //! From a statement's text to something that can run.
 
 use std::sync::{Arc, LazyLock};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use aggregate::Job;
 use arrow::datatypes::DataType;
@@ -51,6 +51,11 @@ pub enum Statement {
         name: String,
         if_exists: bool,
     },
+    AlterTable {
+        name: String,
+        if_exists: bool,
+        change: Alteration,
+    },
     CreateRollup {
         name: String,
         job: Job,
@@ -65,6 +70,12 @@ pub enum Statement {
         analyze: bool,
         query: Query,
     },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Alteration {
+    /// How long rows are kept, or `None` for ever.
+    Retention(Option<Duration>),
 }
 
 /// Holds functions and settings, and nothing of any table or query.

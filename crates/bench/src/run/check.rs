@@ -235,8 +235,13 @@ mod tests {
             attempts: Attempts { made: 2, refused },
         };
         let answer = || Ok(serde_json::from_value(serde_json::json!({ "snapshot": 1 })).unwrap());
-        let refusal =
-            Failure::Refused { status: 429, code: "overloaded".into(), message: String::new(), latest: None };
+        let refusal = Failure::Refused {
+            status: 429,
+            code: "overloaded".into(),
+            message: String::new(),
+            latest: None,
+            expired: false,
+        };
         let all = [
             asked(5_000, 100, 0, answer()),
             asked(5_100, 30, 2, Err(refusal)),

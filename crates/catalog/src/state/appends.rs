@@ -26,7 +26,7 @@ impl State {
     /// record that no longer tells. `None` if they certainly added nothing.
     ///
     /// A writer's view lags, so a sequence that was stale all along can look like this too. The stripes know which it
-    /// is, until they are sealed.
+    /// is, until they are sealed or deleted.
     pub(super) fn recall_overtaken(&self, commit: &Commit) -> Option<Verdict> {
         let (name, sequence) = commit.producer.as_ref()?;
         let latest = self.producers.get(commit.table, name)?;
@@ -47,7 +47,9 @@ impl State {
             Some(Entry { snapshot, .. }) => {
                 Some(Some(Outcome::Committed { snapshot, rows: commit.summary.rows }))
             }
-            None => suspects().any(|stripe| stripe.is_sealed()).then_some(None),
+            None => {
+                (commit.born < self.newest_deleted || suspects().any(|it| it.is_sealed())).then_some(None)
+            }
         }
     }
 

@@ -9,6 +9,7 @@ mod groups;
 mod producers;
 mod recent;
 mod recovery;
+mod retention;
 mod rollups;
 #[cfg(test)]
 mod tests;
@@ -44,6 +45,8 @@ pub(crate) struct State {
     filling: OrdMap<(GroupId, TableId), StripeId>,
     producers: Producers,
     recent: Recent,
+    /// The snapshot of the newest append that has expired and been forgotten.
+    newest_deleted: Snapshot,
     /// The last serial number given to a table, group or stripe.
     serial: u64,
     /// The changes that [`State::take_changes`] has yet to hand out.
@@ -92,6 +95,7 @@ impl State {
                 | Command::CreateTable { .. }
                 | Command::CreateRollup { .. }
                 | Command::DropTable { .. }
+                | Command::SetRetention { .. }
                 | Command::ForgetProducers { .. }
                 | Command::Access(_)
         );
@@ -128,6 +132,9 @@ impl State {
             Command::DropRollup { rollup } => self.drop_rollups(|other| other.id == rollup),
             Command::AbandonRollup { rollup, why } => self.abandon_rollup(rollup, why),
             Command::Rechain(change) => self.rechain(change),
+            Command::SetRetention { table, period } => self.set_retention(table, period),
+            Command::Expire { table, period, horizon } => self.expire(table, period, horizon),
+            Command::DeleteExpired { table, floor, stripes } => self.delete_expired(table, floor, stripes),
             Command::Join { peer, address, domain } => self.join(peer, Applicant { address, domain }),
             Command::Access(change) => self.change_access(change),
             Command::Admit(peers) => self.admit(peers),

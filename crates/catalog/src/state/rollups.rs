@@ -30,8 +30,8 @@ impl State {
         for rollup in self.common.rollups.clone().values().filter(|rollup| doomed(rollup)) {
             self.change_common(CommonChange::RollupDropped(rollup.id));
             for (cell, holdings) in self.holdings.clone() {
-                if let Some(group) = holdings.chains.get(&rollup.id).map(|chain| chain.home) {
-                    let emptied = Rechain { group, rollup: rollup.id, after: None, keep: 0, build: None };
+                if let Some(chain) = holdings.chains.get(&rollup.id) {
+                    let emptied = self.view(cell).rechain(chain.home, rollup.id, 0..chain.builds.len(), None);
                     self.change_cell(cell, CellChange::Rechained(emptied));
                 }
             }
@@ -44,21 +44,23 @@ impl State {
         let cell = CellId::of_group(change.group);
         let view = self.view(cell);
         let chain = view.chain(change.rollup);
-        let kept = chain.get(..change.keep).ok_or(Refusal::Outdated)?;
-        let mut covered: BTreeSet<_> = kept.iter().flat_map(|build| &build.stripes).collect();
+        let replaced = chain.get(change.replace.clone()).ok_or(Refusal::Outdated)?;
+        let kept = chain[..change.replace.start].iter().chain(&chain[change.replace.end..]);
+        let mut covered: BTreeSet<_> = kept.flat_map(|build| &build.stripes).collect();
+        // These may have expired since they were rolled up.
+        let inherited: BTreeSet<_> = replaced.iter().flat_map(|build| &build.stripes).collect();
         let mut added = change.build.iter().flat_map(|build| &build.stripes);
         let sound = added.all(|id| {
             let here = |stripe: &crate::Stripe| stripe.closed && stripe.table == table;
-            view.stripe(*id).is_some_and(here) && covered.insert(id)
+            (inherited.contains(id) || view.stripe(*id).is_some_and(here)) && covered.insert(id)
         });
-        // It was computed before a `recover`, and counts rows that its stripes no longer have.
-        let has_lost_rows = change.build.as_ref().is_some_and(|build| view.has_lost(build.last));
         let is_elsewhere = view.keeper(change.rollup).is_none_or(|keeper| keeper.id != change.group);
         if !sound
-            || change.keep > 0 && is_elsewhere
-            || has_lost_rows
+            || replaced.len() < chain.len() && is_elsewhere
+            // It may count rows that `recover` has given up, or lack rows whose expiry it has undone.
+            || view.has_lost(change.seen)
             || view.group(change.group).is_none_or(|group| group.parent.is_some())
-            || chain.last().map(|build| build.id) != change.after
+            || view.chain_digest(change.rollup) != change.digest
         {
             return Err(Refusal::Outdated);
         }

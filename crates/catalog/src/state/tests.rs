@@ -11,6 +11,7 @@ mod churn;
 mod domains;
 mod log;
 mod producers;
+mod retention;
 
 /// A state machine, and the view of cell 0 as a peer would have it from the changes alone.
 struct Script {

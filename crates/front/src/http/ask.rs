@@ -21,7 +21,7 @@ use sql::OutputColumn;
 
 use super::error::Refusal;
 use super::{Bearer, Front, trace};
-use crate::cells::{Cell, bound_in_json};
+use crate::cells::{Cell, Dialect, bound_in_json};
 use crate::connections::{Connection, Stage};
 use crate::{MAX_SQL_BYTES, MAX_TIMEOUT};
 
@@ -94,6 +94,7 @@ impl Question {
 /// In chunks, which need no room to grow. Each batch is freed as it is written, and each chunk as it is sent.
 fn render(answer: Answer, trace: Option<Value>, memory: &Memory) -> Result<Vec<String>, Error> {
     let Answer { snapshot, output, stats, .. } = answer;
+    let horizons = stats.report.horizons.clone();
     let columns: Value = output.columns.iter().map(describe).collect();
     let mut out = format!(r#"{{"snapshot":{},"columns":{columns},"rows":["#, snapshot.0);
     let (mut chunks, mut bytes) = (Vec::new(), 0);
@@ -132,7 +133,12 @@ fn render(answer: Answer, trace: Option<Value>, memory: &Memory) -> Result<Vec<S
     if let Some(trace) = trace {
         stats["trace"] = trace;
     }
-    write!(out, r#"],"stats":{stats}}}"#).expect("a string takes any text");
+    out.push(']');
+    if !horizons.is_empty() {
+        let text = |(table, time)| (table, Cell::Timestamp(time).text(Dialect::Json));
+        out += &format!(r#","retained_from":{}"#, Value::from_iter(horizons.into_iter().map(text)));
+    }
+    write!(out, r#","stats":{stats}}}"#).expect("a string takes any text");
     chunks.push(out);
     Ok(chunks)
 }

@@ -35,6 +35,10 @@ impl IntoResponse for Refusal {
         if let Error::RangeUnavailable(ranges) = &error {
             body["ranges"] = ranges.iter().map(describe).collect();
         }
+        if let Error::Expired(range) = &error {
+            body["ranges"] = json!([describe(range)]);
+            body["ranges"][0]["expired"] = true.into();
+        }
         if let Error::StaleSequence { latest } = error {
             body["latest"] = latest.into();
         }
@@ -75,9 +79,11 @@ fn status(error: &Error) -> StatusCode {
         Error::StaleSequence { .. } | Error::TooManyProducers | Error::Killed => StatusCode::CONFLICT,
         Error::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
         Error::Overloaded => StatusCode::TOO_MANY_REQUESTS,
-        Error::TooFewPeers | Error::NoMeetingPlace | Error::RangeUnavailable(_) | Error::NoQuorum => {
-            StatusCode::SERVICE_UNAVAILABLE
-        }
+        Error::TooFewPeers
+        | Error::NoMeetingPlace
+        | Error::RangeUnavailable(_)
+        | Error::Expired(_)
+        | Error::NoQuorum => StatusCode::SERVICE_UNAVAILABLE,
         Error::Timeout => StatusCode::GATEWAY_TIMEOUT,
     }
 }

@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 use super::access::{Reply, read};
 use super::error::Refusal;
 use super::{Bearer, Front};
+use crate::cells::{Cell, Dialect};
 
 type Name = Result<Path<String>, PathRejection>;
 
@@ -22,7 +23,15 @@ pub async fn describe(State(front): State<Arc<Front>>, Bearer(permit): Bearer, n
     let table = front.peer.table_now(&name.map_err(Refusal::bad_request)?).await?;
     front.peer.confirm(permit)?;
     let column = |it: &Column| json!({"name": it.name, "type": it.ty.to_string(), "nullable": it.nullable});
-    Ok(Json(json!({"columns": table.schema.columns().iter().map(column).collect::<Value>()})))
+    let mut description = json!({"columns": table.schema.columns().iter().map(column).collect::<Value>()});
+    let (period, horizon) = front.peer.retention(&table);
+    if let Some(period) = period {
+        description["retention_seconds"] = period.as_secs().into();
+    }
+    if let Some(horizon) = horizon {
+        description["retained_from"] = Cell::Timestamp(horizon).text(Dialect::Json).into();
+    }
+    Ok(Json(description))
 }
 
 pub async fn forget_producers(

@@ -118,6 +118,9 @@ impl From<Error> for Failure {
         if let Error::RangeUnavailable(ranges) = &error {
             complaint.detail = Some(ranges.iter().map(describe_range).collect::<Vec<_>>().join("\n"));
         }
+        if let Error::Expired(range) = &error {
+            complaint.detail = Some(format!("{} have expired.", describe_rows(range)));
+        }
         Self::Refused(complaint)
     }
 }
@@ -147,15 +150,20 @@ fn sqlstate(error: &Error) -> &'static str {
         Error::TooLarge(_) | Error::TooManyProducers => "54000",
         Error::Overloaded => "53000",
         Error::RangeUnavailable(_) => "58030",
+        Error::Expired(_) => "72000",
         Error::TooFewPeers | Error::NoMeetingPlace | Error::NoQuorum => "57P03",
         Error::Timeout | Error::Killed => "57014",
     }
 }
 
 fn describe_range(range: &LostRange) -> String {
+    format!("{} have {} fragments within reach.", describe_rows(range), range.reachable)
+}
+
+fn describe_rows(range: &LostRange) -> String {
     let text = |micros| Cell::Timestamp(micros).text(Dialect::Postgres);
     let span = range
         .time
         .map_or("without a time".into(), |(from, to)| format!("from {} to {}", text(from), text(to)));
-    format!("Rows of {} {span} have {} fragments within reach.", range.table, range.reachable)
+    format!("Rows of {} {span}", range.table)
 }

@@ -2,7 +2,7 @@
 //! take a few rounds, are not taken for absent.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -18,14 +18,27 @@ const LONGEST_ANSWER: Duration = Duration::from_secs(5);
 #[derive(Serialize, Deserialize)]
 pub(super) struct Heartbeat;
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Answer {
+    pub timings: Timings,
+    pub clock: SystemTime,
+}
+
+impl Answer {
+    pub fn new(timings: Timings, clock: SystemTime) -> Answer {
+        // An earlier time cannot be serialised.
+        Answer { timings, clock: clock.max(SystemTime::UNIX_EPOCH) }
+    }
+}
+
 impl Request for Heartbeat {
-    type Reply = Timings;
+    type Reply = Answer;
     const NAME: &'static str = "peer.heartbeat";
 }
 
 #[derive(Default)]
 pub(super) struct Heartbeats {
-    calls: FuturesUnordered<BoxFuture<'static, Option<(PeerId, Timings)>>>,
+    calls: FuturesUnordered<BoxFuture<'static, Option<(PeerId, Answer)>>>,
 }
 
 impl Heartbeats {
@@ -35,7 +48,7 @@ impl Heartbeats {
         net: &Net,
         peers: impl Iterator<Item = PeerId>,
         deadline: Instant,
-    ) -> BTreeMap<PeerId, Timings> {
+    ) -> BTreeMap<PeerId, Answer> {
         for peer in peers {
             let net = net.clone();
             let call = async move {

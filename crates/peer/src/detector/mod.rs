@@ -1,9 +1,11 @@
-//! A cell's failure detector sends its peers heartbeats, records who is up and who stays slow, and decides where stripes should be.
+//! A cell's failure detector sends its peers heartbeats, records who is up and who stays slow, and decides where stripes
+//! should be and when they expire.
 //!
 //! There is no election. Every command that a detector proposes is safe coming from anyone, so two detectors cost a few
 //! messages, and none costs time. A peer that nobody has called for a while starts calling; it stops when a more
 //! senior peer calls it, or when it cannot reach the catalog or most of its cell.
 
+mod expiry;
 mod heartbeat;
 mod liveness;
 mod plan;
@@ -18,7 +20,8 @@ use net::PeerId;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
-use self::heartbeat::{Heartbeat, Heartbeats};
+use self::expiry::Expiry;
+use self::heartbeat::{Answer, Heartbeat, Heartbeats};
 use self::liveness::Liveness;
 use self::plan::Planner;
 use self::probes::Readings;
@@ -50,14 +53,14 @@ impl Peer {
         let (me, now) = (self.0.config.id, Instant::now());
         let (sender, called) = watch::channel(Called { by_any: now, by_senior: now });
         let readings = self.start_probing();
-        let told = readings.clone();
+        let (told, host) = (readings.clone(), self.0.host.clone());
         self.0.net.serve(move |detector: PeerId, Heartbeat| {
             sender.send_modify(|called| {
                 called.by_any = Instant::now();
                 called.by_senior =
                     if seniority(detector) < seniority(me) { called.by_any } else { called.by_senior };
             });
-            std::future::ready(told.borrow().timings())
+            std::future::ready(Answer::new(told.borrow().timings(), host.wall_clock()))
         });
         tokio::spawn(vital(self.clone().stand_by(called, readings)));
     }
@@ -90,6 +93,7 @@ impl Peer {
         let mut stragglers =
             Stragglers::new(rounds(settings.slow_ms), stragglers::marked(&self.0.catalog.view()));
         let mut planner = Planner::new(Duration::from_millis(settings.stripe_age_ms));
+        let mut expiry = Expiry::new(Duration::from_millis(settings.expiry_delay_ms));
         let (mut heartbeats, mut unheard, me) = (Heartbeats::default(), 0, self.0.config.id);
         let mut proposing: Option<tokio::task::JoinHandle<bool>> = None;
         while called.borrow().by_senior <= began && self.0.catalog.view().peer(self.0.config.id).is_some() {
@@ -98,7 +102,7 @@ impl Peer {
             let cell: Vec<_> = view.peers_of(view.cell()).map(|peer| peer.id).collect();
             let mut answers =
                 heartbeats.call(&self.0.net, cell.iter().copied().filter(|&id| id != me), next).await;
-            answers.insert(me, readings.borrow().timings());
+            answers.insert(me, Answer::new(readings.borrow().timings(), self.0.host.wall_clock()));
             let view = self.0.catalog.view();
             let present = cell.iter().filter_map(|id| Some((view.peer(*id)?, answers.contains_key(id))));
             let Some(mut commands) = liveness.record(present) else {
@@ -110,7 +114,7 @@ impl Peer {
                 continue;
             };
             unheard = 0;
-            stragglers.record(&Vec::from_iter(answers));
+            stragglers.record(&Vec::from_iter(answers.iter().map(|(&peer, answer)| (peer, answer.timings))));
             // The heartbeats go on while the catalog is slow, or others would take over and be no quicker.
             if let Some(decided) = proposing.take_if(|proposals| proposals.is_finished())
                 && !decided.await.unwrap_or(false)
@@ -123,6 +127,8 @@ impl Peer {
                 commands.extend(planner.plan(&view, &leaving, Instant::now()));
                 let unsteady = liveness.unsteady();
                 commands.extend(planner.rebalance(&view, &unsteady, &settings.catalog, Instant::now()));
+                let time = expiry::agreed_time(&view, |peer| Some(answers.get(&peer)?.clock));
+                commands.extend(expiry.plan(&view, time, Instant::now()));
                 proposing = Some(tokio::spawn(self.clone().carry_out(commands, leaving)));
             }
             sleep_until(next).await;

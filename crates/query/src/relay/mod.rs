@@ -5,6 +5,7 @@
 
 mod coded;
 mod dispatch;
+mod retained;
 mod rolled;
 mod scan;
 mod tasks;
@@ -21,6 +22,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 pub use self::coded::is_linear;
+pub(crate) use self::retained::horizon;
 use crate::Node;
 use crate::error::{Failure, LostRange, unable};
 use crate::merge::Gathered;
@@ -78,28 +80,30 @@ impl Round {
             return Err(unable("a job does not fit its table"));
         }
         let _page = if self.ask.page() > 0 { node.pages.acquire().await.ok() } else { None };
-        let relay = Relay::new(node, self, view, table);
 
-        let mut stripes = Vec::new();
-        let mut groups = BTreeSet::new();
-        for stripe in view.stripes(table.id) {
-            let in_window = |window| stripe.summary.time.is_some_and(|time| overlaps(window, time));
-            if relay.bounds.time.is_none_or(in_window)
-                && let Some(wanted) = Wanted::at(stripe, self.snapshot)
-            {
-                stripes.push(wanted);
-                groups.insert(stripe.group);
+        let (mut gathered, mut groups, mut traffic) =
+            (Gathered::default(), BTreeSet::new(), Traffic::default());
+        for part in self.retained(view, table)? {
+            let (relay, mut stripes) = (Relay::new(node, &part.round, view, table), Vec::new());
+            for stripe in view.stripes(table.id).filter(|stripe| stripe.summary.untimed || !part.untimed) {
+                let in_window = |window| stripe.summary.time.is_some_and(|time| overlaps(window, time));
+                if relay.bounds.time.is_none_or(in_window)
+                    && let Some(wanted) = Wanted::at(stripe, self.snapshot)
+                {
+                    stripes.push(wanted);
+                    groups.insert(stripe.group);
+                }
             }
+            gathered.add(relay.read(view, stripes).await?, node).await?;
+            traffic.add(relay.traffic.into_inner());
         }
         let members =
             groups.into_iter().filter_map(|group| view.group(group)).flat_map(|group| group.members);
         let peers_asked = members.collect::<BTreeSet<_>>().len() as u64;
 
-        let mut gathered = relay.read(view, stripes).await?;
         gathered.merge(node).await?;
         gathered.replies.iter_mut().for_each(|reply| reply.thin(view.cells().len()));
         gathered.lost = LostRange::coalesce(gathered.lost);
-        let mut traffic = relay.traffic.into_inner();
         traffic.add(node.traffic(&self.origin));
         (gathered.report.peers_asked, gathered.report.network_bytes) = (peers_asked, traffic.total());
         if self.origin.options.trace {

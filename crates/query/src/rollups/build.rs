@@ -1,10 +1,11 @@
-//! Extending, merging and mending a cell's chain of one rollup.
+//! Extending, merging, trimming and mending a cell's chain of one rollup.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use aggregate::Ask;
-use catalog::{Build, BuildId, Command, Group, Rechain, Rollup, SheetSize, Stripe, View};
+use catalog::{Build, BuildId, Command, Group, Rollup, SheetSize, Stripe, View};
 use code::{DATA, PARITY};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -16,8 +17,10 @@ use tokio::time::{Instant, timeout};
 
 use super::cover::{NO_TIME, codeword, decode, position};
 use super::store::Leaf;
+use super::trim::Trim;
 use super::{Merge, Put, Read};
 use crate::error::{Failure, LostRange, unable};
+use crate::plan::Span;
 use crate::protocol::{Origin, Round};
 use crate::quorum::{Quorum, first_ten};
 use crate::relay::{Relay, Wanted};
@@ -53,9 +56,14 @@ impl Chain<'_> {
     /// Takes one step towards a chain that covers every stripe in few builds.
     pub async fn advance(&self) -> Result<(), Failure> {
         let definition = Definition::from_bytes(&self.rollup.definition).ok_or(Failure::Unable)?;
+        if let Some(trim) = Trim::due(self.view, self.rollup, definition.width) {
+            return self.trim(trim).await;
+        }
         let keep = merge_from(self.builds(), definition.width);
         if keep < self.builds().len() {
-            return self.merge(keep).await;
+            let parts = keep..self.builds().len();
+            let merged = self.merge(&self.builds()[keep..], None).await?;
+            return self.rechain(parts, Some(merged)).await;
         }
         let is_in_reach =
             |stripe: &&Stripe| self.view.group(stripe.group).is_some_and(|group| self.view.has_ten_up(group));
@@ -84,6 +92,10 @@ impl Chain<'_> {
                     if stripes.len() > 1 =>
                 {
                     most = rows / 2
+                }
+                // Its keys may be too many only with those of the rows that have expired.
+                Err(Failure::Data(_)) if self.builds().iter().any(|build| build.trimmed) => {
+                    return self.start_afresh().await;
                 }
                 Err(Failure::Data(why)) => {
                     tracing::info!(rollup = self.rollup.name, %why, "abandoning a rollup");
@@ -157,27 +169,37 @@ impl Chain<'_> {
             summary: total(stripes.iter().map(|stripe| stripe.summary)),
             last: stripes.iter().map(|stripe| stripe.last).max().unwrap_or_default(),
             sheets: names.into_iter().zip(lines).map(|(names, lines)| SheetSize { names, lines }).collect(),
+            trimmed: false,
         };
-        self.rechain(self.builds().len(), Some(build)).await.map(|()| Vec::new())
+        let end = self.builds().len();
+        self.rechain(end..end, Some(build)).await.map(|()| Vec::new())
     }
 
-    async fn merge(&self, keep: usize) -> Result<(), Failure> {
-        let parts = &self.builds()[keep..];
+    async fn trim(&self, Trim { parts, span, stripes, summary }: Trim) -> Result<(), Failure> {
+        if stripes.is_empty() && parts.len() == self.builds().len() {
+            return self.start_afresh().await;
+        }
+        let merged = self.merge(&self.builds()[parts.clone()], Some(span)).await?;
+        self.rechain(parts, Some(Build { stripes, summary, trimmed: true, ..merged })).await
+    }
+
+    /// Has the members add up `parts`, or just their buckets that start within `span`.
+    async fn merge(&self, parts: &[Arc<Build>], span: Option<Span>) -> Result<Build, Failure> {
         let merge = Merge {
-            parts: Read::all_sheets(self.group.id, parts, None),
+            parts: Read::all_sheets(self.group.id, parts, span),
             into: BuildId(self.node.host.random()),
         };
         let lines = self.tell_members(|_| merge.clone()).await?;
         let names = |sheet: usize| parts.iter().map(|part| part.sheets[sheet].names).sum();
-        let build = Build {
+        Ok(Build {
             id: merge.into,
             builder: self.node.net.me(),
             stripes: parts.iter().flat_map(|part| part.stripes.iter().copied()).collect(),
             summary: total(parts.iter().map(|part| part.summary)),
             last: parts.iter().map(|part| part.last).max().unwrap_or_default(),
             sheets: (0..).zip(lines).map(|(sheet, lines)| SheetSize { names: names(sheet), lines }).collect(),
-        };
-        self.rechain(keep, Some(build)).await
+            trimmed: parts.iter().any(|part| part.trimmed),
+        })
     }
 
     /// Rebuilds this member's sheets of a build from ten others'.
@@ -200,7 +222,7 @@ impl Chain<'_> {
         match first_ten(self.node, self.group, &read, &Meter::default()).await {
             Ok(quorum) => Ok(quorum),
             Err(shortfall) if shortfall.lacking > PARITY => {
-                self.rechain(0, None).await.and(Err(Failure::Unable))
+                self.start_afresh().await.and(Err(Failure::Unable))
             }
             Err(_) => Err(Failure::Unable),
         }
@@ -235,11 +257,12 @@ impl Chain<'_> {
         (ten.len() == DATA).then(|| ten.swap_remove(0)).ok_or(Failure::Unable)
     }
 
-    async fn rechain(&self, keep: usize, build: Option<Build>) -> Result<(), Failure> {
-        let (group, rollup, after) =
-            (self.group.id, self.rollup.id, self.builds().last().map(|build| build.id));
-        self.propose(Command::Rechain(Rechain { group, rollup, after, keep, build: build.map(Arc::new) }))
-            .await
+    async fn start_afresh(&self) -> Result<(), Failure> {
+        self.rechain(0..self.builds().len(), None).await
+    }
+
+    async fn rechain(&self, replace: Range<usize>, build: Option<Build>) -> Result<(), Failure> {
+        self.propose(Command::Rechain(self.view.rechain(self.group.id, self.rollup.id, replace, build))).await
     }
 
     /// A refusal means that another builder came first, which is as good.

@@ -8,6 +8,7 @@ mod build;
 mod cover;
 mod store;
 mod tend;
+mod trim;
 
 pub(crate) use cover::{Candidate, Cover};
 pub(crate) use store::{Merge, Put, Read, RollupStore};

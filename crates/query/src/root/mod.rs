@@ -72,7 +72,32 @@ impl Root {
         report
     }
 
-    async fn round(&self, job: &Job, ask: &Ask) -> Result<Gathered, Failure> {
+    /// If stripes are deleted from under a round, the catalog tells whether it needed any of their rows.
+    async fn round_of_retained(&self, job: &Job, ask: &Ask) -> Result<Gathered, Failure> {
+        let catalog = &self.node.catalog;
+        let mut view = catalog.view_at(self.snapshot, None).await?;
+        loop {
+            match crate::relay::horizon(&view, job, self.snapshot) {
+                Ok(None) => {}
+                Ok(Some(horizon)) => {
+                    let horizons = &mut self.report.lock().horizons;
+                    let known = horizons.entry(self.table_name(job)).or_insert(horizon);
+                    *known = horizon.min(*known);
+                }
+                Err(span) => {
+                    let range = LostRange { table: self.table_name(job), time: Some(span), reachable: 0 };
+                    return Err(Failure::Data(self.abort(QueryError::Expired(range))));
+                }
+            }
+            match self.round(&view, job, ask).await {
+                Err(Failure::Dropped) => view = catalog.view_at(catalog.latest().await?, None).await?,
+                outcome => return outcome,
+            }
+            view.retention(job.table).ok_or(Failure::Dropped)?;
+        }
+    }
+
+    async fn round(&self, view: &Arc<View>, job: &Job, ask: &Ask) -> Result<Gathered, Failure> {
         let (name, job, ask) = (digest_of(&(job, ask.pass())), Arc::new(job.clone()), Arc::new(ask.clone()));
         let claim = Claim { query: self.query, age: self.began.elapsed(), cost: Duration::ZERO };
         let origin =
@@ -80,10 +105,9 @@ impl Root {
         let earlier = self.answered.lock().get(&name).cloned();
         let (is_repeat, bypassed) = (earlier.is_some(), earlier.unwrap_or_default());
         let round = Round { origin, snapshot: self.snapshot, job, ask, is_repeat, bypassed };
-        let view = self.node.catalog.view_at(self.snapshot, None).await?;
-        let cells = relays::of_all_cells(&view, self.node.net.me(), round.ask.page()).into_iter();
+        let cells = relays::of_all_cells(view, self.node.net.me(), round.ask.page()).into_iter();
         let cells: FuturesUnordered<_> =
-            cells.map(|(cell, relays)| self.ask_cell(&view, cell, relays, &round)).collect();
+            cells.map(|(cell, relays)| self.ask_cell(view, cell, relays, &round)).collect();
         let mut gathered = Gathered::all(cells, &self.node).await?;
         gathered.merge(&self.node).await?;
         if gathered.lost.is_empty() {
@@ -140,7 +164,7 @@ impl Root {
 impl Scatter for Root {
     async fn scatter(&self, job: &Job, ask: &Ask) -> aggregate::Result<Reply> {
         let Gathered { mut replies, report, lost, .. } =
-            self.round(job, ask).await.map_err(|failure| match failure {
+            self.round_of_retained(job, ask).await.map_err(|failure| match failure {
                 Failure::Data(error) => error,
                 Failure::Dropped => self.abort(SqlError::UnknownTable(self.table_name(job)).into()),
                 Failure::NoMeetingPlace => self.abort(QueryError::NoMeetingPlace),

@@ -92,7 +92,7 @@ pub(super) fn drop(parser: &mut Parser) -> Result<Statement, SqlError> {
     })
 }
 
-fn expect_table(parser: &mut Parser, verb: &str) -> Result<(), SqlError> {
+pub(super) fn expect_table(parser: &mut Parser, verb: &str) -> Result<(), SqlError> {
     let token = parser.next_token();
     match &token.token {
         Token::Word(word) if word.keyword == Keyword::TABLE => Ok(()),
@@ -122,7 +122,7 @@ fn clause(parser: &mut Parser, word: &str) -> Result<bool, SqlError> {
     Ok(true)
 }
 
-fn name(parser: &mut Parser) -> Result<String, SqlError> {
+pub(super) fn name(parser: &mut Parser) -> Result<String, SqlError> {
     let name = folded(&parser.parse_identifier()?);
     if name.is_empty() || name.len() > MAX_NAME_BYTES {
         return Err(SqlError::BadSql(format!("a name must have 1 to {MAX_NAME_BYTES} bytes")));

@@ -1,8 +1,9 @@
 //! From text to a syntax tree that is safe to hand to DataFusion.
 //!
-//! Only queries, `EXPLAIN`, and creating and dropping tables and rollups get past this module, so no statement that reads
+//! Only queries, `EXPLAIN`, and creating, altering and dropping tables and rollups get past this module, so no statement that reads
 //! a file or changes a setting ever reaches a planner.
 
+mod alter;
 mod beyond;
 mod ddl;
 mod depth;
@@ -31,7 +32,7 @@ pub(crate) use parameters::place as parameter_place;
 const MAX_TEXT_BYTES: usize = 1 << 20;
 
 /// Statements of PostgreSQL's and DataFusion's that we know to be SQL, and do not offer.
-const NOT_OFFERED: &str = "ALTER ANALYZE BEGIN CALL COMMENT COMMIT COPY DEALLOCATE DECLARE DELETE DESCRIBE \
+const NOT_OFFERED: &str = "ANALYZE BEGIN CALL COMMENT COMMIT COPY DEALLOCATE DECLARE DELETE DESCRIBE \
     EXECUTE GRANT INSERT MERGE PREPARE RESET REVOKE ROLLBACK SET SHOW START TABLE TRUNCATE UPDATE USE VACUUM";
 
 pub(crate) enum Parsed {
@@ -96,6 +97,9 @@ fn statement(parser: &mut Parser) -> Result<Parsed, SqlError> {
             return Ok(Parsed::Rollup { name, if_not_exists, query: query(parser)? });
         }
         return ddl::create(parser).map(Parsed::Ddl);
+    }
+    if parser.parse_keyword(Keyword::ALTER) {
+        return alter::alter(parser).map(Parsed::Ddl);
     }
     if parser.parse_keyword(Keyword::DROP) {
         return ddl::drop(parser).map(Parsed::Ddl);

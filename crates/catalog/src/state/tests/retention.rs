@@ -1,0 +1,115 @@
+use std::time::Duration;
+
+use super::*;
+use crate::{Build, BuildId, Retention};
+
+const PERIOD: Duration = Duration::from_secs(60);
+const OUTDATED: Outcome = Outcome::Refused(Refusal::Outdated);
+
+impl Script {
+    fn retaining() -> Script {
+        let mut script = Script::small(14);
+        script.run(Command::SetRetention { table: script.table, period: Some(PERIOD) });
+        script
+    }
+
+    fn append_times(&mut self, rows: u64, time: (i64, i64)) -> StripeId {
+        let Command::Commit(mut commit) = self.commit(self.home().id, rows, None) else { panic!() };
+        (commit.summary.time, commit.summary.untimed) = (Some(time), false);
+        self.run(Command::Commit(commit));
+        self.stripe().id
+    }
+
+    fn expire(&mut self, horizon: i64) -> Outcome {
+        self.run(Command::Expire { table: self.table, period: PERIOD, horizon })
+    }
+
+    fn delete(&mut self, floor: i64, stripes: &[StripeId]) -> Outcome {
+        self.run(Command::DeleteExpired { table: self.table, floor, stripes: stripes.to_vec() })
+    }
+
+    fn retention(&self) -> &Retention {
+        self.followed.retention(self.table).unwrap()
+    }
+}
+
+#[test]
+fn a_snapshot_keeps_its_horizon_until_rows_that_it_sees_are_deleted() {
+    let mut script = Script::retaining();
+    let empty = script.state.snapshot;
+    let stripes = [(10, 19), (20, 39)].map(|time| script.append_times(100, time));
+    let whole = script.state.snapshot;
+    script.expire(20);
+    let first = script.state.snapshot;
+    script.expire(30);
+    let horizons = |script: &Script, window| {
+        [empty, whole, first, script.state.snapshot].map(|at| script.retention().horizon_for(at, window))
+    };
+    assert_eq!(horizons(&script, None), [Ok(None), Ok(None), Ok(Some(20)), Ok(Some(30))]);
+
+    script.delete(20, &stripes);
+    assert_eq!(script.rows(), 100);
+    assert_eq!(horizons(&script, None), [Ok(Some(20)), Err((10, 19)), Ok(Some(20)), Ok(Some(30))]);
+    script.delete(30, &stripes);
+    assert_eq!(horizons(&script, Some((25, 99))), [Ok(Some(30)), Err((25, 29)), Err((25, 29)), Ok(Some(30))]);
+    assert_eq!(horizons(&script, Some((30, 99))), [Ok(Some(30)); 4]);
+    assert_eq!((script.rows(), script.retention().horizons.len()), (100, 1));
+}
+
+#[test]
+fn a_decision_from_an_old_view_deletes_nothing_that_is_retained() {
+    let mut script = Script::retaining();
+    let open = script.append_times(1, (10, 19));
+    assert_eq!(script.delete(20, &[open]), OUTDATED, "the floor cannot pass the horizon");
+    script.expire(20);
+    script.append_times(1, (50, 59));
+    script.delete(20, &[open]);
+    assert_eq!(script.rows(), 2, "the stripe has been given newer rows");
+
+    script.run(Command::SetRetention { table: script.table, period: Some(PERIOD * 2) });
+    assert_eq!(script.expire(60), OUTDATED, "it was worked out from the shorter period");
+    script.run(Command::DropTable { table: script.table });
+    assert_eq!(script.followed.retentions().count(), 0);
+}
+
+#[test]
+fn a_deleted_stripe_takes_its_spent_groups_along_and_an_open_one_is_not_filled_again() {
+    let mut script = Script::small(15);
+    script.run(Command::SetRetention { table: script.table, period: Some(PERIOD) });
+    let (moving, open) = (script.append_times(100, (0, 9)), script.append_times(1, (0, 9)));
+    let mut members = script.home().members;
+    members[0] = (0..15).map(PeerId).find(|peer| !members.contains(peer)).unwrap();
+    script.run_for_group(Command::Move { stripe: moving, moves: 0, to: Target::New(members) });
+    script.expire(10);
+    script.delete(10, &[moving, open]);
+    assert_eq!((script.rows(), script.followed.groups().len()), (0, 1));
+    assert_ne!(script.append_times(1, (10, 19)), open);
+}
+
+#[test]
+fn a_build_is_replaced_only_in_the_chain_and_under_the_floor_that_its_builder_saw() {
+    let mut script = Script::retaining();
+    script.run(Command::CreateRollup { table: script.table, name: "r".into(), definition: Vec::new() });
+    let (home, rollup) = (script.home(), script.followed.rollups().next().unwrap().id);
+    let rechain = |view: &View, replace, id, stripes: &[StripeId]| {
+        let (summary, last, stripes) = (Summary::default(), Snapshot(1), stripes.to_vec());
+        let (id, builder) = (BuildId(id), home.members[0]);
+        let build = Build { id, builder, stripes, summary, last, sheets: Vec::new(), trimmed: false };
+        Command::Rechain(view.rechain(home.id, rollup, replace, Some(build)))
+    };
+    let [a, b, c] = [(0, 9), (10, 19), (0, 9)].map(|time| script.append_times(100, time));
+    script.run(rechain(&script.followed, 0..0, 1, &[a]));
+    script.run(rechain(&script.followed, 1..1, 2, &[b]));
+    script.expire(10);
+    script.delete(10, &[a, c]);
+    assert_eq!(script.run(rechain(&script.followed, 2..2, 3, &[c])), OUTDATED, "its stripe is gone");
+
+    let merge = rechain(&script.followed, 0..2, 4, &[a, b]);
+    assert_eq!(script.run(rechain(&script.followed, 0..1, 5, &[])), Outcome::Done);
+    assert_eq!(script.run(merge), OUTDATED, "the first build has changed, though the last has not");
+
+    let from_lost_view = View { snapshot: Snapshot(script.state.snapshot.0 + 1), ..script.followed.clone() };
+    script.state.skip(100);
+    assert_eq!(script.run(rechain(&from_lost_view, 1..2, 6, &[b])), OUTDATED);
+    assert_eq!(script.run(rechain(&script.followed, 1..2, 6, &[b])), Outcome::Done);
+}

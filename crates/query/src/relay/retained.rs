@@ -1,0 +1,55 @@
+//! Keeps a round to the rows that its snapshot retains.
+//!
+//! The horizon becomes one more bound on the time, which stripes and rollups obey like any other. It is taken from the
+//! very view that names the stripes, so no stripe that the round needs can be missing from that view unnoticed.
+
+use std::sync::Arc;
+
+use aggregate::{Between, Expr, Job, Op, ValueType};
+use catalog::View;
+use layout::{Snapshot, Table};
+
+use crate::error::Failure;
+use crate::plan::Span;
+use crate::protocol::Round;
+
+/// See [`catalog::Retention::horizon_for`].
+pub(crate) fn horizon(view: &View, job: &Job, snapshot: Snapshot) -> Result<Option<i64>, Span> {
+    let Some((retention, table)) = view.retention(job.table).zip(view.table_by_id(job.table)) else {
+        return Ok(None);
+    };
+    retention.horizon_for(snapshot, window(job, table))
+}
+
+fn window(job: &Job, table: &Table) -> Option<Span> {
+    job.ranges
+        .iter()
+        .find(|range| Some(range.column) == table.schema.time())
+        .map(|range| (range.lo, range.hi))
+}
+
+pub(super) struct Part {
+    pub round: Round,
+    /// Whether it asks only about rows with no time.
+    pub untimed: bool,
+}
+
+impl Round {
+    /// Parts that together ask this one's question of just the retained rows.
+    pub(super) fn retained(&self, view: &View, table: &Table) -> Result<Vec<Part>, Failure> {
+        let horizon = horizon(view, &self.job, self.snapshot).map_err(|_| Failure::Dropped)?;
+        let mut timed = Part { round: self.clone(), untimed: false };
+        let Some((lo, column)) = horizon.zip(table.schema.time()) else { return Ok(vec![timed]) };
+        Arc::make_mut(&mut timed.round.job).narrow(Between { column, lo, hi: i64::MAX });
+        if window(&self.job, table).is_some() || !view.stripes(table.id).any(|stripe| stripe.summary.untimed)
+        {
+            return Ok(vec![timed]);
+        }
+        // Rows with no time never expire, but fail any bound. Rollups drop them along with the expired buckets.
+        let mut untimed = self.clone();
+        let has_no_time = Expr::apply(ValueType::Boolean, Op::IsNull, vec![Expr::column(table, column)]);
+        Arc::make_mut(&mut untimed.job).filters.insert(0, has_no_time);
+        untimed.origin.options.no_rollups = true;
+        Ok(vec![timed, Part { round: untimed, untimed: true }])
+    }
+}

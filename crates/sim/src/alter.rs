@@ -1,0 +1,43 @@
+//! What `--alter` adds to a run: an operator who changes the table's retention under load.
+
+use layout::MINUTE;
+
+use crate::table::{NAME, Question};
+use crate::world::{Millis, World};
+
+impl World {
+    async fn set_retention(&self, minutes: i64) -> bool {
+        self.history.borrow_mut().retentions.push((self.now(), minutes * MINUTE));
+        self.execute(self.any_peer(), &format!("ALTER TABLE {NAME} SET (retention = '{minutes} minutes')"))
+            .await
+    }
+
+    /// Half of the operators end by keeping what is left. Otherwise rows expire all through the repairs that follow.
+    pub async fn operator(&self, until: Millis) {
+        while self.clocks.is_some()
+            && let wait = self.dice.roll(100..5000)
+            && self.now() + wait < until
+        {
+            self.sleep(wait).await;
+            self.set_retention(self.dice.pick(&[20, 45, 70, 130])).await;
+        }
+        if self.clocks.is_some() && self.dice.one_in(2) {
+            self.execute(self.any_peer(), &format!("ALTER TABLE {NAME} RESET (retention)")).await;
+        }
+    }
+
+    /// Nothing may be left of the table, in the catalog or on any disk.
+    pub async fn let_all_expire(&self) -> Result<(), String> {
+        self.eventually("the retention is short", async || self.set_retention(1).await.then_some(())).await?;
+        let no_stripes = async || self.status(self.any_running()).await.filter(|it| it.stripes.total == 0);
+        self.eventually("the catalog has no stripes", no_stripes).await?;
+        self.answer(self.any_running(), Question::CENSUS, None).await?;
+        let has_data = |peer| self.site(peer).disk.sizes().keys().any(|name| is_data(name));
+        let no_files = async || (!self.running().into_iter().any(has_data)).then_some(());
+        self.eventually("no disk has a fragment or a rollup", no_files).await
+    }
+}
+
+fn is_data(file: &str) -> bool {
+    file.starts_with("fragments/") || file.starts_with("rollups/")
+}

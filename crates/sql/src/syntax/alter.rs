@@ -1,0 +1,73 @@
+//! `ALTER TABLE`.
+
+use std::time::Duration;
+
+use aggregate::Interval;
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::Token;
+
+use super::ddl::{expect_table, name};
+use crate::{Alteration, SqlError, Statement};
+
+const DAY_SECONDS: i64 = 86_400;
+const MOST_YEARS: i64 = 1000;
+
+/// What follows the word `ALTER`.
+pub(super) fn alter(parser: &mut Parser) -> Result<Statement, SqlError> {
+    expect_table(parser, "ALTER")?;
+    let if_exists = parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);
+    let name = name(parser)?;
+    let change = match parser.parse_one_of_keywords(&[Keyword::SET, Keyword::RESET]) {
+        Some(verb) if parser.consume_token(&Token::LParen) => retention(parser, verb == Keyword::SET)?,
+        _ => {
+            let offered = "ALTER TABLE can only SET (retention = '90 days') or RESET (retention)";
+            return Err(SqlError::Unsupported(offered.into()));
+        }
+    };
+    Ok(Statement::AlterTable { name, if_exists, change })
+}
+
+/// `retention = 'period')`, or just `retention)`.
+fn retention(parser: &mut Parser, has_value: bool) -> Result<Alteration, SqlError> {
+    let option = name(parser)?;
+    if option != "retention" {
+        return Err(SqlError::BadSql(format!("a table has no option {option}; its only one is retention")));
+    }
+    let mut period = None;
+    if has_value {
+        parser.expect_token(&Token::Eq)?;
+        _ = parser.parse_keyword(Keyword::INTERVAL);
+        period = Some(read_period(&parser.parse_literal_string()?)?);
+    }
+    parser.expect_token(&Token::RParen)?;
+    Ok(Alteration::Retention(period))
+}
+
+/// Years and months are taken at their longest, so that no row expires before the calendar says.
+fn read_period(text: &str) -> Result<Duration, SqlError> {
+    // PostgreSQL would read '90' as seconds. That slip must not delete three months of logs.
+    let has_unit = text.contains(|c: char| c.is_ascii_alphabetic());
+    let seconds = text.parse().ok().filter(|_| has_unit).map(|Interval { months, days, micros }| {
+        let days = i64::from(months / 12) * 366 + i64::from(months % 12) * 31 + i64::from(days);
+        days * DAY_SECONDS + micros / 1_000_000 + i64::from(micros % 1_000_000 > 0)
+    });
+    let seconds = seconds.filter(|seconds| (1..=MOST_YEARS * 366 * DAY_SECONDS).contains(seconds));
+    seconds.map(|seconds| Duration::from_secs(seconds as u64)).ok_or_else(|| {
+        SqlError::BadSql(format!(
+            "a retention is from 1 second to {MOST_YEARS} years, with its unit: '90 days', say"
+        ))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_period_needs_a_unit_and_is_never_shorter_than_the_calendar_s() {
+        let days = |text| read_period(text).ok().map(|period| period.as_secs_f64() / 86_400.0);
+        assert_eq!(["90 days", "36h", "1 year 2 months"].map(days), [90.0, 1.5, 428.0].map(Some));
+        assert_eq!(["90", "0 days", "-1 day", "2 days ago", "soon", "2000 years"].map(days), [None; 6]);
+    }
+}

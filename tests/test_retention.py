@@ -1,0 +1,170 @@
+"""Rows expire by their time, and no answer is silently partial for it."""
+import contextlib
+import json
+import random
+from datetime import datetime, timedelta, timezone
+from pathlib import Path
+
+import pytest
+
+from cluster import Refused, eventually, refused
+from conftest import running
+
+TABLE = """CREATE TABLE {} (ts TIMESTAMP, region VARCHAR, bytes BIGINT, note VARCHAR,
+    FAMILY a (ts), FAMILY b (region, bytes), FAMILY c (note))"""
+ROLLUP = "CREATE ROLLUP {0}_hourly AS SELECT date_trunc('hour', ts), region, sum(bytes) FROM {0} GROUP BY 1, 2"
+BY_REGION = "SELECT region, count(*), sum(bytes) FROM {} GROUP BY 1 ORDER BY 1"
+STRIPE_ROWS = 2000
+
+
+@pytest.fixture(scope="module")
+def cluster(binary, tmp_path_factory):
+    flags = ["--stripe-rows", STRIPE_ROWS, "--expiry-seconds", 1]
+    with running(binary, tmp_path_factory.mktemp("retention"), flags=flags) as started:
+        yield started
+
+
+def now():
+    return datetime.now(timezone.utc).replace(tzinfo=None)
+
+
+def parse(text):
+    return datetime.fromisoformat(text.rstrip("Z"))
+
+
+def invent(oldest_days, newest_days, count=STRIPE_ROWS):
+    rng, today = random.Random(oldest_days), now()
+    return [(today - timedelta(days=rng.uniform(newest_days, oldest_days)), f"r{rng.randrange(40)}", rng.randrange(10 ** 9))
+            for _ in range(count)]
+
+
+def append(cluster, table, rows):
+    lines = (f"{ts or ''},{region},{size},x" for ts, region, size in rows)
+    return cluster.deliver(table, "\n".join(["ts,region,bytes,note", *lines]))["snapshot"]
+
+
+def by_region(rows, horizon=datetime.min):
+    groups = {}
+    for ts, region, size in rows:
+        if ts is None or ts >= horizon:
+            groups.setdefault(region, []).append(size)
+    return [[region, len(sizes), sum(sizes)] for region, sizes in sorted(groups.items())]
+
+
+def stored(cluster, folder):
+    total = 0
+    for file in (file for peer in cluster.peers for file in Path(peer["dir"], folder).glob("*")):
+        with contextlib.suppress(FileNotFoundError):
+            total += file.stat().st_size
+    return total
+
+
+def settle(cluster):
+    def settled():
+        status = cluster.status()
+        return not status["rollups"]["pending"] and not status["stripes"]["unsealed"]
+
+    eventually(settled, "sealing and rollups")
+
+
+def expire(cluster, table, period):
+    """Returns the horizon, once there is one."""
+    cluster.ask(f"ALTER TABLE {table} SET (retention = '{period}')")
+    return parse(eventually(lambda: cluster.request(f"/v1/tables/{table}").get("retained_from"), "a horizon"))
+
+
+def await_refusal(cluster, sql, snapshot, truth):
+    """Until the rows are deleted, the old answer must not change."""
+
+    def attempt():
+        try:
+            assert cluster.rows(sql, snapshot=snapshot) == truth
+        except Refused as error:
+            return error
+
+    return eventually(attempt, "an old snapshot to be refused")
+
+
+def test_expiry_frees_the_disk_the_rollups_and_the_catalog_and_old_snapshots_name_what_is_gone(cluster):
+    cluster.ask(TABLE.format("logs"))
+    cluster.ask(ROLLUP.format("logs"))
+    rows, sql = invent(5, 0), BY_REGION.format("logs")
+    only_recent = append(cluster, "logs", rows)
+    recent = by_region(rows)
+    # Nine stripes that will go, and one across the horizon.
+    for oldest, newest in [(200 - 10 * n, 190 - 10 * n) for n in range(9)] + [(100, 80)]:
+        rows += (batch := invent(oldest, newest))
+        before = append(cluster, "logs", batch)
+    settle(cluster)
+    fragments, sheets = stored(cluster, "fragments"), stored(cluster, "rollups")
+    assert cluster.status()["stripes"]["total"] == 11 and "retained_from" not in cluster.ask(sql)
+
+    horizon = expire(cluster, "logs", "90 days")
+    assert timedelta(days=90) <= now() - horizon <= timedelta(days=91, minutes=5)
+    assert cluster.request("/v1/tables/logs")["retention_seconds"] == 90 * 86400
+
+    def check():
+        for options in ({}, {"rollups": False}, {"route": "rebuilt"}):
+            answer = cluster.request("/v1/sql", json.dumps({"sql": sql} | options))
+            assert answer["rows"] == by_region(rows, parse(answer["retained_from"]["logs"]))
+
+    check()
+    error = await_refusal(cluster, sql, before, by_region(rows))
+    [gone] = error.error["ranges"]
+    assert (error.status, error.code, gone["table"], gone["expired"]) == (503, "range_unavailable", "logs", True)
+    assert all(parse(gone["from"]) <= ts <= parse(gone["to"]) for ts, *_ in rows if ts < horizon)
+    assert "expired" in cluster.command("sql", "--snapshot", before, sql, ok=False)
+    # An old snapshot still answers whatever needs no expired row.
+    assert cluster.rows(sql, snapshot=only_recent) == recent
+    month = now() - timedelta(days=30)
+    assert cluster.rows(BY_REGION.format(f"logs WHERE ts >= '{month}'"), snapshot=before) == by_region(rows, month)
+
+    eventually(lambda: cluster.status()["stripes"]["total"] == 2, "the catalog to forget")
+    eventually(lambda: stored(cluster, "fragments") < fragments / 4, "the fragments to go")
+    eventually(lambda: stored(cluster, "rollups") < sheets / 2, "the rollup to shrink")
+    check()
+    assert "by rollup logs_hourly" in str(cluster.rows(f"EXPLAIN ANALYZE {sql}"))
+
+    # Rows that come too late are never seen, and what has expired does not come back.
+    cluster.ask("ALTER TABLE logs RESET (retention)")
+    rows += (late := invent(400, 300, 10))
+    append(cluster, "logs", late)
+    check()
+    eventually(lambda: cluster.status()["stripes"]["total"] == 2, "the late rows to go")
+    cluster.ask("DROP TABLE logs")
+
+
+def test_rows_with_no_time_never_expire(cluster):
+    cluster.ask(TABLE.format("odd"))
+    cluster.ask(ROLLUP.format("odd"))
+    untimed = [(None, "r1", 5), (None, "nowhere", 7)]
+    batches = [invent(50, 40) + untimed, invent(40, 30), invent(30, 20), invent(2, 0) + untimed]
+    before = [append(cluster, "odd", batch) for batch in batches][-1]
+    rows, sql = sum(batches, []), BY_REGION.format("odd")
+    settle(cluster)
+    horizon = expire(cluster, "odd", "1 week")
+    await_refusal(cluster, sql, before, by_region(rows))
+    eventually(lambda: cluster.status()["stripes"]["total"] == 2, "the stripes that have only times to go")
+    left = [row for row in rows if row[0] is None or row[0] >= horizon]
+    assert cluster.rows(sql) == by_region(left)
+    sizes = sorted(size for *_, size in left)
+    assert cluster.rows("SELECT count(*), count(ts), sum(bytes) FROM odd") == [[len(left), len(left) - 4, sum(sizes)]]
+    assert cluster.rows("SELECT quantile_disc(bytes, 0.5) FROM odd") == [[sizes[len(sizes) // 2 - 1]]]
+    top = sorted(by_region(left), key=lambda line: -line[2])[:3]
+    assert cluster.rows("SELECT region, count(*), sum(bytes) FROM odd GROUP BY 1 ORDER BY 3 DESC LIMIT 3") == top
+    cluster.ask("DROP TABLE odd")
+
+
+def test_a_retention_that_makes_no_sense_is_refused(cluster):
+    cluster.ask("CREATE TABLE timeless (a INT, b INT)")
+    cluster.ask("CREATE TABLE timed (ts TIMESTAMP, b INT)")
+    for sql, code in [
+        ("ALTER TABLE timeless SET (retention = '1 day')", "bad_sql"),
+        ("ALTER TABLE timed SET (retention = '90')", "bad_sql"),
+        ("ALTER TABLE timed SET (retention = '-1 day')", "bad_sql"),
+        ("ALTER TABLE timed SET (ttl = '1 day')", "bad_sql"),
+        ("ALTER TABLE timed DROP COLUMN b", "unsupported"),
+        ("ALTER TABLE missing SET (retention = '1 day')", "unknown_table"),
+    ]:
+        assert refused(cluster.ask, sql).code == code, sql
+    cluster.ask("ALTER TABLE IF EXISTS missing SET (retention = '1 day')")
