@@ -25,11 +25,15 @@ FAMILIES = [NUMBERS, NUMBERS, ["text"], ["boolean"], ["date", "timestamp"], ["ti
 UNREPEATABLE = {"now()", "current_date()", "random()"}
 
 #: Arguments that must mean something, or be small, by their place.
-SPECIAL = {"date_part": {0: "unit"}, "date_trunc": {0: "unit"}, "to_char": {1: "format"}, "in_subnet": {0: "address", 1: "subnet"},
+SPECIAL = {"date_part": {0: "unit"}, "date_trunc": {0: "unit", 2: "zone"}, "to_char": {1: "format"}, "in_subnet": {0: "address", 1: "subnet"},
            "~": {1: "pattern"}, "~*": {1: "pattern"}, "regexp_like": {1: "pattern", 2: "flags"}, "regexp_count": {1: "pattern"},
            "regexp_substr": {1: "pattern"}, "regexp_replace": {1: "pattern", 2: "replacement", 3: "flags"},
            "substring(VARCHAR, VARCHAR)": {1: "pattern"}, "repeat": {1: "few"}, "lpad": {1: "few"}, "rpad": {1: "few"},
            "round": {1: "few"}, "trunc": {1: "few"}, "width_bucket": {3: "few"}, "make_date": {1: "few", 2: "few"},
+           "timezone(VARCHAR, TIMESTAMP)": {0: "zone"}, "local_time(VARCHAR, TIMESTAMP)": {0: "zone"},
+           "timezone": {0: "offset"}, "local_time": {0: "offset"}, "time_bucket": {0: "width"},
+           "time_bucket(INTERVAL, TIMESTAMP, VARCHAR)": {0: "width", 2: "zone"},
+           "to_date": {0: "written", 1: "layout"}, "to_timestamp(VARCHAR, VARCHAR)": {0: "written", 1: "layout"},
            "overlay": {2: "few", 3: "few"}, "make_time": {0: "few", 1: "few"}, "make_timestamp": dict.fromkeys(range(6), "few")}
 
 #: Calls that are not written `name(arguments)` in both systems: ours, and PostgreSQL's if that differs.
@@ -44,6 +48,14 @@ SPELLED = {
     "round(DOUBLE, INTEGER)": ["round({0}, {1})", "round(({0})::NUMERIC, {1})::FLOAT8"],
     "trunc(DOUBLE, INTEGER)": ["trunc({0}, {1})", "trunc(({0})::NUMERIC, {1})::FLOAT8"],
     "date_bin(INTERVAL, TIMESTAMP)": ["date_bin({0}, {1})", "date_bin({0}, {1}, '1970-01-01')"],
+    "float4": ["({0})::REAL", "({0})::REAL::FLOAT8"],
+    "nvl": ["nvl({0}, {1}, {2})", "coalesce({0}, {1}, {2})"],
+    "local_time": ["local_time({0}, {1})", "timezone({0}, ({1})::TIMESTAMPTZ)"],
+    # test_field.py compares buckets of months, and the hour that clocks repeat, with DuckDB's.
+    "time_bucket(INTERVAL, TIMESTAMP)": ["time_bucket({0}, {1})", "date_bin({0}, {1}, '2000-01-03')"],
+    "time_bucket(INTERVAL, TIMESTAMP, TIMESTAMP)": ["time_bucket({0}, {1}, {2})", "date_bin({0}, {1}, {2})"],
+    "time_bucket(INTERVAL, TIMESTAMP, INTERVAL)": ["time_bucket({0}, {1}, {2})", "(date_bin({0}, date_trunc('us', {1}) - {2}, '2000-01-03') + {2})"],
+    "time_bucket": ["time_bucket({0}, {1}, {2})", "timezone({2}, date_bin({0}, timezone({2}, ({1})::TIMESTAMPTZ), '2000-01-03'))"],
     # PostgreSQL's own overflows when it negates the least INT.
     "right": ["right({0}, {1})", "right({0}, CASE {1} WHEN -2147483648 THEN -2147483647 ELSE {1} END)"],
     "in_subnet": ["in_subnet({0}, {1})", "(({0})::INET <<= ({1})::INET)"],
@@ -89,6 +101,10 @@ def operators():
               "(CASE WHEN {0} THEN {1} ELSE {2} END)": [truth, ALIKE, ALIKE],
               "(CASE {0} WHEN {1} THEN 'a' WHEN {2} THEN 'b' END)": [ALIKE] * 3,
               "round(({0})::NUMERIC, 2)": [NUMBERS], "({0} AT TIME ZONE 'UTC')": [["timestamp"]]}
+    # Which way AT TIME ZONE converts depends on whether PostgreSQL's type has a zone.
+    times = ["{0}", "({0})::TIMESTAMPTZ", "({0} AT TIME ZONE 'UTC')", "(({0})::TIMESTAMPTZ + INTERVAL '1 day')", "date_trunc('day', {0})",
+             "coalesce({0}, ({0})::TIMESTAMPTZ)", "(({0})::TIMESTAMPTZ)::TIMESTAMP", "(CASE WHEN true THEN {0} ELSE to_timestamp(0) END)"]
+    forms |= {f"({time} AT TIME ZONE {{1}})": [["timestamp", "timestamp", "date"], ["zone"]] for time in times}
     # Spellings that the parser or DataFusion would misread.
     forms |= {"(- {0} ^ 2)": [["few", "money"]], "(~{0})": [INTEGERS], "({0} ISNULL)": [PLAIN], "({0} NOTNULL)": [PLAIN],
               "trim(LEADING FROM {0})": [text], "substr({0}, '2')": [text], "extract('doy' FROM {0})": [["date"]],

@@ -194,7 +194,7 @@ def agrees(ours, truth):
     if kind == "boolean":
         return value is (text == "t")
     if kind not in ("smallint", "int", "bigint", "numeric", "double"):
-        return value == (text.replace("+00", "") if kind == "timestamp" else text)
+        return value == text
     if ty != "DOUBLE":
         return ty != "VARCHAR" and Decimal(value) == Decimal(text)
     value, wanted = float(value), float(text)

@@ -81,6 +81,13 @@ DOMAINS = {
     # Strings that mean something.
     "unit": Domain("VARCHAR", UNITS),
     "format": Domain("VARCHAR", ["YYYY-MM-DD HH24:MI:SS"], lambda rng: "".join(rng.choices(FIELDS, k=rng.randint(1, 5)))),
+    "zone": Domain("VARCHAR", words("UTC|utc|Europe/London|europe/paris|America/New_York|America/Sao_Paulo|Asia/Kolkata|Asia/Kathmandu|"
+                                    "Australia/Lord_Howe|Pacific/Apia|Etc/GMT+5|CET|EST|pdt|Mars/Olympus")),
+    "offset": Domain("INTERVAL", words("0|2 hours|-05:00|5:45|-1.5 seconds|1 day")),
+    "width": Domain("INTERVAL", words("1 second|5 minutes|7 minutes|1 hour|6 hours|1 day|36 hours|1 week|0|-1 hour")),
+    "layout": Domain("VARCHAR", words('YYYY-MM-DD|yyyy/mm/dd hh24:mi|YYYY-MM-DD HH24:MI:SS.MS|YYYY.MM.DD HH24:MI:SS,US|YYYY-MM|YYYY-DD-MM')),
+    "written": Domain("VARCHAR", words("2027-01-04|2027/1/4|2027-02-30|2024-02-29 23:59:59.5|2027-01-04 24:00|2027-13-01|2027|44-3-15 9:5"),
+                      lambda rng: f"{date(rng)} {time(rng)[:12]}"),
     "pattern": Domain("VARCHAR", ["", "a|ab", "(a)(b)?", r"(\d+)\.(\d+)", "a.b", "(?i)É", "a*", "(", "[a", "a{2,1}"], pattern),
     "replacement": Domain("VARCHAR", words(r"|x|\1|<\2\1>|\&\&|$1|\\|a\q")),
     "flags": Domain("VARCHAR", words("|i|i|g|gi")),

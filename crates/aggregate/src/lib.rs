@@ -31,8 +31,8 @@ pub use aggregation::{
 pub use batch::{Batch, Input, Predicate};
 pub use error::{Error, Result};
 pub use expr::{
-    Arithmetic, Comparison, Expr, Interval, Literal, Map, Node, Op, ValueType, check_expressions, checkpoint,
-    comparable, distinguishable, functions, signatures,
+    Arithmetic, Clock, Comparison, Expr, Interval, Literal, Map, Node, Op, ValueType, aligned_since,
+    check_expressions, checkpoint, comparable, distinguishable, functions, signatures,
 };
 pub use group::{Grouper, Keys};
 pub use job::{Between, Job, Kind, Measure};

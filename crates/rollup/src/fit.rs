@@ -4,9 +4,13 @@
 //! every measure is one that it keeps. The job is then rewritten to run over cells, each of which
 //! stands for many rows. The time window is not handled here: the caller reads only whole buckets.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use aggregate::{Between, Counter, Expr, Job, Keys, Kind, Measure, Node, Op, Partial, States, ValueType};
+use aggregate::{
+    Between, Clock, Counter, Expr, Job, Keys, Kind, Measure, Node, Partial, States, ValueType, aligned_since,
+};
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, TimestampMicrosecondArray, UInt32Array};
 use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Decimal128Type, Int32Type};
@@ -26,6 +30,7 @@ pub struct Fit {
     keys: Vec<Expr>,
     sources: Vec<Source>,
     readings: Vec<Reading>,
+    since: i64,
 }
 
 /// Where one of the job's measures comes from.
@@ -42,6 +47,8 @@ struct Rewriter<'a> {
     table: &'a Table,
     /// The width to which the members will have added up the buckets.
     width: i64,
+    /// The time zones whose buckets it has taken for those of UTC.
+    zones: RefCell<BTreeSet<String>>,
 }
 
 impl Rewriter<'_> {
@@ -61,15 +68,15 @@ impl Rewriter<'_> {
         if expression.ty == ValueType::Varchar && operands.iter().any(is_double) {
             return None;
         }
-        let operand = |operand: &Expr| match self.table.schema.time() {
-            Some(time)
-                if operand.as_column() == Some(time) && self.is_constant_in_a_bucket(expression, time) =>
-            {
-                Some(Expr { ty: operand.ty, node: Node::Column(BUCKET) })
+        if let Some(clock) = self.table.schema.time().and_then(|time| expression.steady_by(time, self.width))
+        {
+            if let Clock::Zone(zone) = clock {
+                self.zones.borrow_mut().insert(zone.to_ascii_lowercase());
             }
-            _ => self.rewrite(operand),
-        };
-        Some(Expr::apply(expression.ty, op.clone(), operands.iter().map(operand).collect::<Option<_>>()?))
+            return Some(expression.reading(BUCKET));
+        }
+        let operands = operands.iter().map(|operand| self.rewrite(operand));
+        Some(Expr::apply(expression.ty, op.clone(), operands.collect::<Option<_>>()?))
     }
 
     /// The same test of a key. If the column is no key, keys such as `bytes > 1000` may together say the same.
@@ -93,14 +100,12 @@ impl Rewriter<'_> {
         (!tests.is_empty() && (lo, hi) == (wanted.lo, wanted.hi)).then_some(tests)
     }
 
-    fn is_constant_in_a_bucket(&self, expression: &Expr, time: ColumnId) -> bool {
-        let width = self.width;
-        match &expression.node {
-            _ if width <= HOUR && expression.needs_only_hour_of(time) => true,
-            Node::Apply(Op::Floor { width: coarse, origin }, _) => coarse % width == 0 && origin % width == 0,
-            Node::Apply(Op::Cast { .. }, _) => expression.ty == ValueType::Date,
-            _ => false,
-        }
+    /// The time from which all that it has rewritten is right.
+    fn since(&self) -> Option<i64> {
+        self.zones
+            .borrow()
+            .iter()
+            .try_fold(i64::MIN, |since, zone| Some(since.max(aligned_since(zone, self.width)?)))
     }
 
     /// Where the rollup keeps `wanted`, ignoring the job's other measures.
@@ -127,7 +132,7 @@ impl Fit {
     }
 
     fn by(width: i64, definition: &Arc<Definition>, job: &Arc<Job>, table: &Table) -> Option<Fit> {
-        let rewriter = Rewriter { definition, table, width };
+        let rewriter = Rewriter { definition, table, width, zones: RefCell::default() };
         let (mut ranges, mut filters) = (Vec::new(), Vec::new());
         for range in job.ranges.iter().filter(|range| Some(range.column) != table.schema.time()) {
             ranges.extend(rewriter.range(range)?);
@@ -173,7 +178,13 @@ impl Fit {
             keys,
             sources,
             readings,
+            since: rewriter.since()?,
         })
+    }
+
+    /// It cannot serve rows before this time, when a zone of the job's was not a whole number of buckets from UTC.
+    pub fn since(&self) -> i64 {
+        self.since
     }
 
     /// What to ask of the members.

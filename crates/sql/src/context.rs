@@ -174,6 +174,9 @@ impl TypePlanner for Types {
         use ast::DataType::*;
         let ty = match written {
             HugeInt => HUGEINT,
+            Timestamp(None | Some(6), ast::TimezoneInfo::Tz | ast::TimezoneInfo::WithTimeZone) => {
+                ValueType::timestamptz()
+            }
             Timestamp(None | Some(6), _) => TIMESTAMP,
             Time(None | Some(6), ast::TimezoneInfo::None | ast::TimezoneInfo::WithoutTimeZone) => {
                 ValueType::Time.arrow()

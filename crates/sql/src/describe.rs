@@ -12,6 +12,7 @@ use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 use layout::{HOUR, MINUTE, Table};
 
+use crate::above::Series;
 use crate::gather::{Gather, Leaf};
 use crate::system::identifier;
 
@@ -42,6 +43,7 @@ fn operator(plan: &LogicalPlan, depth: usize, notes: Notes, text: &mut String) {
         LogicalPlan::Join(join) => Some(format!("{} join", join.join_type)),
         LogicalPlan::Union(_) => Some("Union".into()),
         LogicalPlan::Distinct(_) => Some("Distinct".into()),
+        _ if Series::is(plan) => Some("Series".into()),
         _ => Some("Constant rows".to_owned()),
     };
     title.iter().for_each(|title| line(depth, title, text));

@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use chrono::{Datelike, Months, NaiveDate};
 
+use super::zone::Zone;
 use super::{DAY, HOUR, Interval, MINUTE, SECOND};
 use crate::{Error, Result};
 
@@ -45,6 +46,11 @@ impl Date {
         date().map(Self::from).ok_or_else(|| Error::Invalid(format!("there is no date {year}-{month}-{day}")))
     }
 
+    /// Counts from January of the year 0.
+    pub fn month_number(self) -> Result<i64> {
+        self.civil().map(|date| i64::from(date.year()) * 12 + i64::from(date.month0()))
+    }
+
     pub fn at(self, time: Time) -> Result<Timestamp> {
         Timestamp(time.0).plus_days(self.0.into())
     }
@@ -82,6 +88,10 @@ impl Timestamp {
         Time(self.0.rem_euclid(DAY))
     }
 
+    pub fn shifted(self, micros: i64) -> Result<Self> {
+        self.0.checked_add(micros).map(Self).ok_or(Error::Overflow)
+    }
+
     fn plus_days(self, days: i64) -> Result<Self> {
         days.checked_mul(DAY).and_then(|micros| micros.checked_add(self.0)).map(Self).ok_or(Error::Overflow)
     }
@@ -97,7 +107,7 @@ impl Timestamp {
             };
             self = Date::from(moved.ok_or_else(too_far)?).at(self.time())?;
         }
-        Self(self.0.checked_add(span.micros).ok_or(Error::Overflow)?).plus_days(span.days.into())
+        self.shifted(span.micros)?.plus_days(span.days.into())
     }
 
     /// In whole days and less than one more.
@@ -143,11 +153,18 @@ impl FromStr for Time {
     }
 }
 
-/// An offset from UTC counts, as it does in an appended row.
+/// An offset from UTC counts, as it does in an appended row. So does a zone such as `Europe/Oslo`.
 impl FromStr for Timestamp {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
+        if let Some((local, zone)) = text.rsplit_once(' ')
+            && zone.contains('/')
+            && let Some(read) = date_and_time(local)
+        {
+            let (date, time, _) = read?;
+            return zone.parse::<Zone>()?.instant(date.at(time)?);
+        }
         let (date, time, offset) = date_and_time(text).ok_or_else(|| unread(text, "timestamp"))??;
         date.at(Time(time.0 - offset))
     }

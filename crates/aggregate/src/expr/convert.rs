@@ -8,7 +8,8 @@ use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::{self as logical, ExprSchemable, Operator};
 use layout::ColumnId;
 
-use super::{Arithmetic, Comparison, Expr, Interval, Literal, Node, Op, ValueType, cast, functions};
+use super::zone::Zone;
+use super::{Arithmetic, Comparison, Expr, Literal, Node, Op, ValueType, cast, functions};
 use crate::expr::{check_expressions, checkpoint};
 use crate::words::Words;
 use crate::{Error, Result};
@@ -230,18 +231,30 @@ impl Converter<'_> {
         if let ("date", [time]) = (call.name(), bound.operands()) {
             return Ok(time.clone().cast(ValueType::Date));
         }
+        if let ("timezone" | "local_time", [zone, time]) = (call.name(), bound.operands())
+            && zone.as_text().is_some_and(|zone| zone.parse().is_ok_and(|zone: Zone| zone.is_utc()))
+        {
+            return Ok(time.clone());
+        }
         Ok(floor(call.name(), &bound).unwrap_or(bound).folded().cast(ty))
     }
 }
 
-/// `date_trunc` and `date_bin` by a fixed length of time, which is plain arithmetic.
+/// `date_trunc`, `date_bin` and `time_bucket` by a fixed length of time, which is plain arithmetic.
 fn floor(name: &str, call: &Expr) -> Option<Expr> {
     let (time, (width, origin)) = match (name, call.operands()) {
         ("date_trunc", [unit, time]) => (time, functions::fixed_width(unit.as_text()?.parse().ok()?)?),
-        ("date_bin", [stride, time, origin @ ..]) => {
-            let Node::Literal(Literal::Interval { months, days, nanos }) = stride.node else { return None };
-            let width = functions::stride_micros(Interval { months, days, micros: nanos / 1000 }).ok()?;
-            (time, (width, origin.first().map_or(Some(0), |origin| origin.as_number()?.try_into().ok())?))
+        ("date_bin" | "time_bucket", [stride, time, origin @ ..]) => {
+            let width = functions::stride_micros(stride.as_interval()?).ok()?;
+            let origin = match origin {
+                [] if name == "date_bin" => 0,
+                [] => functions::BUCKET_ORIGIN,
+                [shift] if let Some(shift) = shift.as_interval().filter(|shift| shift.months == 0) => {
+                    shift.after(functions::BUCKET_ORIGIN).ok()?
+                }
+                _ => origin[0].as_number()?.try_into().ok()?,
+            };
+            (time, (width, origin))
         }
         _ => return None,
     };

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use arrow::datatypes::IntervalMonthDayNano;
 
-use super::calendar::{Time, clock, unread};
+use super::calendar::{Time, Timestamp, clock, unread};
 use super::unit::Unit;
 use super::{DAY, HOUR, MINUTE};
 use crate::{Error, Result};
@@ -45,9 +45,14 @@ impl Interval {
     }
 
     /// In microseconds. Intervals compare by this.
-    pub(super) fn length(self) -> i128 {
+    pub fn length(self) -> i128 {
         let [months, days, micros] = self.parts();
         (months * MONTH_DAYS + days) * i128::from(DAY) + micros
+    }
+
+    /// So long after a timestamp, in microseconds since 1970.
+    pub fn after(self, time: i64) -> Result<i64> {
+        Timestamp(time).plus(self).map(|later| later.0)
     }
 
     pub(crate) fn arrow(self) -> Result<IntervalMonthDayNano> {

@@ -15,10 +15,12 @@ mod limits;
 mod map;
 mod numeric;
 mod spelling;
+mod steady;
 mod subnet;
 mod substitute;
 mod types;
 mod unit;
+mod zone;
 
 use layout::{ColumnId, HOUR, Table};
 use serde::{Deserialize, Serialize};
@@ -31,8 +33,10 @@ pub use self::interval::Interval;
 pub use self::limits::{check_expressions, checkpoint};
 pub use self::map::Map;
 pub(crate) use self::map::{Index, KeyColumns, Search, push_address};
+pub use self::steady::Clock;
 pub(crate) use self::subnet::Subnet;
 pub use self::types::ValueType;
+pub use self::zone::aligned_since;
 
 const SECOND: i64 = 1_000_000;
 const MINUTE: i64 = 60 * SECOND;
@@ -237,6 +241,11 @@ impl Expr {
 
     pub(crate) fn as_text(&self) -> Option<&str> {
         if let Node::Literal(Literal::Text(text)) = &self.node { Some(text) } else { None }
+    }
+
+    fn as_interval(&self) -> Option<Interval> {
+        let Node::Literal(Literal::Interval { months, days, nanos }) = self.node else { return None };
+        Some(Interval { months, days, micros: nanos / 1000 })
     }
 
     /// What lies under any casts that change no value.

@@ -35,6 +35,12 @@ impl ValueType {
         Self::Decimal { precision: if scale == 0 { 37 } else { 38 }, scale }
     }
 
+    /// `TIMESTAMP WITH TIME ZONE`. Its values are those of a `TIMESTAMP` in UTC, so only the planner knows this type. It
+    /// decides which way `AT TIME ZONE` converts.
+    pub fn timestamptz() -> DataType {
+        DataType::Timestamp(TimeUnit::Microsecond, Some("+00:00".into()))
+    }
+
     pub fn arrow(self) -> DataType {
         match self {
             Self::Boolean => DataType::Boolean,

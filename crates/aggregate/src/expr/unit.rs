@@ -2,7 +2,7 @@
 
 use std::str::FromStr;
 
-use super::{HOUR, Interval, MINUTE, SECOND};
+use super::{DAY, HOUR, Interval, MINUTE, SECOND};
 use crate::{Error, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -48,6 +48,16 @@ impl Unit {
             _ => return None,
         };
         Some(Interval { months, days, micros })
+    }
+
+    /// Its value changes only at multiples of so many microseconds.
+    pub fn grain(self) -> i64 {
+        match self {
+            Self::Minute => MINUTE,
+            Self::Hour => HOUR,
+            _ if self.is_whole_hours() => DAY,
+            _ => 1,
+        }
     }
 
     /// Whether every moment of an hour has the same value of it.

@@ -87,6 +87,9 @@ impl<'a> Cover<'a> {
             Cover { candidate, keeper, builds: Vec::new(), stripes: Vec::new(), cells: 0, window };
         // A build's keys are numbered on from those before it, so only a prefix can be read.
         let seen = chain.iter().take_while(|build| build.last <= relay.round.snapshot);
+        let first_wanted = |rows: Span| window.map_or(rows.0, |window| window.0.max(rows.0));
+        let is_served = |rows| first_wanted(rows) >= candidate.fit.since();
+        let seen = seen.take_while(|build| build.summary.time.is_none_or(is_served));
         let span_of =
             |build: &Build| window.map(|window| hole(&candidate.definition, window, build.summary.time));
         let mut builds: Vec<(&Build, _)> = seen.map(|build| (&**build, span_of(build))).collect();

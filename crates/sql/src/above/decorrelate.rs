@@ -17,6 +17,7 @@ use datafusion::logical_expr::{
     SkipType, Window, binary_expr, cast, lit, when,
 };
 
+use super::Series;
 use super::stage::Stage;
 use crate::SqlError;
 use crate::algebra::{self, Names, columns, outer_columns};
@@ -102,6 +103,7 @@ impl Domain<'_> {
             LogicalPlan::Limit(limit) => self.limit(limit, input, &keys)?,
             // An order matters only to a limit, which looks for it.
             LogicalPlan::Sort(_) => input,
+            _ if Series::is(operator) => Series::over(input),
             _ => return Err(SqlError::unsupported("this correlated subquery").into()),
         };
         Ok(Keyed { plan, keys })

@@ -9,6 +9,7 @@ mod guard;
 mod joins;
 mod keys;
 mod pool;
+mod series;
 mod stage;
 mod unnest;
 mod window;
@@ -43,6 +44,7 @@ pub(crate) use checked::is_scalar_operation;
 pub(crate) use execute::compute;
 pub(crate) use guard::used_bytes;
 pub(crate) use joins::{flatten as flatten_inner_joins, is_inner_join};
+pub(crate) use series::Series;
 use stage::Stage;
 
 /// For the sorts, joins and groups of all the queries of which this peer is the root; and for each answer.
@@ -145,7 +147,7 @@ impl ExtensionPlanner for Leaves {
         _: &dyn PhysicalPlanner,
         node: &dyn UserDefinedLogicalNode,
         _: &[&LogicalPlan],
-        _: &[Arc<dyn ExecutionPlan>],
+        inputs: &[Arc<dyn ExecutionPlan>],
         _: &dyn Session,
         _: &PhysicalPlanningContext,
     ) -> Result<Option<Arc<dyn ExecutionPlan>>> {
@@ -156,6 +158,8 @@ impl ExtensionPlanner for Leaves {
         } else if let Some(stage) = node.as_any().downcast_ref::<Stage>() {
             let batches = self.stages[stage.number].iter();
             batches.map(|rows| batch(schema, rows.columns(), rows.num_rows())).collect::<Result<_>>()?
+        } else if node.as_any().is::<Series>() {
+            return Ok(Some(series::SeriesExec::over(inputs[0].clone())));
         } else {
             return Ok(None);
         };

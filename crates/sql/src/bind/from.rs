@@ -78,7 +78,13 @@ impl Binder<'_> {
 
     fn factor(&self, factor: TableFactor, earlier: &[Attribute], scope: &Scope) -> Result<Relation> {
         let (relation, alias) = match factor {
-            TableFactor::Table { name, alias, .. } => (self.table(name, scope)?, alias),
+            TableFactor::Table { name, alias, args: Some(call), with_ordinality: false, .. } => {
+                (self.table_function(name, call.args, alias.as_ref(), &scope.inner(earlier.to_vec()))?, alias)
+            }
+            TableFactor::Function { name, args, alias, with_ordinality: false, .. } => {
+                (self.table_function(name, args, alias.as_ref(), &scope.inner(earlier.to_vec()))?, alias)
+            }
+            TableFactor::Table { name, alias, args: None, .. } => (self.table(name, scope)?, alias),
             TableFactor::Derived { lateral, subquery, alias, .. } => {
                 let plan =
                     self.query(*subquery, &scope.inner(if lateral { earlier.to_vec() } else { Vec::new() }))?;

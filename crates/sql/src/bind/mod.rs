@@ -10,6 +10,7 @@ mod group;
 mod parameters;
 mod scope;
 mod select;
+mod series;
 mod sets;
 mod window;
 

@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{self, OrderByExpr, SelectItem, SelectItemQ
 
 use super::from::Relation;
 use super::scope::{Attribute, Scope};
-use super::{Binder, outputs, shown_names, unsupported, window, wrong};
+use super::{Binder, outputs, series, shown_names, unsupported, window, wrong};
 use crate::algebra;
 use crate::syntax::{default_name, folded};
 
@@ -42,10 +42,11 @@ struct Key {
 impl Binder<'_> {
     pub(super) fn select(
         &self,
-        select: ast::Select,
+        mut select: ast::Select,
         order: Vec<OrderByExpr>,
         outer: &Scope,
     ) -> Result<LogicalPlan> {
+        series::move_to_from(&mut select);
         let Relation { mut plan, attributes } = self.relations(select.from, outer)?;
         let mut scope = outer.inner(attributes);
         if let Some(test) = select.selection {

@@ -178,6 +178,8 @@ impl AggregateUDFImpl for Ours {
                     _ => decimal(38, 0),
                 }
             }
+            // It may have a time zone.
+            ValueType::Timestamp => arguments[0].clone(),
             ty => ty.arrow(),
         })
     }

@@ -8,9 +8,9 @@ pub(crate) fn default_name(expr: &Expr) -> String {
     let name = match expr {
         Expr::Identifier(name) => Some(name),
         Expr::CompoundIdentifier(path) => path.last(),
-        // These two stand for casts.
+        // These stand for casts.
         Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. })
-            if matches!(&*name.to_string(), "numeric" | "varchar")
+            if matches!(&*name.to_string(), "float4" | "numeric" | "varchar")
                 && let [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(cast)), ..] = &list.args[..] =>
         {
             return default_name(cast);

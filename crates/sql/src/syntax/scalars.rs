@@ -117,12 +117,9 @@ fn operator(expr: &mut Expr) -> Result<(), SqlError> {
                 _ => same,
             };
         }
-        Expr::AtTimeZone { timestamp, time_zone } => match string(time_zone) {
-            Some(zone) if zone.eq_ignore_ascii_case("UTC") => {
-                *expr = cast(take(timestamp), DataType::Timestamp(None, TimezoneInfo::None));
-            }
-            _ => return Err(SqlError::unsupported("a time zone other than 'UTC'")),
-        },
+        Expr::AtTimeZone { timestamp, time_zone } => {
+            *expr = call("timezone", [take(time_zone), take(timestamp)])
+        }
         _ => {}
     }
     Ok(())
@@ -143,7 +140,9 @@ fn function(expr: &mut Expr) {
         }
         Expr::Function(function) if function.over.is_none() && function.filter.is_none() => {
             match (&*function.name.to_string().to_ascii_lowercase(), &mut function.args) {
-                ("localtimestamp", FunctionArguments::None) => *expr = call("now", []),
+                ("localtimestamp", FunctionArguments::None) => {
+                    *expr = cast(call("now", []), DataType::Timestamp(None, TimezoneInfo::None))
+                }
                 ("localtime", FunctionArguments::None) => {
                     *expr = cast(call("now", []), DataType::Time(None, TimezoneInfo::None))
                 }
@@ -155,7 +154,7 @@ fn function(expr: &mut Expr) {
     }
 }
 
-/// `NUMERIC` with no precision keeps every digit, and `VARCHAR(n)` cuts a string short.
+/// `NUMERIC` with no precision keeps every digit, `REAL` drops some, and `VARCHAR(n)` cuts a string short.
 fn cast_with_limit(expr: &mut Expr) -> Result<(), SqlError> {
     match expr {
         Expr::Cast {
@@ -168,6 +167,14 @@ fn cast_with_limit(expr: &mut Expr) -> Result<(), SqlError> {
             written.map(check_digits).transpose()?;
             let written = written.map(signed_number);
             *expr = call("numeric", [written.unwrap_or_else(|| take(value))]);
+        }
+        Expr::Cast {
+            data_type:
+                ty @ (DataType::Real | DataType::Float4 | DataType::Float(ExactNumberInfo::Precision(1..=24))),
+            ..
+        } => {
+            *ty = DataType::DoublePrecision;
+            *expr = call("float4", [take(expr)]);
         }
         Expr::Cast { data_type: DataType::Varchar(limit) | DataType::CharacterVarying(limit), .. } => {
             if let Some(CharacterLength::IntegerLength { length, .. }) = limit.take() {

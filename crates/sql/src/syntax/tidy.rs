@@ -99,10 +99,7 @@ impl VisitorMut for Tidy {
         if let TableFactor::Table { sample, .. } | TableFactor::Derived { sample, .. } = factor {
             refuse_if(sample.is_some(), "TABLESAMPLE")?;
         }
-        if let TableFactor::Table { name, args, .. } = factor {
-            if args.is_some() {
-                return ControlFlow::Break(SqlError::unsupported(format!("the table function {name}")));
-            }
+        if let TableFactor::Table { name, .. } = factor {
             let name = name.0.last().and_then(|part| part.as_ident()).map(folded);
             relations += name.and_then(|name| self.ctes.get(&name)).unwrap_or(&0);
         }

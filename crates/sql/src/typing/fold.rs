@@ -42,7 +42,7 @@ fn value(expr: &Expr) -> Result<ScalarValue, SqlError> {
     let value = ScalarValue::try_from_array(&array, 0)?;
     Ok(match expr.get_type(schema)? {
         // Whatever unit a function asked for, time stays in microseconds: nanoseconds end in 2262.
-        DataType::Timestamp(..) => value,
+        DataType::Timestamp(_, None) => value,
         ty if value.is_null() => ScalarValue::try_from(ty)?,
         ty => value.cast_to(&ty)?,
     })

@@ -125,7 +125,7 @@ impl<'a> Tracer<'a> {
                     _ => Kind::Double,
                 }
             }
-            "coalesce" | "nullif" | "greatest" | "least" => widest(arguments)?,
+            "coalesce" | "nvl" | "nullif" | "greatest" | "least" => widest(arguments)?,
             "abs" | "sum" | "min" | "max" | "quantile_disc" | "lag" | "lead" | "first_value"
             | "last_value" | "nth_value" => widest(first)?,
             "ceil" | "floor" | "round" | "trunc" | "sign" | "sqrt" | "exp" | "ln" | "log" | "log10"

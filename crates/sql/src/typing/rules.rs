@@ -2,6 +2,7 @@
 
 use std::mem::take;
 
+use aggregate::ValueType;
 use arrow::datatypes::{DataType, IntervalUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRewriter};
 use datafusion::common::{DFSchema, Result, ScalarValue};
@@ -28,16 +29,20 @@ fn is_integer(ty: &DataType) -> bool {
     ty.is_integer() || *ty == HUGEINT
 }
 
+fn has_zone(ty: &DataType) -> bool {
+    matches!(ty, DataType::Timestamp(_, Some(_)))
+}
+
 /// The type in which values of these types meet, where DataFusion would choose another. It would bring a
 /// DOUBLE to a decimal, which rounds, and a string or a date to a timestamp in nanoseconds.
 pub(super) fn common_type(types: &[DataType]) -> Option<DataType> {
     let all = |test: fn(&DataType) -> bool| types.iter().all(|ty| ty.is_null() || test(ty));
     if types.contains(&DataType::Float64) && all(|ty| ty.is_numeric() || ty.is_string()) {
         Some(DataType::Float64)
-    } else if types.contains(&TIMESTAMP)
-        && all(|ty| matches!(*ty, TIMESTAMP | DataType::Date32 | DataType::Utf8))
+    } else if (types.contains(&TIMESTAMP) || types.iter().any(has_zone))
+        && all(|ty| has_zone(ty) || matches!(*ty, TIMESTAMP | DataType::Date32 | DataType::Utf8))
     {
-        Some(TIMESTAMP)
+        Some(if types.iter().any(has_zone) { ValueType::timestamptz() } else { TIMESTAMP })
     } else {
         let spelled = |ty: &&DataType| matches!(**ty, INTERVAL | DataType::Boolean | DataType::Time64(_));
         let wanted = types.iter().find(spelled)?;
@@ -112,6 +117,7 @@ impl Typer<'_> {
             {
                 Err(SqlError::BadSql("a number cannot be cast to a time; use to_timestamp".into()).into())
             }
+            Expr::Cast(cast) if cast.field.data_type().is_string() => self.as_text(*cast.expr),
             Expr::Placeholder(parameter) => {
                 Err(SqlError::BadSql(format!("{} has no value", parameter.id)).into())
             }
@@ -126,6 +132,15 @@ impl Typer<'_> {
 
     fn cast(&self, expr: Expr, ty: &DataType) -> Result<Expr> {
         fold(expr.cast_to(ty, self.schema)?)
+    }
+
+    /// The peers know no timestamp with a zone, so its offset is added here. That comes before the era.
+    fn as_text(&self, value: Expr) -> Result<Expr> {
+        if !has_zone(&self.type_of(&value)?) {
+            return self.cast(value, &DataType::Utf8);
+        }
+        let marked = self.binary(self.cast(value, &TIMESTAMP)?, Operator::StringConcat, lit("+00"))?;
+        self.coerce(built_in("replace").call(vec![marked, lit(" BC+00"), lit("+00 BC")]))
     }
 
     fn unify(&self, mut operands: Vec<&mut Expr>) -> Result<()> {
@@ -172,7 +187,7 @@ impl Typer<'_> {
             DataType::UInt32 | DataType::UInt64 => DataType::Int64,
             DataType::Float32 => DataType::Float64,
             DataType::Utf8View | DataType::LargeUtf8 => DataType::Utf8,
-            DataType::Timestamp(..) => TIMESTAMP,
+            DataType::Timestamp(_, None) => TIMESTAMP,
             DataType::Duration(_) => INTERVAL,
             _ => return Ok(expr),
         };
@@ -200,9 +215,7 @@ impl Typer<'_> {
         use Operator::*;
         match op {
             Plus | Minus | Multiply | Divide | Modulo => return self.arithmetic(left, op, right),
-            StringConcat => {
-                (left, right) = (self.cast(left, &DataType::Utf8)?, self.cast(right, &DataType::Utf8)?)
-            }
+            StringConcat => (left, right) = (self.as_text(left)?, self.as_text(right)?),
             BitwiseShiftLeft | BitwiseShiftRight if self.type_of(&left)?.is_integer() => {
                 right = self.cast(right, &self.type_of(&left)?)?
             }
@@ -235,10 +248,23 @@ impl Typer<'_> {
         let now = || lit(ScalarValue::TimestampMicrosecond(Some(self.now), None));
         let function = call.func.clone();
         match (function.name(), &mut call.args[..]) {
-            ("now", []) => return Ok(now()),
+            ("now", []) => return self.cast(now(), &ValueType::timestamptz()),
+            // `AT TIME ZONE` takes the zone off a time that has one, or that would be given one to fit.
+            ("timezone", [_, time]) if self.type_of(time)? != TIMESTAMP => {
+                call.func = built_in("local_time").clone().into()
+            }
             ("current_date", []) => return self.cast(now(), &DataType::Date32),
             ("nullif", [date, _]) if self.type_of(date)? == DataType::Date32 => {}
-            ("coalesce" | "greatest" | "least" | "nullif", all) => self.unify(all.iter_mut().collect())?,
+            ("coalesce" | "greatest" | "least" | "nullif" | "nvl", all) => {
+                self.unify(all.iter_mut().collect())?
+            }
+            ("concat" | "concat_ws", all) => {
+                for part in all {
+                    if has_zone(&self.type_of(part)?) {
+                        *part = self.as_text(take(part))?;
+                    }
+                }
+            }
             // A double that is cast to NUMERIC has no scale until it is rounded.
             (
                 "round",

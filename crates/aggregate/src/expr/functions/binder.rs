@@ -50,6 +50,20 @@ pub fn signatures() -> Vec<String> {
     all
 }
 
+/// Whether the timestamp that a call gives is [one with a time zone](ValueType::timestamptz) in PostgreSQL.
+fn gives_instant(name: &str, arguments: &[FieldRef]) -> bool {
+    let has = |ty: DataType| arguments.iter().any(|argument| *argument.data_type() == ty);
+    let has_zone = arguments.get(2).is_some_and(|third| third.data_type().is_string());
+    match name {
+        "to_timestamp" => true,
+        "local_time" => false,
+        "timezone" => has(ValueType::Timestamp.arrow()),
+        "date_trunc" | "time_bucket" if has_zone => true,
+        "date_trunc" | "date_bin" | "time_bucket" if !has(ValueType::Timestamp.arrow()) => true,
+        _ => has(ValueType::timestamptz()),
+    }
+}
+
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Declared {
     name: &'static str,
@@ -73,7 +87,9 @@ impl ScalarUDFImpl for Declared {
         };
         let operands = call.arg_fields.iter().zip(call.scalar_arguments).map(operand);
         let bound = bind(self.name, operands.collect::<crate::Result<_>>()?)?;
-        Ok(Arc::new(Field::new(self.name, bound.ty.arrow(), true)))
+        let is_instant = bound.ty == ValueType::Timestamp && gives_instant(self.name, call.arg_fields);
+        let ty = if is_instant { ValueType::timestamptz() } else { bound.ty.arrow() };
+        Ok(Arc::new(Field::new(self.name, ty, true)))
     }
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {

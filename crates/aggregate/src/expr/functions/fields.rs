@@ -125,13 +125,17 @@ fn one(unit: Unit) -> Result<Interval> {
     unit.interval().ok_or_else(|| Error::Invalid(format!("nothing can be truncated to {unit:?}")))
 }
 
-fn truncate(unit: Unit, time: Timestamp) -> Result<Timestamp> {
+pub(super) fn truncate(unit: Unit, time: Timestamp) -> Result<Timestamp> {
     if let Some((width, origin)) = fixed_width(unit) {
         return super::times::floor(time, width, Timestamp(origin));
     }
-    let (date, width) = (time.date().civil()?, i64::from(one(unit)?.months));
-    let month = i64::from(date.year()) * 12 + i64::from(date.month0());
     let origin = if matches!(unit, Unit::Century | Unit::Millennium) { 12 } else { 0 };
+    floor_months(time, one(unit)?.months.into(), origin)
+}
+
+/// `origin` is a [`Date::month_number`].
+pub(super) fn floor_months(time: Timestamp, width: i64, origin: i64) -> Result<Timestamp> {
+    let month = time.date().month_number()?;
     let first = month - (month - origin).rem_euclid(width);
     Date::new(first.div_euclid(12), first.rem_euclid(12) + 1, 1)?.at(Time(0))
 }

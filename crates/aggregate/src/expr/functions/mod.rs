@@ -4,7 +4,9 @@
 //! PostgreSQL. DataFusion's functions of the same names differ in too many corners, so none of them is ever run.
 
 mod binder;
+mod buckets;
 mod fields;
+mod from_char;
 mod kernel;
 mod numbers;
 mod regex;
@@ -19,6 +21,7 @@ use std::sync::LazyLock;
 use arrow::array::ArrayRef;
 
 pub use self::binder::{functions, signatures};
+pub(super) use self::buckets::BUCKET_ORIGIN;
 pub(super) use self::fields::fixed_width;
 use self::kernel::{Call, Overload, Parameter};
 pub(super) use self::strings::lower_case;
@@ -38,7 +41,9 @@ static OVERLOADS: LazyLock<BTreeMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
         times::ALL,
         fields::EXTRACT,
         fields::TRUNCATE,
+        buckets::ALL,
         to_char::ALL,
+        from_char::ALL,
     ];
     let mut by_name = BTreeMap::<_, Vec<_>>::new();
     for overload in lists.into_iter().flatten() {
@@ -58,11 +63,12 @@ const ALIASES: [(&str, &str); 6] = [
 ];
 
 /// These give one of their operands, of whatever type. They are operations of the evaluator.
-const CHOICES: [(&str, Op); 4] = [
+const CHOICES: [(&str, Op); 5] = [
     ("coalesce", Op::Coalesce),
     ("greatest", Op::Extreme(Comparison::Greater)),
     ("least", Op::Extreme(Comparison::Less)),
     ("nullif", Op::NullIf),
+    ("nvl", Op::Coalesce),
 ];
 
 /// A call of the overload that fits the operands, which are cast to its parameters.

@@ -36,6 +36,8 @@ pub(super) const ALL: &[Overload] = overloads! {
     // A cast to NUMERIC with no precision, which keeps every digit.
     "numeric"(x: Numeric) -> Numeric as first_as_decimal = x;
     "numeric"(x: f64) -> f64 = if x.is_finite() { Numeric::from_double(x)?.to_double() } else { x };
+    // A cast to REAL. The result is kept as a double.
+    "float4"(x: f64) -> f64 = finite(x.is_finite(), f64::from(x as f32))?;
 
     "/"(a: Numeric, b: Numeric) -> f64 = quotient(a, b)?;
     "div"(a: Numeric, b: Numeric) -> Numeric = {

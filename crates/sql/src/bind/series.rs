@@ -1,0 +1,104 @@
+//! `generate_series`, the one function that gives rows.
+
+use std::mem::take;
+
+use aggregate::ValueType;
+use arrow::datatypes::DataType;
+use datafusion::common::Result;
+use datafusion::logical_expr::{LogicalPlanBuilder, cast, lit};
+use datafusion::sql::sqlparser::ast::{
+    self, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, SelectItem, TableAlias,
+    TableFactor, TableWithJoins,
+};
+
+use super::from::Relation;
+use super::scope::Scope;
+use super::{Binder, unsupported, wrong};
+use crate::above::Series;
+use crate::algebra;
+use crate::syntax::folded;
+use crate::typing::TIMESTAMP;
+
+const NAME: &str = "generate_series";
+
+fn is_series(name: &ObjectName) -> bool {
+    matches!(&name.0[..], [only] if only.as_ident().is_some_and(|name| folded(name) == NAME))
+}
+
+/// `SELECT generate_series(...)`, with no `FROM`, is short for selecting from it.
+pub(super) fn move_to_from(select: &mut ast::Select) {
+    let (true, [SelectItem::UnnamedExpr(item) | SelectItem::ExprWithAlias { expr: item, .. }]) =
+        (select.from.is_empty() && select.selection.is_none(), &mut select.projection[..])
+    else {
+        return;
+    };
+    let mut item = item;
+    while let ast::Expr::Cast { expr, .. } | ast::Expr::Nested(expr) = item {
+        item = expr;
+    }
+    if let ast::Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. }) = item
+        && is_series(name)
+    {
+        let (name, args) = (name.clone(), take(&mut list.args));
+        let relation =
+            TableFactor::Function { lateral: false, name, args, with_ordinality: false, alias: None };
+        select.from.push(TableWithJoins { relation, joins: Vec::new() });
+        *item = ast::Expr::Identifier(Ident::new(NAME));
+    }
+}
+
+impl Binder<'_> {
+    /// Its arguments may read the columns of `scope`, as a `LATERAL` subquery may.
+    pub(super) fn table_function(
+        &self,
+        name: ObjectName,
+        arguments: Vec<FunctionArg>,
+        alias: Option<&TableAlias>,
+        scope: &Scope,
+    ) -> Result<Relation> {
+        if !is_series(&name) {
+            return unsupported(format!("the table function {name}"));
+        }
+        let bind = |argument| match argument {
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => {
+                self.row_expr(value, &scope.inner(Vec::new()), NAME)
+            }
+            other => unsupported(format!("the argument {other}")),
+        };
+        let mut arguments = arguments.into_iter().map(bind).collect::<Result<Vec<_>>>()?;
+        match arguments.len() {
+            2 => arguments.push(lit(1i64)),
+            3 => {}
+            _ => return wrong("generate_series takes a start, a stop and perhaps a step"),
+        }
+        let unnamed = |value| (String::new(), value);
+        let one_row = LogicalPlanBuilder::empty(true).build()?;
+        let written = self.project(one_row, arguments.into_iter().map(unnamed).collect())?;
+        let types = types(&written.schema().iter().map(|(_, field)| field.data_type()).collect::<Vec<_>>())?;
+        let typed = algebra::columns(&written).into_iter().zip(types).map(|(value, ty)| cast(value, ty));
+        let typed = typed.map(unnamed).collect();
+        let values = self.narrow(Series::over(self.project(written, typed)?), 1)?;
+        let column = alias.map_or(NAME.into(), |alias| folded(&alias.name));
+        Ok(Relation::new(values, Some(NAME), vec![column]))
+    }
+}
+
+/// The types in which a start, a stop and a step of these types are taken. Strings take the type of the others.
+fn types(written: &[&DataType]) -> Result<[DataType; 3]> {
+    let known: Vec<_> = written.iter().copied().filter(|ty| !ty.is_string() && !ty.is_null()).collect();
+    if !written[2].is_numeric() && known.iter().all(|ty| ty.is_temporal()) {
+        let is_local = known.contains(&&TIMESTAMP) && !known.contains(&&ValueType::timestamptz());
+        let time = if is_local { TIMESTAMP } else { ValueType::timestamptz() };
+        return Ok([time.clone(), time, ValueType::Interval.arrow()]);
+    }
+    let wider = |so_far: DataType, ty: &DataType| match (so_far, ty) {
+        (so_far, _) if ty.is_integer() => Ok(so_far),
+        (DataType::Decimal128(_, most), &DataType::Decimal128(_, scale)) => {
+            Ok(DataType::Decimal128(38, most.max(scale)))
+        }
+        (_, &DataType::Decimal128(_, scale)) => Ok(DataType::Decimal128(38, scale)),
+        _ => unsupported("generate_series of other than integers, decimals, or times with an interval"),
+    };
+    let number = known.into_iter().try_fold(DataType::Int64, wider)?;
+    Ok([number.clone(), number.clone(), number])
+}
