@@ -91,3 +91,11 @@ append has still been parsed; refusing before that is the next thing to try.
 
 A detour is not asked for at the first stall. Each one costs a stripe and a move, so a new one waits 100 ms or more
 unless the member is known to be gone. The 100 ms is a judgement, not a measured optimum.
+
+## A commit names its token
+
+A peer checks a token against its own view, which rests for 250 ms between updates in a large cluster and lags further under load. And a body may
+take seconds to arrive after the check. So a revoked token could still append. Reading the latest snapshot before each append would add a round
+trip to every acknowledgement. Having the revocation wait for every peer would let one frozen peer hold it up. Instead the commit carries 9 bytes that
+name its token, and the catalog refuses it if the token is gone. It looks at the producer's record first: a second delivery of a commit that came
+before the revocation must not be answered with a refusal, which is final.

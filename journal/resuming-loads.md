@@ -33,8 +33,10 @@ anyway. It replaces the old file only once the mark has matched.
 A producer's latest sequence must get its first reply at any later time, so expiry by age or by disuse is out. New producers are refused instead.
 
 - **The limit counts bytes,** since names have 1 to 200. Half of 64 MiB holds 90,000 of the longest names, which is ten times Larchmont.
-- **A share for each table,** not each token. Larchmont may have one token for all switches, so a token's share would have to be as large, and
-  every commit would have to carry its token. The price: one token can shut out others' *new* producers until an administrator steps in.
+- **A share for each table, and a moving one for each token.** At first there was none for tokens, and one that made up names shut out all
+  others' *new* producers. A fixed share fits nobody: Larchmont may have one token for all switches, or 9,000. So a token may hold as much as is
+  still free, as a port may in a switch's shared buffer. Alone it gets 120,000 producers of 12 bytes in a table, and it takes 18 such tokens to fill
+  one. Administrators are exempt, since they could drop the table. A name is not tied to its token, or replacing a token would make retries unsafe.
 - **A finished load does not forget its own producers.** A frozen peer may still hold a copy of one of its appends, and would store it on waking.
 - **Forgetting fences older proposals.** The catalog tells a commit's second delivery by its producer's record. Without the record it cannot, so
   a commit that was proposed before the forgetting is neither applied nor refused, and its client sends it again.

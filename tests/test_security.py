@@ -72,6 +72,20 @@ def test_a_revoked_token_is_refused_at_once_even_by_a_peer_that_slept_through_it
     assert "leaver" not in command(guarded, "token", "list")
 
 
+@pytest.mark.parametrize("query", ["", "?producer=late&sequence=1"])
+def test_an_append_that_a_peer_let_in_is_not_committed_after_its_token_was_revoked(guarded, query):
+    """A peer that has yet to hear of the revocation is in the same position."""
+    token = command(guarded, "token", "create", "latecomer", "--role", "append")
+    with connect(guarded.peers[5]["http"]) as link:
+        link.sendall(f"POST /v1/tables/guarded/rows{query} HTTP/1.1\r\nHost: peer\r\nAuthorization: Bearer {token}\r\n"
+                     f"Content-Type: text/csv\r\nContent-Length: {len(ROWS)}\r\nExpect: 100-continue\r\n\r\n".encode())
+        assert link.recv(4096).startswith(b"HTTP/1.1 100")
+        command(guarded, "token", "revoke", "latecomer")
+        link.sendall(ROWS.encode())
+        assert link.recv(4096).startswith(b"HTTP/1.1 401")
+    assert guarded.rows(TOTAL) == [[100, 4950]]
+
+
 def test_no_file_of_a_peer_holds_a_token_or_the_authoritys_key(guarded):
     key = json.loads((guarded.directory / "config/authority.json").read_text())["key"].splitlines()[2]
     secrets = [guarded.token, command(guarded, "token", "create", "kept", "--role", "admin"), key]

@@ -21,6 +21,24 @@ const MAX_INVITATIONS: usize = 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Fingerprint(pub [u8; 32]);
 
+/// Who was let in to make an append. The catalog checks it again when it commits, since a peer's list of tokens may lag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Author {
+    /// The peer itself, for a listener.
+    Peer,
+    /// The founding token, whose fingerprint the catalog does not know.
+    Root,
+    /// The start of a token's fingerprint. Tokens are random, so that tells them apart.
+    Token([u8; 8]),
+}
+
+impl Author {
+    /// `root` is the fingerprint of the founding token.
+    pub fn of(token: Fingerprint, root: Fingerprint) -> Author {
+        if token == root { Author::Root } else { Author::Token(std::array::from_fn(|byte| token.0[byte])) }
+    }
+}
+
 /// What SCRAM needs to check a token: `StoredKey` and `ServerKey` of RFC 5802. Nobody can log in with it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verifier {
@@ -84,6 +102,19 @@ impl Access {
     pub fn role(&self, token: Fingerprint, root: Fingerprint) -> Option<Role> {
         let granted = || self.tokens.get(&token).map(|&(_, role, _)| role);
         (token == root && !self.root_revoked).then_some(Role::Admin).or_else(granted)
+    }
+
+    /// `None` once the author's token has been revoked.
+    pub(crate) fn role_of(&self, author: Author) -> Option<Role> {
+        match author {
+            Author::Peer => Some(Role::Admin),
+            Author::Root => (!self.root_revoked).then_some(Role::Admin),
+            Author::Token(start) => {
+                let least = Fingerprint(std::array::from_fn(|byte| start.get(byte).copied().unwrap_or(0)));
+                let (token, &(_, role, _)) = self.tokens.get_next(&least)?;
+                token.0.starts_with(&start).then_some(role)
+            }
+        }
     }
 
     pub fn name_of(&self, token: Fingerprint, root: Fingerprint) -> Option<&str> {

@@ -12,7 +12,7 @@ use layout::{AppendId, ColumnId, GroupId, Schema, Slot, Snapshot, StripeId, Summ
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
-use crate::{CellId, Members, Rechain, RollupId};
+use crate::{Author, CellId, Members, Rechain, RollupId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -181,6 +181,7 @@ pub struct Commit {
     pub lookup_bytes: u64,
     /// A producer's name and sequence.
     pub producer: Option<(String, u64)>,
+    pub author: Author,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -225,6 +226,8 @@ pub enum Refusal {
     LastAdministrator,
     #[error("the look-up table would be too large")]
     LookupFull,
+    #[error("the token has been revoked")]
+    Revoked,
 }
 
 /// A command as it is stored in the log.

@@ -32,7 +32,7 @@ mod tokens;
 mod view;
 mod voter;
 
-pub use access::{Access, AccessChange, Fingerprint, Invitation, ROOT_TOKEN, Role, Verifier};
+pub use access::{Access, AccessChange, Author, Fingerprint, Invitation, ROOT_TOKEN, Role, Verifier};
 pub use command::{Command, Commit, Outcome, Purpose, Refusal, Target};
 pub use feeders::seniority;
 pub use handle::{Catalog, CatalogError};

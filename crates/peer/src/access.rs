@@ -1,9 +1,9 @@
 //! Who may do what: clients' tokens, invitations for new peers, and cutting off a stolen one.
 //!
 //! A peer knows only the fingerprints of secrets, so stealing it yields no token. Tokens are checked against this
-//! peer's view: a revocation takes effect here when the view has it, which is within moments unless this peer
-//! is cut off from the catalog, and then it can neither read nor append. Until it has a view it goes by the tokens
-//! on its disk, and with none there it lets nobody in.
+//! peer's view: that may lag, so a statement checks again once it has a fresh one, and an append's commit names its
+//! token for the catalog to check. Until a peer has a view it goes by the tokens on its disk, and with none there it
+//! lets nobody in.
 
 use std::io;
 use std::time::{Duration, UNIX_EPOCH};

@@ -8,7 +8,7 @@ use super::{Decision, State};
 use crate::change::{CellChange, CommonChange};
 use crate::command::Verdict;
 use crate::lookups::{Contents, MAX_LOOKUP_BYTES};
-use crate::{CellId, Commit, Outcome, Refusal, Stripe};
+use crate::{CellId, Commit, Outcome, Refusal, Role, Stripe};
 
 /// Every peer of a cell keeps an open stripe's entries, so tiny appends close it early.
 const MOST_APPENDS: u32 = 4096;
@@ -54,8 +54,9 @@ impl State {
     }
 
     pub(super) fn commit(&mut self, commit: Commit) -> Decision {
-        let Commit { table, group, append, born, summary, lookup_bytes, producer } = commit;
+        let Commit { table, group, append, born, summary, lookup_bytes, producer, author } = commit;
         self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
+        let mut new_producer = None;
         if let Some((name, sequence)) = &producer {
             match self.producers.get(table, name) {
                 Some(Producer { sequence: latest, snapshot, rows }) if latest == *sequence => {
@@ -64,11 +65,16 @@ impl State {
                 Some(Producer { sequence: latest, .. }) if latest > *sequence => {
                     return Err(Refusal::StaleSequence { latest });
                 }
-                None if !self.producers.has_room(table, name, self.settings.producer_bytes) => {
-                    return Err(Refusal::TooMany);
-                }
-                _ => {}
+                Some(_) => {}
+                None => new_producer = Some(name),
             }
+        }
+        // Only now, because this may be the second delivery of a commit that came before the revocation.
+        let role = self.common.access.role_of(author).ok_or(Refusal::Revoked)?;
+        let rationed = (role != Role::Admin).then_some(author);
+        let limit = self.settings.producer_bytes;
+        if new_producer.is_some_and(|name| !self.producers.has_room(table, name, rationed, limit)) {
+            return Err(Refusal::TooMany);
         }
         let (snapshot, rows) = (self.snapshot, summary.rows);
         if rows > 0 {
@@ -100,7 +106,7 @@ impl State {
             }
         }
         if let Some((name, sequence)) = producer {
-            self.producers.record(table, &name, Producer { sequence, snapshot, rows });
+            self.producers.record(table, &name, author, Producer { sequence, snapshot, rows });
         }
         Ok(Outcome::Committed { snapshot, rows })
     }

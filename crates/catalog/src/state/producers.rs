@@ -2,12 +2,17 @@
 //!
 //! A retry may come at any later time, so a producer is never forgotten to make room: a new one is refused instead.
 //! Room is freed only by dropping the table, or by an administrator who knows that no retry will come.
+//!
+//! A token that only appends may hold no more of the room than is still free. So one that makes up names stops at half,
+//! a second at half of the rest, and tokens with few producers still find room.
 
 use std::sync::Arc;
 
 use imbl::OrdMap;
 use layout::{Snapshot, TableId};
 use serde::{Deserialize, Serialize};
+
+use crate::Author;
 
 /// About what a producer takes in memory, besides its name.
 const RECORD_BYTES: u64 = 128;
@@ -25,8 +30,10 @@ pub(super) struct Producers(OrdMap<TableId, OfTable>);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct OfTable {
-    by_name: OrdMap<Arc<str>, Producer>,
+    /// With the author of its first append. Others may use the name later, as when a token is replaced.
+    by_name: OrdMap<Arc<str>, (Producer, Author)>,
     bytes: u64,
+    bytes_by_author: OrdMap<Author, u64>,
     /// When some were last forgotten.
     forgot_at: Snapshot,
 }
@@ -37,7 +44,7 @@ fn bytes_of(name: &str) -> u64 {
 
 impl Producers {
     pub fn get(&self, table: TableId, name: &str) -> Option<Producer> {
-        self.0.get(&table)?.by_name.get(name).copied()
+        self.0.get(&table)?.by_name.get(name).map(|&(producer, _)| producer)
     }
 
     pub fn bytes(&self) -> u64 {
@@ -45,15 +52,22 @@ impl Producers {
     }
 
     /// A table may take half of `limit`, so that one runaway client does not shut out the other tables' new producers.
-    pub fn has_room(&self, table: TableId, name: &str, limit: u64) -> bool {
-        let of_table = self.0.get(&table).map_or(0, |of_table| of_table.bytes);
-        of_table + bytes_of(name) <= limit / 2 && self.bytes() + bytes_of(name) <= limit
+    /// A `rationed` author must leave as much free as it holds, in the table and in all.
+    pub fn has_room(&self, table: TableId, name: &str, rationed: Option<Author>, limit: u64) -> bool {
+        let held = |of_table: &OfTable| rationed.and_then(|it| of_table.bytes_by_author.get(&it).copied());
+        let counted = |of_table: &OfTable| of_table.bytes + held(of_table).unwrap_or(0);
+        self.0.get(&table).map_or(0, counted) + bytes_of(name) <= limit / 2
+            && self.0.values().map(counted).sum::<u64>() + bytes_of(name) <= limit
     }
 
-    pub fn record(&mut self, table: TableId, name: &str, producer: Producer) {
+    pub fn record(&mut self, table: TableId, name: &str, author: Author, producer: Producer) {
         let of_table = self.0.entry(table).or_default();
-        if of_table.by_name.insert(name.into(), producer).is_none() {
+        if let Some((known, _)) = of_table.by_name.get_mut(name) {
+            *known = producer;
+        } else {
+            of_table.by_name.insert(name.into(), (producer, author));
             of_table.bytes += bytes_of(name);
+            *of_table.bytes_by_author.entry(author).or_default() += bytes_of(name);
         }
     }
 
@@ -63,7 +77,11 @@ impl Producers {
         let from_prefix = of_table.by_name.range(Arc::<str>::from(prefix)..).map(|(name, _)| name.clone());
         let names: Vec<_> = from_prefix.take_while(|name| name.starts_with(prefix)).collect();
         for name in &names {
-            of_table.by_name.remove(name);
+            let (_, author) = of_table.by_name.remove(name).expect("it has just been found");
+            of_table.bytes_by_author[&author] -= bytes_of(name);
+            if of_table.bytes_by_author[&author] == 0 {
+                of_table.bytes_by_author.remove(&author);
+            }
             of_table.bytes -= bytes_of(name);
             of_table.forgot_at = now;
         }

@@ -134,7 +134,16 @@ impl Script {
         let summary = Summary { rows, weight: rows.div_ceil(10), time: None, untimed: true, hourly: true };
         let (append, born, producer) =
             (AppendId(self.ids), self.state.snapshot, sequence.map(|n| ("p".into(), n)));
-        Command::Commit(Commit { table: self.table, group, append, born, summary, lookup_bytes: 0, producer })
+        Command::Commit(Commit {
+            table: self.table,
+            group,
+            append,
+            born,
+            summary,
+            lookup_bytes: 0,
+            producer,
+            author: crate::Author::Root,
+        })
     }
 
     fn append(&mut self, group: GroupId, rows: u64, sequence: Option<u64>) -> Outcome {

@@ -52,8 +52,16 @@ impl Peer {
         let group = view.groups().next().ok_or(CatalogError::Overloaded)?.id;
         let summary = Summary { rows: 1, weight: 1, time: None, untimed: true, hourly: true };
         let append = AppendId(APPENDS.fetch_add(1, Relaxed));
-        let commit =
-            Commit { table, group, append, born: view.snapshot(), summary, lookup_bytes: 0, producer };
+        let commit = Commit {
+            table,
+            group,
+            append,
+            born: view.snapshot(),
+            summary,
+            lookup_bytes: 0,
+            producer,
+            author: shardcount_catalog::Author::Peer,
+        };
         match self.propose(Command::Commit(commit)).await? {
             (_, Outcome::Committed { snapshot, .. }) => Ok(snapshot),
             (_, other) => panic!("a commit gave {other:?}"),

@@ -12,7 +12,7 @@ use axum::response::Json;
 use bytes::Bytes;
 use host::Priority;
 use layout::Table;
-use peer::{Ack, Admission, Error, Role};
+use peer::{Ack, Admission, Error, Permit, Role};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -71,7 +71,7 @@ pub async fn append(
     let admission = front.peer.admit_append(bytes.len()).await?;
     let appending = tokio::spawn(async move {
         let _held = (share, turn);
-        Append { format, bytes, producer }.deliver(&front, admission, table).await
+        Append { permit, format, bytes, producer }.deliver(&front, admission, table).await
     });
     let ack = appending.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))?;
     Ok(Json(json!({"snapshot": ack.snapshot.0, "rows": ack.rows})))
@@ -79,6 +79,7 @@ pub async fn append(
 
 #[derive(Clone)]
 struct Append {
+    permit: Permit,
     format: Format,
     bytes: Bytes,
     producer: Option<(String, u64)>,
@@ -103,14 +104,14 @@ impl Append {
     }
 
     async fn attempt(self, front: &Front, admission: &Admission, table: &Arc<Table>) -> Result<Ack, Error> {
-        let Self { format, bytes, producer } = self;
+        let Self { permit, format, bytes, producer } = self;
         // A short Arrow stream may still hold many rows.
         let inline = format != Format::Arrow && bytes.len() <= INLINE_BYTES;
         let schema = table.schema.arrow();
         front.peer.room_for_append(bytes.len()).await;
         let decode = move || body::decode(format, &bytes, &schema);
         let rows = if inline { decode() } else { front.host.compute(Priority::Normal, decode).await }?;
-        front.peer.append_admitted(admission, table, rows, producer).await
+        front.peer.append_admitted(admission, Some(permit), table, rows, producer).await
     }
 }
 

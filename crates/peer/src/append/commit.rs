@@ -1,6 +1,6 @@
 //! Asking the catalog to make an append visible, and whether it has done so before.
 
-use catalog::{Command, Commit, Outcome, Refusal};
+use catalog::{Author, Command, Commit, Outcome, Refusal};
 use layout::{AppendId, GroupId, Snapshot, Summary, Table, TableId};
 
 use super::{Ack, Producer, lookup};
@@ -14,6 +14,7 @@ impl Peer {
             (_, Outcome::Refused(Refusal::StaleSequence { latest })) => Err(Error::StaleSequence { latest }),
             (_, Outcome::Refused(Refusal::TooMany)) => Err(Error::TooManyProducers),
             (_, Outcome::Refused(Refusal::LookupFull)) => Err(lookup::full(table)),
+            (_, Outcome::Refused(Refusal::Revoked)) => Err(Error::Unauthorized),
             (_, Outcome::Refused(Refusal::UnknownTable)) => Err(Error::UnknownTable(table.name.clone())),
             (snapshot, Outcome::Refused(_)) => Ok(Err(snapshot)),
             (_, other) => unreachable!("a commit gave {other:?}"),
@@ -26,20 +27,24 @@ impl Peer {
         table: &Table,
         rows: u64,
         producer: Producer,
+        author: Author,
     ) -> Result<Ack, Error> {
-        self.commit(table, self.nowhere(table.id, rows, producer)).await?.map_err(|_| Error::TooFewPeers)
+        self.commit(table, self.nowhere(table.id, rows, producer, author))
+            .await?
+            .map_err(|_| Error::TooFewPeers)
     }
 
     /// Whether the producer has committed this sequence or a later one, as of some moment during the call.
     pub(super) async fn is_committed(&self, table: TableId, producer: Producer) -> Result<bool, Error> {
-        let (_, outcome) = self.0.catalog.propose(Command::Commit(self.nowhere(table, 1, producer))).await?;
+        let commit = self.nowhere(table, 1, producer, Author::Peer);
+        let (_, outcome) = self.0.catalog.propose(Command::Commit(commit)).await?;
         Ok(matches!(outcome, Outcome::Committed { .. } | Outcome::Refused(Refusal::StaleSequence { .. })))
     }
 
     /// A commit in no group, which can add no rows.
-    fn nowhere(&self, table: TableId, rows: u64, producer: Producer) -> Commit {
+    fn nowhere(&self, table: TableId, rows: u64, producer: Producer, author: Author) -> Commit {
         let (append, born) = (AppendId(self.0.host.random()), self.0.catalog.view().snapshot());
         let summary = Summary { rows, ..Summary::default() };
-        Commit { table, group: GroupId(u64::MAX), append, born, summary, lookup_bytes: 0, producer }
+        Commit { table, group: GroupId(u64::MAX), append, born, summary, lookup_bytes: 0, producer, author }
     }
 }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use catalog::Commit;
+use catalog::{Author, Commit};
 use layout::{Snapshot, Table};
 use net::Net;
 use store::Store;
@@ -24,7 +24,7 @@ use tokio::time::{Instant, timeout};
 
 pub use self::admission::Admission;
 use self::deliver::{Attempt, Delivery};
-use crate::{Error, Peer};
+use crate::{Error, Peer, Permit};
 
 /// How long a refusal may be held back to see whether the sequence was committed earlier.
 const RECALL: Duration = Duration::from_millis(500);
@@ -56,7 +56,8 @@ impl Writer {
 type Producer = Option<(String, u64)>;
 
 impl Peer {
-    /// `rows` must have the table's schema. If the future is dropped the append may or may not be committed.
+    /// Appends on this peer's own authority. `rows` must have the table's schema. If the future
+    /// is dropped the append may or may not be committed.
     pub async fn append(
         &self,
         table: &Arc<Table>,
@@ -64,7 +65,7 @@ impl Peer {
         producer: Producer,
     ) -> Result<Ack, Error> {
         let admission = self.admit_append(rows.get_array_memory_size()).await?;
-        self.append_admitted(&admission, table, rows, producer).await
+        self.append_admitted(&admission, None, table, rows, producer).await
     }
 
     /// Waits for a turn, for rows of about this size. Reading them only then makes a refusal cheap.
@@ -83,21 +84,30 @@ impl Peer {
         _ = self.0.host.memory().room(bytes, WAIT_FOR_ROOM).await;
     }
 
+    /// For the client with this `permit`, unless its token is revoked before the commit.
     pub async fn append_admitted(
         &self,
         admission: &Admission,
+        permit: Option<Permit>,
         table: &Arc<Table>,
         rows: RecordBatch,
         producer: Producer,
     ) -> Result<Ack, Error> {
-        let ack = self.write(table, rows, producer).await;
+        let author = permit.map_or(Author::Peer, |permit| Author::of(permit.token, self.0.config.root_token));
+        let ack = self.write(table, rows, producer, author).await;
         self.0.metrics.appends.record(&ack, admission.asked.elapsed());
         ack.inspect(|ack| _ = self.0.metrics.rows_appended.inc_by(ack.rows))
     }
 
-    async fn write(&self, table: &Arc<Table>, rows: RecordBatch, producer: Producer) -> Result<Ack, Error> {
+    async fn write(
+        &self,
+        table: &Arc<Table>,
+        rows: RecordBatch,
+        producer: Producer,
+        author: Author,
+    ) -> Result<Ack, Error> {
         if rows.num_rows() == 0 {
-            return self.commit_nowhere(table, 0, producer).await;
+            return self.commit_nowhere(table, 0, producer, author).await;
         }
         let lookup_bytes = if table.schema.is_lookup() { lookup::size(table, &rows) } else { 0 };
         self.room_for_append(rows.get_array_memory_size()).await;
@@ -118,6 +128,7 @@ impl Peer {
                 summary,
                 lookup_bytes,
                 producer: producer.clone(),
+                author,
             };
             match self.commit(table, commit).await? {
                 Ok(ack) => return Ok(ack),
@@ -128,7 +139,7 @@ impl Peer {
         if producer.is_none() {
             return Err(Error::TooFewPeers);
         }
-        match timeout(RECALL, self.commit_nowhere(table, summary.rows, producer)).await {
+        match timeout(RECALL, self.commit_nowhere(table, summary.rows, producer, author)).await {
             Ok(earlier @ (Ok(_) | Err(Error::StaleSequence { .. }))) => earlier,
             _ => Err(Error::TooFewPeers),
         }

@@ -138,7 +138,16 @@ impl Rig {
         let puts = pieces
             .map(|piece| self.member(piece.slot).store.put(Staged { append, table, group, born, piece }));
         futures::future::try_join_all(puts).await.unwrap();
-        let commit = Commit { table, group, append, born, summary, lookup_bytes: 0, producer: None };
+        let commit = Commit {
+            table,
+            group,
+            append,
+            born,
+            summary,
+            lookup_bytes: 0,
+            producer: None,
+            author: catalog::Author::Peer,
+        };
         assert!(matches!(self.commit(Command::Commit(commit)).await, Outcome::Committed { .. }));
     }
 

@@ -1,4 +1,5 @@
 use super::*;
+use crate::{Author, Fingerprint, Role};
 
 /// With room for 8 producers of short names, 4 to a table.
 fn tight() -> Script {
@@ -19,6 +20,19 @@ impl Script {
     fn admitted(&mut self, prefix: &str, count: usize) -> usize {
         let outcomes = (0..count).map(|number| self.produce(&format!("{prefix}{number}"), 1));
         outcomes.filter(|outcome| *outcome != Outcome::Refused(Refusal::TooMany)).count()
+    }
+
+    /// The token is named by its number.
+    fn grant(&mut self, number: u8) -> Author {
+        let (name, token) = (number.to_string(), Fingerprint([number; 32]));
+        let grant = AccessChange::Grant { name, role: Role::Append, token, verifier: Default::default() };
+        assert_eq!(self.run(Command::Access(grant)), Outcome::Done);
+        Author::of(token, Fingerprint([0; 32]))
+    }
+
+    fn commit_by(&self, author: Author, name: &str) -> Command {
+        let Command::Commit(commit) = self.commit_as(name, 1) else { unreachable!() };
+        Command::Commit(Commit { author, ..commit })
     }
 
     fn use_new_table(&mut self, name: &str) {
@@ -82,8 +96,35 @@ fn two_tables_have_room_for_ten_times_larchmont_with_the_longest_names() {
     let record = crate::state::producers::Producer { sequence: 1, snapshot: Snapshot(1), rows: 1 };
     for table in [TableId(1), TableId(2)] {
         for name in (0..90_000).map(|switch| format!("{switch:0200}")) {
-            assert!(producers.has_room(table, &name, limit));
-            producers.record(table, &name, record);
+            assert!(producers.has_room(table, &name, None, limit));
+            producers.record(table, &name, Author::Root, record);
         }
     }
+}
+
+#[test]
+fn each_token_gets_half_of_the_room_that_others_have_left_and_gets_back_what_is_forgotten() {
+    let mut script = Script::new(14, 14, Settings { producer_bytes: 2 * 16 * 132, ..Settings::default() });
+    let authors = [1, 2, 3].map(|number| script.grant(number));
+    let fill = |script: &mut Script, token: usize| {
+        let names = (0..20).map(|number| format!("{token}-{number:02}"));
+        let outcomes = names.map(|name| script.run(script.commit_by(authors[token], &name)));
+        outcomes.filter(|outcome| matches!(outcome, Outcome::Committed { .. })).count()
+    };
+    assert_eq!([0, 1, 2].map(|token| fill(&mut script, token)), [8, 4, 2]);
+    script.run(Command::ForgetProducers { table: script.table, prefix: "0-".into() });
+    assert_eq!(fill(&mut script, 0), 5);
+}
+
+#[test]
+fn a_revoked_token_commits_nothing_but_what_it_had_committed_is_still_recalled() {
+    let mut script = tight();
+    let [leaver, stayer] = [1, 2].map(|number| script.grant(number));
+    let early = script.proposal(script.commit_by(leaver, "a"));
+    let first = script.deliver(early.clone());
+    script.run(Command::Access(AccessChange::RevokeToken { name: "1".into() }));
+    assert_eq!(script.deliver(Proposal { again: true, ..early }), first);
+    assert_eq!(script.run(script.commit_by(leaver, "b")), Outcome::Refused(Refusal::Revoked));
+    script.run(script.commit_by(stayer, "b"));
+    assert_eq!(script.rows(), 2);
 }
