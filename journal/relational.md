@@ -50,8 +50,14 @@ filter inside it, a join that gives no rows never yielded to a timeout.
 After those, of 22,000 queries (5,500 each from seeds 1081, 2023, 3017 and 5000) none was wrong. 12,852 gave rows and 8,919 gave none;
 PostgreSQL refused 176, and we refused 53 in ways that docs/sql.md lists.
 
+## Guards
+
+A join runs before the expression that reads it, so at first `CASE WHEN x <> 0 THEN (SELECT y / x ...) END` divided by zero. Now the domain holds
+only the rows that reach the subquery (`above::reach`). That is no help if it is uncorrelated, or fails at the peers. Skipping it when no row wants it
+would mean keeping the outer rows first, of which there may be only a million. So it is run, its error is kept, and the first row that uses its value
+raises it. Subqueries that nothing guards are planned as before.
+
 ## Left open
 
-- A subquery that is a value is computed for every outer row that reaches its operator, so a `CASE` does not guard it.
 - The rows under a correlated subquery are kept, and so may number at most a million.
 - A CTE that is read twice is computed twice from the same gathered groups. With `random()` in it, that is refused.

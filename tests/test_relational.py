@@ -91,6 +91,19 @@ ANSWERED = [
     "SELECT CASE WHEN g > 9 THEN (SELECT g FROM b) END, coalesce(n, (SELECT g FROM b)) FROM a",
     "SELECT CASE WHEN g = 4 THEN (SELECT y FROM b WHERE b.g >= a.g) END FROM a",
     "SELECT max(CASE WHEN g > 9 THEN (SELECT DISTINCT g FROM back) END) FROM sold",
+    # So is an error inside a subquery. In `a`, x is 0 where g is 3.
+    "SELECT CASE WHEN x <> 0 THEN (SELECT max(y) / a.x FROM b) END FROM a",
+    "SELECT CASE x WHEN 0 THEN -1 WHEN (SELECT 100 / a.x) THEN -2 ELSE (SELECT 60 / a.x) END AS v FROM a",
+    "SELECT CASE WHEN g > 1 THEN CASE WHEN (SELECT a.x = 0) THEN 0 ELSE (SELECT 60 / a.x) END END FROM a",
+    "SELECT coalesce(nullif(g = 3, false), EXISTS (SELECT 1 FROM b WHERE y / a.x = 1)) FROM a",
+    "SELECT x = 0 OR 1 IN (SELECT y / a.x FROM b), x <> 0 AND 0 < ALL (SELECT y / a.x FROM b) FROM a",
+    "SELECT CASE WHEN x <> 0 THEN 30 / x IN (SELECT g FROM b) END FROM a",
+    "SELECT CASE WHEN g > 9 THEN (SELECT 1 / min(x) FROM a) ELSE g END AS v FROM a",
+    "SELECT CASE WHEN g > 9 THEN (SELECT sum(1 / x) FROM sold) END, CASE WHEN g > 9 THEN g IN (SELECT 1 / x FROM a) END FROM a",
+    "SELECT g FROM a WHERE n > 9 AND x > (SELECT sum(1 / x) FROM sold)",
+    "SELECT a.g, b.g FROM b LEFT JOIN a ON CASE WHEN x <> 0 THEN (SELECT 10 / a.x) END = b.g",
+    "SELECT max(CASE WHEN g > 9 THEN (SELECT sum(1 / x) FROM sold) ELSE g END) FROM back",
+    "SELECT count(*) FROM back WHERE CASE WHEN g > 9 THEN g IN (SELECT 1 / x FROM a) ELSE true END",
 ]
 ORDERED = [
     "SELECT g FROM a ORDER BY g OFFSET 1.5 LIMIT 2.5::DOUBLE PRECISION",
@@ -104,6 +117,8 @@ ORDERED = [
     "SELECT g FROM a ORDER BY (SELECT y FROM b WHERE b.g = a.g), rank() OVER (ORDER BY g DESC) LIMIT NULL",
 ]
 UNSUPPORTED = [
+    "SELECT CASE WHEN random() > 2 THEN (SELECT 1 / a.x) END FROM a",
+    "SELECT 1 FROM b LEFT JOIN a ON CASE WHEN b.g > 9 THEN (SELECT 1 / a.x) END = 1",
     "SELECT sum(x) OVER (ORDER BY g ROWS 1 PRECEDING EXCLUDE CURRENT ROW) FROM a",
     "SELECT sum(x) OVER (ORDER BY g ROWS BETWEEN 1 PRECEDING AND 2 PRECEDING) FROM a",
     "SELECT sum(x) OVER (ORDER BY g ROWS 1 + 1 PRECEDING) FROM a",
@@ -186,6 +201,21 @@ def test_what_postgresql_refuses_is_bad_sql(twins, sql):
     with pytest.raises(psycopg.Error):
         twins.postgres.execute(WITH + sql)
     assert refused(twins.cluster.ask, WITH + sql).code == "bad_sql"
+
+
+@pytest.mark.parametrize("sql", [
+    "SELECT CASE WHEN g > 2 THEN (SELECT max(y) / a.x FROM b) END FROM a",
+    "SELECT CASE WHEN g = 1 THEN (SELECT sum(1 / x) FROM sold) END FROM a",
+    "SELECT g FROM a WHERE g > 9 OR g NOT IN (SELECT 1 / x FROM a)",
+    "SELECT g FROM a WHERE n > 0 AND NOT EXISTS (SELECT 1 FROM a AS c WHERE 100 / c.x < a.n)",
+    "SELECT max(CASE WHEN g = 1 THEN (SELECT sum(1 / x) FROM sold) END) FROM back",
+    "SELECT count(*) FROM back WHERE g NOT IN (SELECT 1 / x FROM a)",
+])
+def test_a_row_that_gets_past_the_guard_meets_the_subquerys_own_error(twins, sql):
+    with pytest.raises(psycopg.errors.DivisionByZero):
+        twins.postgres.execute(WITH + sql)
+    error = refused(twins.cluster.ask, WITH + sql)
+    assert error.code == "bad_sql" and "by zero" in error.message
 
 
 def test_subqueries_on_many_groups_are_joins_by_hashing(cluster):

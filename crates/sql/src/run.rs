@@ -1,11 +1,11 @@
 //! Runs a planned query: its gathers through a [`Scatter`], then the rest in memory.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use aggregate::{Aggregation, Bound, Finished, Job, Scatter, check_expressions, checkpoint, read_lookup};
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
@@ -14,7 +14,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use host::Priority;
 use layout::Table;
 
-use crate::above::{compute, used_bytes};
+use crate::above::{FAILED, Gathered, compute, defer, true_cause, used_bytes};
 use crate::functions::only_value;
 use crate::gather::{Gather, Leaf};
 use crate::typing::fold_all;
@@ -111,9 +111,10 @@ impl Request {
 }
 
 impl Run {
-    /// The result of each gather that feeds the plan, by its number.
-    fn gather_all(&self, plan: &LogicalPlan) -> BoxFuture<'_, Result<BTreeMap<usize, Finished>, SqlError>> {
-        let each = move |gather: Arc<Gather>| async move { Ok((gather.number, self.gather(gather).await?)) };
+    /// Runs each gather that feeds the plan.
+    fn gather_all(&self, plan: &LogicalPlan) -> BoxFuture<'_, Result<Gathered, SqlError>> {
+        let each =
+            move |gather: Arc<Gather>| async move { Ok((gather.number, defer(self.gather(gather).await)?)) };
         stream::iter(Leaf::all_of(plan)).map(each).buffer_unordered(AT_ONCE).try_collect().boxed()
     }
 
@@ -133,8 +134,14 @@ impl Run {
             {
                 return Err(SqlError::unsupported("a join of a table's rows with approximate values"));
             }
-            answers.push((plan, above.execute(&runnable, gathered, &*self.scatter).await?));
+            answers.push((plan, defer(above.execute(&runnable, gathered, &*self.scatter).await)?));
         }
+        let failures: Vec<_> =
+            answers.iter().filter_map(|(_, answer)| answer.as_ref().err().cloned()).collect();
+        self.aggregate(gather, answers).await.map_err(|error| true_cause(error, failures.iter()))
+    }
+
+    async fn aggregate(&self, gather: Arc<Gather>, answers: Vec<Answer>) -> Result<Finished, SqlError> {
         let table = gather.table.clone();
         let (aggregation, joins) =
             compute(&*self.scatter, Priority::Urgent, move || lower(&gather, &answers)).await?;
@@ -157,22 +164,26 @@ impl Run {
     }
 }
 
-fn bounds_of(plan: &LogicalPlan, gathered: &BTreeMap<usize, Finished>) -> Vec<Option<Bound>> {
-    match gathered.values().any(|finished| finished.bounds.iter().any(Option::is_some)) {
-        true => bounds::of_plan(plan, &|gather| gathered[&gather.number].bounds.clone()),
+fn bounds_of(plan: &LogicalPlan, gathered: &Gathered) -> Vec<Option<Bound>> {
+    match gathered.values().flatten().any(|finished| finished.bounds.iter().any(Option::is_some)) {
+        true => bounds::of_plan(plan, &|gather| match &gathered[&gather.number] {
+            Ok(finished) => finished.bounds.clone(),
+            Err(_) => vec![None; gather.output.fields().len()],
+        }),
         false => vec![None; plan.schema().fields().len()],
     }
 }
 
-/// The rows of each of a gather's [subqueries](crate::gather::Parts::subqueries).
-type Answers = [(Arc<LogicalPlan>, Vec<RecordBatch>)];
+/// The rows of one of a gather's [subqueries](crate::gather::Parts::subqueries), or the error that its data caused.
+type Answer = (Arc<LogicalPlan>, Result<Vec<RecordBatch>, SqlError>);
 
-fn lower(gather: &Gather, answers: &Answers) -> Result<(Aggregation, Vec<aggregate::Join>), SqlError> {
+fn lower(gather: &Gather, answers: &[Answer]) -> Result<(Aggregation, Vec<aggregate::Join>), SqlError> {
     if answers.is_empty() {
         return Ok((gather.lower(&gather.parts)?, Vec::new()));
     }
     let parts = gather.parts.clone().try_map(|expr| inline(expr, answers))?;
-    let joins = parts.joins.iter().zip(answers).map(|(join, (plan, batches))| {
+    let joins = parts.joins.iter().zip(answers).map(|(join, (plan, answer))| {
+        let batches = answer.as_ref().map_err(SqlError::clone)?;
         checkpoint(batches.iter().map(used_bytes).sum::<Result<usize>>()?)?;
         let rows = concat_batches(
             &batches.first().map_or(plan.schema().inner().clone(), RecordBatch::schema),
@@ -183,15 +194,21 @@ fn lower(gather: &Gather, answers: &Answers) -> Result<(Aggregation, Vec<aggrega
     Ok((gather.lower(&parts)?, joins.collect::<Result<_, _>>()?))
 }
 
-/// Writes each subquery's answer in its place, where it can become a range like any other constant.
-fn inline(expr: Expr, answers: &Answers) -> Result<Expr> {
+/// Writes each subquery's answer in its place, where it can become a range like any other constant. One that failed
+/// becomes an expression that fails for any row that evaluates it.
+fn inline(expr: Expr, answers: &[Answer]) -> Result<Expr> {
     let mut written = 0;
     let inlined = expr.transform_down(|node| {
         let Some(plan) = crate::gather::subquery(&node).map(|subquery| subquery.subquery.clone()) else {
             return Ok(Transformed::no(node));
         };
-        let (_, batches) =
+        let (_, answer) =
             answers.iter().find(|(known, _)| Arc::ptr_eq(known, &plan)).expect("each has been run");
+        let is_value = matches!(node, Expr::ScalarSubquery(_));
+        let ty = if is_value { plan.schema().field(0).data_type() } else { &DataType::Boolean };
+        let Ok(batches) = answer else {
+            return Ok(Transformed::yes(only_value(lit(ScalarValue::try_from(ty)?), ty, lit(FAILED))));
+        };
         let rows: usize = batches.iter().map(RecordBatch::num_rows).sum();
         let bytes = batches.iter().map(used_bytes).sum::<Result<usize>>()?;
         // A subquery may be written in many places.
@@ -210,7 +227,6 @@ fn inline(expr: Expr, answers: &Answers) -> Result<Expr> {
             }
             Expr::InSubquery(test) => test.expr.in_list(values.collect::<Result<_>>()?, test.negated),
             _ => {
-                let ty = plan.schema().field(0).data_type();
                 let first = values.next().unwrap_or_else(|| ScalarValue::try_from(ty).map(lit))?;
                 if rows > 1 { only_value(first, ty, lit(rows as i64)) } else { first }
             }

@@ -9,6 +9,7 @@ mod guard;
 mod joins;
 mod keys;
 mod pool;
+mod reach;
 mod series;
 mod stage;
 mod unnest;
@@ -46,6 +47,10 @@ pub(crate) use guard::used_bytes;
 pub(crate) use joins::{flatten as flatten_inner_joins, is_inner_join};
 pub(crate) use series::Series;
 use stage::Stage;
+pub(crate) use stage::{FAILED, defer, true_cause};
+
+/// The result of each gather by its number, or an error that matters only if the result is wanted.
+pub(crate) type Gathered = BTreeMap<usize, Result<Finished, SqlError>>;
 
 /// For the sorts, joins and groups of all the queries of which this peer is the root; and for each answer.
 const MEMORY_BYTES: usize = 128 << 20;
@@ -108,16 +113,17 @@ impl Above {
     pub async fn execute(
         &'static self,
         stages: &[LogicalPlan],
-        gathered: BTreeMap<usize, Finished>,
+        gathered: Gathered,
         scatter: &dyn Scatter,
     ) -> Result<Vec<RecordBatch>, SqlError> {
         let (mut leaves, mut room) = (Leaves { gathered, stages: Vec::new() }, MEMORY_BYTES);
         for stage in stages {
-            let rows = self.run(stage, Arc::new(leaves.clone()), room, scatter).await?;
-            room -= rows.iter().map(used_bytes).sum::<Result<usize>>()?;
+            let rows = defer(self.run(stage, Arc::new(leaves.clone()), room, scatter).await)?;
+            room -= rows.iter().flatten().map(used_bytes).sum::<Result<usize>>()?;
             leaves.stages.push(rows);
         }
-        Ok(leaves.stages.pop().unwrap_or_default())
+        let last = leaves.stages.pop().expect("a plan has a stage");
+        last.map_err(|error| true_cause(error, leaves.stages.iter().filter_map(|rows| rows.as_ref().err())))
     }
 }
 
@@ -136,8 +142,8 @@ fn is_pipeline(plan: &LogicalPlan) -> bool {
 /// Puts the result of each gather, and of each earlier stage, where its leaf is.
 #[derive(Clone)]
 struct Leaves {
-    gathered: BTreeMap<usize, Finished>,
-    stages: Vec<Vec<RecordBatch>>,
+    gathered: Gathered,
+    stages: Vec<Result<Vec<RecordBatch>, SqlError>>,
 }
 
 #[async_trait]
@@ -153,10 +159,10 @@ impl ExtensionPlanner for Leaves {
     ) -> Result<Option<Arc<dyn ExecutionPlan>>> {
         let schema = node.schema().inner();
         let batches = if let Some(Leaf(gather)) = node.as_any().downcast_ref() {
-            let Finished { rows, ref columns, .. } = self.gathered[&gather.number];
-            vec![batch(schema, columns, rows)?]
+            let finished = self.gathered[&gather.number].as_ref().map_err(SqlError::clone)?;
+            vec![batch(schema, &finished.columns, finished.rows)?]
         } else if let Some(stage) = node.as_any().downcast_ref::<Stage>() {
-            let batches = self.stages[stage.number].iter();
+            let batches = stage.rows(&self.stages[stage.number])?.into_iter();
             batches.map(|rows| batch(schema, rows.columns(), rows.num_rows())).collect::<Result<_>>()?
         } else if node.as_any().is::<Series>() {
             return Ok(Some(series::SeriesExec::over(inputs[0].clone())));

@@ -3,6 +3,9 @@
 //! A subquery in an expression is summed up in at most one row for each outer row, which a left join puts beside that
 //! row. The expression then reads columns, so its NULL rules are those of any other, wherever it stands.
 //!
+//! If the expression may skip the subquery, that is run only for the rows that [reach](super::reach) it, and in a stage
+//! of its own. If it fails all the same, the error is raised by the first row that uses its value.
+//!
 //! Plans are rewritten from the top. So the operator at hand is never itself correlated.
 
 use std::mem::take;
@@ -17,9 +20,11 @@ use datafusion::logical_expr::{
     Distinct, Expr, ExprSchemable, Join, JoinType, LogicalPlan, Operator, binary_expr, lit, when,
 };
 
+use super::checked::is_scalar_operation;
 use super::decorrelate::{Domain, Keyed, same_keys};
 use super::joins::is_inner_join;
-use super::stage::Stage;
+use super::reach::{Reach, has_subquery, replace_subqueries};
+use super::stage::{Reading, Stage};
 use crate::SqlError;
 use crate::algebra::{self, Names, columns, columns_read, outer_columns};
 use crate::functions::{any_value, count_rows, named, only_value};
@@ -41,10 +46,8 @@ struct Unnester<'a> {
 struct Inner {
     rows: Keyed,
     outer: Vec<Expr>,
-}
-
-fn has_subquery(expr: &Expr) -> bool {
-    expr.exists(|node| Ok(subquery(node).is_some())).unwrap_or_default()
+    /// How what is made of them is read, if the subquery may be skipped.
+    guarded: Option<Reading>,
 }
 
 fn distinct(plan: LogicalPlan, keys: Vec<Expr>) -> Result<LogicalPlan> {
@@ -73,7 +76,7 @@ impl Unnester<'_> {
             }
             _ => {
                 let mut input = plan.inputs()[0].clone();
-                let exprs = plan.expressions().into_iter().map(|expr| self.expr(expr, &mut input));
+                let exprs = plan.expressions().into_iter().map(|expr| self.expr(expr, None, &mut input));
                 plan.with_new_exprs(exprs.collect::<Result<_>>()?, vec![input])?
             }
         };
@@ -89,9 +92,11 @@ impl Unnester<'_> {
             // These may be the join's keys, without which it would pair every row with every other.
             tests.extend(rest.extract_if(.., |test| is_plain_equality(test)));
         }
+        // All rows that are left reach the next test, but there may be none.
+        let mut reach = (!tests.is_empty()).then(|| lit(true));
         input = algebra::filter(input, tests)?;
         for test in rest {
-            let test = self.expr(test, &mut input)?;
+            let test = self.expr(test, reach.replace(lit(true)), &mut input)?;
             input = algebra::filter(input, vec![test])?;
         }
         Ok(input)
@@ -99,7 +104,7 @@ impl Unnester<'_> {
 
     fn lateral(&mut self, join: Join) -> Result<LogicalPlan> {
         let mut left = Arc::unwrap_or_clone(join.left);
-        let Inner { rows, outer } = self.inner(&join.right, &mut left)?;
+        let Inner { rows, outer, .. } = self.inner(&join.right, None, &mut left)?;
         let tests = same_keys(&outer, &rows.keys).into_iter().chain(join.filter).collect();
         algebra::join(left, join.join_type, rows.plan, tests)
     }
@@ -112,59 +117,79 @@ impl Unnester<'_> {
             let [left, right] = sides;
             return self.filter(algebra::join(left, JoinType::Inner, right, Vec::new())?, test);
         }
-        let test = test.transform_up(|node| {
-            if subquery(&node).is_none() {
-                return Ok(Transformed::no(node));
-            }
+        let test = replace_subqueries(test, None, &mut |node, reach| {
             let read = columns_read(&node);
             let side =
                 sides.iter_mut().find(|side| read.iter().all(|column| side.schema().has_column(column)));
             let side =
                 side.ok_or_else(|| SqlError::unsupported("a subquery on both sides of an outer join"))?;
-            self.subquery(node, side).map(Transformed::yes)
+            self.subquery(node, reach, side)
         })?;
         let [left, right] = sides;
-        algebra::join(left, join.join_type, right, vec![test.data])
+        algebra::join(left, join.join_type, right, vec![test])
     }
 
     /// Restates an expression without its subqueries, and adds to `outer` the columns that it then needs.
-    fn expr(&mut self, expr: Expr, outer: &mut LogicalPlan) -> Result<Expr> {
-        Ok(expr.transform_up(|node| self.subquery(node, outer).map(Transformed::yes))?.data)
+    fn expr(&mut self, expr: Expr, reach: Reach, outer: &mut LogicalPlan) -> Result<Expr> {
+        replace_subqueries(expr, reach, &mut |node, reach| self.subquery(node, reach, outer))
     }
 
-    fn subquery(&mut self, node: Expr, outer: &mut LogicalPlan) -> Result<Expr> {
-        let Some(plan) = subquery(&node).map(|inner| inner.subquery.clone()) else { return Ok(node) };
-        let (inner, value) = (self.inner(&plan, outer)?, columns(&plan).remove(0));
+    fn subquery(&mut self, node: Expr, reach: Reach, outer: &mut LogicalPlan) -> Result<Expr> {
+        let plan = subquery(&node).expect("the node is one").subquery.clone();
+        let is_known = |test: &Expr| {
+            !test.is_volatile() && test.column_refs().iter().all(|column| outer.schema().has_column(column))
+        };
+        let known = reach.clone().filter(is_known);
+        let reading = if known.is_some() { Reading::RowsOrNone } else { Reading::RowsOrUnsupported };
+        let inner = Inner { guarded: reach.map(|_| reading), ..self.inner(&plan, known.clone(), outer)? };
+        let value = columns(&plan).remove(0);
         let negate_if = |negated, test: Expr| if negated { !test } else { test };
-        Ok(match node {
+        let (result, ty) = match node {
             Expr::Exists(test) => {
                 let [rows] = self.summarise(inner, [count_rows()], outer)?;
-                negate_if(test.negated, is_positive(rows))
+                (negate_if(test.negated, is_positive(rows)), DataType::Boolean)
             }
-            Expr::InSubquery(test) => negate_if(test.negated, self.is_in(*test.expr, inner, value, outer)?),
-            Expr::SetComparison(test) => self.compare(test, inner, value, outer)?,
+            Expr::InSubquery(test) => {
+                let sought = match known {
+                    Some(known) if is_scalar_operation(&test.expr) => when(known, *test.expr).end()?,
+                    _ => *test.expr,
+                };
+                (negate_if(test.negated, self.is_in(sought, inner, value, outer)?), DataType::Boolean)
+            }
+            Expr::SetComparison(test) => (self.compare(test, inner, value, outer)?, DataType::Boolean),
             _ => {
                 let ty = value.get_type(plan.schema())?;
                 let [any, rows] =
                     self.summarise(inner, [any_value(&ty).call(vec![value]), count_rows()], outer)?;
-                only_value(any, &ty, rows)
+                (only_value(any, &ty, rows), ty)
             }
-        })
+        };
+        if reading != Reading::RowsOrNone {
+            return Ok(result);
+        }
+        // The summary was stored last.
+        let outcome = Stage::outcome(self.stages.len() - 1, self.names)?.read();
+        let checked = only_value(result, &ty, columns(&outcome).remove(0));
+        *outer = algebra::join(take(outer), JoinType::Left, outcome, Vec::new())?;
+        Ok(checked)
     }
 
-    fn inner(&mut self, plan: &LogicalPlan, outer: &mut LogicalPlan) -> Result<Inner> {
+    fn inner(&mut self, plan: &LogicalPlan, reach: Reach, outer: &mut LogicalPlan) -> Result<Inner> {
         let read: Vec<Expr> = outer_columns(plan).into_iter().map(Expr::Column).collect();
-        if read.is_empty() {
-            return Ok(Inner { rows: Keyed { plan: plan.clone(), keys: Vec::new() }, outer: read });
-        }
-        *outer = self.store(take(outer))?.read();
-        let values = self.store(distinct(outer.clone(), read.clone())?)?;
-        Ok(Inner { rows: Domain { values, names: self.names }.push_into(plan)?, outer: read })
+        let rows = if read.is_empty() {
+            Keyed { plan: plan.clone(), keys: Vec::new() }
+        } else {
+            *outer = self.store(take(outer))?.read();
+            let reaching = algebra::filter(outer.clone(), Vec::from_iter(reach))?;
+            let values = self.store(distinct(reaching, read.clone())?)?;
+            Domain { values, names: self.names }.push_into(plan)?
+        };
+        Ok(Inner { rows, outer: read, guarded: None })
     }
 
     /// Puts beside each outer row these aggregates of its inner rows. If it has none, they may all be NULL.
     fn summarise<const N: usize>(
-        &self,
+        &mut self,
         inner: Inner,
         calls: [Expr; N],
         outer: &mut LogicalPlan,
@@ -172,7 +197,10 @@ impl Unnester<'_> {
         let defined = calls.map(|call| self.names.define("", call));
         let calls = defined.iter().map(|(call, _)| call.clone()).collect();
         let tests = same_keys(&inner.outer, &inner.rows.keys);
-        let summary = algebra::aggregate(inner.rows.plan, inner.rows.keys, calls)?;
+        let mut summary = algebra::aggregate(inner.rows.plan, inner.rows.keys, calls)?;
+        if let Some(reading) = inner.guarded {
+            summary = self.store(summary)?.read_as(reading).read();
+        }
         *outer = algebra::join(take(outer), JoinType::Left, summary, tests)?;
         Ok(defined.map(|(_, column)| column))
     }
@@ -182,12 +210,12 @@ impl Unnester<'_> {
         *outer = algebra::extend(take(outer), vec![computed])?;
         let keys = inner.rows.keys;
         let values = self.store(distinct(inner.rows.plan, [keys.clone(), vec![value.clone()]].concat())?)?;
-        let matches = values.renamed(self.names)?.read();
+        let matches = values.renamed(self.names)?.read_as(inner.guarded.unwrap_or(Reading::Rows)).read();
         let found = columns(&matches).remove(keys.len()).is_not_null();
         let tests = same_keys(&[inner.outer.clone(), vec![sought.clone()]].concat(), &columns(&matches));
         *outer = algebra::join(take(outer), JoinType::Left, matches, tests)?;
 
-        let inner = Inner { rows: Keyed { plan: values.read(), keys }, outer: inner.outer };
+        let inner = Inner { rows: Keyed { plan: values.read(), keys }, ..inner };
         let [rows, known] = self.summarise(inner, [count_rows(), named("count").call(vec![value])], outer)?;
         any(found, sought, rows, known)
     }
@@ -195,7 +223,7 @@ impl Unnester<'_> {
     /// A comparison other than `=` holds with some value if it does with the least or the greatest. And `x < ALL` is
     /// `NOT (x >= ANY)`. The binder has made `= ANY` and `<> ALL` an `IN`.
     fn compare(
-        &self,
+        &mut self,
         test: SetComparison,
         inner: Inner,
         value: Expr,
