@@ -48,3 +48,6 @@ answer in both cases, with a blind lead, since any four losses must be survived.
 
 Changing who is blind to what moved the few places where keys of all families but one can meet. One seed of the fuzzer then froze all three, on 14 peers, and its query timed out. No table of blindness avoids that: 14 slots
 that are each blind to one of four families leave some family only three. The test now asks that query with each of the three thawed in turn. The better cure is to number such keys in two steps, one family at a time, which is not built.
+
+With all three dead the query was refused at once, but with all three frozen it ran into its timeout: a hedge needs somewhere else to go, and a frozen peer fails no call. The relay now gives up a
+task when everyone who may do one of its steps has left a ping unanswered for 2 s. It does so only while ten members answer. Otherwise the relay itself may be cut off, or the right error is `range_unavailable`.

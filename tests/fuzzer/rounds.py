@@ -95,7 +95,7 @@ def ask_confined(current, case, frozen, places):
         with cluster.while_frozen(*({another, *frozen} - {place})):
             failures += current.ask([case])
     with cluster.while_frozen(*frozen):
-        assert refused(cluster.ask, sql, timeout_ms=1000).code in {"too_few_peers", "timeout"}
+        assert refused(cluster.ask, sql, timeout_ms=10_000).code == "too_few_peers"
     cluster.kill(*places)
     eventually(lambda: refused(cluster.ask, sql).code == "too_few_peers", "a refusal that says why")
     cluster.restart(*places)

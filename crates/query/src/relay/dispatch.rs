@@ -9,14 +9,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use layout::{Slot, SlotSet};
+use layout::{PARITY, Slot, SlotSet};
 use net::{Meter, PeerId};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::tasks::Pending;
 use super::watch::Watch;
@@ -32,6 +33,8 @@ const RETRIES: u32 = 3;
 const CHUNKS: usize = 8;
 /// One stand-in rebuilds a few rows of so many stripes sooner than four could be asked.
 const FEW_STRIPES: usize = 8;
+/// How long a task waits for peers that are silent, if no other may take their place.
+const SILENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct Dispatch<'a> {
     relay: &'a Relay<'a>,
@@ -172,6 +175,11 @@ impl<'a> Dispatch<'a> {
         let mut origin = round.origin;
         origin.claim.age += self.relay.began.elapsed();
         origin.claim.cost = self.watch.most_work();
+        let stranded = async {
+            while !tasks.iter().any(|task| self.has_no_meeting_place(task)) {
+                sleep(SILENCE / 4).await;
+            }
+        };
         let mut tasks: Vec<_> = tasks.iter().map(|pending| pending.task.clone()).collect();
         tasks.iter_mut().for_each(|task| task.portion.origin = origin);
 
@@ -179,12 +187,29 @@ impl<'a> Dispatch<'a> {
         let mut unanswered = Unanswered(&self.cancelled, &needs);
         let batch =
             Batch { job: round.job.clone(), ask: round.ask.clone(), tasks, leads: self.watch.members() };
-        let reply = node.net.call_metered(lead, batch, &self.meter).await;
+        let reply = tokio::select! {
+            biased;
+            reply = node.net.call_metered(lead, batch, &self.meter) => reply,
+            () = stranded => return Err(Failure::NoMeetingPlace),
+        };
         unanswered.1 = &[];
         tracing::trace!(query = origin.claim.query, round = origin.round, %lead, took = ?began.elapsed(), "a batch ended");
         let mut finished = reply??;
         self.relay.traffic.lock().add(std::mem::take(&mut finished.traffic));
         Ok(finished)
+    }
+
+    /// Whether the group can be read, but all who may do one of the task's steps have long been silent. A frozen peer,
+    /// unlike a dead one, fails no call.
+    fn has_no_meeting_place(&self, Pending { task, .. }: &Pending) -> bool {
+        let (Relay { node, table, .. }, portion) = (self.relay, &task.portion);
+        let is_gone = |peer: &&PeerId| {
+            self.watch.is_out(**peer)
+                && (node.net.is_down(**peer) || node.net.unanswered(**peer) >= node.net.stretched(SILENCE))
+        };
+        let places = |families| plan::candidates(node, table, portion, families, task.spread);
+        (1..=PARITY).contains(&portion.share.scan.members.iter().filter(is_gone).count())
+            && self.relay.families(portion).any(|families| places(families).iter().all(|peer| is_gone(&peer)))
     }
 
     /// The tasks that stand for those which `lead` did not do.
