@@ -259,3 +259,30 @@ def test_one_group_keeps_a_rollup_for_its_cell_and_hides_no_loss_of_another(star
     cluster.restart(*victims, empty=True)
     eventually(lambda: cluster.status()["peers"]["up"] == 28, "the emptied peers to be back")
     assert refused(cluster.ask, everything, peer=keepers[0]).code == "range_unavailable"
+
+
+def test_stripes_of_the_same_times_as_lost_ones_are_rolled_up(start_cluster):
+    """The peers with the emptied disks are up, so only a scan shows which stripes are lost."""
+    cluster = start_cluster(peers=28, flags=["--stripe-rows", 3000, "--grace-seconds", 3600])
+    cluster.ask(TABLE.format("alike"))
+
+    def has_spread():
+        append(cluster, "alike", 0)
+        return all(any(Path(peer["dir"]).glob("fragments/*")) for peer in cluster.peers)
+
+    eventually(has_spread, "both groups to hold stripes")
+    cluster.await_whole()
+    voters = cluster.status()["catalog"]["voters"]
+    stripe = next(Path(cluster.peers[0]["dir"]).glob("fragments/[0-9]*")).name
+    members = [peer for peer in range(28) if Path(cluster.peers[peer]["dir"], "fragments", stripe).exists()]
+    victims = sorted(members, key=lambda peer: f"p{peer}" in voters)[:5]
+    cluster.kill(*victims)
+    cluster.restart(*victims, empty=True)
+
+    cluster.ask(ROLLUP.format("alike"))
+
+    def only_the_lost_are_pending():
+        status = cluster.status()
+        return 0 < status["rollups"]["pending"] == status["stripes"]["unreadable"] < status["stripes"]["total"]
+
+    eventually(only_the_lost_are_pending, "the other stripes to be rolled up")

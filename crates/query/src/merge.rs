@@ -8,7 +8,7 @@ use aggregate::{Ask, Reply};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, poll};
 use host::Priority;
-use layout::SlotSet;
+use layout::{SlotSet, StripeId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,9 @@ pub(crate) struct Gathered {
     pub report: Report,
     /// If there are any, the replies are incomplete and must not be used.
     pub lost: Vec<LostRange>,
+    /// The stripes that those are of, for the peer that scanned.
+    #[serde(skip)]
+    pub lost_stripes: Vec<StripeId>,
     /// For each set of [`crate::protocol::Task::siblings`], the members that were found to have all its stripes.
     pub witnesses: BTreeMap<u32, SlotSet>,
     /// See [`crate::protocol::Round::bypassed`].
@@ -63,6 +66,7 @@ impl Gathered {
     pub async fn add(&mut self, other: Gathered, node: &Node) -> Result<(), Failure> {
         self.report.add(other.report);
         self.lost.extend(other.lost);
+        self.lost_stripes.extend(other.lost_stripes);
         for (set, slots) in other.witnesses {
             self.witnesses.entry(set).and_modify(|known| *known = known.union(slots)).or_insert(slots);
         }

@@ -112,13 +112,16 @@ impl Relay<'_> {
     ) -> Result<Gathered, Failure> {
         let view = self.latest_view().await?;
         let mut shares: BTreeMap<(GroupId, Option<SlotSet>), Vec<Wanted>> = BTreeMap::new();
-        let mut lost = Vec::new();
+        let mut unread = Gathered::default();
         for stripe in wanted {
             let now_in = view.stripe(stripe.name.id).ok_or(Failure::Dropped)?.group;
             let holders =
                 shortfall.as_ref().filter(|_| now_in == group).map(|short| short.holders(stripe.name.id));
             match holders {
-                Some(holders) if holders.len() < DATA => lost.extend(self.ranges(&stripe, holders)),
+                Some(holders) if holders.len() < DATA => {
+                    unread.lost.extend(self.ranges(&stripe, holders));
+                    unread.lost_stripes.push(stripe.name.id);
+                }
                 _ if tries > RETRIES => return Err(Failure::Unable),
                 _ => shares.entry((now_in, holders)).or_default().push(stripe),
             }
@@ -132,7 +135,7 @@ impl Relay<'_> {
             )
         });
         let mut gathered = Gathered::all(sums.collect(), self.node).await?;
-        gathered.lost.extend(lost);
+        gathered.add(unread, self.node).await?;
         Ok(gathered)
     }
 

@@ -10,7 +10,7 @@ use code::{DATA, PARITY};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use host::Priority;
-use layout::{Slot, Summary};
+use layout::{Slot, StripeId, Summary};
 use net::{Health, Meter, Request};
 use rollup::{Cells, Definition, Names, Sheet};
 use tokio::time::{Instant, timeout};
@@ -19,7 +19,7 @@ use super::cover::{NO_TIME, codeword, decode, position};
 use super::store::Leaf;
 use super::trim::Trim;
 use super::{Merge, Put, Read};
-use crate::error::{Failure, LostRange, unable};
+use crate::error::{Failure, unable};
 use crate::plan::Span;
 use crate::protocol::{Origin, Round};
 use crate::quorum::{Quorum, first_ten};
@@ -82,7 +82,7 @@ impl Chain<'_> {
                 // One group's loss must not hold up the whole cell's chain.
                 Ok(lost) => {
                     let before = waiting.len();
-                    waiting.retain(|stripe| lost.iter().all(|range| range.time != stripe.summary.time));
+                    waiting.retain(|stripe| !lost.contains(&stripe.id));
                     if waiting.is_empty() || waiting.len() == before {
                         return Err(Failure::Unable);
                     }
@@ -108,8 +108,8 @@ impl Chain<'_> {
         Ok(())
     }
 
-    /// Adds a build of `stripes`, unless it returns ranges that are lost.
-    async fn extend(&self, definition: Definition, stripes: &[&Stripe]) -> Result<Vec<LostRange>, Failure> {
+    /// Adds a build of `stripes`, unless it returns some of them that are lost.
+    async fn extend(&self, definition: Definition, stripes: &[&Stripe]) -> Result<Vec<StripeId>, Failure> {
         let table = self.view.table_by_id(self.rollup.table).ok_or(Failure::Dropped)?;
         let claim = flow::Claim { query: self.node.host.random(), ..<_>::default() };
         let options = Options { no_rollups: true, background: true, ..Options::default() };
@@ -135,7 +135,7 @@ impl Chain<'_> {
         let relay = Relay::new(self.node, &round, self.view, table);
         let mut gathered = relay.scan(self.view, wanted).await?;
         if !gathered.lost.is_empty() {
-            return Ok(gathered.lost);
+            return Ok(gathered.lost_stripes);
         }
         gathered.merge(self.node).await?;
         let reply = gathered.replies.pop().ok_or(Failure::Unable)?;
