@@ -106,4 +106,6 @@ draining, or shares a failure domain without need is replaced by a learner that 
   The voters that gave it up had been frozen themselves, counted that as waiting, and missed it in one survey as they woke. Now each voter's silence is
   counted by itself, and a survey adds 2 s at most. That run also showed that **the alarm can miss a loss.** Only peers that followed the feed
   still knew of the commit. They went on from it, so their views differed from the voters' state, and a newcomer could not fetch that stripe.
-  That takes more than 4 voters that are old or silent, and is not mended.
+  That takes more than 4 voters that are old or silent. Now a call for changes names the leader who wrote the view's last entry, and a voter that
+  lacks that entry raises the alarm. Having every peer ask the voters after each election would catch a little more, but thousands would dial them at the worst
+  moment. So a commit that only a feeder's followers remember, the feeders having restarted too, still goes unnoticed.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::lookups::Contents;
 use crate::rollups::Chain;
+use crate::voter::LeaderId;
 use crate::{CellId, Group, PeerInfo, Rollup, RollupId, Stripe, seats};
 
 /// The part that every peer follows.
@@ -43,6 +44,8 @@ pub(crate) struct Holdings {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct View {
     pub(crate) snapshot: Snapshot,
+    /// Who wrote the entry at `snapshot`. With it the voters can tell whether they still have that entry.
+    pub(crate) leader: Option<LeaderId>,
     pub(crate) cell: CellId,
     pub(crate) common: Common,
     pub(crate) holdings: Holdings,

@@ -177,15 +177,19 @@ async fn lost_snapshot(cluster: &Cluster) -> Option<layout::Snapshot> {
 }
 
 /// Five losses: a commit is on five disks, four go back, and the leader, who has the fifth, is frozen while
-/// the rest go on. Returns the leader and the commit.
-async fn lose_a_commit(cluster: &mut Cluster) -> (u32, layout::Snapshot) {
+/// the rest go on. So is `onlooker`, who has seen the commit. Returns the leader and the commit.
+async fn lose_a_commit(cluster: &mut Cluster, onlooker: Option<u32>) -> (u32, layout::Snapshot) {
     let voters = cluster.voters().await;
     let (witness, forgetful, laggards) = (voters[0], &voters[1..5], &voters[5..]);
     cluster.kill(laggards.to_vec());
     let old: Vec<_> = forgetful.iter().flat_map(|&id| files(cluster, id)).collect();
     let acknowledged = append(cluster).await;
-    cluster.freeze([witness]);
-    let others = (0..PEERS).filter(|&id| id != witness);
+    if let Some(onlooker) = onlooker {
+        assert!(!voters.contains(&onlooker));
+        assert!(eventually(async || cluster.peer(onlooker).count().await.ok()).await.0 >= acknowledged);
+    }
+    cluster.freeze([witness].into_iter().chain(onlooker));
+    let others = (0..PEERS).filter(|&id| id != witness && Some(id) != onlooker);
     cluster.kill(others.clone().filter(|id| !laggards.contains(id)));
     old.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     cluster.launch(others);
@@ -198,7 +202,7 @@ async fn lose_a_commit(cluster: &mut Cluster) -> (u32, layout::Snapshot) {
 #[tokio::test]
 async fn a_voter_that_restarts_too_late_to_save_a_commit_raises_the_alarm() {
     let mut cluster = Cluster::start(PEERS, Settings { voter_grace_ms: 1000, ..Settings::default() }).await;
-    let (witness, acknowledged) = lose_a_commit(&mut cluster).await;
+    let (witness, acknowledged) = lose_a_commit(&mut cluster, None).await;
     cluster.kill([witness]);
     cluster.robust().await;
     cluster.launch([witness]);
@@ -208,10 +212,19 @@ async fn a_voter_that_restarts_too_late_to_save_a_commit_raises_the_alarm() {
 #[tokio::test]
 async fn a_voter_that_wakes_too_late_to_save_a_commit_raises_the_alarm() {
     let mut cluster = Cluster::start(PEERS, Settings::default()).await;
-    let (_, acknowledged) = lose_a_commit(&mut cluster).await;
+    let (_, acknowledged) = lose_a_commit(&mut cluster, None).await;
     cluster.thaw();
     assert!(eventually(async || lost_snapshot(&cluster).await).await >= acknowledged);
     cluster.robust().await;
+}
+
+#[tokio::test]
+async fn a_lost_commit_that_only_a_view_still_has_raises_the_alarm() {
+    let mut cluster = Cluster::start(PEERS, Settings::default()).await;
+    let (witness, acknowledged) = lose_a_commit(&mut cluster, Some(PEERS - 1)).await;
+    cluster.kill([witness]);
+    cluster.thaw();
+    assert!(eventually(async || lost_snapshot(&cluster).await).await >= acknowledged);
 }
 
 #[tokio::test]

@@ -7,6 +7,7 @@ use layout::Snapshot;
 use serde::{Deserialize, Serialize};
 
 use crate::change::Change;
+use crate::voter::LeaderId;
 use crate::{CellId, View};
 
 /// Under a flood of commits the history grows to keep some seconds' entries, or followers would need whole views just
@@ -21,6 +22,8 @@ pub(crate) enum Update {
     Changes {
         since: Snapshot,
         to: Snapshot,
+        /// Who wrote the entry at `to`.
+        leader: Option<LeaderId>,
         changes: Vec<(Snapshot, Change)>,
     },
     Whole(Arc<View>),
@@ -56,11 +59,17 @@ impl History {
     }
 
     /// `None` if the asker has no view yet, or one so old that it needs a whole one.
-    pub fn update(&self, cell: CellId, since: Snapshot, to: Snapshot) -> Option<Update> {
+    pub fn update(
+        &self,
+        cell: CellId,
+        since: Snapshot,
+        to: Snapshot,
+        leader: Option<LeaderId>,
+    ) -> Option<Update> {
         (since >= self.base && since.0 > 0).then(|| {
             let first = self.changes.partition_point(|&(snapshot, _)| snapshot <= since);
             let changes = self.changes.range(first..).filter(|(_, change)| change.concerns(cell));
-            Update::Changes { since, to, changes: changes.cloned().collect() }
+            Update::Changes { since, to, leader, changes: changes.cloned().collect() }
         })
     }
 }

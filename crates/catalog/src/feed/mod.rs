@@ -84,8 +84,8 @@ impl Feed {
                 *history = History::after(view.snapshot);
                 view
             }
-            Update::Changes { since, to, changes } if since <= old.snapshot && old.snapshot < to => {
-                let mut view = View { snapshot: to, ..View::clone(&old) };
+            Update::Changes { since, to, leader, changes } if since <= old.snapshot && old.snapshot < to => {
+                let mut view = View { snapshot: to, leader, ..View::clone(&old) };
                 for (snapshot, change) in changes.into_iter().filter(|&(snapshot, _)| snapshot > old.snapshot)
                 {
                     if let Change::Common(CommonChange::Peer(peer)) = &change {
@@ -160,8 +160,8 @@ impl Node {
     }
 
     async fn poll(&self, upstream: PeerId, cell: CellId) -> Option<Update> {
-        let since = self.feed.view().snapshot;
-        let pull = Pull { cell, since, until: Snapshot(since.0 + 1), urgent: false };
+        let View { snapshot: since, leader, .. } = *self.feed.view();
+        let pull = Pull { cell, since, leader, until: Snapshot(since.0 + 1), urgent: false };
         // Watching for a stall all the time would keep an idle cluster pinging.
         let stalled = async {
             if self.is_healthy(upstream) {

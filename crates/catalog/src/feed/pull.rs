@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout_at};
 
 use super::{LONG_POLL, Update};
 use crate::node::Node;
+use crate::voter::{LeaderId, LogId};
 use crate::{CellId, View};
 
 /// How long a query waits for one peer's changes before it asks another too.
@@ -25,6 +26,8 @@ pub(crate) struct Pull {
     pub cell: CellId,
     /// What the asker has.
     pub since: Snapshot,
+    /// Who wrote that entry.
+    pub leader: Option<LeaderId>,
     /// What it waits for.
     pub until: Snapshot,
     /// Whether `until` is known to be committed, and somebody needs it.
@@ -60,7 +63,7 @@ impl Node {
                     own.into_iter().for_each(|own| sources.insert(sources.len().min(1), own));
                     sources
                 };
-                let pull = Pull { cell, since: view.snapshot, until, urgent: true };
+                let pull = Pull { cell, since: view.snapshot, leader: view.leader, until, urgent: true };
                 let hedge = self.hedge_after(if view.snapshot.0 == 0 { WHOLE_HEDGE } else { HEDGE });
                 self.feed.absorb(self.hedged(sources, hedge, pull).await, &self.net);
                 tokio::task::yield_now().await;
@@ -74,7 +77,7 @@ impl Node {
     }
 
     pub async fn fetch_view(&self, cell: CellId, until: Snapshot) -> Option<Arc<View>> {
-        let pull = Pull { cell, since: Snapshot(0), until, urgent: true };
+        let pull = Pull { cell, since: Snapshot(0), leader: None, until, urgent: true };
         match self.hedged(|| self.voters_by_health(), WHOLE_HEDGE, pull).await {
             Update::Whole(view) => Some(view),
             Update::Changes { .. } => None,
@@ -82,8 +85,11 @@ impl Node {
     }
 
     pub(super) async fn answer_pull(self: Arc<Self>, _: PeerId, pull: Pull) -> Option<Update> {
-        let Pull { cell, since, until, urgent } = pull;
+        let Pull { cell, since, leader, until, urgent } = pull;
         let voter = self.voter();
+        if let (Some(voter), Some(leader)) = (&voter, leader) {
+            self.check_view(voter, LogId::new(leader, since.0));
+        }
         let update = async {
             match &voter {
                 Some(voter) => Some(voter.replica.reaches(until).await.update(cell, since)),
@@ -118,7 +124,7 @@ impl Node {
             Some(voter) => voter.is_in_touch(),
             None => self.feed.confirmed.lock().is_some_and(|when| when.elapsed() < LONG_POLL * 2),
         };
-        (informed && !urgent).then(|| Update::Changes { since, to: since, changes: Vec::new() })
+        (informed && !urgent).then(|| Update::Changes { since, to: since, leader, changes: Vec::new() })
     }
 
     async fn update_from_view(&self, cell: CellId, since: Snapshot, until: Snapshot) -> Option<Update> {
@@ -131,6 +137,6 @@ impl Node {
         self.feed.reaches(until).await;
         let history = self.feed.history.lock();
         let view = self.feed.view();
-        Some(history.update(cell, since, view.snapshot).unwrap_or(Update::Whole(view)))
+        Some(history.update(cell, since, view.snapshot, view.leader).unwrap_or(Update::Whole(view)))
     }
 }

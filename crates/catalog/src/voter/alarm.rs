@@ -3,6 +3,9 @@
 //! An old disk looks sound, so the voters may go on without the only one that still has a commit. Whenever a peer
 //! starts, or stops voting, it therefore asks them whether they have the last entry that it knows to be committed. If not, it
 //! and they raise the alarm: in their logs, their metrics and the cluster's status. Nothing is repaired.
+//!
+//! It may also be that only the views of peers that never voted still have the commit. So each call for changes names
+//! the view's last entry, and a voter checks that too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -82,15 +85,24 @@ impl Node {
         Some(lost)
     }
 
+    pub(crate) fn check_view(&self, voter: &Voter, last: LogId) {
+        if voter.replica.has_lost(last) {
+            self.raise_alarm(last);
+        }
+    }
+
     fn raise_alarm(&self, lost: LogId) {
         let snapshot = Snapshot(lost.index);
+        let mut alarm = self.seat.alarm.lock();
+        if *alarm >= Some(snapshot) {
+            return;
+        }
+        *alarm = Some(snapshot);
         tracing::error!(
             %snapshot,
             "the catalog has lost commits up to this snapshot: over 4 voters were silent or had old disks; \
              restart every peer, and see docs/operating.md"
         );
-        let mut alarm = self.seat.alarm.lock();
-        *alarm = alarm.max(Some(snapshot));
     }
 
     /// The highest lost snapshot that this peer or a voter knows of.

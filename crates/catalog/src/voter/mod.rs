@@ -51,6 +51,7 @@ use crate::{VOTERS, files};
 openraft::declare_raft_types!(pub(crate) Types: D = Batch, R = Vec<Verdict>, NodeId = u32);
 
 pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type LeaderId = alias::CommittedLeaderIdOf<Types>;
 type Vote = alias::VoteOf<Types>;
 type Entry = alias::EntryOf<Types>;
 type Membership = alias::StoredMembershipOf<Types>;

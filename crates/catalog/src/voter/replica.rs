@@ -49,10 +49,19 @@ impl Replica {
     }
 
     pub fn update(&self, cell: CellId, since: Snapshot) -> Update {
-        let (Checkpoint { state, .. }, history) = &*self.applied.lock();
+        let (Checkpoint { state, last, .. }, history) = &*self.applied.lock();
+        let leader = Some(last.leader_id);
         history
-            .update(cell, since, state.snapshot)
-            .unwrap_or_else(|| Update::Whole(Arc::new(state.view(cell))))
+            .update(cell, since, state.snapshot, leader)
+            .unwrap_or_else(|| Update::Whole(Arc::new(View { leader, ..state.view(cell) })))
+    }
+
+    /// Whether a committed entry is surely not in the log, other than by the choice of whoever ran `recover`.
+    pub(super) fn has_lost(&self, entry: LogId) -> bool {
+        let (checkpoint, _) = &*self.applied.lock();
+        entry.leader_id != checkpoint.last.leader_id
+            && checkpoint.state.common.lost.last().is_none_or(|lost| lost.end.0 <= entry.index)
+            && checkpoint.lacks(entry) == Some(true)
     }
 
     /// What a vote in a cluster of many cells costs in memory: the state, its history, and a checkpoint on its way.
