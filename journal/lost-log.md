@@ -30,6 +30,7 @@ The first guess was a bug too. Peers act on every committed entry, so each kind 
 | sealed such a stripe | its files have digests only for the longer stripe, so it could not be repaired | queries name the kept prefix; repair rebuilds the shortest version that a member has sealed |
 | moved a stripe | the old members had deleted their fragments, and the new ones then deleted theirs | a fragment is deleted only after the slot's member says that it holds it, and is sent to one that does not |
 | given a peer a slot | the catalog forgot that, and could give the peer a second slot, whose fragment replaced the first | the peer reports what is on its disk before it does anything else about that stripe. Only refusing the second slot would stall the move, and would end when the first is deleted |
+| given a peer a slot that is not on its disk: still arriving, moved on again, or rotten | there was nothing to report | it also reports what its view said before the recovery. After a restart it has neither. A note on its disk would not help once that is emptied, and the only other record was in the lost entries |
 | closed a group, or abandoned a move | members had dropped pieces or arrivals that could count again | floors rise, and reports from before are void |
 | admitted labels | an append or a query under way would use numbers that go to other strings | both fail |
 | built a rollup | its proposal could arrive late, and count lost rows | it is refused |

@@ -178,3 +178,31 @@ def test_a_peer_that_took_a_slot_in_the_lost_end_gets_no_other(start_cluster):
     eventually(is_settled, "the second drain to go as far as it can")
     assert [file for file, content in taken.items() if file.exists() and file.read_bytes() != content] == []
     assert drain(second) > 0, "the only spare peer has had another slot"
+
+
+def test_nor_does_one_whose_fragment_had_moved_on_again(start_cluster):
+    cluster = start_cluster(peers=16, flags=["--stripe-rows", 5 * ROWS])
+    ledger, voters = Ledger(cluster), voters_of(cluster)
+    passing, spare, first, second, *_ = [peer for peer in range(16) if peer not in voters]
+    restart_without_linger(cluster, [passing])
+    order = lambda action, peer: eventually(lambda: cluster.request(f"/v1/peers/p{peer}/{action}", ""), "an order")
+    drain = lambda peer: eventually(lambda: not any(order("drain", peer).values()), "a drained peer")
+    stripes_at = lambda peer: {file.name for file in Path(cluster.peers[peer]["dir"]).glob("fragments/[0-9]*")}
+    drain(passing), drain(spare)
+    ledger.fill(40)
+    kept = eventually(lambda: stripes_at(first), "a sealed stripe")
+    old_logs = copy_logs(cluster, voters[:4])
+
+    order("undrain", passing), drain(first)
+    assert kept <= stripes_at(passing)
+    order("undrain", spare), drain(passing)
+    eventually(lambda: not stripes_at(passing), "its fragments to be deleted")
+    go_back_to(cluster, voters, old_logs)
+
+    def is_settled():
+        stripes = cluster.status()["stripes"]
+        return order("drain", second)["stripes"] == 0 or (stripes["stranded"] > 0 and stripes["moving"] == 0)
+
+    order("undrain", passing)
+    eventually(is_settled, "the second drain to go as far as it can")
+    assert not kept & stripes_at(passing)

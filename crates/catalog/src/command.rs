@@ -114,7 +114,7 @@ pub enum Command {
         /// The stripe's count of moves. What arrived for a move that was abandoned may have been deleted since.
         moves: u32,
     },
-    /// `peer` has this slot of the stripe on its disk, by a move that `recover` made the catalog forget. From now on it
+    /// `peer` has or had this slot of the stripe, by a move that `recover` made the catalog forget. From now on it
     /// gets no other, and a move that would give it one is called off.
     HasHeld {
         stripe: StripeId,

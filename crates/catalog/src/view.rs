@@ -140,6 +140,15 @@ impl View {
         seats(&self.holdings.groups[&stripe.group].members).chain(stripe.past.iter().copied()).collect()
     }
 
+    /// The slots that `earlier` had given `peer`, of stripes that `recover` has kept, and that it has made this view forget.
+    pub fn forgotten_since(&self, earlier: &View, peer: PeerId) -> Vec<(StripeId, Slot)> {
+        let forgotten = |stripe: &Stripe| {
+            let (_, slot) = earlier.holders(stripe).into_iter().find(|&(holder, _)| holder == peer)?;
+            self.has_forgotten(self.stripe(stripe.id)?, peer, slot).then_some((stripe.id, slot))
+        };
+        earlier.all_stripes().filter_map(forgotten).collect()
+    }
+
     /// Whether a peer that has this slot of the stripe, and is not in its group, is not known to have had it.
     pub fn has_forgotten(&self, stripe: &Stripe, peer: PeerId, slot: Slot) -> bool {
         self.holdings.groups[&stripe.group].slot_of(peer).is_none() && !stripe.past.contains(&(peer, slot))

@@ -18,12 +18,13 @@ mod statement;
 mod status;
 mod upkeep;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use catalog::{Catalog, View};
 use host::Host;
-use layout::Table;
+use layout::{Slot, StripeId, Table};
 use net::Net;
 use query::Engine;
 use rebuild::Reader;
@@ -57,6 +58,9 @@ struct Parts {
     running: running::Running,
     /// Held while a whole fragment is sent to another peer.
     handing_over: tokio::sync::Mutex<()>,
+    /// The slots that this peer was given in the entries that `recover` gave up. It may have been sent them, whatever
+    /// its disk has now.
+    forgotten_slots: parking_lot::Mutex<BTreeMap<StripeId, Slot>>,
     metrics: metrics::Metrics,
 }
 
@@ -89,6 +93,7 @@ impl Peer {
             statements: Semaphore::new(statement::MAX_RUNNING),
             running: Default::default(),
             handing_over: Default::default(),
+            forgotten_slots: Default::default(),
             metrics: metrics::Metrics::default(),
         }));
         peer.serve_pieces();

@@ -31,7 +31,7 @@ pub enum Chore {
     Seal,
     ReportSealed,
     ReportArrived,
-    /// The peer has this slot by a move that `recover` has undone. This comes before any other chore: the catalog
+    /// The peer has or had this slot by a move that `recover` has undone. This comes before any other chore: the catalog
     /// might give it a second slot, and the fragment that this would replace may be the only copy.
     ReportForgotten(Slot),
     /// Whatever the peer has of the stripe can go, once no query wants it.

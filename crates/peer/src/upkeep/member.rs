@@ -100,6 +100,9 @@ impl Member {
     /// Moves to the newest view. This joins every committed piece to its stripe.
     fn follow(&mut self) {
         let earlier = std::mem::replace(&mut self.view, self.peer.0.catalog.view());
+        if self.view.recovered_at() != earlier.recovered_at() {
+            self.peer.0.forgotten_slots.lock().extend(self.view.forgotten_since(&earlier, self.peer.id()));
+        }
         self.view.stripes_changed_since(&earlier).into_iter().for_each(|stripe| self.review(stripe));
         if earlier.snapshot().0 == 0 {
             self.review_store();

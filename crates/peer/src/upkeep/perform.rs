@@ -53,9 +53,14 @@ impl Peer {
         view.group(group)?.slot_of(self.0.config.id)
     }
 
-    /// The slot of the stripe that is on this disk, if the catalog does not know that this peer was given it.
+    /// The slot of the stripe that this peer has, or remembers being given, if the catalog does not know of that.
     pub(super) fn forgotten_slot(&self, view: &View, stripe: &Stripe) -> Option<Slot> {
-        self.0.store.sealed_slot(stripe.id).filter(|&slot| view.has_forgotten(stripe, self.0.config.id, slot))
+        let remembered = || self.0.forgotten_slots.lock().get(&stripe.id).copied();
+        self.0
+            .store
+            .sealed_slot(stripe.id)
+            .or_else(remembered)
+            .filter(|&slot| view.has_forgotten(stripe, self.0.config.id, slot))
     }
 
     pub(super) fn chore(&self, view: &View, id: StripeId) -> Option<Chore> {
