@@ -105,6 +105,7 @@ def test_http_speaks_tls_and_takes_no_token_in_the_clear_if_told_so(strict):
     address = strict.peers[0]["http"]
     assert status(http.client.HTTPSConnection(address, context=trusting(strict))) == 200
     assert status(http.client.HTTPConnection(address)) == 400
+    assert code_of(strict.request, "/", token=None) == "bad_request", "the console would ask for a token in the clear"
     with pytest.raises(ssl.SSLCertVerificationError):
         status(http.client.HTTPSConnection(address))
 

@@ -33,14 +33,14 @@ use tokio::sync::Semaphore;
 
 pub use access::{Permit, fingerprint};
 pub use append::{Ack, Admission};
-pub use catalog::{Fingerprint, Role};
+pub use catalog::{CellId, Fingerprint, Role};
 pub use config::{Config, Settings};
 pub use error::Error;
 pub use membership::Seats;
 pub use query::{LostRange, Route};
 pub use running::RunningQuery;
 pub use statement::{Answer, Options, Stats};
-pub use status::Status;
+pub use status::{Map, Status};
 
 #[derive(Clone)]
 pub struct Peer(Arc<Parts>);

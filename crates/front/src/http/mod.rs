@@ -6,6 +6,7 @@
 mod access;
 mod append;
 mod ask;
+mod console;
 mod error;
 mod intake;
 mod members;
@@ -69,6 +70,7 @@ pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
         .route("/v1/peers/{peer}/{action}", post(members::change))
         .route("/v1/catalog/recover", post(members::recover))
         .merge(watch::routes())
+        .merge(console::routes())
         .fallback(unknown)
         .method_not_allowed_fallback(unknown)
         .layer(axum::middleware::from_fn(error::contain_panic))

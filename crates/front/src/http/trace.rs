@@ -2,6 +2,7 @@
 
 use layout::Slot;
 use net::PeerId;
+use peer::CellId;
 use query::{Decoding, Report};
 use serde_json::{Value, json};
 
@@ -31,6 +32,7 @@ fn decoding(decoding: &Decoding, report: &Report) -> Value {
     };
     json!({
         "group": decoding.group.0,
+        "cell": CellId::of_group(decoding.group).to_string(),
         "rollup": decoding.rollup,
         "stripes": decoding.stripes,
         "replies": Slot::all().enumerate().map(reply).collect::<Value>(),

@@ -1,4 +1,4 @@
-//! What operators watch: metrics, and the statements that are running.
+//! What operators watch: metrics, the map of the cluster, and the statements that are running.
 
 use std::sync::Arc;
 
@@ -7,6 +7,8 @@ use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Json, Response};
 use axum::routing::{get, post};
+use host::Priority;
+use peer::Role;
 use serde_json::{Value, json};
 
 use super::error::Refusal;
@@ -16,6 +18,7 @@ pub fn routes() -> Router<Arc<Front>> {
     Router::new()
         .route("/metrics", get(own_metrics))
         .route("/metrics/cluster", get(cluster_metrics))
+        .route("/v1/map", get(map))
         .route("/v1/queries", get(queries))
         .route("/v1/queries/{id}/kill", post(kill))
 }
@@ -33,6 +36,13 @@ async fn own_metrics(State(front): State<Arc<Front>>, _: Bearer) -> Response {
 /// Apart from a peer's own, since it calls every peer.
 async fn cluster_metrics(State(front): State<Arc<Front>>, _: Bearer) -> Result<Response, Refusal> {
     Ok(prometheus(front.peer.status().await?.metrics()))
+}
+
+/// A fleet's is a megabyte, so it is written out off the I/O thread.
+async fn map(State(front): State<Arc<Front>>, Bearer(permit): Bearer) -> Result<Response, Refusal> {
+    permit.require(Role::Read)?;
+    let map = front.peer.map().await?;
+    Ok(front.host.compute(Priority::Urgent, move || Json(map).into_response()).await)
 }
 
 async fn queries(State(front): State<Arc<Front>>, Bearer(permit): Bearer) -> Result<Json<Value>, Refusal> {

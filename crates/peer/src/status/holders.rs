@@ -45,6 +45,14 @@ impl Holders {
         matches!(self.0.get(&peer), Some(Reply::Lacks(_) | Reply::CannotTell))
     }
 
+    /// The peers that said that they lack fragments, and how many.
+    pub fn lacking(&self) -> impl Iterator<Item = (PeerId, usize)> {
+        self.0.iter().filter_map(|(&peer, reply)| match reply {
+            Reply::Lacks(stripes) if !stripes.is_empty() => Some((peer, stripes.len())),
+            _ => None,
+        })
+    }
+
     /// The members that have not said that they hold the stripe.
     pub fn unconfirmed(&self, view: &View, stripe: &Stripe) -> impl Iterator<Item = PeerId> {
         let holds = |member: &PeerId| matches!(self.0.get(member), Some(Reply::Lacks(ids)) if !ids.contains(&stripe.id));

@@ -5,8 +5,10 @@
 //! "Unreadable" is an alarm, so slow peers get more time before that is said: see `holders`.
 
 mod holders;
+mod map;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::{CellId, Condition, View, seniority};
@@ -16,6 +18,8 @@ use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+pub use self::map::Map;
+use self::map::Repairs;
 use crate::{Error, Peer};
 
 /// How long a peer has to answer, and how long one that asks others may be silent.
@@ -94,6 +98,7 @@ struct Survey {
     groups: usize,
     stripes: StripeCounts,
     pending_rollups: usize,
+    repairs: Repairs,
 }
 
 impl Request for SurveyCell {
@@ -111,7 +116,7 @@ impl Peer {
         });
     }
 
-    async fn view_soon(&self, snapshot: Snapshot, hint: PeerId) -> Option<std::sync::Arc<View>> {
+    async fn view_soon(&self, snapshot: Snapshot, hint: PeerId) -> Option<Arc<View>> {
         timeout(PATIENCE / 2, self.0.catalog.view_at(snapshot, Some(hint))).await.ok()?.ok()
     }
 
@@ -134,7 +139,8 @@ impl Peer {
             stripes.unsealed += usize::from(!stripe.is_sealed());
             stripes.moving += usize::from(stripe.moving_to.is_some());
         }
-        Survey { silent, groups: view.groups().len(), stripes, pending_rollups: view.pending_rollups() }
+        let (groups, pending_rollups) = (view.groups().len(), view.pending_rollups());
+        Survey { silent, groups, stripes, pending_rollups, repairs: Repairs::of(view, &holders) }
     }
 
     async fn survey_of(&self, view: &View, cell: CellId) -> Result<Survey, Error> {
@@ -159,6 +165,11 @@ impl Peer {
 
     /// Without the catalog it still answers, from what it last knew, and counts every stripe as degraded.
     pub async fn status(&self) -> Result<Status, Error> {
+        Ok(self.survey_all().await?.0)
+    }
+
+    /// The status, and the view and the surveys of its cells that it was made from.
+    async fn survey_all(&self) -> Result<(Status, Arc<View>, Vec<Survey>), Error> {
         let catalog = &self.0.catalog;
         let fresh = timeout(PATIENCE * 2, self.fresh_view()).await.ok().and_then(Result::ok);
         let view = fresh.clone().unwrap_or_else(|| catalog.view());
@@ -167,8 +178,8 @@ impl Peer {
         let (surveys, robust, lost) = tokio::join!(surveys, timeout(PATIENCE * 2, catalog.robust()), lost);
         let robust = fresh.is_some() && robust == Ok(true);
         let mut all = Survey::default();
-        for survey in surveys {
-            let Survey { silent, groups, stripes, pending_rollups } = survey?;
+        let surveys = surveys.into_iter().collect::<Result<Vec<_>, _>>()?;
+        for Survey { silent, groups, stripes, pending_rollups, .. } in &surveys {
             all.pending_rollups += pending_rollups;
             all.silent.extend(silent);
             all.groups += groups;
@@ -186,7 +197,7 @@ impl Peer {
         let names = |wanted: fn(&catalog::PeerInfo) -> bool| {
             view.peers().filter(|peer| wanted(peer)).map(|peer| peer.id.to_string()).collect()
         };
-        Ok(Status {
+        let status = Status {
             snapshot: view.snapshot().0,
             cell: view.cell().0,
             cells: view.cells().len(),
@@ -215,6 +226,7 @@ impl Peer {
                 robust,
                 lost_snapshot: lost.unwrap_or_else(|_| catalog.lost_snapshot()).map(|snapshot| snapshot.0),
             },
-        })
+        };
+        Ok((status, view, surveys))
     }
 }

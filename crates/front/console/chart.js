@@ -1,0 +1,117 @@
+// An answer as a chart: lines over time, or else bars.
+
+import { clipped, html, number } from "./dom.js";
+import { boundOf, isNumeric } from "./table.js";
+import * as library from "./vendor/libraries.min.js";
+
+const { BarController, BarElement, CategoryScale, Chart, Legend, LinearScale, LineController, LineElement } = library;
+Chart.register(BarController, BarElement, CategoryScale, Legend, LinearScale, LineController, LineElement);
+Chart.register(library.PointElement, library.Tooltip);
+
+const COLORS = ["#2f6fde", "#12a08a", "#d98a00", "#9059d6", "#d6455d", "#3fa9d9", "#7d9a1e", "#8a8f99"];
+const MAX_BARS = 30;
+const MAX_POINTS = 20_000;
+const MAX_LABEL_LENGTH = 24;
+const [MINUTE, HOUR, DAY] = [60_000, 3_600_000, 86_400_000];
+const TIME_STEPS = [1000, 10_000, MINUTE, 5 * MINUTE, 15 * MINUTE, HOUR, 3 * HOUR, 6 * HOUR, DAY, 7 * DAY, 28 * DAY];
+
+let shown;
+
+export function disposeChart() {
+  shown?.destroy();
+  shown = undefined;
+}
+
+/** Null if there is nothing to draw. */
+export function chartOf({ columns, rows }) {
+  const keys = keysOf(columns, rows.slice(0, MAX_POINTS));
+  const measures = [...columns.keys()].filter((place) => place >= keys.length && isNumeric(columns[place]));
+  if (rows.length < 2 || measures.length === 0) return null;
+  const time = keys.find((place) => ["TIMESTAMP", "DATE"].includes(columns[place].type));
+  const canvas = html("canvas", { role: "img", "aria-label": "The answer as a chart" });
+  const note = html("span", { class: "hint" });
+  const draw = (measure) => {
+    const { drawn, ...chart } = time === undefined ? bars(rows, keys, measure) : lines(rows, keys, time, measure);
+    const omission = drawn < rows.length && `${number(drawn)} of ${number(rows.length)} rows are drawn`;
+    note.textContent = [boundOf(columns[measure]), omission].filter(Boolean).join("; ");
+    disposeChart();
+    shown = new Chart(canvas, styled(chart));
+  };
+  const options = measures.map((place) => html("option", { value: place }, clipped(columns[place].name, MAX_LABEL_LENGTH)));
+  const choice = html("select", { "aria-label": "The column to draw", change: () => draw(Number(choice.value)) }, options);
+  const card = html("section", { class: "card" }, html("div", { class: "bar" }, choice, note), html("div", { class: "plot" }, canvas));
+  draw(measures[0]);
+  return card;
+}
+
+/** An answer does not say what it was grouped by. So take the fewest leading columns that tell its rows apart. */
+function keysOf(columns, rows) {
+  const areDistinct = (count) => new Set(rows.map((row) => JSON.stringify(row.slice(0, count).map(String)))).size === rows.length;
+  let count = 1;
+  while (count < columns.length - 1 && !(isNumeric(columns[count]) && areDistinct(count))) count += 1;
+  return [...Array(count).keys()];
+}
+
+const nameOf = (row, keys) => keys.map((place) => row[place] ?? "NULL").join(", ");
+
+/** NULL, NaN and the infinities leave gaps. */
+const height = (value) => (value !== null && Number.isFinite(Number(value)) ? Number(value) : null);
+
+function bars(rows, keys, measure) {
+  const first = rows.slice(0, MAX_BARS);
+  const labels = first.map((row) => clipped(nameOf(row, keys), MAX_LABEL_LENGTH));
+  return { type: "bar", labels, datasets: [{ data: first.map((row) => height(row[measure])) }], drawn: first.length };
+}
+
+/** One line for each value of the other keys. If there are too many, those that reach highest. */
+function lines(rows, keys, time, measure) {
+  const series = new Map();
+  const others = keys.filter((place) => place !== time);
+  for (const row of rows.slice(0, MAX_POINTS)) {
+    const [name, point] = [nameOf(row, others), { x: Date.parse(row[time]), y: height(row[measure]) }];
+    if (Number.isNaN(point.x)) continue;
+    if (!series.has(name)) series.set(name, { label: clipped(name, MAX_LABEL_LENGTH), data: [], peak: 0 });
+    const line = series.get(name);
+    line.data.push(point);
+    line.peak = Math.max(line.peak, Math.abs(point.y));
+  }
+  const datasets = [...series.values()].sort((a, b) => b.peak - a.peak).slice(0, COLORS.length);
+  for (const line of datasets) {
+    line.data.sort((a, b) => a.x - b.x);
+    line.pointRadius = line.data.length > 40 ? 0 : 2;
+  }
+  const times = datasets.flatMap(({ data }) => data.map(({ x }) => x));
+  return { type: "line", datasets, drawn: times.length, x: timeAxis(Math.max(...times) - Math.min(...times)) };
+}
+
+const inUtc = (time) => new Date(time).toISOString().replace("T", " ");
+
+function timeAxis(span) {
+  const stepSize = TIME_STEPS.find((step) => span / step <= 8);
+  const callback = (time) => {
+    const [day, clock] = inUtc(time).split(" ");
+    return stepSize < DAY ? [clock.slice(0, stepSize < MINUTE ? 8 : 5), day] : day;
+  };
+  return { type: "linear", bounds: "data", ticks: { stepSize, callback, includeBounds: false, maxRotation: 0 } };
+}
+
+function styled({ type, labels, datasets, x }) {
+  const style = getComputedStyle(document.body);
+  Chart.defaults.color = style.getPropertyValue("--faint");
+  Chart.defaults.borderColor = style.getPropertyValue("--line");
+  const colored = (dataset, place) => ({ ...dataset, borderColor: COLORS[place], backgroundColor: COLORS[place], borderWidth: 2 });
+  const options = {
+    animation: false,
+    maintainAspectRatio: false,
+    interaction: { mode: "nearest", intersect: false },
+    scales: {
+      x: { ticks: { autoSkip: false, maxRotation: 90 }, ...x, grid: { display: false } },
+      y: { beginAtZero: true, ticks: { format: { notation: "compact", maximumSignificantDigits: 4 } } },
+    },
+    plugins: {
+      legend: { display: datasets.length > 1, labels: { boxWidth: 10, boxHeight: 10 } },
+      tooltip: { callbacks: x ? { title: ([point]) => inUtc(point.parsed.x) } : {} },
+    },
+  };
+  return { type, data: { labels, datasets: datasets.map(colored) }, options };
+}

@@ -1,0 +1,87 @@
+// The query page: runs a statement, and lays out its answer.
+
+import { ask } from "./api.js";
+import { chartOf, disposeChart } from "./chart.js";
+import { byId, counted, fact, html, number } from "./dom.js";
+import { Editor } from "./editor.js";
+import { pictureOf } from "./picture.js";
+import { fetchTables, showTables } from "./schema.js";
+import { tableOf } from "./table.js";
+
+const HINT = "Ctrl-Enter runs the statement, or the selection. Tab completes";
+const EXPLAIN = /^\s*explain\b/i;
+
+let editor;
+/** The controller of the statement that is under way. */
+let running;
+
+export function openQueryPage() {
+  editor = new Editor(byId("editor"), runStatement);
+  byId("run").addEventListener("click", runStatement);
+  byId("explain").addEventListener("click", () => run(`EXPLAIN ${editor.statement.replace(EXPLAIN, "")}`));
+  byId("cancel").addEventListener("click", () => running?.abort(new Error("The query was cancelled.")));
+  byId("progress").textContent = HINT;
+  refreshTables();
+}
+
+async function refreshTables() {
+  try {
+    const tables = await fetchTables();
+    editor.complete(tables);
+    showTables(tables, editor, runStatement);
+  } catch (error) {
+    byId("tables").replaceChildren(html("p", { class: "error" }, error.message));
+  }
+}
+
+const runStatement = () => run(editor.statement);
+
+async function run(sql) {
+  if (!byId("snapshot").reportValidity()) return;
+  running?.abort();
+  const mine = (running = new AbortController());
+  const began = Date.now();
+  const clock = setInterval(() => (byId("progress").textContent = `Running for ${Math.round((Date.now() - began) / 1000)} s`), 1000);
+  showOutcome({ busy: true });
+  const snapshot = byId("snapshot").value === "" ? undefined : Number(byId("snapshot").value);
+  const outcome = await ask(sql, { snapshot, trace: true, signal: mine.signal }).then(
+    (answer) => ({ answer: { ...answer, isPlan: EXPLAIN.test(sql) } }),
+    (error) => ({ error }),
+  );
+  clearInterval(clock);
+  if (running === mine) showOutcome(outcome);
+  if (outcome.answer?.columns.length === 0) refreshTables();
+}
+
+function showOutcome({ busy = false, answer, error }) {
+  byId("cancel").hidden = !busy;
+  byId("answer").ariaBusy = busy;
+  byId("progress").textContent = busy ? "Running" : HINT;
+  byId("query-error").textContent = error?.message ?? "";
+  disposeChart();
+  byId("answer").replaceChildren(...(answer ? [factsOf(answer), bodyOf(answer), pictureOf(answer.stats)].filter(Boolean) : []));
+}
+
+function factsOf({ snapshot, rows, stats }) {
+  const routes = stats.routes.map((route) => html("span", { class: `route ${route}` }, route));
+  return html("dl", { class: "facts" },
+    fact("Snapshot", String(snapshot)),
+    fact("Answer", counted(rows.length, "row")),
+    fact("Time", `${stats.elapsed_ms.toFixed(1)} ms`),
+    fact("Routes", routes.length ? routes : "none"),
+    fact("Peers asked", number(stats.peers_asked)),
+    fact("Sent between peers", `${number(Math.ceil(stats.network_bytes / 1024))} KiB`));
+}
+
+function bodyOf(answer) {
+  if (answer.columns.length === 0) return html("p", { class: "card" }, "Done.");
+  if (answer.isPlan) return planOf(answer.rows.map(([line]) => line));
+  return html("div", { class: "halves" }, tableOf(answer), chartOf(answer));
+}
+
+/** Advice goes to the editor, to be read before it is run. */
+function planOf(lines) {
+  const row = (line) =>
+    html("div", {}, line, /^\s*CREATE ROLLUP /.test(line) && html("button", { click: () => editor.replace(line.trim()) }, "Put in the editor"));
+  return html("div", { class: "card plan" }, lines.slice(0, 10_000).map(row));
+}
