@@ -70,6 +70,7 @@ def run(cluster, sql):
     "SELECT region, count(*) FROM {} WHERE ts >= '2026-01-04 03:10' AND ts < '2026-01-04 03:40' GROUP BY 1 ORDER BY 1",
     "SELECT approx_top_k(region, 2, bytes) FROM {}",
     "SELECT sum(bytes) FROM {} WHERE switch = 3",
+    "SELECT far, sum(bytes) FROM {0} GROUP BY 1 UNION ALL SELECT far, sum(\"order\") FROM {0} GROUP BY 1 ORDER BY 1, 2",
     "SELECT region, far, sum(bytes) FROM {} GROUP BY GROUPING SETS ((region), (far)) ORDER BY 1, 2",
 ])
 def test_the_advised_rollup_makes_a_query_coded(cluster, sql):

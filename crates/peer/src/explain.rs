@@ -3,6 +3,8 @@
 //! It asks the same questions as a relay does: whether a rollup fits, and whether the job is linear. Advice is given
 //! only after its very text has been planned and found to fit.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -30,8 +32,9 @@ impl Peer {
     pub(crate) async fn explain(&self, query: Query, view: Arc<View>) -> String {
         let now = self.0.host.wall_clock();
         let explain = move || {
+            let advised = &RefCell::default();
             query.explain(&|table, query| match query.job() {
-                Ok(job) => Routing { view: &view, table, query, job: Arc::new(job), now }.notes(),
+                Ok(job) => Routing { view: &view, table, query, job: Arc::new(job), now, advised }.notes(),
                 Err(_) => Vec::new(),
             })
         };
@@ -62,6 +65,8 @@ struct Routing<'a> {
     query: &'a Aggregation,
     job: Arc<Job>,
     now: SystemTime,
+    /// The statements that this plan has advised so far, by their rollups' names.
+    advised: &'a RefCell<BTreeMap<String, String>>,
 }
 
 impl Routing<'_> {
@@ -87,7 +92,7 @@ impl Routing<'_> {
         let is_indexed = self.job.ranges.iter().any(|range| Some(range.column) != self.table.schema.time());
         let mut notes: Vec<String> = match (is_linear, is_indexed) {
             (true, false) => {
-                let how = "  The peers sum data and parity alike. Only rows at the edges of a range of time are scanned.";
+                let how = "  The peers sum data and parity alike. Rows at the edges of a range of time, and some late ones, are scanned.";
                 return vec![CODED.into(), how.into()];
             }
             (true, true) => vec![
@@ -174,7 +179,7 @@ impl Routing<'_> {
     }
 
     fn statement(&self, keys: &[Expr]) -> Option<String> {
-        let text = sql::write_rollup(&self.free_name(keys), self.table, keys, &self.query.aggregates);
+        let text = self.under_a_free_name(keys);
         let tables = |name: &str| self.view.table(name).cloned();
         let Ok(Statement::CreateRollup { job, .. }) = Planner::shared().plan(&text, &tables, self.now) else {
             return None;
@@ -183,7 +188,7 @@ impl Routing<'_> {
         (self.fits(Definition::new(&job, self.table).ok()?) && !text.contains(['\n', '\r'])).then_some(text)
     }
 
-    fn free_name(&self, keys: &[Expr]) -> String {
+    fn under_a_free_name(&self, keys: &[Expr]) -> String {
         let schema = &self.table.schema;
         let keyed: Vec<_> = keys.iter().flat_map(Expr::columns).collect();
         let columns = schema.ids().filter(|&id| keyed.contains(&id) && Some(id) != schema.time());
@@ -193,9 +198,13 @@ impl Routing<'_> {
             false => format!("{}_by_{}", self.table.name, columns.join("_")),
         };
         stem.truncate(stem.floor_char_boundary(MAX_NAME_BYTES));
-        let mut names = [stem.clone()].into_iter().chain((2..).map(|number| format!("{stem}_{number}")));
-        names
-            .find(|name| self.view.rollups().all(|rollup| rollup.name != *name))
-            .expect("rollups are finitely many")
+        let names = [stem.clone()].into_iter().chain((2..).map(|number| format!("{stem}_{number}")));
+        let mut free = names.filter(|name| self.view.rollups().all(|rollup| rollup.name != *name));
+        let claim = |name: String| {
+            let text = sql::write_rollup(&name, self.table, keys, &self.query.aggregates);
+            let is_ours = *self.advised.borrow_mut().entry(name).or_insert_with(|| text.clone()) == text;
+            is_ours.then_some(text)
+        };
+        free.find_map(claim).expect("rollups are finitely many")
     }
 }
