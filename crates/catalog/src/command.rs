@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use layout::{AppendId, ColumnId, GroupId, Schema, Slot, Snapshot, StripeId, Summary, TableId};
+use layout::{AppendId, ColumnId, Family, GroupId, Schema, Slot, Snapshot, StripeId, Summary, TableId, Type};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,13 @@ pub enum Command {
     /// Drops the table with all its stripes.
     DropTable {
         table: TableId,
+    },
+    /// The proposer has chosen the family.
+    AddColumn {
+        table: TableId,
+        name: String,
+        ty: Type,
+        family: Family,
     },
     AdmitLabels {
         table: TableId,

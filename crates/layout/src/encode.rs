@@ -83,8 +83,11 @@ pub fn encode(table: &Table, batch: RecordBatch) -> Result<Encoded, Error> {
                 coder.add_words(column, family, words)
             }
         }
+        let value_flag = schema.column(column).value_flag();
         if let Some(nulls) = nulls {
-            coder.add(null, family, &zoning.deal(|_, row| nulls.is_null(row).into()));
+            coder.add(null, family, &zoning.deal(|_, row| value_flag ^ i64::from(nulls.is_null(row))));
+        } else if value_flag != 0 {
+            coder.add(null, family, &zoning.deal(|_, _| value_flag));
         }
     }
 

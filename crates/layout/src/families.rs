@@ -5,7 +5,7 @@
 //! over the other families, so that neighbours (a source and a destination) part. A wrong guess
 //! costs time or some discretion, but never invariant 1.
 
-use crate::{ColumnId, Schema, SchemaError, Type};
+use crate::{ColumnId, Family, Schema, SchemaError, Type};
 
 /// The fewest with which any two families have five slots that may see both.
 const FAMILIES: usize = 4;
@@ -43,6 +43,19 @@ fn role(name: &str, ty: Type) -> Role {
         Type::Boolean | Type::Varchar | Type::Date => Role::Label,
         Type::SmallInt | Type::Int => Role::Number,
     }
+}
+
+/// For a column that is added. What is grouped or measured joins the most of its like, and anything else the fewest.
+pub(crate) fn choose_one(schema: &Schema, name: &str, ty: Type) -> Family {
+    let is_queried = |name: &str, ty| role(name, ty) <= Role::Number;
+    let queried = is_queried(name, ty);
+    let score = |&family: &Family| {
+        let columns = schema.columns().iter().filter(|column| column.family == family);
+        let (near, aside): (Vec<_>, Vec<_>) = columns.partition(|it| is_queried(&it.name, it.ty));
+        if queried { (-(near.len() as isize), aside.len()) } else { (aside.len() as isize, near.len()) }
+    };
+    let open = schema.diagonal().all().iter().filter(|&family| schema.has_room_in(family));
+    open.min_by_key(score).expect("two halves hold all")
 }
 
 pub(crate) fn choose(schema: &Schema) -> Result<Vec<Vec<ColumnId>>, SchemaError> {

@@ -14,7 +14,7 @@ pub enum Part {
     Low,
     /// The high limb of a word, or the strings' heap: the only lane that is not one symbol a line.
     High,
-    /// 1 for NULL.
+    /// 1 for NULL, or the other way round in a column that was [added](crate::Column::added).
     Null,
 }
 

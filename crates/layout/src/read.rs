@@ -9,7 +9,7 @@ use pack::{Packed, Selection};
 use serde::{Deserialize, Serialize};
 
 use crate::texts::any_on_heap;
-use crate::{ColumnId, Directory, Error, Lane, Part, Table, Texts, Type, Values, Zone, heap};
+use crate::{Column, ColumnId, Directory, Error, Lane, Part, Table, Texts, Type, Values, Zone, heap};
 
 /// One column at one position of one stripe. A lane of zeros may have any length.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,7 +48,7 @@ impl Values {
         selection: &Selection,
     ) -> Result<Values, Error> {
         let mut values = select(&symbols.low, selection)?;
-        let nulls = read_nulls(&symbols.null, selection)?;
+        let nulls = read_nulls(table.schema.column(column), &symbols.null, selection)?;
         if table.schema.column(column).ty == Type::Varchar {
             let heap = if directory.has_heap(column) && any_on_heap(&values) {
                 heap::read(Lane { column, part: Part::High }, symbols, directory, selection)?
@@ -86,7 +86,7 @@ pub fn retain_between(
     assert!(table.schema.column(column).ty.is_integer_like(), "a range needs an integer-like column");
     let is_time = table.schema.time() == Some(column);
     if !is_time && symbols.high.is_zero() {
-        return retain_low(symbols, lo, hi, selection);
+        return retain_low(table.schema.column(column), symbols, lo, hi, selection);
     }
 
     let (mut kept, mut unsure) = (Selection::none(selection.len()), selection.clone());
@@ -111,6 +111,7 @@ pub fn retain_between(
 
 /// The selected lines of a `VARCHAR` column whose tags are in any of `ranges`, and that are not NULL. It needs no heap.
 pub fn with_tags(
+    column: &Column,
     symbols: &Symbols,
     ranges: &[(i64, i64)],
     selection: &Selection,
@@ -118,16 +119,22 @@ pub fn with_tags(
     let mut found = Selection::none(selection.len());
     for &(lo, hi) in ranges {
         let mut lines = selection.clone();
-        retain_low(symbols, lo, hi, &mut lines)?;
+        retain_low(column, symbols, lo, hi, &mut lines)?;
         found.or(&lines);
     }
     Ok(found)
 }
 
-fn retain_low(symbols: &Symbols, lo: i64, hi: i64, selection: &mut Selection) -> Result<(), Error> {
+fn retain_low(
+    column: &Column,
+    symbols: &Symbols,
+    lo: i64,
+    hi: i64,
+    selection: &mut Selection,
+) -> Result<(), Error> {
     retain(&symbols.low, lo, hi, selection)?;
     // NULL is stored as 0, so most ranges have dropped it already.
-    if (lo..=hi).contains(&0) { retain(&symbols.null, 0, 0, selection) } else { Ok(()) }
+    if (lo..=hi).contains(&0) { retain_values(column, &symbols.null, selection) } else { Ok(()) }
 }
 
 /// The zones in which the selection has a line.
@@ -159,12 +166,17 @@ fn retain(lane: &Packed, lo: i64, hi: i64, selection: &mut Selection) -> Result<
     covering(lane, selection).map(|lane| lane.retain_between(lo, hi, selection))
 }
 
-fn read_nulls(lane: &Packed, selection: &Selection) -> Result<Option<NullBuffer>, Error> {
-    if lane.is_zero() {
+/// Deselects the lines that are NULL by the column's `flags`.
+fn retain_values(column: &Column, flags: &Packed, selection: &mut Selection) -> Result<(), Error> {
+    retain(flags, column.value_flag(), column.value_flag(), selection)
+}
+
+fn read_nulls(column: &Column, lane: &Packed, selection: &Selection) -> Result<Option<NullBuffer>, Error> {
+    if lane.is_zero() && column.value_flag() == 0 {
         return Ok(None);
     }
     let mut valid = selection.clone();
-    retain(lane, 0, 0, &mut valid)?;
+    retain_values(column, lane, &mut valid)?;
     let nulls = NullBuffer::new(BooleanBuffer::new(valid.among(selection).into(), 0, selection.count()));
     Ok((nulls.null_count() > 0).then_some(nulls))
 }

@@ -7,7 +7,7 @@ use arrow::datatypes::{DataType, Field, SchemaRef, TimeUnit};
 use serde::{Deserialize, Serialize};
 
 use crate::diagonal::MAX_FAMILIES;
-use crate::{ColumnId, Diagonal, Family, FamilySet, Labels, TableId, families};
+use crate::{ColumnId, Diagonal, Family, FamilySet, Labels, Snapshot, TableId, families};
 
 pub const MAX_COLUMNS: usize = 512;
 pub const MAX_INDEX_COLUMNS: usize = 4;
@@ -80,6 +80,21 @@ pub struct Column {
     pub ty: Type,
     pub nullable: bool,
     pub family: Family,
+    /// Whether it came after the table was made. Its [`Part::Null`](crate::Part::Null) lane then marks the values and not
+    /// the NULLs. A lane that is not stored is all zeros, so every older row is NULL with no symbol changed (invariant 3).
+    pub added: bool,
+}
+
+impl Column {
+    /// What its [`Part::Null`](crate::Part::Null) lane has for a row that is not NULL.
+    pub fn value_flag(&self) -> i64 {
+        self.added.into()
+    }
+
+    /// How many of some rows are not NULL, given the sum of that lane.
+    pub fn count_values(&self, rows: u64, flags: u64) -> u64 {
+        if self.added { flags } else { rows - flags }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -117,6 +132,7 @@ pub struct Schema {
     time: Option<ColumnId>,
     index: Vec<ColumnId>,
     is_lookup: bool,
+    altered: Snapshot,
 }
 
 impl Schema {
@@ -151,19 +167,74 @@ impl Schema {
     }
 
     fn in_one_family(columns: Vec<(String, Type, bool)>) -> Result<Schema, SchemaError> {
-        let mut schema =
-            Schema { columns: Vec::new(), families: 0, time: None, index: Vec::new(), is_lookup: false };
+        let mut schema = Schema {
+            columns: Vec::new(),
+            families: 0,
+            time: None,
+            index: Vec::new(),
+            is_lookup: false,
+            altered: Snapshot(0),
+        };
         for (name, ty, nullable) in columns {
-            if schema.find(&name).is_some() {
-                return Err(SchemaError::Repeated(name));
-            }
-            if matches!(ty, Type::Decimal { precision, scale } if !(1..=18).contains(&precision) || scale > precision)
-            {
-                return Err(SchemaError::BadDecimal(name));
-            }
-            schema.columns.push(Column { name, ty, nullable, family: Family(0) });
+            schema.push(Column { name, ty, nullable, family: Family(0), added: false })?;
         }
         Ok(schema)
+    }
+
+    fn push(&mut self, column: Column) -> Result<(), SchemaError> {
+        if self.find(&column.name).is_some() {
+            return Err(SchemaError::Repeated(column.name));
+        }
+        if matches!(column.ty, Type::Decimal { precision, scale } if !(1..=18).contains(&precision) || scale > precision)
+        {
+            return Err(SchemaError::BadDecimal(column.name));
+        }
+        self.columns.push(column);
+        Ok(())
+    }
+
+    /// The same with one more column, which is NULL in all the rows so far. It joins a family that is there already, so
+    /// every slot stays where it is and stays blind to what it was (invariant 1).
+    pub fn with_column(
+        &self,
+        name: String,
+        ty: Type,
+        family: Family,
+        at: Snapshot,
+    ) -> Result<Schema, SchemaError> {
+        if self.columns.len() == MAX_COLUMNS {
+            return Err(if self.is_lookup {
+                SchemaError::LookupColumnCount
+            } else {
+                SchemaError::ColumnCount
+            });
+        }
+        let mut schema = Schema { altered: at, ..self.clone() };
+        schema.push(Column { name, ty, nullable: true, family, added: true })?;
+        if !self.has_room_in(family) {
+            return Err(SchemaError::FamilyTooLarge { most: schema.largest_family() });
+        }
+        if ty == Type::Timestamp && !self.is_lookup {
+            // The older rows have no time, as their zones say already.
+            schema.time = schema.time.or(schema.ids().last());
+        }
+        Ok(schema)
+    }
+
+    /// Whether one more column may join the family.
+    pub(crate) fn has_room_in(&self, family: Family) -> bool {
+        let size = self.columns.iter().filter(|column| column.family == family).count();
+        size > 0 && (self.is_lookup || size < (self.columns.len() + 1).div_ceil(2))
+    }
+
+    /// A guess at where a new column belongs.
+    pub fn family_for(&self, name: &str, ty: Type) -> Family {
+        families::choose_one(self, name, ty)
+    }
+
+    /// The first snapshot that has all the columns, or 0 if none has been added.
+    pub fn altered(&self) -> Snapshot {
+        self.altered
     }
 
     fn resolve(&self, names: Vec<String>) -> Result<Vec<ColumnId>, SchemaError> {

@@ -1,10 +1,11 @@
 //! Changing a table.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::{Command, Outcome, View};
-use layout::{Snapshot, Table};
-use sql::Alteration;
+use layout::{Family, SchemaError, Snapshot, Table};
+use sql::{Alteration, Mistake, NewColumn};
 
 use crate::{Error, Peer};
 
@@ -20,10 +21,40 @@ impl Peer {
         let altered = match (view.table(&name), change) {
             (None, _) => Err(Error::UnknownTable(name)),
             (Some(table), Alteration::Retention(period)) => self.set_retention(table, period).await,
+            (Some(table), Alteration::AddColumn { column, if_not_exists }) => {
+                self.add_column(table.clone(), &column, if_not_exists).await
+            }
         };
         match altered {
             Err(Error::UnknownTable(_)) if if_exists => Ok(self.0.catalog.latest().await?),
             altered => altered,
+        }
+    }
+
+    /// If another column is added meanwhile, the family is chosen again.
+    async fn add_column(
+        &self,
+        mut table: Arc<Table>,
+        column: &NewColumn,
+        if_not_exists: bool,
+    ) -> Result<Snapshot, Error> {
+        let (catalog, NewColumn { name, ty, .. }) = (&self.0.catalog, column);
+        while table.schema.find(name).is_none() {
+            let family = family_for(&table, column)?;
+            let command = Command::AddColumn { table: table.id, name: name.clone(), ty: *ty, family };
+            let (snapshot, outcome) = catalog.propose(command).await?;
+            if outcome == Outcome::Done {
+                return Ok(snapshot);
+            }
+            let now = catalog.view_at(snapshot, None).await?.table_by_id(table.id).cloned();
+            table = now.ok_or_else(|| Error::UnknownTable(table.name.clone()))?;
+        }
+        match if_not_exists {
+            true => Ok(catalog.latest().await?),
+            false => Err(Error::Mistaken(
+                Mistake::NameTaken,
+                format!("{} has a column {name} already", table.name),
+            )),
         }
     }
 
@@ -43,4 +74,18 @@ impl Peer {
         let retention = self.0.catalog.view().retention(table.id).cloned().unwrap_or_default();
         (retention.period, Some(retention.horizon()).filter(|&horizon| horizon > i64::MIN))
     }
+}
+
+/// One that the column may join.
+fn family_for(table: &Table, NewColumn { name, ty, beside }: &NewColumn) -> Result<Family, Error> {
+    let schema = &table.schema;
+    let refuse = |why: SchemaError| Error::BadSql(format!("cannot add {name}: {why}"));
+    let family = match beside {
+        Some(other) => {
+            let id = schema.find(other).ok_or_else(|| refuse(SchemaError::UnknownColumn(other.clone())))?;
+            schema.column(id).family
+        }
+        None => schema.family_for(name, *ty),
+    };
+    schema.with_column(name.clone(), *ty, family, schema.altered()).map(|_| family).map_err(refuse)
 }

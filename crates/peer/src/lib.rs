@@ -125,8 +125,8 @@ impl Peer {
         self.0.catalog.view().peer(self.0.config.id).is_some() && self.0.catalog.is_caught_up()
     }
 
-    /// The table as this peer last heard of it, without waiting if it has. It may since have been dropped and
-    /// made anew: [`Peer::table_now`] tells.
+    /// The table as this peer last heard of it, without waiting if it has. It may since have been altered, or
+    /// dropped and made anew: [`Peer::table_now`] tells.
     pub async fn table(&self, name: &str) -> Result<Arc<Table>, Error> {
         match self.0.catalog.view().table(name) {
             Some(table) => Ok(table.clone()),

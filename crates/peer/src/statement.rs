@@ -100,7 +100,7 @@ struct Told {
 
 impl Told {
     fn holds_in(&self, view: &View) -> bool {
-        let id = |table: &Arc<Table>| table.id;
+        let id = |table: &Arc<Table>| (table.id, table.schema.altered());
         let is_same =
             |(name, table): &(String, Option<_>)| view.table(name).map(id) == table.as_ref().map(id);
         !self.listed_tables && !self.asked_snapshot && self.tables.iter().all(is_same)

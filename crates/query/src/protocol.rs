@@ -56,6 +56,8 @@ pub(crate) struct Origin {
 pub(crate) struct Round {
     pub origin: Origin,
     pub snapshot: layout::Snapshot,
+    /// See [`layout::Schema::altered`]. The job may name columns that are newer than the snapshot.
+    pub altered: layout::Snapshot,
     pub job: Arc<Job>,
     pub ask: Arc<Ask>,
     /// An earlier round of this job has found enough of every stripe within reach.

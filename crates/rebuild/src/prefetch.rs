@@ -186,5 +186,6 @@ fn scan_of(view: &View, stripe: &Stripe) -> Option<Scan> {
         members: group.members,
         stripes,
         snapshot: stripe.last,
+        altered: view.table_by_id(stripe.table)?.schema.altered(),
     })
 }

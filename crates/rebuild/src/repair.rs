@@ -38,7 +38,8 @@ impl Reader {
         assert_eq!(from.stripes.len(), 1, "fragments are repaired one at a time");
         // The others must know of the move before they can allow it.
         let scan = Scan { snapshot: from.snapshot.max(self.catalog.view().snapshot()), ..from.clone() };
-        let context = self.context(&scan, None).await?;
+        let mut context = self.context(&scan, None).await?;
+        context.scan.altered = context.table.schema.altered();
         context.check_seat(self.net.me(), |seat| seat == Some(slot))?;
         let errand = Errand { purpose: Purpose::Repair, ..Errand::default() };
         let (context, description) = self.describe_whole(context, &errand).await?;

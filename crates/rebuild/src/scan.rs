@@ -13,9 +13,16 @@ pub struct Scan {
     pub members: Members,
     pub stripes: Vec<StripeName>,
     pub snapshot: Snapshot,
+    /// See [`layout::Schema::altered`]. A column may be newer than all the rows that are read.
+    pub altered: Snapshot,
 }
 
 impl Scan {
+    /// How new a view must be to have all that it may name.
+    pub fn needed_view(&self) -> Snapshot {
+        self.snapshot.max(self.altered)
+    }
+
     pub fn member(&self, slot: Slot) -> PeerId {
         self.members[usize::from(slot.0)]
     }

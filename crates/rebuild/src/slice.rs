@@ -255,7 +255,7 @@ impl SliceData {
         };
         let points: Option<Vec<i64>> = ranges.iter().map(|&(lo, hi)| (lo == hi).then_some(lo)).collect();
         let (heaped, plain): (Vec<_>, Vec<_>) = ranges.iter().partition(|&&(lo, _)| lo < 0);
-        let mut on_heap = Selection::default();
+        let (mut on_heap, declared) = (Selection::default(), self.table.schema.column(column));
         self.seek(stripe, column, &points.unwrap_or_default(), rows, |rows| {
             let symbols = match fetched {
                 Some(symbols) => symbols.clone(),
@@ -265,8 +265,8 @@ impl SliceData {
                 }
             };
             let has_heap = self.directory(stripe)?.has_heap(column);
-            on_heap = layout::with_tags(&symbols, if has_heap { &heaped } else { &[] }, rows)?;
-            *rows = layout::with_tags(&symbols, &plain, rows)?;
+            on_heap = layout::with_tags(declared, &symbols, if has_heap { &heaped } else { &[] }, rows)?;
+            *rows = layout::with_tags(declared, &symbols, &plain, rows)?;
             rows.or(&on_heap);
             Ok(())
         })?;

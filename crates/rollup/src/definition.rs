@@ -148,9 +148,11 @@ impl Definition {
     }
 }
 
-/// If so, a cell of one row completes no record, whichever family its reader is blind to. Directories show the index.
+/// If so, a cell of one row completes no record, whichever family its reader is blind to. Directories show the index,
+/// and everyone knows that an added column is NULL in older rows.
 fn hides_part_of_every_family(table: &Table, shown: Vec<ColumnId>) -> bool {
-    let hidden = table.schema.ids().filter(|id| !shown.contains(id) && !table.schema.index().contains(id));
+    let is_known = |id| table.schema.index().contains(&id) || table.schema.column(id).added;
+    let hidden = table.schema.ids().filter(|id| !shown.contains(id) && !is_known(*id));
     hidden.map(|id| table.schema.column(id).family).collect::<FamilySet>() == table.schema.diagonal().all()
 }
 

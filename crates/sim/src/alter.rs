@@ -1,8 +1,9 @@
-//! What `--alter` adds to a run: an operator who changes the table's retention under load.
+//! What `--alter` adds to a run: an operator who changes the table's retention under load, and adds a column.
 
+use futures::future::join;
 use layout::MINUTE;
 
-use crate::table::{NAME, Question};
+use crate::table::{ADD_COLUMN, NAME, Question};
 use crate::world::{Millis, World};
 
 impl World {
@@ -12,16 +13,29 @@ impl World {
             .await
     }
 
-    /// Half of the operators end by keeping what is left. Otherwise rows expire all through the repairs that follow.
     pub async fn operator(&self, until: Millis) {
-        while self.clocks.is_some()
-            && let wait = self.dice.roll(100..5000)
+        if self.clocks.is_some() {
+            join(self.change_retention(until), self.add_column(until)).await;
+        }
+    }
+
+    async fn add_column(&self, until: Millis) {
+        self.sleep(self.dice.roll(0..8000)).await;
+        while self.now() < until && !self.has_drops.get() {
+            self.has_drops.set(self.execute(self.any_peer(), ADD_COLUMN).await);
+            self.sleep(200).await;
+        }
+    }
+
+    /// Half of the operators end by keeping what is left. Otherwise rows expire all through the repairs that follow.
+    async fn change_retention(&self, until: Millis) {
+        while let wait = self.dice.roll(100..5000)
             && self.now() + wait < until
         {
             self.sleep(wait).await;
             self.set_retention(self.dice.pick(&[20, 45, 70, 130])).await;
         }
-        if self.clocks.is_some() && self.dice.one_in(2) {
+        if self.dice.one_in(2) {
             self.execute(self.any_peer(), &format!("ALTER TABLE {NAME} RESET (retention)")).await;
         }
     }

@@ -7,7 +7,7 @@ use net::PeerId;
 use peer::{Error, Options, Peer, Route, Status};
 
 use crate::history::{Answer, Ask, Batch, Exchange, Send};
-use crate::table::{self, Question};
+use crate::table::{self, Question, Shape};
 use crate::world::{Millis, TOKEN, World};
 
 const PATIENCE: Millis = 8000;
@@ -46,7 +46,7 @@ impl World {
 
     pub fn new_batch(&self, producer: Option<(String, u64)>) -> usize {
         let batches = &mut self.history.borrow_mut().batches;
-        let rows = table::invent(&self.dice, batches.len(), self.now());
+        let rows = table::invent(&self.dice, batches.len(), self.now(), self.has_drops.get());
         batches.push(Batch { rows, producer, snapshot: None });
         batches.len() - 1
     }
@@ -58,7 +58,10 @@ impl World {
             let Batch { rows, producer, .. } = &self.history.borrow().batches[request.batch];
             let (rows, producer) = (rows.clone(), producer.clone());
             async move {
-                let table = peer.table(table::NAME).await?;
+                let mut table = peer.table(table::NAME).await?;
+                if table.schema.find("drops").is_none() && rows.iter().any(|row| row.drops.is_some()) {
+                    table = peer.table_now(table::NAME).await?;
+                }
                 peer.append(&table, table::record_batch(&rows, &table), producer).await
             }
         };
@@ -125,7 +128,10 @@ impl World {
                 ..Default::default()
             };
             let snapshot = self.dice.one_in(5).then(|| self.old_snapshot()).flatten();
-            let ask = Ask { question: Question::draw(&self.dice, self.now()), snapshot, routing };
+            let mut ask = Ask { question: Question::draw(&self.dice, self.now()), snapshot, routing };
+            if self.has_drops.get() && self.dice.one_in(3) {
+                ask.question.shape = self.dice.pick(&[Shape::Drops, Shape::FewDrops]);
+            }
             self.ask(self.any_peer(), ask).await;
             self.sleep(self.dice.roll(10..600)).await;
         }

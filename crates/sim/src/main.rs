@@ -47,7 +47,7 @@ struct Args {
     /// Always two cells, and so feeders and relays.
     #[arg(long)]
     large: bool,
-    /// Let rows expire under load, while some clocks are years wrong.
+    /// Add a column and let rows expire under load, while some clocks are years wrong.
     #[arg(long)]
     alter: bool,
     /// Tell the story: `warn` has the faults, `info` the clients too, `debug,openraft=off` everything.

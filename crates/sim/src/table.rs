@@ -22,6 +22,7 @@ pub const DDL: [&str; 2] = [
     "CREATE ROLLUP IF NOT EXISTS by_region AS
         SELECT date_trunc('hour', ts), region, count(*), sum(bytes) FROM flows GROUP BY 1, 2",
 ];
+pub const ADD_COLUMN: &str = "ALTER TABLE flows ADD COLUMN IF NOT EXISTS drops BIGINT";
 pub const DROP_ROLLUP: &str = "DROP ROLLUP IF EXISTS by_region";
 
 const MINUTE: i64 = 60_000_000;
@@ -39,6 +40,8 @@ pub struct Row {
     bytes: i64,
     subscriber: i64,
     delay: Option<i64>,
+    /// Of the column that is added.
+    pub drops: Option<i64>,
 }
 
 /// The rows' time runs at ten minutes to the second.
@@ -48,7 +51,7 @@ pub fn row_time(now: Millis) -> i64 {
     DAWN + now as i64 * 1000 * i64::from(PACE)
 }
 
-pub fn invent(dice: &Dice, batch: usize, now: Millis) -> Vec<Row> {
+pub fn invent(dice: &Dice, batch: usize, now: Millis, has_drops: bool) -> Vec<Row> {
     let (spread, wide) = (dice.pick(&[1, 1, 1, 200]) * MINUTE, dice.one_in(4));
     let row = |_| Row {
         ts: row_time(now) - dice.roll(0..spread as u64) as i64,
@@ -57,6 +60,7 @@ pub fn invent(dice: &Dice, batch: usize, now: Millis) -> Vec<Row> {
         bytes: if wide { dice.word() as i64 } else { dice.scale(1 << 30) as i64 },
         subscriber: dice.scale(300) as i64,
         delay: (!dice.one_in(5)).then(|| dice.roll(0..1000) as i64),
+        drops: (has_drops && !dice.one_in(4)).then(|| dice.scale(1000) as i64),
     };
     (0..1 + dice.scale(260)).map(row).collect()
 }
@@ -64,14 +68,16 @@ pub fn invent(dice: &Dice, batch: usize, now: Millis) -> Vec<Row> {
 pub fn record_batch(rows: &[Row], table: &layout::Table) -> RecordBatch {
     let numbers = |of: fn(&Row) -> Option<i64>| Arc::new(rows.iter().map(of).collect::<Int64Array>());
     let schema = table.schema.arrow();
-    let columns: Vec<ArrayRef> = vec![
+    let mut columns: Vec<ArrayRef> = vec![
         cast(&*numbers(|row| Some(row.ts)), schema.field(0).data_type()).expect("a time is a number"),
         numbers(|row| Some(row.batch)),
         Arc::new(StringArray::from_iter_values(rows.iter().map(|row| &row.region))),
         numbers(|row| Some(row.bytes)),
         numbers(|row| Some(row.subscriber)),
         numbers(|row| row.delay),
+        numbers(|row| row.drops),
     ];
+    columns.truncate(schema.fields().len());
     RecordBatch::try_new(schema, columns).expect("the rows fit the table")
 }
 
@@ -108,6 +114,9 @@ pub enum Shape {
     Sketches,
     /// By append, so that a wrong answer shows which.
     Census,
+    /// Of the column that is added: coded, and two-phase.
+    Drops,
+    FewDrops,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -142,6 +151,8 @@ impl Question {
                 ("", ", approx_quantile(delay, 0.5), approx_count_distinct(subscriber)", "true", "")
             }
             Shape::Census => ("batch,", "", "true", "GROUP BY 1"),
+            Shape::Drops => ("", ", count(drops), sum(drops)", "true", ""),
+            Shape::FewDrops => ("region,", "", "drops < 9", "GROUP BY 1"),
         };
         let time = |micros| timestamp_us_to_datetime(micros).expect("the rows' times are of this century");
         let window = self.window.as_ref().map_or(String::new(), |window| {
@@ -156,16 +167,20 @@ impl Question {
 
     /// Exact, even where the question is not.
     pub fn answer<'a>(&self, rows: impl Iterator<Item = &'a Row>) -> Grid {
-        let passes = |row: &Row| row.delay.is_some_and(|delay| delay < 500) && row.batch % 3 > 0;
+        let passes = |row: &Row| match self.shape {
+            Shape::Filtered => row.delay.is_some_and(|delay| delay < 500) && row.batch % 3 > 0,
+            Shape::FewDrops => row.drops.is_some_and(|drops| drops < 9),
+            _ => true,
+        };
         let mut groups = BTreeMap::<Option<String>, Vec<&Row>>::new();
-        if matches!(self.shape, Shape::Totals | Shape::Median | Shape::Sketches) {
+        if matches!(self.shape, Shape::Totals | Shape::Median | Shape::Sketches | Shape::Drops) {
             groups.insert(None, Vec::new());
         }
-        for row in rows.filter(|row| self.wants(row) && (self.shape != Shape::Filtered || passes(row))) {
+        for row in rows.filter(|row| self.wants(row) && passes(row)) {
             let key = match self.shape {
-                Shape::Totals | Shape::Median | Shape::Sketches => None,
+                Shape::Totals | Shape::Median | Shape::Sketches | Shape::Drops => None,
                 Shape::Hours => Some((row.ts / HOUR * HOUR).to_string()),
-                Shape::Regions | Shape::Filtered => Some(row.region.clone()),
+                Shape::Regions | Shape::Filtered | Shape::FewDrops => Some(row.region.clone()),
                 Shape::Top => Some(row.subscriber.to_string()),
                 Shape::Census => Some(row.batch.to_string()),
             };
@@ -185,6 +200,10 @@ impl Question {
                 values.push(delays.get(delays.len().saturating_sub(1) / 2).map(|&delay| delay.into()));
                 values
                     .push(Some(rows.iter().map(|row| row.subscriber).collect::<BTreeSet<_>>().len() as i128));
+            }
+            if self.shape == Shape::Drops {
+                let drops = || rows.iter().filter_map(|row| row.drops).map(i128::from);
+                values.extend([Some(drops().count() as i128), drops().reduce(|a, b| a + b)]);
             }
             key.map(Some).into_iter().chain(values.into_iter().map(|it| Some(it?.to_string()))).collect()
         };

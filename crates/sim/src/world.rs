@@ -43,6 +43,8 @@ pub struct World {
     pub history: RefCell<History>,
     /// Only in a run in which rows expire.
     pub clocks: Option<Clocks>,
+    /// Whether the column has been added.
+    pub has_drops: Cell<bool>,
     sites: Vec<RefCell<Site>>,
     /// How many of the sites are in use. The rest are for newcomers.
     enrolled: Cell<u32>,
@@ -100,8 +102,8 @@ impl World {
         };
         let sites = (0..peers + PARITY as u32).map(site).collect();
         let wires = Arc::new(Mutex::new(Wires::new(dice.fork())));
-        let (history, now, sleepers) = Default::default();
-        World { dice, wires, history, clocks, sites, enrolled: Cell::new(peers), now, sleepers }
+        let (history, has_drops, now, sleepers) = Default::default();
+        World { dice, wires, history, clocks, has_drops, sites, enrolled: Cell::new(peers), now, sleepers }
     }
 
     pub fn now(&self) -> Millis {

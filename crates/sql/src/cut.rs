@@ -135,7 +135,8 @@ impl Cutter<'_> {
         let (keys, aggregates) = exprs.split_at(keys.len());
         let (keys, aggregates) = (self.restate_all(keys, &rows)?, self.restate_all(aggregates, &rows)?);
         let shown: BTreeSet<_> = keys.iter().filter_map(|key| whole_column(key, &rows.joins)).collect();
-        if shown.len() == rows.table.schema.columns().len() {
+        // The older rows are whole without the columns that were added.
+        if rows.table.schema.columns().iter().all(|column| column.added || shown.contains(&*column.name)) {
             return Err(raw_rows("grouping by every column").into());
         }
         let parts = Parts { joins: take(&mut rows.joins), filter: take(&mut rows.filter), keys, aggregates };

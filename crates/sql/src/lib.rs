@@ -29,6 +29,6 @@ pub use aggregate::{Bound, BoundKind};
 pub use describe::write_rollup;
 pub use error::{Mistake, SqlError, place_of_error};
 pub use output::{Output, OutputColumn};
-pub use planner::{Alteration, Planner, Statement, Tables};
+pub use planner::{Alteration, NewColumn, Planner, Statement, Tables};
 pub use run::Query;
 pub use session::{Description, POSTGRES_VERSION, Parameter, Session, Value};

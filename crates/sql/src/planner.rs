@@ -7,7 +7,7 @@ use aggregate::Job;
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
-use layout::{Schema, Snapshot, Table};
+use layout::{Schema, Snapshot, Table, Type};
 
 use crate::above::Above;
 use crate::algebra::Names;
@@ -76,6 +76,18 @@ pub enum Statement {
 pub enum Alteration {
     /// How long rows are kept, or `None` for ever.
     Retention(Option<Duration>),
+    AddColumn {
+        column: NewColumn,
+        if_not_exists: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct NewColumn {
+    pub name: String,
+    pub ty: Type,
+    /// A column whose family it should join.
+    pub beside: Option<String>,
 }
 
 /// Holds functions and settings, and nothing of any table or query.

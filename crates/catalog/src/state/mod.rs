@@ -17,7 +17,7 @@ mod tests;
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use layout::{ColumnId, GroupId, Labels, Schema, Snapshot, StripeId, Table, TableId};
+use layout::{ColumnId, Family, GroupId, Labels, Schema, Snapshot, StripeId, Table, TableId, Type};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -95,6 +95,7 @@ impl State {
                 | Command::CreateTable { .. }
                 | Command::CreateRollup { .. }
                 | Command::DropTable { .. }
+                | Command::AddColumn { .. }
                 | Command::SetRetention { .. }
                 | Command::ForgetProducers { .. }
                 | Command::Access(_)
@@ -127,6 +128,7 @@ impl State {
         match command {
             Command::CreateTable { name, schema } => self.create_table(name, *schema),
             Command::DropTable { table } => self.drop_table(table),
+            Command::AddColumn { table, name, ty, family } => self.add_column(table, name, ty, family),
             Command::AdmitLabels { table, column, labels } => self.admit_labels(table, column, labels),
             Command::CreateRollup { table, name, definition } => self.create_rollup(table, name, definition),
             Command::DropRollup { rollup } => self.drop_rollups(|other| other.id == rollup),
@@ -203,6 +205,14 @@ impl State {
             self.change_cell(cell, CellChange::TableDropped(table));
             holdings.groups.keys().for_each(|&group| self.drop_if_spent(group));
         }
+        Ok(Outcome::Done)
+    }
+
+    fn add_column(&mut self, table: TableId, name: String, ty: Type, family: Family) -> Decision {
+        let known = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
+        let schema =
+            known.schema.with_column(name, ty, family, self.snapshot).map_err(|_| Refusal::Outdated)?;
+        self.change_common(CommonChange::Table(Arc::new(Table { schema, ..Table::clone(known) })));
         Ok(Outcome::Done)
     }
 

@@ -86,7 +86,7 @@ struct Append {
 }
 
 impl Append {
-    /// The table that this peer knows may have been dropped and made anew. A small append spares itself a
+    /// The table that this peer knows may have been altered, or dropped and made anew. A small append spares itself a
     /// read of the catalog and checks only if it fails. A large one checks first, and so need not keep its body.
     async fn deliver(self, front: &Front, admission: Admission, known: Arc<Table>) -> Result<Ack, Error> {
         let mut refusal = None;
@@ -98,7 +98,7 @@ impl Append {
         }
         let table = front.peer.table_now(&known.name).await?;
         match refusal {
-            Some(error) if table.id == known.id => Err(error),
+            Some(error) if table.id == known.id && table.schema == known.schema => Err(error),
             _ => self.attempt(front, &admission, &table).await,
         }
     }

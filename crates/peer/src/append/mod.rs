@@ -116,8 +116,9 @@ impl Peer {
 
         let mut delivery = Delivery::new(self, table.id, &producer, pieces);
         while let Some(Attempt { group, append, born, .. }) = delivery.synced().await {
-            // The pieces may use labels that a `recover` has lost since, whose numbers will go to other strings.
-            if self.0.catalog.view().recovered_at() != recovered_at {
+            // The pieces may use labels or columns that a `recover` has lost since, whose numbers will go to others.
+            let view = self.0.catalog.view();
+            if view.recovered_at() != recovered_at || view.has_lost(table.schema.altered()) {
                 break;
             }
             let commit = Commit {

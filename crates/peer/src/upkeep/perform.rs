@@ -127,7 +127,8 @@ impl Peer {
         let slot = self.slot_for(view, stripe).expect("only a member acquires");
         let members = view.group(stripe.group).expect("a group outlives its stripes").members;
         let (table, group, stripes) = (stripe.table, stripe.group, vec![stripe.name()]);
-        let scan = Scan { table, group, members, stripes, snapshot: view.snapshot() };
+        let scan =
+            Scan { table, group, members, stripes, snapshot: view.snapshot(), altered: view.snapshot() };
         let began = Instant::now();
         let arrival = self.make_way_for_fragment(slot).await?;
         let whole = self.0.reader.rebuild_fragment(&scan, slot).await?;

@@ -273,6 +273,7 @@ mod tests {
             let range = Between { column: ColumnId(1), lo: id, hi: id + random.random_range(0..3) };
             let share = Share {
                 scan: Scan {
+                    altered: <_>::default(),
                     table: TableId(1),
                     group: GroupId(1),
                     members: [PeerId(0); layout::WIDTH],

@@ -250,7 +250,9 @@ fn group_hours(
         for (group, place) in rows.into_iter().map(|row| (numbers[row] as usize, places[row])) {
             sums[group] += join_sums(total(Part::Low, place), total(Part::High, place))
                 .ok_or(aggregate::Error::Overflow)?;
-            counts[group] += hours[place].rows - total(Part::Null, place) as u64;
+            let (rows, flags) = (hours[place].rows, total(Part::Null, place) as u64);
+            counts[group] +=
+                column.map_or(rows, |column| table.schema.column(column).count_values(rows, flags));
         }
         states.push(if measure.kind == Kind::Sum {
             States::sums(sums, counts)

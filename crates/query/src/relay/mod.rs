@@ -70,13 +70,18 @@ impl Wanted {
 
 impl Round {
     pub async fn run(self, node: &Node, _root: PeerId) -> <Self as Request>::Reply {
-        self.relay(node, &node.catalog.view_at(self.snapshot, None).await?).await
+        self.relay(node, &node.catalog.view_at(self.needed_view(), None).await?).await
+    }
+
+    /// How new a relay's view must be.
+    pub fn needed_view(&self) -> Snapshot {
+        self.snapshot.max(self.altered)
     }
 
     pub async fn relay(&self, node: &Node, view: &Arc<View>) -> Result<Gathered, Failure> {
-        assert!(view.snapshot() >= self.snapshot, "a relay's view must not be behind the query");
+        assert!(view.snapshot() >= self.needed_view(), "a relay's view must not be behind the query");
         let table = view.table_by_id(self.job.table).ok_or(Failure::Dropped)?;
-        if !fits(table, self.job.expressions(), &self.job.ranges) {
+        if view.has_lost(self.altered) || !fits(table, self.job.expressions(), &self.job.ranges) {
             return Err(unable("a job does not fit its table"));
         }
         let _page = if self.ask.page() > 0 { node.pages.acquire().await.ok() } else { None };

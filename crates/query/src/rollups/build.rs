@@ -116,6 +116,7 @@ impl Chain<'_> {
         let round = Round {
             origin: Origin { claim, round: 0, options },
             snapshot: self.view.snapshot(),
+            altered: table.schema.altered(),
             job: Arc::new(definition.job(table)),
             ask: Arc::new(Ask::All),
             is_repeat: false,

@@ -104,7 +104,8 @@ impl Root {
             Origin { claim, round: self.rounds.fetch_add(1, Ordering::Relaxed), options: self.options };
         let earlier = self.answered.lock().get(&name).cloned();
         let (is_repeat, bypassed) = (earlier.is_some(), earlier.unwrap_or_default());
-        let round = Round { origin, snapshot: self.snapshot, job, ask, is_repeat, bypassed };
+        let altered = self.tables.table_by_id(job.table).map(|it| it.schema.altered()).unwrap_or_default();
+        let round = Round { origin, snapshot: self.snapshot, altered, job, ask, is_repeat, bypassed };
         let cells = relays::of_all_cells(view, self.node.net.me(), round.ask.page()).into_iter();
         let cells: FuturesUnordered<_> =
             cells.map(|(cell, relays)| self.ask_cell(view, cell, relays, &round)).collect();
@@ -137,7 +138,7 @@ impl Root {
 
         let meter = Meter::default();
         let ask = async |relay| match relay == node.net.me() {
-            true => round.relay(node, &node.catalog.cell_view(cell, self.snapshot).await?).await,
+            true => round.relay(node, &node.catalog.cell_view(cell, round.needed_view()).await?).await,
             false => node.net.call_metered(relay, round.clone(), &meter).await?,
         };
         let mut gathered = first_of(&relays, |relay, _| ask(relay), |relay| node.net.stalled(relay)).await?;

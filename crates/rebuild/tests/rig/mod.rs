@@ -77,8 +77,14 @@ impl Rig {
         let (snapshot, _) = catalog.propose(Command::CreateTable { name: "t".into(), schema }).await.unwrap();
         let view = catalog.view_at(snapshot, None).await.unwrap();
         let (table, group) = (view.table("t").unwrap().clone(), view.groups().next().unwrap());
-        let scan =
-            Scan { table: table.id, group: group.id, members: group.members, stripes: Vec::new(), snapshot };
+        let scan = Scan {
+            table: table.id,
+            group: group.id,
+            members: group.members,
+            stripes: Vec::new(),
+            snapshot,
+            altered: table.schema.altered(),
+        };
         Rig { nodes, table, scan, _dir: dir }
     }
 

@@ -7,8 +7,8 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
-use super::ddl::{expect_table, name};
-use crate::{Alteration, SqlError, Statement};
+use super::ddl::{column, expect_table, name, refuse_constraint};
+use crate::{Alteration, NewColumn, SqlError, Statement};
 
 const DAY_SECONDS: i64 = 86_400;
 const MOST_YEARS: i64 = 1000;
@@ -18,14 +18,28 @@ pub(super) fn alter(parser: &mut Parser) -> Result<Statement, SqlError> {
     expect_table(parser, "ALTER")?;
     let if_exists = parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);
     let name = name(parser)?;
-    let change = match parser.parse_one_of_keywords(&[Keyword::SET, Keyword::RESET]) {
+    let change = match parser.parse_one_of_keywords(&[Keyword::ADD, Keyword::SET, Keyword::RESET]) {
+        Some(Keyword::ADD) => add_column(parser)?,
         Some(verb) if parser.consume_token(&Token::LParen) => retention(parser, verb == Keyword::SET)?,
         _ => {
-            let offered = "ALTER TABLE can only SET (retention = '90 days') or RESET (retention)";
+            let offered = "ALTER TABLE can only ADD COLUMN, SET (retention = '90 days') or RESET (retention)";
             return Err(SqlError::Unsupported(offered.into()));
         }
     };
     Ok(Statement::AlterTable { name, if_exists, change })
+}
+
+/// `[COLUMN] [IF NOT EXISTS] name type [FAMILY OF other]`.
+fn add_column(parser: &mut Parser) -> Result<Alteration, SqlError> {
+    refuse_constraint(parser, "ALTER")?;
+    _ = parser.parse_keyword(Keyword::COLUMN);
+    let if_not_exists = parser.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]);
+    let (new, ty, nullable) = column(parser, "ALTER")?;
+    if !nullable {
+        return Err(SqlError::BadSql(format!("{new} cannot be NOT NULL, as it is NULL in the rows so far")));
+    }
+    let beside = parser.parse_keywords(&[Keyword::FAMILY, Keyword::OF]).then(|| name(parser)).transpose()?;
+    Ok(Alteration::AddColumn { column: NewColumn { name: new, ty, beside }, if_not_exists })
 }
 
 /// `retention = 'period')`, or just `retention)`.

@@ -34,13 +34,13 @@ pub(super) fn create(parser: &mut Parser) -> Result<Statement, SqlError> {
     let (mut columns, mut families, mut index) = (Vec::new(), Vec::new(), Vec::new());
     parser.expect_token(&Token::LParen)?;
     loop {
-        refuse_constraint(parser)?;
+        refuse_constraint(parser, "CREATE")?;
         if clause(parser, "FAMILY")? {
             families.push(names(parser)?);
         } else if clause(parser, "INDEX")? {
             index.append(&mut names(parser)?);
         } else {
-            columns.push(column(parser)?);
+            columns.push(column(parser, "CREATE")?);
         }
         if !parser.consume_token(&Token::Comma) {
             break;
@@ -137,7 +137,7 @@ fn names(parser: &mut Parser) -> Result<Vec<String>, SqlError> {
     Ok(names.iter().map(folded).collect())
 }
 
-fn column(parser: &mut Parser) -> Result<(String, Type, bool), SqlError> {
+pub(super) fn column(parser: &mut Parser, verb: &str) -> Result<(String, Type, bool), SqlError> {
     let name = name(parser)?;
     let written = parser.parse_data_type()?;
     let ty = column_type(&written).ok_or_else(|| {
@@ -148,13 +148,13 @@ fn column(parser: &mut Parser) -> Result<(String, Type, bool), SqlError> {
     })?;
     let nullable =
         parser.parse_keyword(Keyword::NULL) || !parser.parse_keywords(&[Keyword::NOT, Keyword::NULL]);
-    refuse_constraint(parser)?;
+    refuse_constraint(parser, verb)?;
     Ok((name, ty, nullable))
 }
 
-fn refuse_constraint(parser: &Parser) -> Result<(), SqlError> {
+pub(super) fn refuse_constraint(parser: &Parser, verb: &str) -> Result<(), SqlError> {
     match CONSTRAINTS.iter().find(|keyword| parser.peek_keyword(**keyword)) {
-        Some(keyword) => Err(SqlError::unsupported(format!("{keyword:?} in CREATE TABLE"))),
+        Some(keyword) => Err(SqlError::unsupported(format!("{keyword:?} in {verb} TABLE"))),
         None => Ok(()),
     }
 }

@@ -34,7 +34,10 @@ impl Peer {
     /// The table with the newest labels, among them the common ones of a large batch.
     pub(super) async fn with_labels_for(&self, table: &Arc<Table>, rows: &RecordBatch) -> Arc<Table> {
         let admitter = &self.0.writer.labels;
-        let newest = || self.0.catalog.view().table_by_id(table.id).unwrap_or(table).clone();
+        // The rows lack any column that has been added since they were read, and are stored without it.
+        let has_same_columns = |newest: &&Arc<Table>| newest.schema.altered() == table.schema.altered();
+        let newest =
+            || self.0.catalog.view().table_by_id(table.id).filter(has_same_columns).unwrap_or(table).clone();
         let (known, mut counter) = (newest(), admitter.counter.lock().take().unwrap_or_default());
         let (common, counter) =
             self.work_on(rows.clone(), move |rows| (counter.observe(&known, &rows), counter)).await;
