@@ -1,7 +1,9 @@
 """The examples of docs/analysts.md, and Grafana. It is in no package registry, so its statements are replayed."""
 import json
+import os
 import random
 import re
+import subprocess
 from datetime import datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
@@ -9,7 +11,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from analyst import log_in, psql
+from analyst import PSQL, log_in, psql
 from postgres_oracle import postgres  # noqa: F401
 from test_differential import EXAMPLES, errors, traffic
 
@@ -97,6 +99,26 @@ def test_the_examples_in_python(cluster, oracle, token, monkeypatch):
     exec("".join(examples("python")), names)
     names["engine"].dispose()
     assert names["total"] == names["by_app"].sum().sum() == oracle.execute("SELECT sum(bytes) FROM traffic").fetchone()[0]
+
+
+def test_the_examples_of_names_and_views(cluster, oracle):
+    host, port = cluster.peers[0]["postgres"].split(":")
+    variables = {"PGHOST": host, "PGPORT": port, "PGUSER": "admin", "PGDATABASE": "shardcount", "PGPASSWORD": cluster.token,
+                 "SHARDCOUNT_CLUSTER": str(cluster.directory), "PATH": f"{PSQL.parent}:{Path(cluster.binary).parent}:{os.environ['PATH']}"}
+    setup, = examples("shell")
+    subprocess.run(["sh", "-ec", setup], env=os.environ | variables, check=True)
+    with log_in(cluster) as session, oracle.transaction(force_rollback=True):
+        oracle.execute("CREATE FUNCTION in_subnet(text, text) RETURNS boolean RETURN $1::inet <<= $2::inet")
+        for table, columns in re.findall(r"CREATE LOOKUP TABLE (\w+) (.*\))'", setup):
+            oracle.execute(f"CREATE TABLE {table} {columns}")
+            with oracle.cursor().copy(f"COPY {table} FROM STDIN") as copy:
+                for row in session.execute(f"SELECT * FROM {table}"):
+                    copy.write_row(row)
+        for sql in "".join(examples("pgsql")).split(";")[:-1]:
+            ours, theirs = session.execute(sql), oracle.execute(sql)
+            assert ours.statusmessage == "CREATE VIEW" or [] != ours.fetchall() == theirs.fetchall(), sql
+        session.execute("DROP TABLE switches CASCADE")
+        session.execute("DROP TABLE networks")
 
 
 def test_grafana_finds_the_source_healthy(grafana):

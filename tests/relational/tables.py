@@ -36,12 +36,12 @@ class Twins:
     def __init__(self, cluster, postgres):
         self.cluster, self.postgres = cluster, postgres
 
-    def create(self, table, columns, rows):
+    def create(self, table, columns, rows, sort="TABLE"):
         """`columns` maps names to types."""
         ddl = f"CREATE TABLE {table} ({', '.join(f'{name} {kind}' for name, kind in columns.items())})"
         text = io.StringIO()
         csv.writer(text).writerows([columns, *rows])
-        self.cluster.ask(ddl)
+        self.cluster.ask(ddl.replace("TABLE", sort, 1))
         if rows:
             self.cluster.deliver(table, text.getvalue())
         self.postgres.execute(ddl)

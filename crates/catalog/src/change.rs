@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use layout::{ColumnId, Digest, Entry, GroupId, Slot, SlotSet, StripeId, Summary, Table, TableId};
+use layout::{ColumnId, Digest, Entry, GroupId, Slot, SlotSet, SqlView, StripeId, Summary, Table, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,8 @@ pub(crate) enum CommonChange {
     TableDropped(TableId),
     Labels { table: TableId, column: ColumnId, labels: Vec<String> },
     Lookup(TableId, Contents),
+    SqlView(Arc<SqlView>),
+    SqlViewDropped(TableId),
     Rollup(Arc<Rollup>),
     RollupDropped(RollupId),
     Peer(Arc<PeerInfo>),
@@ -96,6 +98,8 @@ impl Common {
                     table.labels.admit(*column, label);
                 }
             }
+            CommonChange::SqlView(view) => drop(self.sql_views.insert(view.id, view.clone())),
+            CommonChange::SqlViewDropped(view) => drop(self.sql_views.remove(view)),
             CommonChange::Rollup(rollup) => drop(self.rollups.insert(rollup.id, rollup.clone())),
             CommonChange::RollupDropped(rollup) => drop(self.rollups.remove(rollup)),
             CommonChange::Peer(peer) => {

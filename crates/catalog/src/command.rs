@@ -8,7 +8,9 @@
 
 use std::time::Duration;
 
-use layout::{AppendId, ColumnId, Family, GroupId, Schema, Slot, Snapshot, StripeId, Summary, TableId, Type};
+use layout::{
+    AppendId, ColumnId, Family, GroupId, Schema, Slot, Snapshot, SqlView, StripeId, Summary, TableId, Type,
+};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +26,17 @@ pub enum Command {
     /// Drops the table with all its stripes.
     DropTable {
         table: TableId,
+        /// Whether the views that depend on it go too, or else forbid it.
+        cascade: bool,
+    },
+    /// The catalog gives the view its id.
+    CreateView {
+        view: Box<SqlView>,
+        or_replace: bool,
+    },
+    DropView {
+        view: TableId,
+        cascade: bool,
     },
     /// The proposer has chosen the family.
     AddColumn {
@@ -209,7 +222,7 @@ pub enum Outcome {
 /// A refused commit is refused for good: no later delivery of it can succeed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    #[error("the table exists already")]
+    #[error("a table or a view of that name exists already")]
     TableExists,
     #[error("the rollup exists already")]
     RollupExists,
@@ -235,6 +248,14 @@ pub enum Refusal {
     LookupFull,
     #[error("the token has been revoked")]
     Revoked,
+    #[error("views depend on it; drop them first, or add CASCADE")]
+    HasDependents,
+    #[error(
+        "a view keeps the names and types of its columns, and may only get more at the end; drop it first"
+    )]
+    ViewColumnsDiffer,
+    #[error("the view would read itself")]
+    ViewReadsItself,
 }
 
 /// A command as it is stored in the log.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use imbl::{OrdMap, OrdSet};
-use layout::{GroupId, Slot, Snapshot, StripeId, Table, TableId};
+use layout::{GroupId, Slot, Snapshot, SqlView, StripeId, Table, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,7 @@ pub(crate) struct Common {
     pub tables: OrdMap<TableId, Arc<Table>>,
     /// The look-up tables that have rows.
     pub lookups: OrdMap<TableId, Contents>,
+    pub sql_views: OrdMap<TableId, Arc<SqlView>>,
     pub rollups: OrdMap<RollupId, Arc<Rollup>>,
     pub retentions: OrdMap<TableId, crate::Retention>,
     pub peers: OrdMap<PeerId, Arc<PeerInfo>>,
@@ -80,6 +81,14 @@ impl View {
 
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
         self.common.tables.values()
+    }
+
+    pub fn sql_view(&self, name: &str) -> Option<&Arc<SqlView>> {
+        self.sql_views().find(|view| view.name == name)
+    }
+
+    pub fn sql_views(&self) -> impl Iterator<Item = &Arc<SqlView>> {
+        self.common.sql_views.values()
     }
 
     pub fn peer(&self, id: PeerId) -> Option<&PeerInfo> {

@@ -1,9 +1,9 @@
-//! Creating and dropping tables and rollups. Each returns the first snapshot that has the change.
+//! Creating and dropping tables, views and rollups. Each returns the first snapshot that has the change.
 
 use aggregate::Job;
 use catalog::{Command, Outcome, Refusal, View};
 use futures::future::join_all;
-use layout::{Labels, Schema, Snapshot, Table, TableId};
+use layout::{Labels, Schema, Snapshot, SqlView, Table, TableId};
 use rollup::Definition;
 
 use crate::{Error, Peer};
@@ -39,16 +39,64 @@ impl Peer {
         view: &View,
         name: String,
         if_exists: bool,
+        cascade: bool,
     ) -> Result<Snapshot, Error> {
-        let dropped = match view.table(&name) {
-            Some(table) => self.0.catalog.propose(Command::DropTable { table: table.id }).await?,
-            None => (view.snapshot(), Outcome::Refused(Refusal::UnknownTable)),
-        };
-        match dropped {
-            (_, Outcome::Refused(_)) if !if_exists => Err(Error::UnknownTable(name)),
-            (_, Outcome::Refused(_)) => Ok(self.0.catalog.latest().await?),
-            (snapshot, _) => Ok(snapshot),
+        if view.sql_view(&name).is_some() {
+            return Err(Error::BadSql(format!("{name} is a view; use DROP VIEW")));
         }
+        let command = view.table(&name).map(|table| Command::DropTable { table: table.id, cascade });
+        self.drop_relation(command, name, if_exists).await
+    }
+
+    pub(crate) async fn drop_view(
+        &self,
+        view: &View,
+        name: String,
+        if_exists: bool,
+        cascade: bool,
+    ) -> Result<Snapshot, Error> {
+        if view.table(&name).is_some() {
+            return Err(Error::BadSql(format!("{name} is a table; use DROP TABLE")));
+        }
+        let command = view.sql_view(&name).map(|known| Command::DropView { view: known.id, cascade });
+        self.drop_relation(command, name, if_exists).await
+    }
+
+    /// There is no command if the name is unknown.
+    async fn drop_relation(
+        &self,
+        command: Option<Command>,
+        name: String,
+        if_exists: bool,
+    ) -> Result<Snapshot, Error> {
+        if let Some(command) = command {
+            match self.0.catalog.propose(command).await? {
+                (_, Outcome::Refused(refusal @ Refusal::HasDependents)) => {
+                    return Err(Error::Mistaken(
+                        sql::Mistake::HasDependents,
+                        format!("cannot drop {name}: {refusal}"),
+                    ));
+                }
+                (_, Outcome::Refused(_)) => {}
+                (snapshot, _) => return Ok(snapshot),
+            }
+        }
+        if if_exists { Ok(self.0.catalog.latest().await?) } else { Err(Error::UnknownTable(name)) }
+    }
+
+    pub(crate) async fn create_view(&self, view: SqlView, or_replace: bool) -> Result<Snapshot, Error> {
+        let name = view.name.clone();
+        let (snapshot, outcome) =
+            self.0.catalog.propose(Command::CreateView { view: Box::new(view), or_replace }).await?;
+        let Outcome::Refused(refusal) = outcome else { return Ok(snapshot) };
+        let why = format!("cannot create {name}: {refusal}");
+        Err(match refusal {
+            Refusal::TableExists => Error::Mistaken(sql::Mistake::NameTaken, why),
+            Refusal::TooMany => Error::TooLarge(format!(
+                "cannot create {name}: the views would be too long together; drop some"
+            )),
+            _ => Error::BadSql(why),
+        })
     }
 
     pub(crate) async fn create_rollup(

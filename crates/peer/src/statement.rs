@@ -10,7 +10,7 @@ use std::time::Duration;
 use catalog::View;
 use futures::FutureExt;
 use host::Priority;
-use layout::{Snapshot, Table};
+use layout::{Snapshot, SqlView, Table};
 use query::Report;
 use sql::{Description, Output, Planner, Session, SqlError, Statement, Tables};
 use tokio::time::{Instant, timeout};
@@ -94,6 +94,7 @@ impl Answer {
 #[derive(Default)]
 struct Told {
     tables: Vec<(String, Option<Arc<Table>>)>,
+    views: Vec<(String, Option<Arc<SqlView>>)>,
     listed_tables: bool,
     asked_snapshot: bool,
 }
@@ -103,7 +104,8 @@ impl Told {
         let id = |table: &Arc<Table>| (table.id, table.schema.altered());
         let is_same =
             |(name, table): &(String, Option<_>)| view.table(name).map(id) == table.as_ref().map(id);
-        !self.listed_tables && !self.asked_snapshot && self.tables.iter().all(is_same)
+        let has_same_views = self.views.iter().all(|(name, told)| view.sql_view(name) == told.as_ref());
+        has_same_views && !self.listed_tables && !self.asked_snapshot && self.tables.iter().all(is_same)
     }
 }
 
@@ -124,6 +126,17 @@ impl Tables for Noting {
     fn all(&self) -> Vec<Arc<Table>> {
         self.told.borrow_mut().listed_tables = true;
         self.view.tables().cloned().collect()
+    }
+
+    fn view(&self, name: &str) -> Option<Arc<SqlView>> {
+        let view = self.view.sql_view(name).cloned();
+        self.told.borrow_mut().views.push((name.to_owned(), view.clone()));
+        view
+    }
+
+    fn all_views(&self) -> Vec<Arc<SqlView>> {
+        self.told.borrow_mut().listed_tables = true;
+        self.view.sql_views().cloned().collect()
     }
 
     fn snapshot(&self) -> Option<Snapshot> {
@@ -208,8 +221,14 @@ impl Peer {
             Statement::CreateTable { name, schema, plain, if_not_exists } => {
                 Ok(Answer::done(self.create_table(name, schema, plain, if_not_exists).await?, "CREATE TABLE"))
             }
-            Statement::DropTable { name, if_exists } => {
-                Ok(Answer::done(self.drop_table(&view, name, if_exists).await?, "DROP TABLE"))
+            Statement::DropTable { name, if_exists, cascade } => {
+                Ok(Answer::done(self.drop_table(&view, name, if_exists, cascade).await?, "DROP TABLE"))
+            }
+            Statement::CreateView { view, or_replace } => {
+                Ok(Answer::done(self.create_view(view, or_replace).await?, "CREATE VIEW"))
+            }
+            Statement::DropView { name, if_exists, cascade } => {
+                Ok(Answer::done(self.drop_view(&view, name, if_exists, cascade).await?, "DROP VIEW"))
             }
             Statement::AlterTable { name, if_exists, change } => {
                 Ok(Answer::done(self.alter_table(&view, name, if_exists, change).await?, "ALTER TABLE"))

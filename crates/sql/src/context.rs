@@ -31,16 +31,22 @@ impl TableSource for Source {
     }
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct Context<'a> {
     pub state: &'a SessionState,
     pub tables: &'a dyn Tables,
 }
 
+/// The bare name, unless it is of another database or schema than the one that we have.
+pub(crate) fn own_name(name: &TableReference) -> Option<&str> {
+    let is_ours =
+        matches!(name.catalog(), None | Some("shardcount")) && matches!(name.schema(), None | Some("public"));
+    is_ours.then(|| name.table())
+}
+
 impl ContextProvider for Context<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
-        let ours = matches!(name.catalog(), None | Some("shardcount"))
-            && matches!(name.schema(), None | Some("public"));
-        let table = ours.then(|| self.tables.table(name.table())).flatten();
+        let table = own_name(&name).and_then(|name| self.tables.table(name));
         let table = table.ok_or_else(|| SqlError::UnknownTable(name.to_string()))?;
         // NOT NULL matters only below the aggregate, where the table itself is at hand.
         let fields =

@@ -42,6 +42,8 @@ pub enum Mistake {
     /// A column outside `GROUP BY`, or an aggregate where none may be.
     Grouping,
     NameTaken,
+    /// Views depend on what was to be dropped.
+    HasDependents,
     ManyRows,
     DivisionByZero,
     Overflow,

@@ -5,13 +5,12 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use aggregate::Job;
 use arrow::datatypes::DataType;
-use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast;
-use layout::{Schema, Snapshot, Table, Type};
+use layout::{Schema, Snapshot, SqlView, Table, Type};
 
 use crate::above::Above;
 use crate::algebra::Names;
-use crate::bind::{Binder, Unbound};
+use crate::bind::{Binder, Nesting, Unbound};
 use crate::context::Context;
 use crate::syntax::{Parsed, parse};
 use crate::typing::Budget;
@@ -23,6 +22,14 @@ pub trait Tables {
 
     /// What `pg_catalog` lists.
     fn all(&self) -> Vec<Arc<Table>> {
+        Vec::new()
+    }
+
+    fn view(&self, _name: &str) -> Option<Arc<SqlView>> {
+        None
+    }
+
+    fn all_views(&self) -> Vec<Arc<SqlView>> {
         Vec::new()
     }
 
@@ -50,6 +57,17 @@ pub enum Statement {
     DropTable {
         name: String,
         if_exists: bool,
+        cascade: bool,
+    },
+    /// It has no id yet.
+    CreateView {
+        view: SqlView,
+        or_replace: bool,
+    },
+    DropView {
+        name: String,
+        if_exists: bool,
+        cascade: bool,
     },
     AlterTable {
         name: String,
@@ -118,12 +136,22 @@ impl Planner {
             Parsed::Ddl(statement) => statement,
             Parsed::Rollup { name, if_not_exists, query } => Statement::CreateRollup {
                 name,
-                job: self.query(query, tables, now)?.sole_job()?,
+                job: self.query(query, session, tables, now)?.sole_job()?,
                 if_not_exists,
             },
-            Parsed::Query(query) => Statement::Query(self.query(query, tables, now)?),
+            Parsed::View { view, or_replace } => {
+                let (budget, names) = (Budget::new(), Names::for_binding());
+                let (view, plan) =
+                    self.binder(session, tables, now, &budget, &names, None).define_view(view)?;
+                // A view may stand for raw rows. Whoever reads it must then aggregate them.
+                match cut::cut(plan, &budget).map_err(SqlError::from) {
+                    Ok(_) | Err(SqlError::RawRows(_)) => Statement::CreateView { view, or_replace },
+                    Err(error) => return Err(error),
+                }
+            }
+            Parsed::Query(query) => Statement::Query(self.query(query, session, tables, now)?),
             Parsed::Explain { analyze, query } => {
-                Statement::Explain { analyze, query: self.query(query, tables, now)? }
+                Statement::Explain { analyze, query: self.query(query, session, tables, now)? }
             }
         })
     }
@@ -141,8 +169,8 @@ impl Planner {
         let (Parsed::Query(query) | Parsed::Explain { query, .. }) = parsed else {
             return Ok(Description::default());
         };
-        let unbound = Unbound::default();
-        let plan = self.bind(query, tables, now, &Budget::new(), Some(&unbound))?;
+        let (budget, names, unbound) = (Budget::new(), Names::for_binding(), Unbound::default());
+        let plan = self.binder(session, tables, now, &budget, &names, Some(&unbound)).statement(*query)?;
         let columns = match is_explained {
             true => Output::text("plan", "").columns,
             false => output::columns(plan.schema(), vec![None; plan.schema().fields().len()]),
@@ -161,21 +189,29 @@ impl Planner {
         })
     }
 
-    fn query(&self, query: Box<ast::Query>, tables: &dyn Tables, now: SystemTime) -> Result<Query, SqlError> {
-        let budget = &Budget::new();
-        Query::new(cut::cut(self.bind(query, tables, now, budget, None)?, budget)?)
-    }
-
-    fn bind(
+    fn query(
         &self,
         query: Box<ast::Query>,
+        session: &Session,
         tables: &dyn Tables,
         now: SystemTime,
-        budget: &Budget,
-        unbound: Option<&Unbound>,
-    ) -> Result<LogicalPlan, SqlError> {
+    ) -> Result<Query, SqlError> {
+        let (budget, names) = (Budget::new(), Names::for_binding());
+        let plan = self.binder(session, tables, now, &budget, &names, None).statement(*query)?;
+        Query::new(cut::cut(plan, &budget)?)
+    }
+
+    fn binder<'a>(
+        &'a self,
+        session: &'a Session,
+        tables: &'a dyn Tables,
+        now: SystemTime,
+        budget: &'a Budget,
+        names: &'a Names,
+        unbound: Option<&'a Unbound>,
+    ) -> Binder<'a> {
         let context = Context { state: &self.above.state, tables };
         let now = now.duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64);
-        Ok(Binder { context, now, budget, names: &Names::for_binding(), unbound }.statement(*query)?)
+        Binder { context, now, budget, names, unbound, session, nesting: Nesting::default() }
     }
 }

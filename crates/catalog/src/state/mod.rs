@@ -11,6 +11,7 @@ mod recent;
 mod recovery;
 mod retention;
 mod rollups;
+mod sql_views;
 #[cfg(test)]
 mod tests;
 
@@ -97,6 +98,8 @@ impl State {
                 | Command::DropTable { .. }
                 | Command::AddColumn { .. }
                 | Command::SetRetention { .. }
+                | Command::CreateView { .. }
+                | Command::DropView { .. }
                 | Command::ForgetProducers { .. }
                 | Command::Access(_)
         );
@@ -127,8 +130,10 @@ impl State {
     fn decide(&mut self, command: Command) -> Decision {
         match command {
             Command::CreateTable { name, schema } => self.create_table(name, *schema),
-            Command::DropTable { table } => self.drop_table(table),
             Command::AddColumn { table, name, ty, family } => self.add_column(table, name, ty, family),
+            Command::DropTable { table, cascade } => self.drop_table(table, cascade),
+            Command::CreateView { view, or_replace } => self.create_view(*view, or_replace),
+            Command::DropView { view, cascade } => self.drop_view(view, cascade),
             Command::AdmitLabels { table, column, labels } => self.admit_labels(table, column, labels),
             Command::CreateRollup { table, name, definition } => self.create_rollup(table, name, definition),
             Command::DropRollup { rollup } => self.drop_rollups(|other| other.id == rollup),
@@ -186,7 +191,8 @@ impl State {
     }
 
     fn create_table(&mut self, name: String, schema: Schema) -> Decision {
-        if self.common.tables.values().any(|table| table.name == name) {
+        let is_view = self.common.sql_views.values().any(|view| view.name == name);
+        if is_view || self.common.tables.values().any(|table| table.name == name) {
             return Err(Refusal::TableExists);
         }
         let id = TableId(self.next_serial());
@@ -195,8 +201,9 @@ impl State {
         Ok(Outcome::Table(id))
     }
 
-    fn drop_table(&mut self, table: TableId) -> Decision {
+    fn drop_table(&mut self, table: TableId, cascade: bool) -> Decision {
         self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
+        self.drop_dependents(table, cascade)?;
         self.drop_rollups(|rollup| rollup.table == table)?;
         self.change_common(CommonChange::TableDropped(table));
         self.producers.drop_table(table);

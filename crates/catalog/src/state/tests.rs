@@ -437,7 +437,7 @@ proptest! {
         }
         let encode = crate::files::encode;
         prop_assert_eq!(encode(&script.followed), encode(&script.state.view(CellId(0))));
-        script.run(Command::DropTable { table: script.table });
+        script.run(Command::DropTable { table: script.table, cascade: false });
         prop_assert!(script.followed.all_stripes().len() == 0 && script.followed.groups().all(|group| group.open));
     }
 }

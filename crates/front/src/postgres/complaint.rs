@@ -138,6 +138,7 @@ fn sqlstate(error: &Error) -> &'static str {
             Mistake::AmbiguousColumn => "42702",
             Mistake::Grouping => "42803",
             Mistake::NameTaken => "42P07",
+            Mistake::HasDependents => "2BP01",
             Mistake::ManyRows => "21000",
             Mistake::DivisionByZero => "22012",
             Mistake::Overflow => "22003",

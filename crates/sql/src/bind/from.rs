@@ -14,6 +14,7 @@ use itertools::Itertools;
 use super::scope::{Attribute, Cte, Scope, find};
 use super::{Binder, outputs, shown_names, unsupported, wrong};
 use crate::algebra;
+use crate::context::{Source, own_name};
 use crate::syntax::folded;
 use crate::typing::{built_in, read_literal};
 
@@ -107,10 +108,15 @@ impl Binder<'_> {
         if let (None, Some(cte)) = (name.schema(), scope.cte(name.table())) {
             return Ok(Relation::new(self.read(cte)?, Some(name.table()), cte.columns.clone()));
         }
+        if let Some(view) = own_name(&name).and_then(|name| self.context.tables.view(name)) {
+            return self.view(&view, scope);
+        }
         // The columns keep the table's names for them, so it is their qualifier that is unique.
         let qualifier = TableReference::bare(self.names.fresh(name.table()));
-        let scan = LogicalPlanBuilder::scan(qualifier, self.context.get_table_source(name.clone())?, None)?;
-        let names = scan.schema().fields().iter().map(|field| field.name().clone()).collect();
+        let source = self.context.get_table_source(name.clone())?;
+        let table = &source.downcast_ref::<Source>().expect("every table is a Source").table;
+        let names = self.nesting.visible(table.id, table.schema.columns().iter().map(|column| &column.name));
+        let scan = LogicalPlanBuilder::scan(qualifier, source, None)?;
         Ok(Relation::new(self.typed(scan.build()?)?, Some(name.table()), names))
     }
 

@@ -12,6 +12,7 @@ mod scope;
 mod select;
 mod series;
 mod sets;
+mod views;
 mod window;
 
 use std::sync::Arc;
@@ -21,13 +22,14 @@ use datafusion::common::Result;
 use datafusion::logical_expr::{Expr, FetchType, Limit, LogicalPlan, SkipType, cast};
 use datafusion::sql::sqlparser::ast::{self, LimitClause, SetExpr};
 
-use crate::SqlError;
 use crate::algebra::{self, Names, shown_name};
 use crate::context::Context;
 use crate::syntax::folded;
 use crate::typing::{Budget, read_literal, type_operator};
+use crate::{Session, SqlError};
 pub(crate) use parameters::Unbound;
 use scope::{Cte, Scope};
+pub(crate) use views::Nesting;
 
 pub(crate) struct Binder<'a> {
     pub context: Context<'a>,
@@ -37,6 +39,8 @@ pub(crate) struct Binder<'a> {
     pub names: &'a Names,
     /// Present if the statement is only to be described.
     pub unbound: Option<&'a Unbound>,
+    pub session: &'a Session,
+    pub nesting: Nesting,
 }
 
 fn wrong<T>(why: impl Into<String>) -> Result<T> {

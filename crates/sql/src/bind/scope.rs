@@ -87,6 +87,10 @@ impl Scope<'_> {
         std::iter::successors(Some(self), |scope| scope.outer)
     }
 
+    pub fn depth(&self) -> usize {
+        self.outward().count()
+    }
+
     pub fn define(&mut self, name: String, cte: Cte) -> Result<()> {
         match self.ctes.insert(name.clone(), cte) {
             Some(_) => wrong(format!("WITH defines {name} twice")),

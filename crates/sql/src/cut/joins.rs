@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use aggregate::JoinKind;
 use arrow::datatypes::{DataType, Field};
-use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::utils::split_conjunction_owned;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{Column, DFSchema, Result};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{self as logical, Expr, JoinType, LogicalPlan, Operator};
 
 use super::{Cutter, Rows, reads_rows};
 use crate::above::flatten_inner_joins;
 use crate::algebra::{self, columns_read, outer_columns};
-use crate::gather::Join;
+use crate::gather::{Join, subquery};
 
 /// Whether all that the test reads, also in its subqueries, is in these schemas.
 fn reads_only(test: &Expr, schemas: &[&DFSchema]) -> bool {
@@ -21,6 +22,12 @@ fn reads_only(test: &Expr, schemas: &[&DFSchema]) -> bool {
 
 fn take_tests(tests: &mut Vec<Expr>, schemas: &[&DFSchema]) -> Vec<Expr> {
     tests.extract_if(.., |test| reads_only(test, schemas)).collect()
+}
+
+fn is_correlated(test: &Expr) -> bool {
+    let reads_outer =
+        |node: &Expr| subquery(node).is_some_and(|inner| !outer_columns(&inner.subquery).is_empty());
+    test.exists(|node| Ok(reads_outer(node))).unwrap_or_default()
 }
 
 fn is_equality(test: &Expr) -> bool {
@@ -76,13 +83,20 @@ impl Cutter<'_> {
             let ours = take_tests(&mut on, &[&rows.output]);
             self.narrow(rows, ours)?;
         }
+        let mut on = self.unnest(on, rows)?;
+        // A subquery that reads both sides can be answered only once they are joined.
+        let must_wait = |test: &mut Expr| {
+            kind == JoinType::Inner && is_correlated(test) && !reads_only(test, &[other.schema()])
+        };
+        let later = on.extract_if(.., must_wait).collect();
         let kind = match kind {
             JoinType::Inner => JoinKind::Inner,
             JoinType::Left => JoinKind::Left,
             JoinType::Right => JoinKind::Right,
             _ => JoinKind::Full,
         };
-        rows.join(kind, other, on)
+        rows.join(kind, other, on)?;
+        self.narrow(rows, later)
     }
 
     /// Keeps the rows that pass the tests. Those of an inner join's other side make that side smaller instead.
@@ -105,9 +119,14 @@ impl Cutter<'_> {
 
 impl Rows {
     pub(super) fn join(&mut self, kind: JoinKind, mut other: LogicalPlan, mut on: Vec<Expr>) -> Result<()> {
+        let theirs = take_tests(&mut on, &[other.schema()]);
         if !matches!(kind, JoinKind::Right | JoinKind::Full) {
-            let theirs = take_tests(&mut on, &[other.schema()]);
             other = algebra::filter(other, theirs)?;
+        } else if let Some(test) = conjunction(theirs) {
+            // Its rows are kept in any case, but the root can still make the test for the peers.
+            let passes = Column::new_unqualified(format!("passes@{}", self.joins.len()));
+            other = algebra::extend(other, vec![test.alias(&passes.name)])?;
+            on.push(passes.into());
         }
         let mut output = self.output.join(other.schema())?;
         if kind == JoinKind::First {
@@ -167,7 +186,7 @@ pub(super) fn whole_column<'a>(key: &'a Expr, joins: &'a [Join]) -> Option<&'a s
     }
 }
 
-fn equated_columns(test: &Expr) -> Option<[&datafusion::common::Column; 2]> {
+fn equated_columns(test: &Expr) -> Option<[&Column; 2]> {
     fn uncast(side: &Expr) -> &Expr {
         if let Expr::Cast(cast) = side { &cast.expr } else { side }
     }

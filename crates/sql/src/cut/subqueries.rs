@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use aggregate::JoinKind;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
     Expr, ExprSchemable, FetchType, JoinType, LogicalPlan, SkipType, Sort, SortExpr, lit, when,
@@ -15,6 +15,7 @@ use super::{Cutter, Rows, correlated, reads_rows};
 use crate::algebra::{self, outer_columns};
 use crate::functions::only_value;
 use crate::gather::subquery;
+use crate::typing::check_depth;
 
 /// `SELECT columns FROM table WHERE tests ORDER BY order [LIMIT 1]`, where `table` is not correlated.
 struct Select {
@@ -34,12 +35,13 @@ struct First {
 }
 
 impl Cutter<'_> {
-    /// Restates expressions over `rows` without their correlated subqueries, for each of which it joins a table to `rows`.
+    /// Restates expressions over `rows` without the subqueries that read them. For each it joins a table to `rows`.
     pub(super) fn unnest(&self, exprs: Vec<Expr>, rows: &mut Rows) -> Result<Vec<Expr>> {
         // One subquery may have been copied, and its table's columns can be joined only once.
         let mut done: Vec<(Expr, Expr)> = Vec::new();
         let mut replace = |node: Expr| {
-            if subquery(&node).is_none_or(|inner| outer_columns(&inner.subquery).is_empty()) {
+            let read = subquery(&node).map(|inner| outer_columns(&inner.subquery)).unwrap_or_default();
+            if read.is_empty() || !read.iter().all(|column| rows.output.has_column(column)) {
                 return Ok(Transformed::no(node));
             }
             if !done.iter().any(|(known, _)| *known == node) {
@@ -140,7 +142,7 @@ impl Cutter<'_> {
                 None => Ok(Transformed::no(node)),
             }
         })?;
-        crate::typing::check_depth(&written.data).map(|()| written.data)
+        check_depth(&written.data).map(|()| written.data)
     }
 }
 
@@ -173,7 +175,7 @@ impl Rows {
         exprs.into_iter().map(|expr| Ok(expr.transform_up(adopt)?.data)).collect()
     }
 
-    fn joined_has(&self, column: &datafusion::common::Column) -> bool {
+    fn joined_has(&self, column: &Column) -> bool {
         self.joins.last().is_some_and(|join| join.other.schema().has_column(column))
     }
 }

@@ -78,17 +78,19 @@ pub(super) fn new_name(parser: &mut Parser) -> Result<(String, bool), SqlError> 
 
 /// What follows the word `DROP`.
 pub(super) fn drop(parser: &mut Parser) -> Result<Statement, SqlError> {
-    let rollup = parser.parse_keyword(Keyword::ROLLUP);
-    if !rollup {
+    let kind = parser.parse_one_of_keywords(&[Keyword::ROLLUP, Keyword::VIEW]);
+    if kind.is_none() {
         word(parser, "LOOKUP");
         expect_table(parser, "DROP")?;
     }
     let if_exists = parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);
     let name = name(parser)?;
-    Ok(if rollup {
-        Statement::DropRollup { name, if_exists }
-    } else {
-        Statement::DropTable { name, if_exists }
+    let cascade =
+        parser.parse_one_of_keywords(&[Keyword::CASCADE, Keyword::RESTRICT]) == Some(Keyword::CASCADE);
+    Ok(match kind {
+        Some(Keyword::ROLLUP) => Statement::DropRollup { name, if_exists },
+        Some(_) => Statement::DropView { name, if_exists, cascade },
+        None => Statement::DropTable { name, if_exists, cascade },
     })
 }
 
@@ -130,7 +132,7 @@ pub(super) fn name(parser: &mut Parser) -> Result<String, SqlError> {
     Ok(name)
 }
 
-fn names(parser: &mut Parser) -> Result<Vec<String>, SqlError> {
+pub(super) fn names(parser: &mut Parser) -> Result<Vec<String>, SqlError> {
     parser.expect_token(&Token::LParen)?;
     let names = parser.parse_comma_separated(Parser::parse_identifier)?;
     parser.expect_token(&Token::RParen)?;

@@ -1,7 +1,7 @@
 //! From text to a syntax tree that is safe to hand to DataFusion.
 //!
-//! Only queries, `EXPLAIN`, and creating, altering and dropping tables and rollups get past this module, so no statement that reads
-//! a file or changes a setting ever reaches a planner.
+//! Only queries, `EXPLAIN`, and creating, altering and dropping tables, views and rollups get past this module, so no
+//! statement that reads a file or changes a setting ever reaches a planner.
 
 mod alter;
 mod beyond;
@@ -15,6 +15,7 @@ mod respell;
 mod scalars;
 mod tidy;
 mod tokens;
+mod view;
 
 use std::collections::BTreeSet;
 
@@ -28,6 +29,7 @@ use crate::{Session, SqlError, Statement, Tables, system};
 pub(crate) use dialect::spelled_operator;
 pub(crate) use names::default_name;
 pub(crate) use parameters::place as parameter_place;
+pub(crate) use view::NewView;
 
 const MAX_TEXT_BYTES: usize = 1 << 20;
 
@@ -38,6 +40,7 @@ const NOT_OFFERED: &str = "ANALYZE BEGIN CALL COMMENT COMMIT COPY DEALLOCATE DEC
 pub(crate) enum Parsed {
     Ddl(Statement),
     Rollup { name: String, if_not_exists: bool, query: Box<ast::Query> },
+    View { view: NewView, or_replace: bool },
     Query(Box<ast::Query>),
     Explain { analyze: bool, query: Box<ast::Query> },
 }
@@ -63,7 +66,7 @@ pub(crate) fn parse(
     depth::check(&tokens)?;
     let dialect = dialect::Bounded::for_tokens(tokens.len());
     let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens::spell_out(tokens));
-    let mut parsed = whole_statement(&mut parser).map_err(|error| match error {
+    let mut parsed = whole_statement(&mut parser, text).map_err(|error| match error {
         SqlError::BadSql(_) => beyond::construct(&parser.into_tokens()).map_or(error, SqlError::unsupported),
         other => other,
     })?;
@@ -76,8 +79,8 @@ pub(crate) fn parse(
     Ok((parsed, arrays))
 }
 
-fn whole_statement(parser: &mut Parser) -> Result<Parsed, SqlError> {
-    let parsed = statement(parser)?;
+fn whole_statement(parser: &mut Parser, text: &str) -> Result<Parsed, SqlError> {
+    let parsed = statement(parser, text)?;
     let mut ended = false;
     while parser.consume_token(&Token::SemiColon) {
         ended = true;
@@ -89,14 +92,14 @@ fn whole_statement(parser: &mut Parser) -> Result<Parsed, SqlError> {
     }
 }
 
-fn statement(parser: &mut Parser) -> Result<Parsed, SqlError> {
+fn statement(parser: &mut Parser, text: &str) -> Result<Parsed, SqlError> {
     if parser.parse_keyword(Keyword::CREATE) {
         if parser.parse_keyword(Keyword::ROLLUP) {
             let (name, if_not_exists) = ddl::new_name(parser)?;
             parser.expect_keyword(Keyword::AS)?;
             return Ok(Parsed::Rollup { name, if_not_exists, query: query(parser)? });
         }
-        return ddl::create(parser).map(Parsed::Ddl);
+        return view::create(parser, text)?.map_or_else(|| ddl::create(parser).map(Parsed::Ddl), Ok);
     }
     if parser.parse_keyword(Keyword::ALTER) {
         return alter::alter(parser).map(Parsed::Ddl);

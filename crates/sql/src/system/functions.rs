@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Select,
     SelectItem, Subscript, TableFactor, Value, visit_expressions_mut,
 };
 use itertools::Itertools;
+use layout::SqlView;
 
 use super::views::{TYPES, oid};
 use super::{Rewriter, empty, quoted};
@@ -30,7 +31,8 @@ const PLAIN: [(&str, &str); 7] = [
         "NULL::text",
     ),
 ];
-const COMPUTED: &str = "version current_setting current_snapshot format_type quote_ident to_regclass to_regtype regclass regtype";
+const COMPUTED: &str = "version current_setting current_snapshot format_type quote_ident to_regclass to_regtype regclass regtype \
+    pg_get_viewdef";
 
 /// The words that cannot name a column without quotes.
 const RESERVED: &str = "all|analyse|analyze|and|any|array|as|asc|asymmetric|authorization|between|bigint|binary|bit|\
@@ -157,6 +159,7 @@ impl Rewriter<'_> {
             Expr::Identifier(name) if name.quote_style.is_none() && folded(name) == "current_schema" => {
                 (plain("current_schema").map(String::from), Vec::new())
             }
+            Expr::AnyOp { right, .. } if is_null_array(right) => (Some("NULL::boolean".into()), Vec::new()),
             Expr::Like { pattern, escape_char, .. } => {
                 if let (Some(text), Some(escape)) = (constant(pattern), escape_char.as_ref()) {
                     let text = with_backslash(&text, &escape.value.clone().into_string().unwrap_or_default());
@@ -214,11 +217,21 @@ impl Rewriter<'_> {
                 r#"CASE WHEN $1 ~ '^[a-z_][a-z0-9_]*$' AND $1 !~ '^({RESERVED})$' THEN $1 ELSE '"' || replace($1, '"', '""') || '"' END"#
             ),
             ("to_regclass", Some(table)) => self.table_oid(&table).unwrap_or("NULL::bigint".into()),
+            ("pg_get_viewdef", name) => {
+                let case = |view: Arc<SqlView>| {
+                    format!("WHEN {} THEN {}", oid(view.id), quoted(&format!("{};", view.query)))
+                };
+                let subject = name.and_then(|name| self.table_oid(&name)).unwrap_or("$1".into());
+                format!(
+                    "CASE {subject} WHEN 0 THEN NULL::text {} END",
+                    self.tables.all_views().into_iter().map(case).format(" ")
+                )
+            }
             ("to_regtype", Some(ty)) => type_oid(&ty),
             ("array_length", _) if let Some(parts) = arguments.first().and_then(|name| parsed_name(name)) => {
                 parts.len().to_string()
             }
-            ("array_length" | "array_to_string", _)
+            ("array_length" | "array_remove" | "array_to_string", _)
                 if arguments.first().is_some_and(|it| is_null_array(it)) =>
             {
                 "NULL".into()
@@ -232,7 +245,7 @@ impl Rewriter<'_> {
             [digits] if digits.parse::<u32>().is_ok() => Some((*digits).into()),
             // Only ever compared with the columns of empty tables.
             ["pg_catalog", _] | ["pg_class"] => Some("0".into()),
-            [name] | ["public", name] => self.tables.table(name).map(|table| oid(&table).to_string()),
+            [name] | ["public", name] => self.id_of(name).map(|id| oid(id).to_string()),
             _ => None,
         }
     }
@@ -246,9 +259,7 @@ impl Rewriter<'_> {
             ("regtype", None) => type_name(),
             ("regclass", Some(name)) => self.table_oid(&name).ok_or(SqlError::UnknownTable(name))?,
             ("regclass", None) => {
-                let tables = self.tables.all();
-                let cases =
-                    tables.iter().map(|table| format!("WHEN {} THEN {}", oid(table), quoted(&table.name)));
+                let cases = self.relations().map(|(oid, name, _)| format!("WHEN {oid} THEN {name}"));
                 format!("CASE $1 WHEN 0 THEN '-' {} END", cases.format(" "))
             }
             _ => return Ok(None),
@@ -285,6 +296,6 @@ fn part_of_name(array: &Expr, access: &[AccessExpr]) -> Option<String> {
 /// The catalog's only arrays are lists of options and of privileges, and they are all NULL.
 fn is_null_array(expr: &Expr) -> bool {
     let first = if let Expr::BinaryOp { left, .. } = expr { left } else { expr };
-    let Expr::CompoundIdentifier(path) = first else { return false };
+    let Expr::CompoundIdentifier(path) = first else { return *first == null() };
     path.last().is_some_and(|name| name.value.ends_with("acl") || name.value == "reloptions")
 }

@@ -1,8 +1,8 @@
-//! The system tables: views in `views.sql`, over two lists that are written out from the catalog.
+//! The system tables: views in `views.sql`, over lists that are written out from the catalog.
 
 use datafusion::sql::sqlparser::ast::{Ident, TableAlias, TableFactor};
 use itertools::Itertools;
-use layout::{Table, Type};
+use layout::{SqlView, Table, TableId, Type};
 
 use super::{Rewriter, quoted};
 use crate::SqlError;
@@ -25,8 +25,8 @@ pub(super) const TYPES: [(u32, u32, &str, &str); 10] = [
     (1700, 1231, "numeric", "numeric"),
 ];
 
-pub(super) fn oid(table: &Table) -> u64 {
-    FIRST_OID + table.id.0
+pub(super) fn oid(id: TableId) -> u64 {
+    FIRST_OID + id.0
 }
 
 /// Its number in [`TYPES`], and PostgreSQL's modifier.
@@ -56,20 +56,49 @@ fn list(columns: &str, example: &str, rows: impl Iterator<Item = String>) -> Str
 fn columns_of(table: &Table) -> impl Iterator<Item = String> {
     (1..).zip(table.schema.columns()).map(|(place, column)| {
         let (ty, modifier) = postgres_type(column.ty);
-        format!("{},{place},{},{ty},{modifier},{}", oid(table), quoted(&column.name), column.nullable)
+        format!("{},{place},{},{ty},{modifier},{}", oid(table.id), quoted(&column.name), column.nullable)
+    })
+}
+
+/// The same for the type of a view's column, which may be one that no table has.
+fn postgres_type_named(name: &str) -> (u32, i32) {
+    const NUMERIC: (u32, i32) = (1700, -1);
+    let named = || TYPES.iter().find(|(_, _, short, _)| name.eq_ignore_ascii_case(short));
+    match Type::named(&name.replace(' ', "")) {
+        Some(Type::Decimal { precision: 37.., .. }) => NUMERIC,
+        Some(ty) => postgres_type(ty),
+        None => named().map_or(NUMERIC, |&(oid, ..)| (oid, -1)),
+    }
+}
+
+fn columns_of_view(view: &SqlView) -> impl Iterator<Item = String> {
+    (1..).zip(&view.columns).map(|(place, (name, ty))| {
+        let (ty, modifier) = postgres_type_named(ty);
+        format!("{},{place},{},{ty},{modifier},true", oid(view.id), quoted(name))
     })
 }
 
 impl Rewriter<'_> {
+    /// The number and the name of each table and view, and its kind as `pg_class` has it.
+    pub(super) fn relations(&self) -> impl Iterator<Item = (u64, String, char)> {
+        let tables = self.tables.all().into_iter().map(|table| (oid(table.id), quoted(&table.name), 'r'));
+        tables.chain(self.tables.all_views().into_iter().map(|view| (oid(view.id), quoted(&view.name), 'v')))
+    }
+
+    pub(super) fn id_of(&self, name: &str) -> Option<TableId> {
+        self.tables.table(name).map(|table| table.id).or_else(|| self.tables.view(name).map(|view| view.id))
+    }
+
     fn definition(&self, name: &str) -> Option<String> {
         Some(match name {
             "pg_shardcount_tables" => {
-                let row = |table: &Table| format!("{},{}", oid(table), quoted(&table.name));
-                list("oid, name", "0,''", self.tables.all().iter().map(|table| row(table)))
+                let rows = self.relations().map(|(oid, name, kind)| format!("{oid},{name},'{kind}'"));
+                list("oid, name, kind", "0,'',''", rows)
             }
             "pg_shardcount_columns" => {
-                let tables = self.tables.all();
+                let (tables, views) = (self.tables.all(), self.tables.all_views());
                 let rows = tables.iter().flat_map(|table| columns_of(table));
+                let rows = rows.chain(views.iter().flat_map(|view| columns_of_view(view)));
                 list("oid, place, name, type, modifier, nullable", "0,0,'',0,0,true", rows)
             }
             "pg_shardcount_types" => {
@@ -88,7 +117,7 @@ impl Rewriter<'_> {
         let TableFactor::Table { name, alias, args: None, sample, .. } = factor else { return Ok(()) };
         let path: Vec<_> = name.0.iter().filter_map(|part| part.as_ident().map(folded)).collect();
         let (whole, Some(last)) = (path.join("."), path.last()) else { return Ok(()) };
-        if self.ctes.contains(&whole) || self.tables.table(&whole).is_some() {
+        if self.ctes.contains(&whole) || self.id_of(&whole).is_some() {
             return Ok(());
         }
         let Some(sql) = self.definition(&whole) else { return Ok(()) };

@@ -2,7 +2,7 @@
 -- views.rs writes the three lists named pg_shardcount_*.
 
 CREATE VIEW pg_class AS
-SELECT oid, name AS relname, 2200 AS relnamespace, 10 AS relowner, 'r' AS relkind, 'p' AS relpersistence,
+SELECT oid, name AS relname, 2200 AS relnamespace, 10 AS relowner, kind AS relkind, 'p' AS relpersistence,
        'd' AS relreplident, 0 AS relam, 0 AS reltype, 0 AS reloftype, 0 AS reltablespace, 0 AS reltoastrelid,
        0 AS relchecks, -1 AS reltuples, false AS relhasindex, false AS relhasrules, false AS relhastriggers,
        false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity, false AS relispartition,
@@ -38,15 +38,24 @@ SELECT 10 AS oid, 'admin' AS rolname, true AS rolcanlogin, true AS rolinherit, f
 CREATE VIEW pg_tables AS
 SELECT 'public' AS schemaname, name AS tablename, 'admin' AS tableowner, NULL::text AS tablespace, false AS hasindexes,
        false AS hasrules, false AS hastriggers, false AS rowsecurity
-FROM pg_shardcount_tables;
+FROM pg_shardcount_tables WHERE kind = 'r';
+
+CREATE VIEW pg_views AS
+SELECT 'public' AS schemaname, name AS viewname, 'admin' AS viewowner, pg_get_viewdef(oid) AS definition
+FROM pg_shardcount_tables WHERE kind = 'v';
 
 CREATE VIEW information_schema.schemata AS
 SELECT current_database() AS catalog_name, nspname AS schema_name, 'admin' AS schema_owner FROM pg_namespace;
 
 CREATE VIEW information_schema.tables AS
-SELECT current_database() AS table_catalog, 'public' AS table_schema, name AS table_name, 'BASE TABLE' AS table_type,
-       'NO' AS is_insertable_into
+SELECT current_database() AS table_catalog, 'public' AS table_schema, name AS table_name,
+       CASE kind WHEN 'v' THEN 'VIEW' ELSE 'BASE TABLE' END AS table_type, 'NO' AS is_insertable_into
 FROM pg_shardcount_tables;
+
+CREATE VIEW information_schema.views AS
+SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname AS table_name,
+       definition AS view_definition, 'NONE' AS check_option, 'NO' AS is_updatable, 'NO' AS is_insertable_into
+FROM pg_views;
 
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, 'public' AS table_schema, t.name AS table_name, c.name AS column_name,
@@ -78,12 +87,11 @@ CREATE VIEW pg_policy AS SELECT 0 AS oid, '' AS polname, 0 AS polrelid WHERE fal
 CREATE VIEW pg_publication AS SELECT 0 AS oid, '' AS pubname WHERE false;
 CREATE VIEW pg_publication_namespace AS SELECT 0 AS oid, 0 AS pnpubid, 0 AS pnnspid WHERE false;
 CREATE VIEW pg_publication_rel AS SELECT 0 AS oid, 0 AS prpubid, 0 AS prrelid WHERE false;
+CREATE VIEW pg_rewrite AS SELECT 0 AS oid, '' AS rulename, 0 AS ev_class WHERE false;
 CREATE VIEW pg_sequence AS SELECT 0 AS seqrelid WHERE false;
 CREATE VIEW pg_statistic_ext AS SELECT 0 AS oid, '' AS stxname, 0 AS stxrelid WHERE false;
 CREATE VIEW pg_tablespace AS SELECT 0 AS oid, '' AS spcname WHERE false;
 CREATE VIEW pg_trigger AS SELECT 0 AS oid, '' AS tgname, 0 AS tgrelid WHERE false;
-CREATE VIEW pg_views AS SELECT '' AS schemaname, '' AS viewname WHERE false;
-CREATE VIEW information_schema.views AS SELECT '' AS table_schema, '' AS table_name WHERE false;
 CREATE VIEW information_schema.table_constraints AS
 SELECT '' AS constraint_name, '' AS table_schema, '' AS table_name, '' AS constraint_type WHERE false;
 CREATE VIEW information_schema.key_column_usage AS

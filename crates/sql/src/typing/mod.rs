@@ -84,6 +84,10 @@ impl Budget {
         self.spend(1 + text_bytes(node) / Self::TEXT_BYTES)
     }
 
+    pub fn spend_on_text(&self, text: &str) -> Result<()> {
+        self.spend(text.len() / Self::TEXT_BYTES)
+    }
+
     pub fn copy(&self, expr: &Expr) -> Result<Expr> {
         expr.apply(|node| self.spend_on(node).map(|()| TreeNodeRecursion::Continue))?;
         Ok(expr.clone())

@@ -63,7 +63,7 @@ fn all_tables_share_one_limit_and_a_dropped_one_gives_its_room_back() {
     let second = script.table;
     script.use_new_table("third");
     assert_eq!(script.admitted("a", 9), 0);
-    script.run(Command::DropTable { table: second });
+    script.run(Command::DropTable { table: second, cascade: false });
     assert_eq!(script.admitted("a", 9), 4);
 }
 

@@ -68,7 +68,7 @@ fn a_decision_from_an_old_view_deletes_nothing_that_is_retained() {
 
     script.run(Command::SetRetention { table: script.table, period: Some(PERIOD * 2) });
     assert_eq!(script.expire(60), OUTDATED, "it was worked out from the shorter period");
-    script.run(Command::DropTable { table: script.table });
+    script.run(Command::DropTable { table: script.table, cascade: false });
     assert_eq!(script.followed.retentions().count(), 0);
 }
 

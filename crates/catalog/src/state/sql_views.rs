@@ -1,0 +1,71 @@
+//! Creating and dropping SQL's views. No view ever reads itself, or something that is gone.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use layout::{SqlView, TableId};
+
+use super::{Decision, State};
+use crate::change::CommonChange;
+use crate::{Outcome, Refusal};
+
+/// Every peer holds all of them.
+const MOST_BYTES: usize = 512 << 10;
+
+impl State {
+    pub(super) fn create_view(&mut self, view: SqlView, or_replace: bool) -> Decision {
+        let common = &self.common;
+        let old = common.sql_views.values().find(|old| old.name == view.name);
+        if old.is_some() && !or_replace || common.tables.values().any(|table| table.name == view.name) {
+            return Err(Refusal::TableExists);
+        }
+        if !view
+            .reads
+            .iter()
+            .all(|(id, _)| common.tables.contains_key(id) || common.sql_views.contains_key(id))
+        {
+            return Err(Refusal::UnknownTable);
+        }
+        if let Some(old) = old {
+            if !view.columns.starts_with(&old.columns) {
+                return Err(Refusal::ViewColumnsDiffer);
+            }
+            if self.dependents(old.id).into_iter().chain([old.id]).any(|reader| view.depends_on(reader)) {
+                return Err(Refusal::ViewReadsItself);
+            }
+        }
+        let others = common.sql_views.values().filter(|other| other.name != view.name);
+        if view.bytes() + others.map(|other| other.bytes()).sum::<usize>() > MOST_BYTES {
+            return Err(Refusal::TooMany);
+        }
+        let id = old.map(|old| old.id).unwrap_or_else(|| TableId(self.next_serial()));
+        self.change_common(CommonChange::SqlView(Arc::new(SqlView { id, ..view })));
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn drop_view(&mut self, view: TableId, cascade: bool) -> Decision {
+        self.common.sql_views.get(&view).ok_or(Refusal::UnknownTable)?;
+        self.drop_dependents(view, cascade)?;
+        self.change_common(CommonChange::SqlViewDropped(view));
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn drop_dependents(&mut self, of: TableId, cascade: bool) -> Result<(), Refusal> {
+        let dependents = self.dependents(of);
+        if !cascade && !dependents.is_empty() {
+            return Err(Refusal::HasDependents);
+        }
+        dependents.into_iter().for_each(|view| self.change_common(CommonChange::SqlViewDropped(view)));
+        Ok(())
+    }
+
+    /// The views that read a table or a view, directly or through others.
+    fn dependents(&self, of: TableId) -> BTreeSet<TableId> {
+        let (mut found, mut pending) = (BTreeSet::new(), vec![of]);
+        while let Some(read) = pending.pop() {
+            let readers = self.common.sql_views.values().filter(|view| view.depends_on(read));
+            pending.extend(readers.map(|view| view.id).filter(|&id| found.insert(id)));
+        }
+        found
+    }
+}

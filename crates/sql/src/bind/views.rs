@@ -1,0 +1,87 @@
+//! Views. Each reading of one binds its text anew, as a subquery that sees nothing of the query around it.
+//!
+//! So what comes after binding knows nothing of views: they fit the same rollups, and meet the same guard against
+//! raw rows, as the query that they stand for.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use datafusion::common::Result;
+use datafusion::logical_expr::LogicalPlan;
+use itertools::Itertools;
+use layout::{SqlView, TableId};
+
+use super::from::Relation;
+use super::scope::Scope;
+use super::{Binder, wrong};
+use crate::syntax::{NewView, Parsed, parse};
+use crate::{Session, SqlError, output};
+
+/// Of scopes, through all the views that are being read. Binding recurses, and the parser has bounded only each text.
+const MAX_DEPTH: usize = 96;
+
+/// Which view's query is being bound, if any.
+#[derive(Default)]
+pub(crate) struct Nesting {
+    depth: usize,
+    /// The tables and views that it has named, each with the number of columns that it sees.
+    reads: RefCell<BTreeMap<TableId, usize>>,
+}
+
+impl Nesting {
+    /// The names of a table's or a view's columns, without those that are newer than the view that reads it.
+    pub(super) fn visible<'a>(
+        &self,
+        id: TableId,
+        names: impl ExactSizeIterator<Item = &'a String>,
+    ) -> Vec<String> {
+        let width = *self.reads.borrow_mut().entry(id).or_insert(names.len());
+        names.take(width).cloned().collect()
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn view(&self, view: &SqlView, scope: &Scope) -> Result<Relation> {
+        let depth = self.nesting.depth + scope.depth();
+        if depth > MAX_DEPTH {
+            return Err(SqlError::too_complex().into());
+        }
+        let nesting = Nesting { depth, reads: RefCell::new(view.reads.iter().copied().collect()) };
+        let plan = Binder { nesting, unbound: None, ..*self }.text(&view.query)?;
+        let names = self.nesting.visible(view.id, view.columns.iter().map(|(name, _)| name));
+        Ok(Relation::new(plan, Some(&view.name), names))
+    }
+
+    pub fn define_view(
+        mut self,
+        NewView { name, columns: names, query }: NewView,
+    ) -> Result<(SqlView, LogicalPlan)> {
+        // As deep as it will be when a plain query reads it.
+        self.nesting.depth = Scope::default().inner(Vec::new()).depth();
+        let plan = self.text(&query)?;
+        if !plan.get_parameter_names()?.is_empty() {
+            return wrong("a view cannot have parameters");
+        }
+        let columns = output::columns(plan.schema(), vec![None; plan.schema().fields().len()]);
+        if names.len() > columns.len() {
+            return wrong(format!("{name} has only {} column(s) to name", columns.len()));
+        }
+        let mut names = names.into_iter();
+        let columns =
+            columns.into_iter().map(|column| (names.next().unwrap_or(column.name), column.ty)).collect_vec();
+        if let Some(repeated) = columns.iter().map(|(name, _)| name).duplicates().next() {
+            return wrong(format!("the view has two columns named {repeated}; rename one"));
+        }
+        let reads = self.nesting.reads.take().into_iter().collect();
+        Ok((SqlView { id: TableId(0), name, query, columns, reads }, plan))
+    }
+
+    fn text(&self, query: &str) -> Result<LogicalPlan> {
+        self.budget.spend_on_text(query)?;
+        let session = Session { parameters: Vec::new(), settings: self.session.settings.clone() };
+        match parse(query, self.context.tables, &session)?.0 {
+            Parsed::Query(query) => self.statement(*query),
+            _ => wrong("a view must be a query"),
+        }
+    }
+}
