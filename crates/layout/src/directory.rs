@@ -224,10 +224,15 @@ impl Directory {
 
     pub fn summary(&self) -> Summary {
         let within_an_hour = |(lo, hi): (i64, i64)| lo.div_euclid(HOUR) == hi.div_euclid(HOUR);
-        let heap_words: usize = self.heaps.iter().map(|(_, ends)| ends.before(self.len()) as usize).sum();
+        // The catalog weighs a stripe by adding up its appends.
+        let weight = |zones: Range<usize>| {
+            let words = self.heaps.iter().map(|(_, ends)| ends.before(zones.end) - ends.before(zones.start));
+            let lines = self.lines_before(zones.end) - self.lines_before(zones.start);
+            lines.max(words.sum::<i64>() as usize / WORDS_TO_A_LINE) as u64
+        };
         Summary {
             rows: self.zones().map(|zone| u64::from(zone.rows)).sum(),
-            weight: self.lines().max(heap_words / WORDS_TO_A_LINE) as u64,
+            weight: self.appends().map(weight).sum(),
             time: self.zones().map(|zone| zone.time).fold(None, hull),
             untimed: self.zones().any(|zone| zone.time.is_none()),
             hourly: self.zones().all(|zone| zone.time.is_none_or(within_an_hour)),

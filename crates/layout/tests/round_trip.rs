@@ -270,6 +270,11 @@ fn many_zones_and_long_strings_come_back() {
 }
 
 #[test]
+fn a_stripe_of_long_strings_and_of_short_ones_weighs_what_its_appends_do() {
+    check(&[plain(1, 1, |_| "long ".repeat(200)), plain(50, 1, |_| "".into())]);
+}
+
+#[test]
 fn heaps_are_even_and_rows_keep_their_slices_when_a_string_becomes_a_label() {
     let mut table = table(&TYPES);
     let long = "x".repeat(49);
