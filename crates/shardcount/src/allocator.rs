@@ -9,14 +9,11 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
-use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::ffi::CStr;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use host::Memory;
-use nix::libc::{_SC_PAGESIZE, sysconf};
 use tikv_jemalloc_sys::mallctl;
 use tikv_jemallocator::Jemalloc;
 
@@ -27,68 +24,62 @@ static ALLOCATOR: Watchful = Watchful;
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static SETTINGS: &[u8; 56] = b"narenas:2,dirty_decay_ms:20000,max_background_threads:1\0";
 
-/// In sixteenths of the limit. What is between the budget and the ceiling is for stacks, the allocator's own tables,
-/// freed pages, and work that grows between two requests for room.
+/// In sixteenths of the limit. What is between the budget and the ceiling is for freed pages, and for work that grows
+/// between two requests for room. What is above the ceiling is for stacks and the allocator's own tables.
 const BUDGET: usize = 12;
-const CEILING: usize = 15;
-/// A thread asks the kernel how much is resident each time that it has allocated so much.
+const CEILING: usize = 14;
+/// A thread looks at the total each time that it has allocated so much.
 const STRIDE: usize = 1 << 20;
-/// After giving pages back, the process may grow by this much before it does so again. Otherwise one that is stuck
-/// above its ceiling would fault in every buffer anew, just when it has no time for that.
-const RESPITE: usize = 16 << 20;
+/// Fewer freed bytes are not given back early. Otherwise a process that is stuck above its ceiling would fault in every
+/// buffer anew, just when it has no time for that.
+const LEAST_PURGED: usize = 8 << 20;
 
 static WATCH: OnceLock<Watch> = OnceLock::new();
 
 /// Keeps this process's private memory to `bytes`, provided that work asks the result for room.
 pub fn limit_to(bytes: usize) -> Memory {
-    // Only Linux has it. Elsewhere freed pages stay for their 20 seconds.
-    if let Ok(statm) = File::open("/proc/self/statm") {
-        // SAFETY: it takes an integer and touches no memory.
-        let page = unsafe { sysconf(_SC_PAGESIZE) } as usize;
-        WATCH.get_or_init(|| Watch { statm, page, ceiling: bytes / 16 * CEILING, trough: 0.into() });
-    }
-    assert!(in_use() > 0, "the allocator does not say what is in use");
+    let page = read(c"arenas.page").expect("the allocator does not say how large its pages are");
+    WATCH.get_or_init(|| Watch { page, ceiling: bytes / 16 * CEILING });
+    assert!(in_use() > 0 && freed_pages().is_some(), "the allocator does not count its pages");
     Memory::new(bytes / 16 * BUDGET, in_use)
 }
 
 /// The bytes of all pages that hold something, touched or not.
 fn in_use() -> usize {
-    let (mut bytes, mut len) = (0usize, size_of::<usize>());
-    // SAFETY: this control writes one `size_t`, and is told that there is room for no more.
-    unsafe {
-        mallctl(c"approximate_stats.active".as_ptr(), (&raw mut bytes).cast(), &mut len, null_mut(), 0)
-    };
-    bytes
+    read(c"approximate_stats.active").unwrap_or(0)
+}
+
+/// Those that have not been given back yet.
+fn freed_pages() -> Option<usize> {
+    let mut epoch = 0u64;
+    // SAFETY: this control reads one `uint64_t`. Writing to it brings the statistics up to date.
+    unsafe { mallctl(c"epoch".as_ptr(), null_mut(), null_mut(), (&raw mut epoch).cast(), size_of::<u64>()) };
+    // 4096 stands for all arenas.
+    read(c"stats.arenas.4096.pdirty")
+}
+
+fn read(control: &CStr) -> Option<usize> {
+    let (mut value, mut len) = (0usize, size_of::<usize>());
+    // SAFETY: a control is told that there is room for one `size_t`, and writes no more.
+    let error = unsafe { mallctl(control.as_ptr(), (&raw mut value).cast(), &mut len, null_mut(), 0) };
+    (error == 0).then_some(value)
 }
 
 /// Nothing that it does may allocate or panic.
 struct Watch {
-    statm: File,
     page: usize,
     ceiling: usize,
-    /// The least that has been resident since pages were last given back.
-    trough: AtomicUsize,
 }
 
 impl Watch {
+    /// It goes by the allocator's count and not the kernel's, which leaves out the buffers that are yet to be filled.
     #[cold]
     fn before_taking(&self, bytes: usize) {
-        let Some(resident) = self.resident() else { return };
-        let trough = self.trough.fetch_min(resident, Relaxed).min(resident);
-        if resident.saturating_add(bytes) > self.ceiling.max(trough + RESPITE) {
-            // SAFETY: this control reads and writes nothing. 4096 stands for all arenas.
+        let freed = freed_pages().unwrap_or(0) * self.page;
+        if freed >= LEAST_PURGED && (in_use() + freed).saturating_add(bytes) > self.ceiling {
+            // SAFETY: this control reads and writes nothing.
             unsafe { mallctl(c"arena.4096.purge".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
-            self.trough.store(self.resident().unwrap_or(resident), Relaxed);
         }
-    }
-
-    /// What the kernel calls `RssAnon`.
-    fn resident(&self) -> Option<usize> {
-        let mut text = [0; 128];
-        let len = self.statm.read_at(&mut text, 0).ok()?;
-        let mut pages = str::from_utf8(&text[..len]).ok()?.split(' ').skip(1).map(str::parse::<usize>);
-        let (all, of_files) = (pages.next()?.ok()?, pages.next()?.ok()?);
-        Some(all.saturating_sub(of_files) * self.page)
     }
 }
 
