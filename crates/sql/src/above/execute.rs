@@ -3,12 +3,14 @@
 //! Its inputs are in memory and it changes nothing, so it can be run again from the start.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 
 use aggregate::Scatter;
 use arrow::array::RecordBatch;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryPool;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
@@ -18,13 +20,20 @@ use host::Priority;
 
 use super::guard::{Limits, oversized, used_bytes};
 use super::pool::QueryPool;
-use super::{Above, is_pipeline};
+use super::{Above, MEMORY_BYTES, is_pipeline};
 use crate::SqlError;
 use crate::typing::text_bytes;
 
 const MAX_ROWS: usize = 1_000_000;
 /// Tried in turn.
 const BATCH_ROWS: [usize; 5] = [8192, 1024, 128, 16, 1];
+
+/// Many long answers may grow at once, so each asks for this much room after every batch. One that has grown very large
+/// asks no more: it may fill the peer by itself, and would then be refused however idle that was.
+const STEP_BYTES: usize = 8 << 20;
+
+/// The room that work needs before its next turn.
+type Wanted = Arc<AtomicUsize>;
 
 /// Plans the operators that read what has been computed already.
 pub(super) type Inputs = Arc<dyn ExtensionPlanner + Send + Sync>;
@@ -39,7 +48,9 @@ impl Above {
         scatter: &dyn Scatter,
     ) -> Result<Vec<RecordBatch>, SqlError> {
         for batch_rows in BATCH_ROWS {
-            match in_turns(scatter, self.attempt(plan.clone(), inputs.clone(), room, batch_rows)).await {
+            let wanted = Wanted::default();
+            let attempt = self.attempt(plan.clone(), inputs.clone(), room, batch_rows, wanted.clone());
+            match in_turns(scatter, attempt, &wanted).await? {
                 Err(error) if error == oversized() => {}
                 settled => return settled,
             }
@@ -53,6 +64,7 @@ impl Above {
         inputs: Inputs,
         room: usize,
         batch_rows: usize,
+        wanted: Wanted,
     ) -> Result<Vec<RecordBatch>, SqlError> {
         let limits = Limits::new(batch_rows, constant_bytes(&plan)?);
         let planner = DefaultPhysicalPlanner::with_extension_planners(vec![inputs]);
@@ -76,6 +88,10 @@ impl Above {
                 ));
             }
             batches.push(batch);
+            if bytes >= STEP_BYTES / 2 && bytes + pool.reserved() <= MEMORY_BYTES / 2 {
+                wanted.store(STEP_BYTES, Relaxed);
+                futures::pending!();
+            }
         }
         Ok(batches)
     }
@@ -128,7 +144,8 @@ pub(crate) async fn compute<T: Send + 'static>(
 async fn in_turns<T: Send + 'static>(
     scatter: &dyn Scatter,
     work: impl Future<Output = T> + Send + 'static,
-) -> T {
+    wanted: &AtomicUsize,
+) -> Result<T, SqlError> {
     let (mut work, mut priority) = (work.boxed(), Priority::Urgent);
     loop {
         let turn = move || match work.poll_unpin(&mut Context::from_waker(Waker::noop())) {
@@ -136,9 +153,10 @@ async fn in_turns<T: Send + 'static>(
             Poll::Pending => Err(work),
         };
         match compute(scatter, priority, turn).await {
-            Ok(value) => return value,
+            Ok(value) => return Ok(value),
             Err(unfinished) => (work, priority) = (unfinished, Priority::Normal),
         }
+        scatter.make_room(wanted.swap(0, Relaxed))?;
         // A scatter may compute on the caller's thread. DataFusion then goes on only once the task has yielded.
         tokio::task::yield_now().await;
     }
