@@ -32,6 +32,10 @@ impl LanesWriter {
         let (out, [low, high]) = (&mut self.0, lane.column.0.to_le_bytes());
         if symbols.len() > MOST_PLAIN {
             let packed = Packed::encode(symbols).to_bytes();
+            // All 14 pieces of a large append would double at once, and they are most of what it takes.
+            if out.capacity() - out.len() < 8 + packed.len() {
+                out.reserve_exact(8 + packed.len() + out.len() / 8);
+            }
             out.extend([low, high, lane.part as u8, 0]);
             out.extend(u32::try_from(packed.len()).expect("a lane is under 4 GiB").to_le_bytes());
             return out.extend_from_slice(&packed);

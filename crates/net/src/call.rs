@@ -4,6 +4,7 @@ use std::any::Any;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use host::Priority;
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::connection::Outcome;
 use crate::frame::{self, MAX_MESSAGE_BYTES, Method, Refusal};
-use crate::payload::Payload;
+use crate::payload::{Payload, Writer};
 use crate::{Net, PeerId};
 
 /// Most messages are encoded without their buffer growing.
@@ -24,6 +25,11 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
     /// Names the request on the wire. A change of its encoding needs a new name.
     const NAME: &'static str;
+
+    /// Large buffers in it that the caller keeps while it is sent. They are then not in memory twice.
+    fn shared(&self) -> Vec<Bytes> {
+        Vec::new()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -98,15 +104,15 @@ impl<R: Request> Handler for Typed<R> {
     fn handle(self: Arc<Self>, net: Net, from: PeerId, message: Payload) -> BoxFuture<'static, Outcome> {
         Box::pin(async move {
             let request = net.decode(from, R::NAME, false, message).await.ok_or(Refusal::Garbled)?;
-            encode(&[], &self.0(from, request).await)
+            encode(&[], &self.0(from, request).await, &[])
         })
     }
 }
 
-fn encode(head: &[u8], message: &impl Serialize) -> Outcome {
+fn encode(head: &[u8], message: &impl Serialize, shared: &[Bytes]) -> Outcome {
     let mut payload = Payload::with_capacity(USUAL_BYTES);
     payload.extend(head);
-    postcard::to_io(message, &mut payload).map_err(|_| Refusal::Garbled)?;
+    postcard::to_io(message, Writer { payload: &mut payload, shared }).map_err(|_| Refusal::Garbled)?;
     if payload.len() > MAX_MESSAGE_BYTES { Err(Refusal::TooLarge) } else { Ok(payload) }
 }
 
@@ -159,8 +165,8 @@ impl Net {
             let handler = handler.downcast::<Typed<R>>().map_err(|_| NetError::NotServed(peer))?;
             return Ok(handler.0(peer, request).await);
         }
-        let message =
-            encode(&Method::of::<R>().0, &request).map_err(|refusal| NetError::refused(peer, refusal))?;
+        let message = encode(&Method::of::<R>().0, &request, &request.shared())
+            .map_err(|refusal| NetError::refused(peer, refusal))?;
         drop(request);
         self.count_call(R::NAME);
         let sent = message.len();

@@ -6,11 +6,13 @@
 use std::collections::VecDeque;
 use std::io;
 
+use bytes::Bytes;
+
 use crate::frame::CHUNK_BYTES;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Payload {
-    full: VecDeque<Vec<u8>>,
+    full: VecDeque<Bytes>,
     /// Empty only if all of it is.
     last: Vec<u8>,
 }
@@ -37,17 +39,29 @@ impl Payload {
             if bytes.is_empty() {
                 return;
             }
-            self.full.push_back(std::mem::replace(&mut self.last, Vec::with_capacity(CHUNK_BYTES)));
+            self.full.push_back(std::mem::replace(&mut self.last, Vec::with_capacity(CHUNK_BYTES)).into());
         }
         self.last.extend_from_slice(bytes);
     }
 
+    /// Like [`Payload::extend`], but the chunks that lie wholly within `bytes` share its memory.
+    fn extend_shared(&mut self, mut bytes: Bytes) {
+        self.extend(&bytes.split_to(bytes.len().min(CHUNK_BYTES - self.last.len())));
+        if !bytes.is_empty() {
+            self.full.push_back(std::mem::take(&mut self.last).into());
+        }
+        while bytes.len() > CHUNK_BYTES {
+            self.full.push_back(bytes.split_to(CHUNK_BYTES));
+        }
+        self.extend(&bytes);
+    }
+
     pub(crate) fn start(&self) -> &[u8] {
-        self.full.front().unwrap_or(&self.last)
+        self.full.front().map_or(&self.last, |first| first)
     }
 
     /// Takes off the first chunk, unless it is the last.
-    pub(crate) fn pop_part(&mut self) -> Option<Vec<u8>> {
+    pub(crate) fn pop_part(&mut self) -> Option<Bytes> {
         self.full.pop_front()
     }
 
@@ -56,15 +70,26 @@ impl Payload {
             return self.last;
         }
         let mut bytes = Vec::with_capacity(self.len());
-        self.full.into_iter().chain([self.last]).for_each(|chunk| bytes.extend_from_slice(&chunk));
+        self.full.into_iter().chain([self.last.into()]).for_each(|chunk| bytes.extend_from_slice(&chunk));
         bytes
     }
 }
 
-impl io::Write for Payload {
+/// Writes a message into a payload. The buffers in `shared` are referred to and not copied.
+pub(crate) struct Writer<'a> {
+    pub payload: &'a mut Payload,
+    pub shared: &'a [Bytes],
+}
+
+impl io::Write for Writer<'_> {
     #[inline]
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.extend(bytes);
+        // A serializer shows only a slice, so a buffer is known by its address.
+        let known = || self.shared.iter().find(|buffer| std::ptr::eq(&buffer[..], bytes));
+        match (bytes.len() > CHUNK_BYTES).then(known).flatten() {
+            Some(buffer) => self.payload.extend_shared(buffer.clone()),
+            None => self.payload.extend(bytes),
+        }
         Ok(bytes.len())
     }
 
@@ -87,6 +112,22 @@ mod tests {
                 assert_eq!(payload, Payload::of(&bytes));
                 assert_eq!((payload.len(), payload.full.len()), (len, len.saturating_sub(1) / CHUNK_BYTES));
                 assert_eq!(payload.join(), bytes);
+            }
+        }
+    }
+
+    #[test]
+    fn a_shared_buffer_reads_the_same_and_is_not_copied() {
+        for before in [0, 1, CHUNK_BYTES - 1, CHUNK_BYTES] {
+            for len in [3 * CHUNK_BYTES - 1, 3 * CHUNK_BYTES, 3 * CHUNK_BYTES + 1] {
+                let buffer: Bytes = (0..len).map(|place| (place % 251) as u8).collect();
+                let (mut payload, shared) = (Payload::of(&vec![7; before]), [buffer.clone()]);
+                postcard::to_io(&(&buffer, 9u8), Writer { payload: &mut payload, shared: &shared }).unwrap();
+                assert_eq!(
+                    payload,
+                    Payload::of(&postcard::to_extend(&(&buffer, 9u8), vec![7; before]).unwrap())
+                );
+                assert!(payload.full.iter().any(|chunk| buffer.as_ptr_range().contains(&chunk.as_ptr())));
             }
         }
     }

@@ -43,6 +43,10 @@ impl Parcel {
         })
     }
 
+    pub fn bytes(&self) -> &Bytes {
+        &self.0
+    }
+
     pub fn byte_len(&self) -> usize {
         self.0.len()
     }

@@ -3,6 +3,7 @@
 //! It needs no view for that, so one that is behind delays nothing. The exception is a peer that stores several slots:
 //! see [`super::slots`].
 
+use bytes::Bytes;
 use futures::future::join_all;
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,10 @@ impl Request for Put {
     /// One for each piece.
     type Reply = Vec<Receipt>;
     const NAME: &'static str = "peer.put_pieces";
+
+    fn shared(&self) -> Vec<Bytes> {
+        self.0.iter().map(|piece| piece.staged.piece.bytes().clone()).collect()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
