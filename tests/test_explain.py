@@ -70,6 +70,7 @@ def run(cluster, sql):
     "SELECT region, count(*) FROM {} WHERE ts >= '2026-01-04 03:10' AND ts < '2026-01-04 03:40' GROUP BY 1 ORDER BY 1",
     "SELECT approx_top_k(region, 2, bytes) FROM {}",
     "SELECT sum(bytes) FROM {} WHERE switch = 3",
+    "SELECT sum(bytes) FROM {0} WHERE near = 'c' AND switch IN (SELECT switch FROM {0} GROUP BY 1 ORDER BY sum(price) LIMIT 2)",
     "SELECT far, sum(bytes) FROM {0} GROUP BY 1 UNION ALL SELECT far, sum(\"order\") FROM {0} GROUP BY 1 ORDER BY 1, 2",
     "SELECT region, far, sum(bytes) FROM {} GROUP BY GROUPING SETS ((region), (far)) ORDER BY 1, 2",
 ])
@@ -123,6 +124,11 @@ def test_it_says_why_no_rollup_would_help(cluster, table, sql, why):
     plan = explain(cluster, sql.format(table))
     assert routes_in(plan) == ["two_phase"] and why in plan and not advice_in(plan), plan
     assert run(cluster, sql.format(table))[1] == {"two_phase"}
+
+
+def test_it_does_not_guess_a_route_that_a_subquery_decides(cluster, table):
+    plan = explain(cluster, f"SELECT sum(bytes) FROM {table} WHERE ts > (SELECT max(ts) - INTERVAL '6 hours' FROM {table})")
+    assert len(routes_in(plan)) == 1 and "depends on those answers" in plan and not advice_in(plan)
 
 
 def test_a_rollup_that_is_not_built_is_not_said_to_answer(cluster):

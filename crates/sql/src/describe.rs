@@ -61,8 +61,13 @@ fn gather(gather: &Gather, depth: usize, notes: Notes, text: &mut String) {
     }
     line(depth, &format!("Aggregate of {} on the peers", gather.table.name), text);
     let Some(aggregation) = gather.outline() else {
-        line(depth + 1, "planned, and its route chosen, with the answers of", text);
-        return gather.parts.subqueries().iter().for_each(|plan| operator(plan, depth + 2, notes, text));
+        line(depth + 1, "planned with the answers of", text);
+        gather.parts.subqueries().iter().for_each(|plan| operator(plan, depth + 2, notes, text));
+        let notes = match gather.outline_with_any_lists() {
+            Some(aggregation) => notes(&gather.table, &aggregation),
+            None => vec!["Its route depends on those answers. EXPLAIN ANALYZE shows it.".into()],
+        };
+        return notes.iter().for_each(|note| line(depth + 1, note, text));
     };
     let Aggregation { filter, keys, aggregates, wanted, .. } = &aggregation;
     let names = &column_names(&gather.table)[..];

@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use aggregate::{Aggregate, Aggregation, Function, JoinKind, Op, Wanted};
 use arrow::array::{ArrayRef, new_null_array};
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, DFSchemaRef, Result};
-use datafusion::logical_expr::{Expr, LogicalPlan, UserDefinedLogicalNodeCore};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, DFSchemaRef, Result, ScalarValue};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, UserDefinedLogicalNodeCore, lit};
 use layout::{ColumnId, Table};
 
 use crate::SqlError;
@@ -138,7 +138,32 @@ impl Gather {
 
     /// What the peers will be asked, as far as that is known before anything has run.
     pub fn outline(&self) -> Option<Aggregation> {
-        let aggregation = self.lower(&self.parts).ok()?;
+        self.outline_of(&self.parts)
+    }
+
+    /// An outline with the same route as one whose filter has `x IN (subquery)`, since any list takes the same.
+    pub fn outline_with_any_lists(&self) -> Option<Aggregation> {
+        let any_list = |test: Expr| match test {
+            Expr::InSubquery(test) => {
+                let null = ScalarValue::try_from(test.expr.get_type(&self.input)?)?;
+                Ok(Transformed::new(
+                    test.expr.in_list(vec![lit(null)], test.negated),
+                    true,
+                    TreeNodeRecursion::Jump,
+                ))
+            }
+            Expr::BinaryExpr(ref both) if both.op.is_logic_operator() => Ok(Transformed::no(test)),
+            // Any deeper, and the made-up list would become part of an advised key.
+            _ => Ok(Transformed::new(test, false, TreeNodeRecursion::Jump)),
+        };
+        let filter =
+            self.parts.filter.iter().map(|test| Some(test.clone().transform_down(any_list).ok()?.data));
+        let filter = filter.collect::<Option<_>>()?;
+        self.outline_of(&Parts { filter, ..self.parts.clone() })
+    }
+
+    fn outline_of(&self, parts: &Parts) -> Option<Aggregation> {
+        let aggregation = self.lower(parts).ok()?;
         let with_nulls = |join: &Join| {
             let nulls = join.other.schema().fields().iter().map(|field| new_null_array(field.data_type(), 1));
             join.lower(nulls.collect()).ok()
