@@ -6,6 +6,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "this is where the real clock and threads come in")]
 
+mod capped;
 mod checkpoint;
 mod disk;
 mod machine;
@@ -14,6 +15,7 @@ mod network;
 mod permits;
 mod pool;
 mod thread;
+mod throttle;
 mod watched;
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -24,6 +26,7 @@ use std::time::{Duration, SystemTime};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+pub use capped::CappedDisk;
 pub use checkpoint::{Stop, checkpoint};
 pub use disk::{Disk, File, LocalDisk};
 pub use flow::Priority;

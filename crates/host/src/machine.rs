@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use flow::{Priority, Tier};
 
 use crate::pool::Pool;
+use crate::throttle::Throttle;
 
 pub type Job = Box<dyn FnOnce() + Send>;
 
@@ -28,14 +29,19 @@ pub struct LocalMachine {
 
 impl LocalMachine {
     pub fn with_cores(cores: NonZero<usize>) -> Self {
-        Self { pool: Pool::new(cores.get()) }
+        Self { pool: Pool::new(cores.get(), None) }
+    }
+
+    /// Long work pauses whenever the process has used more than this `percent` of one core.
+    pub fn throttled(self, percent: NonZero<u32>) -> Self {
+        Self { pool: Pool::new(self.cores(), Some(Throttle::new(percent))) }
     }
 }
 
 impl Default for LocalMachine {
     /// A peer is a guest on a switch, or one of many on a test machine, so it leaves most of a big one alone.
     fn default() -> Self {
-        Self { pool: Pool::new(std::thread::available_parallelism().map_or(1, NonZero::get).min(4)) }
+        Self { pool: Pool::new(std::thread::available_parallelism().map_or(1, NonZero::get).min(4), None) }
     }
 }
 

@@ -11,6 +11,7 @@ use flow::{Priority, Queue, Tier};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::Job;
+use crate::throttle::Throttle;
 
 const TIERS: usize = Tier::ALL.len();
 /// By tier. When the machine is full, the threads that answer pings and appends must still run at once, also
@@ -35,6 +36,7 @@ pub(crate) struct Pool(Arc<Shared>);
 
 struct Shared {
     cores: usize,
+    throttle: Option<Throttle>,
     state: Mutex<State>,
     work_arrived: [Condvar; TIERS],
 }
@@ -74,6 +76,8 @@ pub fn give_way() -> Duration {
         {
             scan.pool.run_next(&mut state, Tier::Long, scan.depth + 1);
         }
+        drop(state);
+        scan.pool.throttle.iter().for_each(|throttle| throttle.pause(Tier::Long));
         scan.charged_to = Instant::now();
     }
     SCAN.set(Some(scan));
@@ -105,9 +109,9 @@ impl State {
 }
 
 impl Pool {
-    pub(crate) fn new(cores: usize) -> Self {
+    pub(crate) fn new(cores: usize, throttle: Option<Throttle>) -> Self {
         let (state, work_arrived) = Default::default();
-        Self(Arc::new(Shared { cores, state, work_arrived }))
+        Self(Arc::new(Shared { cores, throttle, state, work_arrived }))
     }
 
     pub(crate) fn cores(&self) -> usize {
@@ -155,6 +159,9 @@ impl Shared {
         while self.await_job(&mut state, tier) {
             state.running[tier as usize] += 1;
             self.run_next(&mut state, tier, 0);
+            if let Some(throttle) = &self.throttle {
+                MutexGuard::unlocked(&mut state, || throttle.pause(tier));
+            }
             state.running[tier as usize] -= 1;
             if !state.is_ready(tier, self.cores) {
                 self.wake(&state);

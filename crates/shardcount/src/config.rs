@@ -43,6 +43,10 @@ pub struct PeerFile {
     pub threads: Option<NonZero<usize>>,
     /// The most private memory that it should take. By default 256.
     memory_mib: Option<u32>,
+    /// The most that its files may take.
+    pub disk_mib: Option<u32>,
+    /// The share of one core that it keeps to.
+    pub cpu_percent: Option<NonZero<u32>>,
     /// For its I/O thread, while [`peer::Peer::is_on_duty`].
     pub duty_niceness: Option<i8>,
     /// What clients are shown, if not the peer's own certificate.
@@ -191,6 +195,12 @@ pub struct Tuning {
     /// The most private memory that each peer should take [default: 256]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(64..))]
     memory_mib: Option<u32>,
+    /// The most that each peer's files may take, of which 64 are a reserve that holds no rows [default: the whole disk]
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(72..))]
+    disk_mib: Option<u32>,
+    /// The share of one core that each peer keeps to, by pausing scans and repairs [default: no limit]
+    #[arg(long, value_name = "PERCENT")]
+    cpu_percent: Option<NonZero<u32>>,
     /// The niceness of voters and feeders, for many peers to a core; it takes the right to lower niceness [default: as it is]
     #[arg(long, value_name = "N", allow_negative_numbers = true, value_parser = clap::value_parser!(i8).range(-20..0))]
     duty_niceness: Option<i8>,
@@ -234,6 +244,8 @@ impl Tuning {
         *stash_mib = self.stash_mib.unwrap_or(*stash_mib);
         file.threads = self.threads.or(file.threads);
         file.memory_mib = self.memory_mib.or(file.memory_mib);
+        file.disk_mib = self.disk_mib.or(file.disk_mib);
+        file.cpu_percent = self.cpu_percent.or(file.cpu_percent);
         file.duty_niceness = self.duty_niceness.or(file.duty_niceness);
         file.plaintext = self.plaintext.unwrap_or(file.plaintext);
     }
@@ -319,6 +331,8 @@ impl Charter {
             postgres: sites[0].first,
             threads: None,
             memory_mib: None,
+            disk_mib: None,
+            cpu_percent: None,
             duty_niceness: None,
             tls: None,
             plaintext: front::Plaintext::default(),

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use host::{Host, LocalDisk, LocalMachine, Tcp};
+use host::{CappedDisk, Disk, Host, LocalDisk, LocalMachine, Tcp};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use peer::Peer;
 use tracing_subscriber::EnvFilter;
@@ -94,9 +94,15 @@ async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
     let (http, postgres) = (bind(file.http)?, bind(file.postgres)?);
     let door = file.door()?;
     let machine = file.threads.map_or_else(LocalMachine::default, LocalMachine::with_cores);
-    let (disk, machine) = (LocalDisk::new(&file.dir), Arc::new(machine));
+    let machine = Arc::new(file.cpu_percent.into_iter().fold(machine, LocalMachine::throttled));
+    let disk: Arc<dyn Disk> = match file.disk_mib {
+        Some(mib) => {
+            Arc::new(CappedDisk::new(&file.dir, u64::from(mib) << 20).context("cannot measure `dir`")?)
+        }
+        None => Arc::new(LocalDisk::new(&file.dir)),
+    };
     let (host, door) = match drag {
-        None => (Host::new(Arc::new(disk), Arc::new(Tcp), machine), door),
+        None => (Host::new(disk, Arc::new(Tcp), machine), door),
         Some(drag) => (
             Host::new(Arc::new(SlowDisk(disk, drag.clone())), Arc::new(SlowNetwork(drag.clone())), machine),
             door.behind(move |stream| slow_stream(stream, &drag)),

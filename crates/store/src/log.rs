@@ -85,6 +85,12 @@ pub fn check_room(disk: &dyn Disk) -> Result<(), StoreError> {
     if disk.free_bytes()? < RESERVE_BYTES { Err(StoreError::Full) } else { Ok(()) }
 }
 
+/// Whether `bytes` that could be computed again may be stored. They may take half of the reserve, so that the last rows
+/// which a disk took can still be rolled up.
+pub fn check_room_for_derived(disk: &dyn Disk, bytes: usize) -> Result<(), StoreError> {
+    if disk.free_bytes()? < RESERVE_BYTES / 2 + bytes as u64 { Err(StoreError::Full) } else { Ok(()) }
+}
+
 impl Log {
     pub fn recover(host: Host, mut found: impl FnMut(Arc<Record>)) -> Result<Log, StoreError> {
         let mut segments = BTreeMap::new();

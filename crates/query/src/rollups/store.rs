@@ -12,7 +12,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use rollup::{Reading, Sheet};
 use serde::{Deserialize, Serialize};
-use store::envelope;
+use store::{StoreError, check_room_for_derived, envelope};
 
 use crate::Node;
 use crate::error::{Failure, unable};
@@ -99,9 +99,11 @@ impl RollupStore {
     pub async fn put(&self, leaf: Leaf) -> Result<(), Failure> {
         let store = self.clone();
         let put = move || {
+            let (disk, bytes) = (store.host.disk(), envelope::wrap(&leaf));
+            check_room_for_derived(&**disk, bytes.len())?;
             // Listed first, so that a file that was half written is removed in the end.
             store.held.lock().insert(leaf.build);
-            store.host.disk().create(&file_name(leaf.build))?.write_at(&envelope::wrap(&leaf), 0)
+            Ok::<_, StoreError>(disk.create(&file_name(leaf.build))?.write_at(&bytes, 0)?)
         };
         self.host.blocking(put).await.map_err(unable)
     }

@@ -7,14 +7,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use host::{Disk, File, LocalDisk};
+use host::{Disk, File};
 
 use super::{Drag, Slowness, millis, transfer};
 
 /// What Linux reads ahead.
 const BLOCK: u64 = 128 << 10;
 
-pub struct SlowDisk(pub LocalDisk, pub Arc<Drag>);
+pub struct SlowDisk(pub Arc<dyn Disk>, pub Arc<Drag>);
 
 struct SlowFile {
     file: Arc<dyn File>,
