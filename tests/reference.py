@@ -67,8 +67,9 @@ class Reference:
         exact = re.sub(r"approx_count_distinct\(", "count(DISTINCT ", sql.replace("approx_quantile", "quantile_disc"))
         return self.duck().execute(f"SET VARIABLE snapshot = {snapshot}").execute(exact).fetchall()
 
-    def check(self, sql, ordered=False, **keys):
-        """Asks both, and returns the cluster's answer. `keys` are further keys of the request.
+    def check(self, sql, ordered=False, oracle=None, **keys):
+        """Asks both, and returns the cluster's answer. `oracle` is how DuckDB says it, if otherwise, and `keys` are
+        further keys of the request.
 
         Unless `ordered`, rows are matched by sorting, so those that tell them apart must come first.
         """
@@ -78,7 +79,7 @@ class Reference:
         if snapshot != keys.get("snapshot", snapshot) or "snapshot" not in keys and snapshot < max(self.snapshots, default=0):
             raise Mismatch(f"{sql}\nwas answered at snapshot {snapshot}")
         got = [[decode(value, column["type"]) for value, column in zip(row, columns, strict=True)] for row in answer["rows"]]
-        want = self.truth(sql, snapshot)
+        want = self.truth(oracle or sql, snapshot)
         if not ordered:
             got, want = sorted(got, key=sort_key), sorted(want, key=sort_key)
         if len(got) != len(want):

@@ -13,6 +13,8 @@ from psycopg.types.string import TextLoader
 
 from cluster import eventually, refused
 from conftest import running
+from fuzzer.field import FieldQueries
+from fuzzer.rounds import fuzz
 from postgres_oracle import postgres  # noqa: F401
 from reference import Reference
 from relational.tables import Twins
@@ -166,7 +168,51 @@ TIMES = [
     "SELECT count(*) FROM flows WHERE port IN (SELECT generate_series(20, 60))",
 ]
 
-ANSWERED = TIMES
+# Aggregates
+
+PAIRS = "corr covar_pop covar_samp regr_slope regr_intercept regr_r2 regr_count regr_avgx regr_avgy regr_sxx regr_syy regr_sxy".split()
+#: Each is asked of the rows, of no rows, and of aggregated results.
+CALLS = [
+    *(", ".join(f"{name}({pair})" for name in PAIRS) for pair in ["rtt, bytes", "price, port", "id, spare"]),
+    "regr_sxx(id, CASE id WHEN 7 THEN 'Infinity'::FLOAT8 ELSE rtt END), regr_avgy(CASE id WHEN 7 THEN '-Infinity'::FLOAT8 ELSE rtt END, id)",
+    ", ".join(f"percentile_cont({q}) WITHIN GROUP (ORDER BY {x})" for q, x in [(0.5, "bytes"), (0.123, "price"), (0.9, "rtt DESC"), (1, "bytes * 1.5"), (0, "port")]),
+    "percentile_disc(0.5) WITHIN GROUP (ORDER BY src), percentile_cont(0.5) WITHIN GROUP (ORDER BY id) FILTER (WHERE id < 2)",
+    ", ".join(f"mode() WITHIN GROUP (ORDER BY {x})" for x in ["port", "src", "id", "id DESC", "price DESC", "ts::DATE", "round(rtt)", "bytes * 1.5", "port > 80"]),
+    "bit_or(flags), bit_and(flags), bit_or(bytes), bit_and(port) FILTER (WHERE port > 60), bit_and(-1 - id % 2)",
+    "string_agg(DISTINCT src, ', ' ORDER BY src)", "string_agg(DISTINCT port::TEXT, '' ORDER BY port::TEXT DESC) FILTER (WHERE id > 9)",
+    "count(DISTINCT (src, port)), count(DISTINCT ROW(price, ts::DATE, flags > 2)), count(DISTINCT (left(src, id % 3), right(src, id % 2)))",
+    "count(DISTINCT (round(rtt) * (id % 2 * 2 - 1) * 0, 1))",
+]
+GROUPS = "(SELECT DISTINCT ts, site, flags, src, port, bytes, price, rtt, id, spare FROM flows) AS groups"
+AGGREGATES = [sql for calls in CALLS for sql in [
+    f"SELECT site, {calls} FROM flows GROUP BY site", f"SELECT {calls} FROM flows WHERE id < 0", f"SELECT site, {calls} FROM {GROUPS} GROUP BY site"]]
+AGGREGATES += [
+    "SELECT src, count(*), bit_or(flags), mode() WITHIN GROUP (ORDER BY port), corr(rtt, bytes) FROM flows GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5",
+    "SELECT src FROM flows GROUP BY 1 HAVING bit_or(flags) = 18 AND percentile_cont(0.5) WITHIN GROUP (ORDER BY port) > 60",
+    "SELECT port, regr_count(id, port) OVER w, corr(id, port) OVER w FROM (SELECT port, min(id) AS id FROM flows GROUP BY 1) AS p WINDOW w AS (ORDER BY port ROWS 2 PRECEDING)",
+    # Subtotals that add up, and some that do not.
+    "SELECT site, port, grouping(site, port), count(*), sum(bytes), sum(price), min(rtt), max(src), bit_or(flags), bool_and(id > 0) FROM flows GROUP BY CUBE (site, port)",
+    "SELECT site, flags, count(*), count(port), sum(bytes) FROM flows WHERE id < 0 GROUP BY ROLLUP (site, flags)",
+    "SELECT site, flags, avg(bytes), count(DISTINCT src), sum(rtt) FROM flows GROUP BY ROLLUP (site, flags)",
+    "SELECT site, flags, port, count(*) FILTER (WHERE rtt > 20) FROM flows GROUP BY site, GROUPING SETS ((flags, port), (port), (), ()) HAVING sum(bytes) > 1e9",
+    "SELECT site, port, max(ts AT TIME ZONE 'UTC') AT TIME ZONE 'Asia/Tokyo' FROM flows GROUP BY GROUPING SETS ((site), (port))",
+    "SELECT count(*) FROM flows GROUP BY CUBE (site, port, flags, id % 2, id % 3, price > 0)",
+]
+#: With NULLs on neither side, on one and on both.
+SETS = ["SELECT 'north', 80.0", "SELECT site, port FROM flows WHERE id < 12", "SELECT site, port FROM flows WHERE id < 300 AND port > 60",
+        "SELECT site, max(port) FROM flows GROUP BY 1", "SELECT NULL::TEXT, NULL::INT", "SELECT site, port FROM flows WHERE id < 0"]
+AGGREGATES += [sql for rows in SETS for sql in [
+    f"SELECT (site, port) IN ({rows}) AS found, count(*) FROM flows GROUP BY 1",
+    f"SELECT site, port, (site, port) NOT IN ({rows}) FROM flows GROUP BY 1, 2"]]
+AGGREGATES += [
+    "SELECT sum(bytes) FROM flows WHERE (src, ts::DATE, price) IN (SELECT src, date_trunc('day', ts), price::FLOAT8 FROM flows WHERE flags = 2)",
+    "SELECT CASE WHEN port < 0 THEN (site, port) IN (SELECT site, 1 / min(spare) FROM flows GROUP BY 1) END FROM flows GROUP BY site, port",
+    "SELECT count(*) FROM flows WHERE (1, '2024-03-10') IN (SELECT id % 2, ts::DATE FROM flows)",
+    """WITH p AS (SELECT DISTINCT site, port, flags FROM flows WHERE id < 200)
+       SELECT *, (port, flags) IN (SELECT port, flags FROM p AS q WHERE q.site < p.site) FROM p""",
+]
+
+ANSWERED = TIMES + AGGREGATES
 
 
 @pytest.mark.parametrize("sql", ANSWERED)
@@ -174,7 +220,38 @@ def test_the_answer_is_postgresqls(twins, sql):
     assert twins.check(sql)
 
 
+@pytest.mark.parametrize("source", ["flows", GROUPS])
+@pytest.mark.parametrize("ours, theirs", [
+    *((f"{name}({value}, id)", None) for name, value in [("arg_max", "src"), ("arg_min", "ts"), ("max_by", "rtt"), ("min_by", "price")]),
+    ("arg_max(id, ts), arg_min(id, rtt), arg_max(bytes * 1.5, src || id), arg_min(port > 80, ts) FILTER (WHERE flags = 2)", None),
+    ("first(src, ts), last(port, ts)", "arg_min_null(src, ts), arg_max_null(port, ts)"),
+    ("last(nullif(id, id), ts), last(id, nullif(ts, ts))", "NULL, NULL"),
+    ("last(port ORDER BY id)", None), ("first(src ORDER BY id DESC)", None),
+    ("median(bytes), median(rtt)", None),
+    ("count(DISTINCT src, port)", "count(DISTINCT (src, port)) FILTER (WHERE src IS NOT NULL AND port IS NOT NULL)"),
+])
+def test_the_answer_is_duckdbs(duck, source, ours, theirs):
+    sql = f"SELECT id % 200, {{}} FROM {source} GROUP BY 1"
+    duck.check(sql.format(ours), oracle=sql.format(theirs or ours))
+
+
+def test_a_rollup_serves_correlations_and_subtotals(twins):
+    twins.cluster.ask("CREATE ROLLUP fitted AS SELECT site, corr(rtt, bytes) FROM flows GROUP BY 1")
+    await_rollups(twins.cluster)
+    for sql in ["SELECT regr_slope(rtt, bytes), covar_pop(rtt, bytes) FILTER (WHERE site = 'east') FROM flows",
+                "SELECT site, port, sum(bytes), avg(bytes) FROM flows GROUP BY ROLLUP (site, port)"]:
+        assert twins.check(sql) and set(twins.cluster.ask(sql)["stats"]["routes"]) == {"coded"}
+
+
+def test_subtotals_read_the_rows_once(duck):
+    rows = lambda by: sum(duck.cluster.ask(f"SELECT count(*), max(rtt) FROM flows GROUP BY {by}")["stats"]["rows_by_route"].values())
+    assert rows("CUBE (site, flags, port)") == rows("site, flags, port") > 0
+
+
 @pytest.mark.parametrize("sql", [
+    "SELECT count(*) FROM flows WHERE (site, port) IN (SELECT site FROM flows)",
+    "SELECT count(*) FROM flows WHERE (site, port) IN (SELECT port, site FROM flows)",
+    "SELECT percentile_cont(1.5) WITHIN GROUP (ORDER BY port) FROM flows", "SELECT string_agg(DISTINCT site, ',' ORDER BY port) FROM flows",
     "SELECT now() AT TIME ZONE 'Mars/Olympus'", "SELECT * FROM generate_series(1, 3, 0)", "SELECT * FROM generate_series(1)",
     "SELECT to_date('2027-02-30', 'YYYY-MM-DD')", "SELECT 1e300::REAL",
 ])
@@ -192,7 +269,21 @@ def test_a_series_of_any_length_is_bounded(cluster):
 
 
 @pytest.mark.parametrize("sql", [
-    "SELECT ts, i FROM flows, generate_series(1, 2) AS i",
+    "SELECT ts, i FROM visits, generate_series(1, 2) AS i",
+    "SELECT count(*) FROM visits GROUP BY ROLLUP (ts, visitor, page)",
+    "SELECT visitor, last(page, ts) FROM visits GROUP BY 1",
+    "SELECT arg_max(visitor, ts), first(page ORDER BY ts) FROM visits",
+    "SELECT ts, visitor, string_agg(DISTINCT page, ',') FROM visits GROUP BY 1, 2",
+    "SELECT count(DISTINCT (ts, visitor, page)) FROM visits",
+    "SELECT count(*) FROM visits WHERE (ts, visitor, page) IN (SELECT * FROM visits)",
 ])
 def test_none_of_it_gathers_raw_rows(duck, sql):
+    duck.cluster.ask("CREATE TABLE IF NOT EXISTS visits (ts TIMESTAMP, visitor VARCHAR, page VARCHAR)")
     assert refused(duck.cluster.ask, sql).code == "raw_rows"
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_random_queries_agree_with_duckdb(cluster, duck, seed):
+    failures, routes = fuzz(cluster, seed, queries=60, make=FieldQueries)
+    assert not failures, "\n\n".join(failures)
+    assert routes["two_phase"] and routes["rebuilt"]

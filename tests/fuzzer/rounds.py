@@ -16,10 +16,10 @@ PLANS = [{}, {}, {"route": "coded"}, {"route": "two_phase"}, {"route": "rebuilt"
 
 
 class Round:
-    def __init__(self, cluster, seed):
+    def __init__(self, cluster, seed, make=Queries):
         self.cluster, self.seed, self.rng = cluster, seed, random.Random(seed)
         self.reference, self.table = Reference(cluster), Table(self.rng, f"fuzz_{seed}")
-        self.queries, self.routes = Queries(self.rng, self.table), Counter()
+        self.queries, self.routes = make(self.rng, self.table), Counter()
 
     def load(self):
         """Rollups are declared before and after the rows arrive. Most rounds wait for them to be built."""
@@ -63,7 +63,7 @@ class Round:
         self.cluster.ask(f"DROP TABLE {self.table.name}")
 
 
-def fuzz(cluster, seed, queries, threads=4, confined=None):
+def fuzz(cluster, seed, queries, threads=4, confined=None, make=Queries):
     """Asks half of the queries of a healthy cluster, and half with up to 4 peers frozen.
 
     `confined` is the beginning of a query that only some of the frozen peers may evaluate, and those peers (see "Every
@@ -71,7 +71,7 @@ def fuzz(cluster, seed, queries, threads=4, confined=None):
 
     Returns the failures, and how many answers used each route.
     """
-    current = Round(cluster, seed)
+    current = Round(cluster, seed, make)
     current.load()
     failures = current.ask(current.cases(queries // 2), threads)
     frozen = current.rng.sample(range(len(cluster.peers)), current.rng.choice([1, 2, 4, 4]))

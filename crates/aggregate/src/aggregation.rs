@@ -7,7 +7,8 @@ use arrow::datatypes::i256;
 use layout::TableId;
 
 use crate::state::frequent::MOST_WANTED;
-use crate::{Error, Expr, Result, ValueType};
+use crate::words::canonical;
+use crate::{Error, Expr, Result, Statistic, ValueType};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Aggregation {
@@ -33,7 +34,7 @@ pub struct Wanted {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Aggregate {
     pub function: Function,
-    /// Only `count(*)` has none.
+    /// Only `count(*)` has none. Two are an [`Op::Pair`](crate::Op::Pair).
     pub argument: Option<Expr>,
     pub filter: Option<Expr>,
 }
@@ -55,6 +56,70 @@ pub enum Function {
     ApproxCountDistinct,
     /// So many of the heaviest values, as JSON: `[{"value": "web", "weight": 120}, ...]`.
     ApproxTopK(u32),
+    PercentileCont(Percentile),
+    /// The most frequent value. Of several, the first in this order.
+    Mode {
+        descending: bool,
+    },
+    BitAnd,
+    BitOr,
+    /// `string_agg(DISTINCT ...)` of strings and a constant separator, in this order.
+    StringAgg {
+        descending: bool,
+    },
+    /// Of doubles `y` and `x`.
+    Regression(Statistic),
+    /// A value from the row where a second is least or greatest. Of rows that tie, the one whose value is so too.
+    Pick(Pick),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Pick {
+    pub greatest: bool,
+    /// Whether rows with no value are left out, as by `arg_max` but not by `last`.
+    pub needs_value: bool,
+    /// The same for the second. Where such rows count, they sort last.
+    pub needs_order: bool,
+}
+
+/// How far through the values a continuous percentile lies. It is a double, and rounds as in PostgreSQL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Percentile {
+    bits: u64,
+    descending: bool,
+}
+
+impl Percentile {
+    pub const MEDIAN: Self = Self { bits: 0.5f64.to_bits(), descending: false };
+
+    pub fn new(fraction: f64, descending: bool) -> Result<Self> {
+        match (0.0..=1.0).contains(&fraction) {
+            true => Ok(Self { bits: fraction.to_bits(), descending }),
+            false => Err(Error::Invalid("a percentile must be from 0 to 1".into())),
+        }
+    }
+
+    fn place(self, count: u64) -> f64 {
+        f64::from_bits(self.bits) * (count - 1) as f64
+    }
+
+    /// The ranks, from 1 for the least, of the two values that it lies between. They may be the same.
+    pub fn neighbours(self, count: u64) -> Option<[u64; 2]> {
+        let rank = |place: f64| if self.descending { count - place as u64 } else { place as u64 + 1 };
+        (count > 0).then(|| [self.place(count).floor(), self.place(count).ceil()].map(rank))
+    }
+
+    /// Given the values of its [neighbours](Self::neighbours).
+    pub fn interpolate(self, count: u64, [before, after]: [f64; 2]) -> f64 {
+        let share = self.place(count).fract();
+        canonical(if share == 0.0 { before } else { before + (after - before) * share })
+    }
+}
+
+impl fmt::Display for Percentile {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}{}", f64::from_bits(self.bits), if self.descending { " from the top" } else { "" })
+    }
 }
 
 /// An exact decimal from 0 to 1.
@@ -140,7 +205,13 @@ impl Function {
             (Self::ApproxTopK(_), _) => {
                 Err(Error::Invalid(format!("approx_top_k needs a constant k from 1 to {MOST_WANTED}")))
             }
-            (Self::Min | Self::Max | Self::QuantileDisc(_), Some(ty)) => Ok(ty),
+            (Self::Min | Self::Max | Self::QuantileDisc(_) | Self::Mode { .. } | Self::Pick(_), Some(ty)) => {
+                Ok(ty)
+            }
+            (Self::BitAnd | Self::BitOr, Some(ty)) if ty.is_integer() => Ok(ty),
+            (Self::StringAgg { .. }, Some(ty @ ValueType::Varchar)) => Ok(ty),
+            (Self::BitAnd | Self::BitOr | Self::StringAgg { .. }, Some(ty)) => Err(refusal(&ty)),
+            (Self::Regression(Statistic::Count), _) => Ok(BigInt),
             (_, Some(ty)) => match ty.scale() {
                 Some(scale) if self == Self::Sum => Ok(Decimal { precision: 38, scale }),
                 None if ty != Double => Err(refusal(&ty)),
@@ -164,6 +235,16 @@ impl Function {
             Self::ApproxQuantile(_) => "approx_quantile",
             Self::ApproxCountDistinct => "approx_count_distinct",
             Self::ApproxTopK(_) => "approx_top_k",
+            Self::PercentileCont(_) => "percentile_cont",
+            Self::Mode { .. } => "mode",
+            Self::BitAnd => "bit_and",
+            Self::BitOr => "bit_or",
+            Self::StringAgg { .. } => "string_agg",
+            Self::Regression(statistic) => statistic.name(),
+            Self::Pick(Pick { greatest, needs_value: true, .. }) => {
+                ["arg_min", "arg_max"][usize::from(greatest)]
+            }
+            Self::Pick(Pick { greatest, .. }) => ["first", "last"][usize::from(greatest)],
         }
     }
 }

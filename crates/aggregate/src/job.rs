@@ -37,10 +37,11 @@ pub struct Measure {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Kind {
     Count,
-    /// The exact sum, and how many values went into it.
+    /// The exact sum, and how many values went into it. Of an [`Op::Pair`] of doubles, it sums the products.
     Sum,
     /// The exact sum of the squares.
     Squares,
+    /// Of an [`Op::Pair`], the one whose second is least. NULL counts there, as the greatest.
     Min,
     Max,
     /// How many values fall in each of DDSketch's logarithmic buckets.
@@ -50,7 +51,7 @@ pub enum Kind {
     Frequencies,
     /// The values themselves. They stay with their task, which answers with histograms of them.
     Ranks,
-    /// A sketch of the heaviest values. The argument may be [`Op::Weighted`].
+    /// A sketch of the heaviest values. The argument may be an [`Op::Pair`] of a value and its weight.
     Frequent,
     /// The set of distinct values.
     Distinct,

@@ -18,6 +18,7 @@ mod kept;
 mod lookup;
 mod partial;
 mod probe;
+mod regression;
 mod rounds;
 mod run;
 mod state;
@@ -26,7 +27,8 @@ mod wire;
 mod words;
 
 pub use aggregation::{
-    Aggregate, Aggregation, Bound, BoundKind, Finished, Fraction, Function, Sort, Top, Wanted,
+    Aggregate, Aggregation, Bound, BoundKind, Finished, Fraction, Function, Percentile, Pick, Sort, Top,
+    Wanted,
 };
 pub use batch::{Batch, Input, Predicate};
 pub use error::{Error, Result};
@@ -40,5 +42,6 @@ pub use join::{Join, JoinKind};
 pub use lookup::read_lookup;
 pub use partial::Partial;
 pub use probe::Sieve;
+pub use regression::{PairSums, Statistic, ratio};
 pub use rounds::{Ask, PASS_BYTES, Reply, Scatter};
 pub use state::{Accumulator, Counter, States};

@@ -171,7 +171,7 @@ impl Routing<'_> {
             alone.job().is_ok_and(|job| job.measures.iter().all(|measure| measure.kind.is_linear()))
         };
         match self.query.aggregates.iter().find(|it| !is_linear(it)).map(|aggregate| aggregate.function) {
-            Some(Function::QuantileDisc(_)) => Obstacle::ExactQuantile,
+            Some(Function::QuantileDisc(_) | Function::PercentileCont(_)) => Obstacle::ExactQuantile,
             Some(Function::CountDistinct) => Obstacle::NotLinear("count(DISTINCT)"),
             Some(function) => Obstacle::NotLinear(function.name()),
             None => Obstacle::Refused(Refusal::NotLinear),

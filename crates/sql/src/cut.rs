@@ -3,9 +3,9 @@
 //! That refusal is the guard against gathering raw rows, and it does not depend on recognising a query's shape.
 
 mod joins;
+mod records;
 mod subqueries;
 
-use std::collections::BTreeSet;
 use std::mem::take;
 use std::sync::Arc;
 
@@ -14,7 +14,6 @@ use datafusion::common::{DFSchemaRef, DataFusionError, Result};
 use datafusion::logical_expr::{Distinct, Expr, Extension, LogicalPlan, TableScan};
 use layout::Table;
 
-use self::joins::whole_column;
 use crate::SqlError;
 use crate::above::is_inner_join;
 use crate::algebra::outer_columns;
@@ -134,11 +133,7 @@ impl Cutter<'_> {
         let exprs = self.unnest([keys, aggregates].concat(), &mut rows)?;
         let (keys, aggregates) = exprs.split_at(keys.len());
         let (keys, aggregates) = (self.restate_all(keys, &rows)?, self.restate_all(aggregates, &rows)?);
-        let shown: BTreeSet<_> = keys.iter().filter_map(|key| whole_column(key, &rows.joins)).collect();
-        // The older rows are whole without the columns that were added.
-        if rows.table.schema.columns().iter().all(|column| column.added || shown.contains(&*column.name)) {
-            return Err(raw_rows("grouping by every column").into());
-        }
+        records::refuse_whole(&keys, &aggregates, &rows)?;
         let parts = Parts { joins: take(&mut rows.joins), filter: take(&mut rows.filter), keys, aggregates };
         let mut parts = parts.try_map(|expr| self.cut_inner(expr))?;
         for join in &mut parts.joins {

@@ -118,16 +118,21 @@ pub fn write_rollup(name: &str, table: &Table, keys: &[Expr], aggregates: &[Aggr
 }
 
 fn call(call: &Aggregate, names: &[String]) -> String {
-    let distinct = if call.function == Function::CountDistinct { "DISTINCT " } else { "" };
+    let distinct = if matches!(call.function, Function::CountDistinct | Function::StringAgg { .. }) {
+        "DISTINCT "
+    } else {
+        ""
+    };
     let mut arguments = match &call.argument {
         None => vec!["*".into()],
-        Some(Expr { node: Node::Apply(Op::Weighted, both), .. }) => {
+        Some(Expr { node: Node::Apply(Op::Pair, both), .. }) => {
             both.iter().map(|it| sql(it, names)).collect()
         }
         Some(argument) => vec![sql(argument, names)],
     };
     match call.function {
         Function::QuantileDisc(q) | Function::ApproxQuantile(q) => arguments.push(q.to_string()),
+        Function::PercentileCont(q) => arguments.push(q.to_string()),
         Function::ApproxTopK(k) => arguments.insert(1, k.to_string()),
         _ => {}
     }
@@ -171,6 +176,7 @@ fn sql(expr: &Expr, names: &[String]) -> String {
         (Op::Extreme(_), _) => format!("greatest({})", parts.join(", ")),
         (Op::IsNull, _) => format!("{} IS NULL", parts[0]),
         (Op::In, _) => format!("{} IN ({})", parts[0], parts[1..].join(", ")),
+        (Op::Row { .. }, _) => format!("({})", parts.join(", ")),
         (Op::Not, _) => format!("NOT {}", parts[0]),
         (Op::Negate, _) => format!("-({})", parts[0]),
         (Op::Case, _) => {

@@ -5,7 +5,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use aggregate::{Aggregate, Aggregation, Function, JoinKind, Op, Wanted};
+use aggregate::{Aggregate, Aggregation, Function, JoinKind, Wanted};
 use arrow::array::{ArrayRef, new_null_array};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, DFSchemaRef, Result, ScalarValue};
@@ -184,17 +184,14 @@ impl Gather {
             Expr::AggregateFunction(call) => call,
             other => return Err(SqlError::unsupported(format!("the aggregate {other}"))),
         };
-        let arguments = &call.params.args;
-        let function =
-            function_of(&call.func, call.params.distinct, arguments.get(1).and_then(Expr::as_literal))?;
-        let mut argument = self.convert(&arguments[0])?;
-        if let Some(weight) = arguments.get(2) {
-            argument =
-                aggregate::Expr::apply(argument.ty, Op::Weighted, vec![argument, self.convert(weight)?]);
+        let (function, first, second) = function_of(call)?;
+        let mut argument = self.convert(first)?;
+        if let Some(second) = second {
+            argument = argument.pair(self.convert(second)?);
         }
         let never_null = match argument.as_column() {
             Some(column) => self.parts.joins.is_empty() && !self.table.schema.column(column).nullable,
-            None => arguments[0].as_literal().is_some_and(|value| !value.is_null()),
+            None => first.as_literal().is_some_and(|value| !value.is_null()),
         };
         Ok(Aggregate {
             function,

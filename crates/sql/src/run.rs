@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use aggregate::{Aggregation, Bound, Finished, Job, Scatter, check_expressions, checkpoint, read_lookup};
-use arrow::array::RecordBatch;
+use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::concat_batches;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -15,7 +15,7 @@ use host::Priority;
 use layout::Table;
 
 use crate::above::{FAILED, Gathered, compute, defer, true_cause, used_bytes};
-use crate::functions::only_value;
+use crate::functions::{gives_rows, in_rows, only_value};
 use crate::gather::{Gather, Leaf};
 use crate::typing::fold_all;
 use crate::{Output, OutputColumn, Planner, SqlError, bounds, describe, output};
@@ -224,6 +224,11 @@ fn inline(expr: Expr, answers: &[Answer]) -> Result<Expr> {
                 let why =
                     format!("a subquery under IN gave more than {MAX_INLINED_VALUES} values; narrow it");
                 return Err(SqlError::TooLarge(why).into());
+            }
+            Expr::InSubquery(test) if gives_rows(&plan) => {
+                let texts = batches.iter().flat_map(|batch| batch.column(0).as_string::<i32>()).flatten();
+                let found = in_rows(*test.expr, lit(texts.collect::<String>()));
+                if test.negated { !found } else { found }
             }
             Expr::InSubquery(test) => test.expr.in_list(values.collect::<Result<_>>()?, test.negated),
             _ => {

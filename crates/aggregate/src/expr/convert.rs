@@ -16,6 +16,13 @@ use crate::{Error, Result};
 
 /// Evaluation and serialisation recurse, on threads with ordinary stacks.
 pub(super) const MAX_DEPTH: usize = 128;
+/// The calls that the planner writes for operations that SQL has no function for.
+const PLANNERS_OWN: [(&str, Op); 4] = [
+    ("only_value", Op::Only),
+    ("(row)", Op::Row { or_null: false }),
+    ("(row or null)", Op::Row { or_null: true }),
+    ("(in rows)", Op::InRows),
+];
 
 impl Expr {
     pub fn from_logical(
@@ -223,8 +230,8 @@ impl Converter<'_> {
         if call.name() == "random" {
             return Err(Error::Unsupported("the volatile function random".into()));
         }
-        if call.name() == "only_value" {
-            return Ok(Expr::apply(ty, Op::Only, operands));
+        if let Some((_, op)) = PLANNERS_OWN.into_iter().find(|(name, _)| *name == call.name()) {
+            return Ok(Expr::apply(ty, op, operands));
         }
         let bound = functions::bind(call.name(), operands)?;
         // Ranges and rollups know the day of a time as a cast.

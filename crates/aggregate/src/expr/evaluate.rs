@@ -19,7 +19,7 @@ use arrow::row::{RowConverter, SortField};
 use layout::ColumnId;
 
 use super::limits::{check_result, check_size, check_steps, checkpoint};
-use super::{Comparison, Expr, Literal, Node, Op, ValueType, arithmetic, cast, functions};
+use super::{Comparison, Expr, Literal, Node, Op, ValueType, arithmetic, cast, functions, rows};
 use crate::words::{Words, gather};
 use crate::{Error, Result};
 
@@ -433,6 +433,8 @@ fn apply(ty: ValueType, op: &Op, operands: &[Expr], values: &[Value], rows: usiz
         (Op::Lookup(map), keys) => {
             map.get(&keys.iter().map(|key| key.spread(rows)).collect::<Result<Vec<_>>>()?, rows)?
         }
+        (Op::Row { or_null }, _) => rows::write(operands, values, *or_null, rows)?,
+        (Op::InRows, [subject, list]) => Arc::new(rows::is_in(&strings(subject)?, list)?),
         (Op::Call(name), _) => functions::call(name, ty, operands, values, rows)?,
         _ => return Err(Error::Mismatch),
     })

@@ -14,6 +14,7 @@ mod interval;
 mod limits;
 mod map;
 mod numeric;
+mod rows;
 mod spelling;
 mod steady;
 mod subnet;
@@ -99,14 +100,20 @@ pub enum Op {
         width: i64,
         origin: i64,
     },
-    /// A value and its weight, which only [`Kind::Frequent`](crate::Kind::Frequent) can take.
-    Weighted,
+    /// The two arguments of an aggregate, which only some [kinds of measure](crate::Kind) can take. It has the first's type.
+    Pair,
     /// One of [`functions`].
     Call(String),
     /// A subquery's value, and how many rows it gave. More than one is an error.
     Only,
     /// The map's value for the key that the operands make, or NULL.
     Lookup(Map),
+    /// All its operands as one string: see [`rows`]. If `or_null`, a NULL among them makes it NULL.
+    Row {
+        or_null: bool,
+    },
+    /// Whether a [`Op::Row`] equals one of those in the second operand, where they stand one after the other.
+    InRows,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -159,6 +166,17 @@ impl Expr {
 
     pub fn apply(ty: ValueType, op: Op, operands: Vec<Self>) -> Self {
         Self { ty, node: Node::Apply(op, operands) }
+    }
+
+    pub fn pair(self, second: Self) -> Self {
+        Self::apply(self.ty, Op::Pair, vec![self, second])
+    }
+
+    pub(crate) fn as_pair(&self) -> Option<(&Self, &Self)> {
+        match (&self.node, self.operands()) {
+            (Node::Apply(Op::Pair, _), [first, second]) => Some((first, second)),
+            _ => None,
+        }
     }
 
     pub fn cast(self, ty: ValueType) -> Self {

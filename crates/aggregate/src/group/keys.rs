@@ -48,7 +48,8 @@ impl Column {
         size_of_val(&self.words[..]) + size_of_val(&self.nulls[..]) + self.heap.bytes()
     }
 
-    fn named_bytes(&self) -> usize {
+    /// What its strings take once each row has its own copy.
+    pub fn named_bytes(&self) -> usize {
         self.words.iter().filter_map(|&word| self.heap.get(word)).map(<[u8]>::len).sum()
     }
 

@@ -11,17 +11,18 @@ use layout::Table;
 
 use super::exact::Exact;
 use super::total::Total;
-use super::{Cell, Extreme, Frequent, Running, State, States, Tallier, log_buckets};
+use super::{Cell, Extreme, Frequent, Ordered, Running, State, States, Tallier, log_buckets};
 use crate::batch::Program;
 use crate::expr::Source;
 use crate::group::Hasher;
 use crate::words::{Words, double, flip, mix, sortable, span, wides};
-use crate::{Batch, Error, Expr, Kind, Measure, Node, Op, Result, ValueType};
+use crate::{Batch, Error, Expr, Kind, Measure, Result, ValueType};
 
 pub struct Accumulator {
     kind: Kind,
     argument: Option<Program>,
-    weight: Option<Program>,
+    /// Of a pair.
+    second: Option<Program>,
     total_weight: u64,
     /// Of the strings among the extremes.
     extreme_bytes: usize,
@@ -85,18 +86,15 @@ fn squeeze<'a, T: Copy + Default>(values: &'a [T], nulls: Option<&NullBuffer>) -
 impl Accumulator {
     /// The measure's filter is the caller's business.
     pub fn new(measure: &Measure, table: &Arc<Table>) -> Result<Self> {
-        let (argument, weight) =
-            match measure.argument.as_ref().map(|argument| (&argument.node, argument.operands())) {
-                Some((Node::Apply(Op::Weighted, _), [value, weight])) if weight.ty.is_integer() => {
-                    (Some(value), Some(weight))
-                }
-                _ => (measure.argument.as_ref(), None),
-            };
+        let (argument, second) = match measure.argument.as_ref().and_then(Expr::as_pair) {
+            Some((first, second)) => (Some(first), Some(second)),
+            None => (measure.argument.as_ref(), None),
+        };
         let compile = |expr: Option<&Expr>| expr.map(|expr| Program::new(expr, table)).transpose();
         Ok(Self {
             kind: measure.kind,
             argument: compile(argument)?,
-            weight: compile(weight)?,
+            second: compile(second)?,
             total_weight: 0,
             extreme_bytes: 0,
             state: if measure.is_integer_sum() {
@@ -123,6 +121,15 @@ impl Accumulator {
         };
         let ty = argument.ty();
         let words = match (self.kind, &mut self.state) {
+            (kind, State::Extremes(extremes)) if let Some(order) = &self.second => {
+                let [values, keys] = [argument.evaluate(batch)?.decode()?, order.evaluate(batch)?.decode()?];
+                let mut ordered = Ordered::new(&keys, &values)?;
+                for row in 0..batch.rows {
+                    let extreme = &mut extremes[numbers.map_or(0, |groups| groups[row] as usize)];
+                    offer_text(extreme, &mut self.extreme_bytes, ordered.write(row), kind == Kind::Max);
+                }
+                return Ok(());
+            }
             (kind, State::Extremes(extremes)) => {
                 let values = argument.evaluate(batch)?;
                 return offer(extremes, &mut self.extreme_bytes, values, numbers, kind == Kind::Max);
@@ -140,13 +147,19 @@ impl Accumulator {
         if self.kind == Kind::Count {
             return count(&mut self.state, batch.rows, nulls.as_ref(), numbers);
         }
-        if let Some(weight) = &mut self.weight {
-            let weights = weight.words(batch, &mut Hasher)?;
-            let nulls = NullBuffer::union(nulls.as_ref(), weights.nulls.as_ref());
-            return self.add_weighted(
-                &Rows::new(values, nulls.as_ref(), numbers),
-                &squeeze(&weights.values, nulls.as_ref()),
-            );
+        if let Some(second) = &mut self.second {
+            let (seconds, types) = (second.words(batch, &mut Hasher)?, [ty, second.ty()]);
+            let nulls = NullBuffer::union(nulls.as_ref(), seconds.nulls.as_ref());
+            let (rows, seconds) =
+                (Rows::new(values, nulls.as_ref(), numbers), squeeze(&seconds.values, nulls.as_ref()));
+            return match (self.kind, &mut self.state, types) {
+                (Kind::Frequent, _, [_, weight]) if weight.is_integer() => self.add_weighted(&rows, &seconds),
+                (Kind::Sum, State::Exact(sums), [ValueType::Double, ValueType::Double]) => {
+                    add_products(sums, rows, &seconds);
+                    Ok(())
+                }
+                _ => Err(Error::Mismatch),
+            };
         }
         self.add_words(&Rows::new(values, nulls.as_ref(), numbers), ty)
     }
@@ -252,6 +265,18 @@ fn count(state: &mut State, rows: usize, nulls: Option<&NullBuffer>, groups: Opt
     Ok(())
 }
 
+fn add_products(sums: &mut [Exact], firsts: Rows<i64>, seconds: &[i64]) {
+    let pair = |(&a, &b): (&i64, &i64)| (double(flip(a)), double(flip(b)));
+    let pairs = Rows { values: firsts.values.iter().zip(seconds).map(pair).collect(), groups: firsts.groups };
+    pairs.add_exactly(sums, |sum, (a, b)| sum.add_product(a, b));
+}
+
+fn offer_text(extreme: &mut Extreme, all_bytes: &mut usize, text: &[u8], greatest: bool) {
+    let others = *all_bytes - extreme.extra_bytes();
+    extreme.offer(text, greatest);
+    *all_bytes = others + extreme.extra_bytes();
+}
+
 fn offer(
     extremes: &mut [Extreme],
     text_bytes: &mut usize,
@@ -268,9 +293,7 @@ fn offer(
     if let Some(texts) = values.as_string_opt::<i32>() {
         rows.fold(extremes, |extreme, code| {
             if is_valid(code) {
-                let others = *text_bytes - extreme.extra_bytes();
-                extreme.offer(texts.value(code as usize).as_bytes(), greatest);
-                *text_bytes = others + extreme.extra_bytes();
+                offer_text(extreme, text_bytes, texts.value(code as usize).as_bytes(), greatest);
             }
         });
     } else {

@@ -94,6 +94,15 @@ impl Exact {
         }
     }
 
+    /// A pair with a value that is not finite adds nothing. The sums of its two sides tell of it.
+    #[inline]
+    pub fn add_product(&mut self, a: f64, b: f64) {
+        if a.is_finite() && b.is_finite() {
+            let ((a, of_a), (b, of_b)) = (parts(a), parts(b));
+            self.add_wide(i128::from(a) * i128::from(b), of_a + of_b);
+        }
+    }
+
     /// Leaves every digit but the top one in `0..2^32`.
     pub fn carry(&mut self) {
         for i in 1..self.digits.len() {
@@ -140,7 +149,7 @@ impl Cell for Exact {
 pub(crate) struct Dyadic {
     mantissa: BigInt,
     exponent: i32,
-    special: f64,
+    pub special: f64,
 }
 
 impl From<i128> for Dyadic {
@@ -153,6 +162,16 @@ impl Dyadic {
     /// For a sum of integers.
     pub fn to_integer(&self) -> Option<i128> {
         (&self.mantissa << self.exponent.max(0)).to_i128()
+    }
+
+    /// How many binary digits it may have after the point.
+    pub fn places(&self) -> u32 {
+        self.exponent.min(0).unsigned_abs()
+    }
+
+    /// In units of 2^-`places`, which are at least [its own](Self::places).
+    pub fn in_units(self, places: u32) -> BigInt {
+        self.mantissa << (self.exponent + places as i32)
     }
 
     /// `n * squares - sum^2`, which is `n^2` times the variance.

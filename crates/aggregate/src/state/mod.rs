@@ -9,6 +9,7 @@ pub(crate) mod frequent;
 pub(crate) mod hyperloglog;
 mod linear;
 pub(crate) mod log_buckets;
+mod ordered;
 mod ranks;
 mod running;
 mod tally;
@@ -22,6 +23,7 @@ use self::exact::Exact;
 use self::frequent::Frequent;
 use self::hyperloglog::HyperLogLog;
 pub use self::linear::Counter;
+pub(crate) use self::ordered::Ordered;
 use self::ranks::Ranks;
 use self::running::Running;
 pub(crate) use self::tally::{Tallier, Tally};
@@ -137,7 +139,8 @@ macro_rules! with_cells {
 impl State {
     /// For `groups` groups with no rows.
     pub fn new(measure: &Measure, groups: usize) -> Self {
-        let fits_word = measure.argument.as_ref().is_none_or(|argument| argument.ty.fits_word());
+        let fits_word =
+            measure.argument.as_ref().is_none_or(|it| it.ty.fits_word() && it.as_pair().is_none());
         let mut state = match measure.kind {
             Kind::Count => Self::Counts(Vec::new()),
             Kind::Sum if measure.is_integer_sum() => Self::Totals(Vec::new()),

@@ -155,7 +155,7 @@ fn approx_top_k_keeps_within_the_bound_that_it_states() {
         let mut sketched = query(&data, &[], &[(Function::ApproxTopK(10), key)]);
         if weight != "1" {
             let operands = vec![data.parse(key), data.parse(weight)];
-            sketched.aggregates[0].argument = Some(Expr::apply(operands[0].ty, Op::Weighted, operands));
+            sketched.aggregates[0].argument = Some(Expr::apply(operands[0].ty, Op::Pair, operands));
         }
         let finished = Tasks::run(&data, &sketched, [2, 60][seed / 12], seed as u64).0.unwrap();
         let listed: Vec<serde_json::Value> =

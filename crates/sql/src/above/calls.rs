@@ -25,8 +25,11 @@ pub(super) fn settle_calls(plan: LogicalPlan, names: &Names) -> Result<LogicalPl
 
 /// DataFusion computes the argument for all rows, and so would fail on one that `FILTER` leaves out.
 fn guard_argument(mut node: Expr) -> Result<Transformed<Expr>> {
-    let (arguments, filter) = match &mut node {
-        Expr::AggregateFunction(call) => (&mut call.params.args, &call.params.filter),
+    let (arguments, filter): (Vec<_>, _) = match &mut node {
+        Expr::AggregateFunction(call) => {
+            let order = call.params.order_by.iter_mut().map(|key| &mut key.expr);
+            (call.params.args.iter_mut().chain(order).collect(), &call.params.filter)
+        }
         Expr::WindowFunction(call) if has_varying_count(call) => {
             return Err(SqlError::unsupported(format!(
                 "{} by a number that is not constant",
@@ -34,11 +37,11 @@ fn guard_argument(mut node: Expr) -> Result<Transformed<Expr>> {
             ))
             .into());
         }
-        Expr::WindowFunction(call) => (&mut call.params.args, &call.params.filter),
+        Expr::WindowFunction(call) => (call.params.args.iter_mut().collect(), &call.params.filter),
         _ => return Ok(Transformed::no(node)),
     };
     if let Some(test) = filter.as_deref().filter(|test| !test.is_volatile()) {
-        for argument in arguments.iter_mut().filter(|argument| is_scalar_operation(argument)) {
+        for argument in arguments.into_iter().filter(|argument| is_scalar_operation(argument)) {
             *argument = when(test.clone(), take(argument)).end()?;
         }
     }

@@ -27,7 +27,7 @@ use super::reach::{Reach, has_subquery, replace_subqueries};
 use super::stage::{Reading, Stage};
 use crate::SqlError;
 use crate::algebra::{self, Names, columns, columns_read, outer_columns};
-use crate::functions::{any_value, count_rows, named, only_value};
+use crate::functions::{any_value, count_rows, gives_rows, in_rows, named, only_value};
 use crate::gather::subquery;
 
 /// The plan's stages, in the order in which they must run. The last gives its rows.
@@ -154,7 +154,10 @@ impl Unnester<'_> {
                     Some(known) if is_scalar_operation(&test.expr) => when(known, *test.expr).end()?,
                     _ => *test.expr,
                 };
-                (negate_if(test.negated, self.is_in(sought, inner, value, outer)?), DataType::Boolean)
+                (
+                    negate_if(test.negated, self.is_in(sought, inner, value, gives_rows(&plan), outer)?),
+                    DataType::Boolean,
+                )
             }
             Expr::SetComparison(test) => (self.compare(test, inner, value, outer)?, DataType::Boolean),
             _ => {
@@ -205,19 +208,58 @@ impl Unnester<'_> {
         Ok(defined.map(|(_, column)| column))
     }
 
-    fn is_in(&mut self, sought: Expr, inner: Inner, value: Expr, outer: &mut LogicalPlan) -> Result<Expr> {
+    fn is_in(
+        &mut self,
+        sought: Expr,
+        inner: Inner,
+        value: Expr,
+        of_rows: bool,
+        outer: &mut LogicalPlan,
+    ) -> Result<Expr> {
         let (computed, sought) = self.names.define("", sought);
         *outer = algebra::extend(take(outer), vec![computed])?;
         let keys = inner.rows.keys;
         let values = self.store(distinct(inner.rows.plan, [keys.clone(), vec![value.clone()]].concat())?)?;
-        let matches = values.renamed(self.names)?.read_as(inner.guarded.unwrap_or(Reading::Rows)).read();
-        let found = columns(&matches).remove(keys.len()).is_not_null();
-        let tests = same_keys(&[inner.outer.clone(), vec![sought.clone()]].concat(), &columns(&matches));
-        *outer = algebra::join(take(outer), JoinType::Left, matches, tests)?;
+        let reading = inner.guarded.unwrap_or(Reading::Rows);
+        let keyed = [inner.outer.clone(), vec![sought.clone()]].concat();
+        let is_open = of_rows.then(|| self.may_equal_row(&keyed, &values, reading, outer)).transpose()?;
+        let found = has_match(&keyed, values.renamed(self.names)?.read_as(reading).read(), outer)?;
 
         let inner = Inner { rows: Keyed { plan: values.read(), keys }, ..inner };
         let [rows, known] = self.summarise(inner, [count_rows(), named("count").call(vec![value])], outer)?;
-        any(found, sought, rows, known)
+        let Some(is_open) = is_open else { return any(found, sought, rows, known) };
+        when(found.and(!may_be_equal(&sought, &sought)), lit(true))
+            .when(is_open, lit(ScalarValue::Boolean(None)))
+            .otherwise(lit(false))
+    }
+
+    /// Whether one of the `values` differs from the row that is sought only where either has a NULL. No hash finds such a
+    /// pair, so the rows with a NULL, on either side, are compared with all those of the other.
+    ///
+    /// On both sides the row comes last, after the keys of a correlated subquery.
+    fn may_equal_row(
+        &mut self,
+        sought: &[Expr],
+        values: &Stage,
+        reading: Reading,
+        outer: &mut LogicalPlan,
+    ) -> Result<Expr> {
+        let last = sought.len() - 1;
+        *outer = self.store(take(outer))?.read();
+        let all_sought = self.store(distinct(outer.clone(), sought.to_vec())?)?;
+        let pairs = |side_with_null: usize| {
+            let mut sides =
+                [all_sought.renamed(self.names)?.read(), values.renamed(self.names)?.read_as(reading).read()];
+            let both = sides.each_ref().map(columns);
+            let has_null = may_be_equal(&both[side_with_null][last], &both[side_with_null][last]);
+            sides[side_with_null] = algebra::filter(take(&mut sides[side_with_null]), vec![has_null])?;
+            let ([ours, theirs], [left, right]) = (both, sides);
+            let tests =
+                [same_keys(&ours[..last], &theirs[..last]), vec![may_be_equal(&ours[last], &theirs[last])]];
+            algebra::project(algebra::join(left, JoinType::Inner, right, tests.concat())?, ours)
+        };
+        let open = algebra::union_all(vec![pairs(0)?, pairs(1)?])?;
+        has_match(sought, distinct(open.clone(), columns(&open))?, outer)
     }
 
     /// A comparison other than `=` holds with some value if it does with the least or the greatest. And `x < ALL` is
@@ -245,6 +287,19 @@ impl Unnester<'_> {
         let any = any(found, *test.expr, rows, known)?;
         Ok(if is_all { !any } else { any })
     }
+}
+
+/// Joins distinct `rows` to the outer rows that have the same values in `sought`. Gives the test of whether
+/// one was found whose last value is not NULL.
+fn has_match(sought: &[Expr], rows: LogicalPlan, outer: &mut LogicalPlan) -> Result<Expr> {
+    let theirs = columns(&rows);
+    *outer = algebra::join(take(outer), JoinType::Left, rows, same_keys(sought, &theirs))?;
+    Ok(theirs[sought.len() - 1].clone().is_not_null())
+}
+
+/// Whether NULLs leave open if two row values are equal.
+fn may_be_equal(row: &Expr, other: &Expr) -> Expr {
+    in_rows(row.clone(), other.clone()).is_null()
 }
 
 fn is_plain_equality(test: &Expr) -> bool {

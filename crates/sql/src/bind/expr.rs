@@ -19,6 +19,7 @@ use super::scope::Scope;
 use super::{Binder, unsupported, window, wrong};
 use crate::Mistake;
 use crate::cut::reads_rows;
+use crate::functions::row;
 use crate::syntax::folded;
 
 impl Binder<'_> {
@@ -135,7 +136,7 @@ impl Leaves<'_> {
                 return unsupported(format!("the whole row {table} as a value"));
             }
             Sql::Subquery(query) => {
-                let value = self.one_column(*query)?;
+                let value = self.columns(*query, 1)?;
                 let ty = value.subquery.schema().field(0).data_type().clone();
                 return Ok(self.subquery_leaf(Expr::ScalarSubquery(value), ty));
             }
@@ -143,8 +144,8 @@ impl Leaves<'_> {
                 Expr::Exists(Exists::new(self.subquery(*subquery)?, negated))
             }
             Sql::InSubquery { expr, subquery, negated } => {
-                let value = Box::new(self.binder.expr(*expr, self.scope)?);
-                Expr::InSubquery(InSubquery::new(value, self.set(*subquery)?, negated))
+                let (value, values) = self.sought_and_set(*expr, *subquery)?;
+                Expr::InSubquery(InSubquery::new(Box::new(value), values, negated))
             }
             Sql::AnyOp { left, compare_op, right, .. } if is_query(&right) => {
                 self.quantified(*left, &compare_op, SetQuantifier::Any, *right)?
@@ -195,17 +196,26 @@ impl Leaves<'_> {
         Ok(Subquery { subquery, outer_ref_columns: Vec::new(), spans: Spans::new() })
     }
 
-    fn one_column(&self, query: ast::Query) -> Result<Subquery> {
+    fn columns(&self, query: ast::Query, wanted: usize) -> Result<Subquery> {
         let inner = self.subquery(query)?;
-        match inner.subquery.schema().fields().len() {
-            1 => Ok(inner),
-            _ => wrong("this subquery must give one column"),
+        match wanted {
+            _ if inner.subquery.schema().fields().len() == wanted => Ok(inner),
+            1 => wrong("this subquery must give one column"),
+            _ => wrong(format!("this subquery must give {wanted} columns")),
         }
     }
 
+    /// The two sides of `IN`. The columns of a subquery become a row once they have been typed.
+    fn sought_and_set(&self, sought: ast::Expr, query: ast::Query) -> Result<(Expr, Subquery)> {
+        let bind = |value| self.binder.expr(value, self.scope);
+        let ast::Expr::Tuple(fields) = sought else { return Ok((bind(sought)?, self.set(query, 1)?)) };
+        let values = self.set(query, fields.len())?;
+        Ok((row(fields.into_iter().map(bind).collect::<Result<_>>()?), values))
+    }
+
     /// `IN`, `ANY` and `ALL` do not care how often a value occurs, so their subquery is as good as aggregated.
-    fn set(&self, query: ast::Query) -> Result<Subquery> {
-        let mut values = self.one_column(query)?;
+    fn set(&self, query: ast::Query, width: usize) -> Result<Subquery> {
+        let mut values = self.columns(query, width)?;
         if reads_rows(&values.subquery) {
             values.subquery = Arc::new(LogicalPlan::Distinct(Distinct::All(values.subquery)));
         }
@@ -220,7 +230,7 @@ impl Leaves<'_> {
         values: ast::Expr,
     ) -> Result<Expr> {
         let ast::Expr::Subquery(values) = values else { unreachable!("the caller has looked") };
-        let (value, values) = (Box::new(self.binder.expr(value, self.scope)?), self.set(*values)?);
+        let (value, values) = (Box::new(self.binder.expr(value, self.scope)?), self.set(*values, 1)?);
         let op = match (op, quantifier) {
             (BinaryOperator::Eq, SetQuantifier::Any) | (BinaryOperator::NotEq, SetQuantifier::All) => {
                 return Ok(Expr::InSubquery(InSubquery::new(

@@ -1,6 +1,7 @@
 //! `GROUP BY`, the aggregates, and `HAVING`.
 //!
-//! `ROLLUP`, `CUBE` and `GROUPING SETS` become what the standard defines them as: a union of plain aggregations.
+//! `ROLLUP`, `CUBE` and `GROUPING SETS` become what the standard defines them as: a union of plain aggregations. Where it
+//! is exact, the coarser ones add up the groups of the finest, so that the table is read once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
@@ -14,10 +15,12 @@ use itertools::Itertools;
 use super::expr::refuse_calls;
 use super::scope::{Scope, find};
 use super::select::{bare, numbered};
+use super::subtotals::Subtotals;
 use super::{Binder, unsupported, wrong};
 use crate::Mistake;
 use crate::SqlError;
 use crate::algebra::{self, Names};
+use crate::cut::reads_rows;
 use crate::functions::count_rows;
 use crate::syntax::folded;
 
@@ -149,9 +152,17 @@ impl Binder<'_> {
     }
 
     fn aggregate_each(&self, input: &LogicalPlan, sets: &[Set], grouping: &Grouping) -> Result<LogicalPlan> {
-        let one = |set| {
+        let finest = sets.iter().find(|set| set.len() == grouping.keys.0.len() && reads_rows(input));
+        let finest = finest.map(|set| self.aggregate(input.clone(), set, grouping)).transpose()?;
+        let subtotals = finest.and_then(Subtotals::of);
+        let one = |set: &Set| {
+            let columns = grouping.all_columns(set)?;
+            if let Some(subtotals) = subtotals.as_ref().filter(|_| set.len() < grouping.keys.0.len()) {
+                let keys = set.iter().map(|&place| grouping.keys.column(place).into()).collect();
+                return self.subtotal(subtotals, keys, columns);
+            }
             let groups = self.aggregate(self.budget.copy_plan(input)?, set, grouping)?;
-            self.typed(algebra::project(groups, grouping.all_columns(set)?)?)
+            self.typed(algebra::project(groups, columns)?)
         };
         match sets.iter().map(one).collect::<Result<Vec<_>>>()? {
             mut only if only.len() == 1 => Ok(only.remove(0)),

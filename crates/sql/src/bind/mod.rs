@@ -12,6 +12,7 @@ mod scope;
 mod select;
 mod series;
 mod sets;
+mod subtotals;
 mod views;
 mod window;
 

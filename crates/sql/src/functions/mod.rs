@@ -7,33 +7,38 @@ mod copied;
 mod moments;
 mod only;
 mod pairs;
-mod percentile;
+mod pick;
 mod quantile;
+mod rows;
 mod string_agg;
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, LazyLock};
 
-use aggregate::{Fraction, Function, ValueType};
+use aggregate::{Fraction, Function, Percentile, Pick, Statistic, ValueType};
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_aggregate::{all_default_aggregate_functions, count, min_max};
 
+use datafusion::logical_expr::expr::{AggregateFunction, AggregateFunctionParams};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature, Volatility, lit,
+    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, Signature, SortExpr, Volatility, lit,
 };
 use datafusion::physical_expr::expressions::Literal;
 
 use crate::SqlError;
 use crate::typing::decimal;
 pub(crate) use only::{any_value, only_value};
+pub(crate) use rows::{ROW, ROW_OR_NULL, gives_rows, in_rows, row, row_fields, row_functions};
 
-/// DataFusion's own, which we offer above the aggregates only. Its approximate ones state no bound.
+/// DataFusion's own, which run above the aggregates. Its approximate ones state no bound.
 const BORROWED: [&str; 5] = ["bit_and", "bit_or", "first_value", "grouping", "last_value"];
 
 pub(crate) fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
     // The fraction is an argument. This one stands in for it until that has been read.
     let any = Fraction::new(0, 0).expect("0 is a fraction");
+    let pick = |greatest, needs_value| Function::Pick(Pick { greatest, needs_value, needs_order: true });
     let ours = [
         ("count", Function::Count),
         ("sum", Function::Sum),
@@ -52,17 +57,24 @@ pub(crate) fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
         ("approx_quantile", Function::ApproxQuantile(any)),
         ("approx_count_distinct", Function::ApproxCountDistinct),
         ("approx_top_k", Function::ApproxTopK(1)),
+        ("percentile_disc", Function::QuantileDisc(any)),
+        ("percentile_cont", Function::PercentileCont(Percentile::MEDIAN)),
+        ("median", Function::PercentileCont(Percentile::MEDIAN)),
+        ("mode", Function::Mode { descending: false }),
+        ("first", pick(false, false)),
+        ("last", pick(true, false)),
+        ("arg_min", pick(false, true)),
+        ("min_by", pick(false, true)),
+        ("arg_max", pick(true, true)),
+        ("max_by", pick(true, true)),
     ];
+    let ours = ours.into_iter().chain(Statistic::ALL.map(|(name, it)| (name, Function::Regression(it))));
     let signature = Signature::user_defined(Volatility::Immutable);
     let ours =
         ours.map(|(name, function)| Arc::new(Ours { name, function, signature: signature.clone() }.into()));
     let borrowed =
         all_default_aggregate_functions().into_iter().filter(|function| BORROWED.contains(&function.name()));
-    borrowed
-        .chain(ours)
-        .chain(pairs::functions())
-        .chain([percentile::percentile_cont(), string_agg::string_agg()])
-        .collect()
+    borrowed.chain(ours).chain([string_agg::string_agg()]).collect()
 }
 
 pub(crate) fn named(name: &str) -> Arc<AggregateUDF> {
@@ -75,15 +87,57 @@ pub(crate) fn count_rows() -> Expr {
     named("count").call(vec![lit(1i64)])
 }
 
-/// What a call computes, given the value of its second argument if that is a constant.
-pub(crate) fn function_of(
-    called: &AggregateUDF,
-    distinct: bool,
-    second: Option<&ScalarValue>,
-) -> Result<Function, SqlError> {
-    let ours = called.inner().downcast_ref::<Ours>();
-    let ours = ours.ok_or_else(|| SqlError::unsupported(format!("{} over a table's rows", called.name())))?;
-    ours.resolve(distinct, second)
+/// What a call computes over a table's rows, and the one or two expressions that it computes it from.
+pub(crate) fn function_of(call: &AggregateFunction) -> Result<(Function, &Expr, Option<&Expr>), SqlError> {
+    let AggregateFunctionParams { args, distinct, order_by, null_treatment, .. } = &call.params;
+    let (name, first) = (call.func.name(), &args[0]);
+    if let Some(ours) = call.func.inner().downcast_ref::<Ours>() {
+        let function = ours.resolve(*distinct, &args.iter().map(Expr::as_literal).collect::<Vec<_>>())?;
+        let second = match function {
+            Function::ApproxTopK(_) => args.get(2),
+            Function::Regression(_) | Function::Pick(_) => args.get(1),
+            _ => None,
+        };
+        return Ok((function, first, second));
+    }
+    let descending = order_by.first().is_some_and(|key| !key.asc);
+    match (name, &order_by[..]) {
+        ("bit_and", _) => Ok((Function::BitAnd, first, None)),
+        ("bit_or", _) => Ok((Function::BitOr, first, None)),
+        ("first_value" | "last_value", [key])
+            if key.nulls_first == descending && null_treatment.is_none() =>
+        {
+            let pick = Pick {
+                greatest: descending != (name == "last_value"),
+                needs_value: false,
+                needs_order: false,
+            };
+            Ok((Function::Pick(pick), first, Some(&key.expr)))
+        }
+        ("string_agg", [] | [_]) if *distinct && args[1].as_literal().is_some() => {
+            let is_itself = |key: &SortExpr| uncast(&key.expr) == uncast(first);
+            match order_by.iter().all(is_itself) {
+                true => Ok((Function::StringAgg { descending }, first, Some(&args[1]))),
+                false => Err(SqlError::BadSql(
+                    "with DISTINCT, string_agg can be ordered only by its strings".into(),
+                )),
+            }
+        }
+        ("string_agg", _) => Err(SqlError::unsupported(
+            "string_agg over a table's rows, unless with DISTINCT and one separator,",
+        )),
+        _ => Err(SqlError::unsupported(format!("{name} over a table's rows, in this form,"))),
+    }
+}
+
+/// DataFusion has several types of string, and may have cast ours to another.
+fn uncast(text: &Expr) -> &Expr {
+    match text {
+        Expr::Cast(cast) if matches!(cast.field.data_type(), DataType::LargeUtf8 | DataType::Utf8View) => {
+            &cast.expr
+        }
+        _ => text,
+    }
 }
 
 fn fraction(value: Option<&ScalarValue>) -> Result<Fraction, SqlError> {
@@ -111,7 +165,10 @@ struct Ours {
 }
 
 impl Ours {
-    fn resolve(&self, distinct: bool, second: Option<&ScalarValue>) -> Result<Function, SqlError> {
+    /// `constants` has a place for each argument. `syntax` has made the direction of a `WITHIN GROUP` the last.
+    fn resolve(&self, distinct: bool, constants: &[Option<&ScalarValue>]) -> Result<Function, SqlError> {
+        let second = constants.get(1).copied().flatten();
+        let descending = constants[1..].last() == Some(&Some(&ScalarValue::Boolean(Some(true))));
         Ok(match self.function {
             Function::Count if distinct => Function::CountDistinct,
             Function::Min | Function::Max | Function::ApproxCountDistinct => self.function,
@@ -123,6 +180,13 @@ impl Ours {
                 let function = Function::ApproxTopK(k.try_into().unwrap_or(0));
                 function.ty(Some(ValueType::BigInt)).map(|_| function)?
             }
+            Function::Mode { .. } => Function::Mode { descending },
+            Function::PercentileCont(_) if constants.len() > 1 => match second {
+                Some(&ScalarValue::Float64(Some(q))) => {
+                    Function::PercentileCont(Percentile::new(q, descending)?)
+                }
+                _ => return Err(SqlError::unsupported("a percentile that is NULL or not a constant")),
+            },
             function => function,
         })
     }
@@ -138,8 +202,20 @@ impl Ours {
         }
     }
 
-    fn is_quantile(&self) -> bool {
-        matches!(self.function, Function::QuantileDisc(_) | Function::ApproxQuantile(_))
+    fn arguments(&self) -> RangeInclusive<usize> {
+        match self.function {
+            Function::QuantileDisc(_) | Function::ApproxQuantile(_) => 2..=2,
+            Function::Regression(_) | Function::Pick(_) => 2..=2,
+            Function::ApproxTopK(_) => 2..=3,
+            Function::PercentileCont(_) if self.name != "median" => 2..=3,
+            Function::Mode { .. } => 1..=2,
+            _ => 1..=1,
+        }
+    }
+
+    fn keeps_values(&self) -> bool {
+        use Function::{ApproxQuantile, Mode, PercentileCont, QuantileDisc};
+        matches!(self.function, QuantileDisc(_) | ApproxQuantile(_) | PercentileCont(_) | Mode { .. })
     }
 }
 
@@ -153,19 +229,28 @@ impl AggregateUDFImpl for Ours {
     }
 
     fn coerce_types(&self, arguments: &[DataType]) -> Result<Vec<DataType>> {
-        let typed = |ty: &DataType| if ty.is_null() { DataType::Int64 } else { ty.clone() };
+        let takes_doubles = matches!(self.function, Function::Regression(_) | Function::PercentileCont(_));
+        let typed = |ty: &DataType| match ty {
+            _ if takes_doubles && (ty.is_numeric() || ty.is_null()) => DataType::Float64,
+            DataType::Null => DataType::Int64,
+            _ => ty.clone(),
+        };
         Ok(arguments.iter().map(typed).collect())
     }
 
     fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
-        let is_top_k = matches!(self.function, Function::ApproxTopK(_));
-        let wanted = 1 + usize::from(self.is_quantile() || is_top_k);
-        let has_weight = is_top_k && arguments.len() == 3;
+        let has_weight = matches!(self.function, Function::ApproxTopK(_)) && arguments.len() == 3;
         if has_weight && !arguments[2].is_integer() {
             return Err(SqlError::BadSql("the weight of approx_top_k must be an integer".into()).into());
         }
-        if arguments.len() != wanted && !has_weight {
+        if !self.arguments().contains(&arguments.len()) {
+            let wanted = *self.arguments().start();
             return Err(SqlError::BadSql(format!("{} takes {wanted} argument(s)", self.name)).into());
+        }
+        if matches!(self.function, Function::Regression(_))
+            && arguments != [DataType::Float64, DataType::Float64]
+        {
+            return Err(SqlError::BadSql(format!("{} needs two numbers", self.name)).into());
         }
         if self.name.starts_with("bool_") && arguments[0] != DataType::Boolean {
             return Err(SqlError::BadSql(format!("{} needs a BOOLEAN", self.name)).into());
@@ -185,7 +270,10 @@ impl AggregateUDFImpl for Ours {
     }
 
     fn is_nullable(&self) -> bool {
-        !matches!(self.function, Function::Count | Function::ApproxCountDistinct)
+        !matches!(
+            self.function,
+            Function::Count | Function::ApproxCountDistinct | Function::Regression(Statistic::Count)
+        )
     }
 
     fn default_value(&self, ty: &DataType) -> Result<ScalarValue> {
@@ -198,12 +286,14 @@ impl AggregateUDFImpl for Ours {
             let inner = function.accumulator(AccumulatorArgs { is_distinct, ..args })?;
             return Ok(if is_text { Box::new(copied::Copied(inner)) } else { inner });
         }
-        let second =
-            args.exprs.get(1).and_then(|second| second.downcast_ref::<Literal>()).map(Literal::value);
+        let constants =
+            args.exprs.iter().map(|argument| argument.downcast_ref::<Literal>().map(Literal::value));
         let (argument, result) = (args.expr_fields[0].data_type(), args.return_type().clone());
-        Ok(match self.resolve(args.is_distinct, second)? {
-            Function::QuantileDisc(q) | Function::ApproxQuantile(q) => {
-                Box::new(quantile::Quantile::new(q, result))
+        Ok(match self.resolve(args.is_distinct, &constants.collect::<Vec<_>>())? {
+            function if self.keeps_values() => Box::new(quantile::Quantile::new(function, result)),
+            Function::Regression(statistic) => Box::new(pairs::Pairs::new(statistic)),
+            Function::Pick(pick) => {
+                Box::new(pick::Picked::new(pick, argument, args.expr_fields[1].data_type())?)
             }
             Function::ApproxTopK(_) => {
                 return Err(SqlError::unsupported("approx_top_k other than over a table's rows").into());
@@ -225,9 +315,11 @@ impl AggregateUDFImpl for Ours {
         if let Some((function, is_distinct)) = self.delegate(args.is_distinct) {
             return function.state_fields(StateFieldsArgs { is_distinct, ..args });
         }
-        let types = match self.is_quantile() {
-            true => vec![DataType::new_list(args.return_type().clone(), true)],
-            false => vec![DataType::Binary; moments::TOTALS],
+        let types = match self.function {
+            _ if self.keeps_values() => vec![DataType::new_list(args.return_type().clone(), true)],
+            Function::Regression(_) => vec![DataType::Binary; pairs::TOTALS],
+            Function::Pick(_) => args.input_fields.iter().map(|field| field.data_type().clone()).collect(),
+            _ => vec![DataType::Binary; moments::TOTALS],
         };
         let field = |(place, ty)| Arc::new(Field::new(format!("{}[{place}]", args.name), ty, true));
         Ok(types.into_iter().enumerate().map(field).collect())

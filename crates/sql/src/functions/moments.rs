@@ -2,7 +2,7 @@
 //!
 //! Nothing rounds before the end, so values may cancel, and a sliding window may take them out again.
 
-use aggregate::Function;
+use aggregate::{Function, ratio};
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
@@ -115,16 +115,6 @@ pub(super) fn merge_into(totals: &mut [BigInt], states: &[ArrayRef]) {
     for (total, parts) in totals.iter_mut().zip(states) {
         *total += parts.as_binary::<i32>().iter().flatten().map(BigInt::from_signed_bytes_le).sum::<BigInt>();
     }
-}
-
-/// A quotient of two integers, either of which may be far beyond a double's range.
-pub(super) fn ratio(numerator: &BigInt, denominator: &BigInt) -> f64 {
-    let shift = 80 - (numerator.bits() as i64 - denominator.bits() as i64);
-    let quotient =
-        if shift >= 0 { (numerator << shift) / denominator } else { numerator / (denominator << -shift) };
-    // In two steps, since the power of two may itself be out of range.
-    let half = (shift / 2) as i32;
-    quotient.to_f64().unwrap_or(f64::NAN) * 0.5f64.powi(half) * 0.5f64.powi(shift as i32 - half)
 }
 
 impl Accumulator for Moments {

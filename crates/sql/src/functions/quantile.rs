@@ -1,19 +1,19 @@
-//! Quantiles of aggregated results. Those are few and already here, so they are simply kept and ranked.
+//! Quantiles and modes of aggregated results. Those are few and already here, so they are simply kept and ranked.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use aggregate::Fraction;
+use aggregate::Function;
 use arrow::array::{Array, ArrayRef, AsArray, new_empty_array};
-use arrow::compute::{cast, concat, filter, is_not_null, sort_to_indices};
-use arrow::datatypes::DataType;
+use arrow::compute::{SortOptions, cast, concat, filter, is_not_null, partition, sort, sort_to_indices};
+use arrow::datatypes::{DataType, Float64Type};
 use datafusion::common::utils::SingleRowListArrayBuilder;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::Accumulator;
 
 #[derive(Debug)]
 pub(super) struct Quantile {
-    fraction: Fraction,
+    function: Function,
     ty: DataType,
     /// The values that are not NULL, in order of arrival, which is the order in which a window drops them.
     runs: VecDeque<ArrayRef>,
@@ -22,8 +22,8 @@ pub(super) struct Quantile {
 }
 
 impl Quantile {
-    pub fn new(fraction: Fraction, ty: DataType) -> Self {
-        Self { fraction, ty, runs: VecDeque::new(), bytes: size_of::<Self>() }
+    pub fn new(function: Function, ty: DataType) -> Self {
+        Self { function, ty, runs: VecDeque::new(), bytes: size_of::<Self>() }
     }
 
     fn values(&self) -> Result<ArrayRef> {
@@ -54,9 +54,26 @@ impl Accumulator for Quantile {
         // A window does this for each row.
         aggregate::checkpoint(0)?;
         let values = self.values()?;
-        let Some(rank) = self.fraction.rank(values.len() as u64) else { return (&self.ty).try_into() };
-        let order = sort_to_indices(&values, None, Some(rank as usize))?;
-        ScalarValue::try_from_array(&values, order.value(rank as usize - 1) as usize)
+        let count = values.len() as u64;
+        match self.function {
+            Function::QuantileDisc(q) | Function::ApproxQuantile(q) if let Some(rank) = q.rank(count) => {
+                let order = sort_to_indices(&values, None, Some(rank as usize))?;
+                ScalarValue::try_from_array(&values, order.value(rank as usize - 1) as usize)
+            }
+            Function::PercentileCont(percentile) if let Some(ranks) = percentile.neighbours(count) => {
+                let sorted = sort(&values, None)?;
+                let neighbours =
+                    ranks.map(|rank| sorted.as_primitive::<Float64Type>().value(rank as usize - 1));
+                Ok(percentile.interpolate(count, neighbours).into())
+            }
+            Function::Mode { descending } if count > 0 => {
+                let sorted = [sort(&values, Some(SortOptions::new(descending, false)))?];
+                let runs = partition(&sorted)?.ranges().into_iter();
+                let longest = runs.rev().max_by_key(|run| run.len()).unwrap_or_default();
+                ScalarValue::try_from_array(&sorted[0], longest.start)
+            }
+            _ => (&self.ty).try_into(),
+        }
     }
 
     fn size(&self) -> usize {

@@ -3,11 +3,12 @@
 use std::mem::replace;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CastKind, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, Ident, Value,
+    BinaryOperator, CastKind, DataType, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArgumentList, FunctionArguments, Ident, Value,
 };
 
 use super::folded;
+use crate::functions::{ROW, ROW_OR_NULL};
 
 /// A balanced tree's left edge is shorter than this too, so its parts are not taken apart again and again.
 const LONG_CHAIN: usize = 16;
@@ -110,17 +111,31 @@ fn respell_call(call: &mut Function) -> Option<Expr> {
     let FunctionArguments::List(list) = &mut call.args else { return None };
     match (&*name, &mut list.args[..], &call.within_group[..]) {
         ("count", [Unnamed(star @ Argument::Wildcard)], []) => *star = Argument::Expr(number("1")),
-        ("percentile_cont", [_], [order]) => {
+        ("percentile_cont", [_], [order]) | ("mode", [], [order]) => {
             let descending = Expr::value(Value::Boolean(order.options.asc == Some(false)));
             list.args.insert(0, Unnamed(Argument::Expr(call.within_group.remove(0).expr)));
             list.args.push(Unnamed(Argument::Expr(descending)));
         }
-        ("percentile_cont", [_, _], []) => {
-            list.args.push(Unnamed(Argument::Expr(Expr::value(Value::Boolean(false)))))
-        }
         ("percentile_disc", [_], [order]) if order.options.asc != Some(false) => {
             list.args.insert(0, Unnamed(Argument::Expr(call.within_group.remove(0).expr)));
-            call.name = Ident::new("quantile_disc").into();
+        }
+        ("percentile_disc", [_], [_]) => call.name = Ident::new("percentile_disc with DESC").into(),
+        ("first" | "last", [_], []) if !list.clauses.is_empty() => {
+            call.name = Ident::new(format!("{name}_value")).into()
+        }
+        ("count" | "approx_count_distinct", [Unnamed(Argument::Expr(Expr::Tuple(fields)))], []) => {
+            list.args = vec![Unnamed(Argument::Expr(call_with(ROW, std::mem::take(fields))))];
+        }
+        // As in MySQL and Spark, this form leaves out the rows in which any is NULL.
+        ("count", [_, _, ..], []) if list.duplicate_treatment == Some(DuplicateTreatment::Distinct) => {
+            let row = call_of(ROW_OR_NULL, std::mem::take(&mut list.args));
+            list.args = vec![Unnamed(Argument::Expr(row))];
+        }
+        ("row", fields @ [_, _, ..], []) => {
+            let field = |argument: &mut _| {
+                if let Unnamed(Argument::Expr(field)) = argument { Some(take(field)) } else { None }
+            };
+            return fields.iter_mut().map(field).collect::<Option<_>>().map(Expr::Tuple);
         }
         ("mod", [Unnamed(Argument::Expr(a)), Unnamed(Argument::Expr(b))], []) => {
             return Some(Expr::BinaryOp {
@@ -135,7 +150,17 @@ fn respell_call(call: &mut Function) -> Option<Expr> {
 }
 
 pub(super) fn call<const N: usize>(name: &str, arguments: [Expr; N]) -> Expr {
-    let args = arguments.map(|argument| FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))).into();
+    call_with(name, arguments)
+}
+
+fn call_with(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
+    call_of(
+        name,
+        arguments.into_iter().map(|argument| FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))).collect(),
+    )
+}
+
+fn call_of(name: &str, args: Vec<FunctionArg>) -> Expr {
     Expr::Function(Function {
         name: Ident::new(name).into(),
         uses_odbc_syntax: false,

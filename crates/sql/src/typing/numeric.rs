@@ -126,7 +126,8 @@ impl<'a> Tracer<'a> {
                 }
             }
             "coalesce" | "nvl" | "nullif" | "greatest" | "least" => widest(arguments)?,
-            "abs" | "sum" | "min" | "max" | "quantile_disc" | "lag" | "lead" | "first_value"
+            "abs" | "sum" | "min" | "max" | "quantile_disc" | "percentile_disc" | "mode" | "first"
+            | "last" | "arg_min" | "arg_max" | "min_by" | "max_by" | "lag" | "lead" | "first_value"
             | "last_value" | "nth_value" => widest(first)?,
             "ceil" | "floor" | "round" | "trunc" | "sign" | "sqrt" | "exp" | "ln" | "log" | "log10"
             | "power" => {

@@ -1,6 +1,7 @@
 //! Where PostgreSQL's typing of one operation differs from DataFusion's.
 
 use std::mem::take;
+use std::sync::Arc;
 
 use aggregate::ValueType;
 use arrow::datatypes::{DataType, IntervalUnit};
@@ -8,14 +9,15 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRewriter};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
-    Between, BinaryExpr, Case, Expr, ExprSchemable, Operator, Subquery, binary_expr, lit,
+    Between, BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, Subquery, binary_expr, lit,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use super::fold::fold;
 use super::union::cast_columns;
 use super::{Budget, HUGEINT, TIMESTAMP, built_in, decimal};
-use crate::SqlError;
+use crate::functions::{ROW, row, row_fields};
+use crate::{SqlError, algebra};
 
 const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 
@@ -103,6 +105,10 @@ impl Typer<'_> {
                 self.unify([&mut *test.expr].into_iter().chain(&mut test.list).collect())?;
                 self.coerce(Expr::InList(test))
             }
+            Expr::InSubquery(mut test) if let Some(fields) = row_fields(&test.expr).map(<[_]>::to_vec) => {
+                *test.expr = self.unify_rows(fields, &mut test.subquery)?;
+                Ok(Expr::InSubquery(test))
+            }
             Expr::InSubquery(mut test) => {
                 self.unify_with_rows(&mut test.expr, &mut test.subquery)?;
                 self.coerce(Expr::InSubquery(test))
@@ -173,6 +179,28 @@ impl Typer<'_> {
             rows.subquery = cast_columns(rows.subquery.clone(), &[Some(ty)])?;
         }
         Ok(())
+    }
+
+    /// The row that is sought, in types that the subquery's have too. That is left with one column, of rows.
+    fn unify_rows(&self, mut fields: Vec<Expr>, rows: &mut Subquery) -> Result<Expr> {
+        let (schema, mut columns) = (rows.subquery.schema(), algebra::columns(&rows.subquery));
+        for (field, column) in fields.iter_mut().zip(&mut columns) {
+            let found = column.get_type(schema)?;
+            read_in_column(field, &found)?;
+            let types = [self.type_of(field)?, found];
+            if let Some(ty) = common_type(&types) {
+                (*field, *column) = (self.cast(take(field), &ty)?, take(column).cast_to(&ty, schema)?);
+            } else if !(types[0] == types[1]
+                || types.iter().all(DataType::is_numeric)
+                || types.contains(&DataType::Null))
+            {
+                return Err(SqlError::BadSql("the two sides of IN must have matching types".into()).into());
+            }
+        }
+        // The first column's name is free from here on, and like no other.
+        let whole = row(columns).alias(schema.field(0).name());
+        rows.subquery = Arc::new(algebra::project(LogicalPlan::clone(&rows.subquery), vec![whole])?);
+        Ok(row(fields))
     }
 
     /// DataFusion's coercion, and then the folding of the casts that it added and of the node itself.
@@ -253,6 +281,8 @@ impl Typer<'_> {
             ("timezone", [_, time]) if self.type_of(time)? != TIMESTAMP => {
                 call.func = built_in("local_time").clone().into()
             }
+            // It is not folded, since `IN` may yet cast its fields.
+            (ROW, _) => return Ok(Expr::ScalarFunction(call)),
             ("current_date", []) => return self.cast(now(), &DataType::Date32),
             ("nullif", [date, _]) if self.type_of(date)? == DataType::Date32 => {}
             ("coalesce" | "greatest" | "least" | "nullif" | "nvl", all) => {

@@ -1,27 +1,29 @@
-//! Which measures each aggregate function needs, and how its values are made from their states.
+//! How the values of each aggregate function are made from the states of its measures.
+
+mod distinct;
+mod measures;
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array, StringArray, UInt32Array};
-use arrow::row::{RowConverter, SortField};
+use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array, StringArray};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 
-use crate::expr::comparable;
+use self::measures::measures_of;
 use crate::group::Column;
-use crate::rounds::{Groups, Locator, Pager, Ranking, Search, refine};
-use crate::state::{Dyadic, State, Tally, frequent, hyperloglog, log_buckets};
+use crate::rounds::{Groups, Ranking, Search, refine};
+use crate::state::{Dyadic, Ordered, State, Tally, frequent, hyperloglog, log_buckets};
+use crate::words::{double, flip};
 use crate::{
-    Aggregate, Bound, BoundKind, Error, Fraction, Function, Job, Kind, Measure, Partial, Result, Scatter,
-    Sort, ValueType,
+    Aggregate, Bound, BoundKind, Error, Expr, Fraction, Function, Job, Measure, PairSums, Partial,
+    Percentile, Result, Scatter, Sort, Statistic, ValueType,
 };
-
-/// The most that the root holds of the distinct values of a quantile that fits no word.
-const FREQUENCY_BYTES: usize = 32 << 20;
 
 /// One aggregate, and where its measures are in the job.
 pub(crate) struct Recipe {
     function: Function,
     argument: ValueType,
+    /// The other argument, if there are two.
+    second: Option<Expr>,
     ty: ValueType,
     pub measures: Vec<usize>,
 }
@@ -38,42 +40,26 @@ pub(crate) struct Page<'a> {
 impl Recipe {
     /// Adds to `all` the measures that are not there yet.
     pub fn new(aggregate: &Aggregate, all: &mut Vec<Measure>) -> Result<Self> {
-        use Function as F;
-        let Aggregate { function, argument, filter } = aggregate;
-        let ty = argument.as_ref().map_or(ValueType::BigInt, |argument| argument.ty);
-        let kinds: &[Kind] = match function {
-            F::Count => &[Kind::Count],
-            F::Sum | F::Avg => &[Kind::Sum],
-            F::VarPop | F::VarSamp | F::StddevPop | F::StddevSamp => &[Kind::Sum, Kind::Squares],
-            F::Min => &[Kind::Min],
-            F::Max => &[Kind::Max],
-            F::QuantileDisc(_) if ty.fits_word() => &[Kind::Ranks, Kind::Count, Kind::Min, Kind::Max],
-            F::QuantileDisc(_) => &[Kind::Frequencies],
-            F::CountDistinct => &[Kind::Distinct],
-            F::ApproxQuantile(_) => &[Kind::LogBuckets],
-            F::ApproxCountDistinct => &[Kind::HyperLogLog],
-            F::ApproxTopK(_) => &[Kind::Frequent],
+        let needed = measures_of(aggregate)?;
+        let (first, second) = match aggregate.argument.as_ref().and_then(Expr::as_pair) {
+            Some((first, second)) => (Some(first), Some(second)),
+            None if matches!(aggregate.function, Function::PercentileCont(_)) => {
+                (needed[0].argument.as_ref(), None)
+            }
+            None => (aggregate.argument.as_ref(), None),
         };
-        // Without its widening cast an integer is a plain column, whose sum can take the coded route.
-        let argument = argument.as_ref().map(|each| if ty.is_integer() { each.unwidened() } else { each });
-        let argument = argument.filter(|each| each.ty.is_integer()).or(aggregate.argument.as_ref());
-        let place = |&kind: &Kind| {
-            let is_constant = kind == Kind::Count && argument.is_some_and(|each| each.as_number().is_some());
-            let measure = Measure {
-                kind,
-                argument: argument.filter(|_| !is_constant).cloned(),
-                filter: filter.clone(),
-            };
-            all.iter().position(|known| *known == measure).unwrap_or_else(|| {
-                all.push(measure);
+        let place = |measure: &Measure| {
+            all.iter().position(|known| known == measure).unwrap_or_else(|| {
+                all.push(measure.clone());
                 all.len() - 1
             })
         };
         Ok(Self {
-            function: *function,
-            argument: ty,
+            function: aggregate.function,
+            argument: first.map_or(ValueType::BigInt, |first| first.ty),
+            second: second.cloned(),
             ty: aggregate.ty()?,
-            measures: kinds.iter().map(place).collect(),
+            measures: needed.iter().map(place).collect(),
         })
     }
 
@@ -109,8 +95,19 @@ impl Recipe {
         let (len, state) = (page.partial.len(), &page.partial.states[self.measures[0]]);
         match (self.function, state) {
             (Function::CountDistinct, _) => self.count_distinct(page).await,
-            (Function::QuantileDisc(q), _) if self.ty.fits_word() => self.quantile_of_words(page, q).await,
+            (Function::QuantileDisc(q), _) if self.ty.fits_word() => {
+                self.values(self.ranked(page, |count| q.rank(count)).await?)
+            }
             (Function::QuantileDisc(q), _) => self.quantile_of_frequencies(page, q).await,
+            (Function::PercentileCont(percentile), _) => self.percentile(page, percentile).await,
+            (Function::Mode { descending }, _) => self.mode(page, descending).await,
+            (Function::BitAnd, _) => self.fold_bits(page, |a, b| a & b).await,
+            (Function::BitOr, _) => self.fold_bits(page, |a, b| a | b).await,
+            (Function::StringAgg { descending }, _) => self.join_strings(page, descending).await,
+            (Function::Regression(statistic), _) => self.regression(page.partial, statistic),
+            (Function::Pick(_), State::Extremes(extremes)) => {
+                Ordered::read(extremes.iter().map(|extreme| extreme.bytes.as_deref()), self.ty)
+            }
             (Function::ApproxQuantile(q), State::Tally(tally)) => {
                 Ok(self.approximate_quantile(tally, len, q))
             }
@@ -216,51 +213,46 @@ impl Recipe {
         Ok(Arc::new(StringArray::from_iter_values(sketch.top(k as usize).0.iter().map(list))))
     }
 
-    async fn count_distinct(&self, page: Page<'_>) -> Result<ArrayRef> {
-        let (mut counts, mut locator) = (vec![0; page.partial.len()], Locator::new(&page.partial.keys)?);
-        let mut pager = Pager::new(page.scatter, page.job, page.groups, Some(self.measures[0]));
-        while let Some((values, _)) = pager.next().await? {
-            let Tally { groups, counts: blocks, .. } = locator.tally(values)?;
-            groups
-                .iter()
-                .zip(blocks)
-                .for_each(|(&group, bits)| counts[group as usize] += u64::from(bits.count_ones()));
-        }
-        Ok(integers(counts))
+    fn regression(&self, partial: &Partial, statistic: Statistic) -> Result<ArrayRef> {
+        let of_group = |group| {
+            let [x, y, xx, yy, xy] =
+                [0, 1, 2, 3, 4].map(|place| partial.states[self.measures[place]].sum(group));
+            let (x, count) = x?;
+            PairSums::new(count, [x, y?.0], [xx?.0, yy?.0, xy?.0]).value(statistic)
+        };
+        let values = (0..partial.len()).map(of_group).collect::<Result<Float64Array>>()?;
+        Ok(arrow::compute::cast(&values, &self.ty.arrow())?)
     }
 
-    async fn quantile_of_words(&self, page: Page<'_>, q: Fraction) -> Result<ArrayRef> {
+    /// The value of some `rank` in each group, given how many values that has.
+    async fn ranked(&self, page: Page<'_>, rank: impl Fn(u64) -> Option<u64>) -> Result<Vec<Option<i64>>> {
         let states = [1, 2, 3].map(|i| &page.partial.states[self.measures[i]]);
         let [State::Counts(counts), State::Least(least), State::Least(greatest)] = states else {
             return Err(Error::Mismatch);
         };
         let search = |group: usize| {
             let count = counts[group];
-            Some(Search { rank: q.rank(count)?, count, lo: least[group]?, hi: !greatest[group]? })
+            Some(Search { rank: rank(count)?, count, lo: least[group]?, hi: !greatest[group]? })
         };
         let searches = (0..counts.len()).map(search).collect();
-        self.values(refine(page.scatter, page.job, self.measures[0], &page.partial.keys, searches).await?)
+        refine(page.scatter, page.job, self.measures[0], &page.partial.keys, searches).await
     }
 
-    /// Strings and wide decimals have no words to make histograms of, so each distinct one comes here.
-    async fn quantile_of_frequencies(&self, page: Page<'_>, q: Fraction) -> Result<ArrayRef> {
-        let (mut tallies, mut locator) = (Vec::new(), Locator::new(&page.partial.keys)?);
-        let mut pager = Pager::new(page.scatter, page.job, page.groups, Some(self.measures[0]));
-        while let Some((values, _)) = pager.next().await? {
-            tallies.push(locator.tally(values)?);
-            if tallies.iter().map(Tally::bytes).sum::<usize>() > FREQUENCY_BYTES {
-                return Err(Error::TooLarge);
-            }
-        }
-        let same: Vec<u32> = (0..page.partial.len() as u32).collect();
-        let tally = Tally::merge(tallies.into_iter().map(|tally| (tally, &same[..])))?;
-        let values = tally.values.to_arrow(self.ty)?;
-        let sortable = comparable(&values)?;
-        let rows = RowConverter::new(vec![SortField::new(sortable.data_type().clone())])?
-            .convert_columns(&[sortable])?;
-        let entries: UInt32Array =
-            quantile_entries(&tally, same.len(), q, &rows.iter().collect::<Vec<_>>()).collect();
-        Ok(arrow::compute::take(&values, &entries, None)?)
+    async fn percentile(&self, page: Page<'_>, percentile: Percentile) -> Result<ArrayRef> {
+        let State::Counts(counts) = &page.partial.states[self.measures[1]] else {
+            return Err(Error::Mismatch);
+        };
+        let first = self.ranked(page, |count| percentile.neighbours(count).map(|[first, _]| first));
+        let other = |count| percentile.neighbours(count).filter(|[a, b]| a != b).map(|[_, second]| second);
+        let (first, second) = futures::try_join!(first, self.ranked(page, other))?;
+        let number = |word: i64| match self.argument {
+            ValueType::Double => double(flip(word)),
+            _ => word as f64 / self.unit(),
+        };
+        let between = |((&count, first), second): ((&u64, Option<i64>), Option<i64>)| {
+            Some(percentile.interpolate(count, [first?, second.or(first)?].map(number)))
+        };
+        Ok(Arc::new(counts.iter().zip(first).zip(second).map(between).collect::<Float64Array>()))
     }
 }
 

@@ -1,0 +1,116 @@
+//! The aggregates that are made from each group's distinct values. Those come to the root a page at a time, each once and
+//! with its whole count.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, StringArray, UInt32Array};
+use arrow::row::{RowConverter, SortField};
+
+use super::{Page, Recipe, integers, quantile_entries};
+use crate::expr::comparable;
+use crate::rounds::{Locator, Pager};
+use crate::state::{Ordered, Tally};
+use crate::{Error, Expr, Fraction, Result};
+
+/// The most that the root holds of them.
+const FREQUENCY_BYTES: usize = 32 << 20;
+
+fn check_held(bytes: usize) -> Result<()> {
+    if bytes > FREQUENCY_BYTES { Err(Error::TooLarge) } else { Ok(()) }
+}
+
+impl Recipe {
+    async fn each_tally(&self, page: Page<'_>, mut visit: impl FnMut(Tally) -> Result<()>) -> Result<()> {
+        let mut locator = Locator::new(&page.partial.keys)?;
+        let mut pager = Pager::new(page.scatter, page.job, page.groups, Some(self.measures[0]));
+        while let Some((values, _)) = pager.next().await? {
+            visit(locator.tally(values)?)?;
+        }
+        Ok(())
+    }
+
+    async fn whole_tally(&self, page: Page<'_>) -> Result<Tally> {
+        let mut tallies = Vec::new();
+        self.each_tally(page, |tally| {
+            tallies.push(tally);
+            check_held(tallies.iter().map(Tally::bytes).sum())
+        })
+        .await?;
+        let same: Vec<u32> = (0..page.partial.len() as u32).collect();
+        Tally::merge(tallies.into_iter().map(|tally| (tally, &same[..])))
+    }
+
+    pub(super) async fn count_distinct(&self, page: Page<'_>) -> Result<ArrayRef> {
+        let mut counts = vec![0; page.partial.len()];
+        self.each_tally(page, |Tally { groups, counts: blocks, .. }| {
+            for (group, bits) in groups.into_iter().zip(blocks) {
+                counts[group as usize] += u64::from(bits.count_ones());
+            }
+            Ok(())
+        })
+        .await?;
+        Ok(integers(counts))
+    }
+
+    pub(super) async fn fold_bits(&self, page: Page<'_>, join: fn(i64, i64) -> i64) -> Result<ArrayRef> {
+        let mut folded = vec![None; page.partial.len()];
+        self.each_tally(page, |tally| {
+            for ((&group, block), bits) in tally.groups.iter().zip(tally.values.words).zip(tally.counts) {
+                let members = (0..64).filter(|bit| bits >> bit & 1 == 1).map(|bit| block << 6 | bit);
+                folded[group as usize] = members.chain(folded[group as usize]).reduce(join);
+            }
+            Ok(())
+        })
+        .await?;
+        self.values(folded)
+    }
+
+    pub(super) async fn mode(&self, page: Page<'_>, descending: bool) -> Result<ArrayRef> {
+        let mut best: Vec<Option<(u64, Vec<u8>)>> = vec![None; page.partial.len()];
+        self.each_tally(page, |tally| {
+            // Many groups may share one long string.
+            check_held(tally.values.named_bytes())?;
+            let values = tally.values.to_arrow(self.ty)?;
+            let mut ordered = Ordered::new(&values, &values)?;
+            for (entry, (group, count)) in tally.groups.into_iter().zip(tally.counts).enumerate() {
+                let value = ordered.write(entry);
+                let beats = |(most, other): &(u64, Vec<u8>)| {
+                    count > *most || count == *most && (value > other.as_slice()) == descending
+                };
+                if best[group as usize].as_ref().is_none_or(beats) {
+                    best[group as usize] = Some((count, value.to_vec()));
+                }
+            }
+            check_held(best.iter().flatten().map(|(_, value)| value.len()).sum())
+        })
+        .await?;
+        Ordered::read(best.iter().map(|best| best.as_ref().map(|(_, value)| value.as_slice())), self.ty)
+    }
+
+    pub(super) async fn join_strings(&self, page: Page<'_>, descending: bool) -> Result<ArrayRef> {
+        let tally = self.whole_tally(page).await?;
+        let separator = self.second.as_ref().and_then(Expr::as_text).unwrap_or_default();
+        check_held(tally.values.named_bytes() + tally.groups.len() * separator.len())?;
+        let (values, mut lists) = (tally.values.to_arrow(self.ty)?, vec![Vec::new(); page.partial.len()]);
+        for (&group, text) in tally.groups.iter().zip(values.as_string::<i32>()) {
+            lists[group as usize].extend(text);
+        }
+        let join = |mut list: Vec<&str>| {
+            list.sort_unstable_by(|a, b| if descending { b.cmp(a) } else { a.cmp(b) });
+            (!list.is_empty()).then(|| list.join(separator))
+        };
+        Ok(Arc::new(lists.into_iter().map(join).collect::<StringArray>()))
+    }
+
+    /// Strings and wide decimals have no words to make histograms of, so each distinct one comes here.
+    pub(super) async fn quantile_of_frequencies(&self, page: Page<'_>, q: Fraction) -> Result<ArrayRef> {
+        let tally = self.whole_tally(page).await?;
+        let values = tally.values.to_arrow(self.ty)?;
+        let sortable = comparable(&values)?;
+        let rows = RowConverter::new(vec![SortField::new(sortable.data_type().clone())])?
+            .convert_columns(&[sortable])?;
+        let entries: UInt32Array =
+            quantile_entries(&tally, page.partial.len(), q, &rows.iter().collect::<Vec<_>>()).collect();
+        Ok(arrow::compute::take(&values, &entries, None)?)
+    }
+}
