@@ -117,6 +117,8 @@ QUERIES = [
        USING (switch_id) GROUP BY 1""",
     """WITH named AS (SELECT coalesce(site, '?') AS site, bytes * 8 AS bits FROM flows JOIN switches USING (switch_id))
        SELECT site, sum(bits) FROM named WHERE bits > (SELECT max(bits) / 2 FROM named) GROUP BY 1""",
+    """SELECT name, bit_or(bytes), median(bytes), count(DISTINCT (site, app)), string_agg(DISTINCT app, ',' ORDER BY app), covar_pop(bytes, load),
+       arg_max(site, bytes) FROM switches LEFT JOIN flows USING (switch_id) WHERE switch_id > 100 GROUP BY 1""",
     # Outer joins.
     "SELECT coalesce(site, 'unknown'), count(*), count(name), sum(bytes) FROM flows LEFT JOIN switches USING (switch_id) GROUP BY 1",
     "SELECT f.switch_id, count(*) FROM flows f LEFT JOIN switches s ON f.switch_id = s.switch_id WHERE name IS NULL GROUP BY 1",
@@ -207,6 +209,23 @@ def test_one_holds_16_mib_and_no_more(cluster, both):
     joined = "SELECT right(note, 1), count(*) FROM flows JOIN notes ON id = bytes * 100 + port GROUP BY 1 ORDER BY 1"
     assert cluster.rows(joined) == cluster.rows("SELECT port::text, count(*) FROM flows GROUP BY 1 ORDER BY 1")
     cluster.ask("DROP TABLE notes")
+
+
+def test_a_table_that_is_too_large_to_send_at_once_is_joined_in_parts(both):
+    """Random letters do not compress. The ranges are adjacent, so that each cut between parts falls on an end."""
+    rng, columns = random.Random(2), ["lo INT", "hi INT", "cidr VARCHAR", "noise VARCHAR"]
+    both.cluster.ask(f"CREATE LOOKUP TABLE large ({', '.join(columns)})")
+    both.mirror("large", columns)
+    cidr = lambda row: f"10.{row // 27}.{row // 9 % 3}.{row % 9}/32" if row < 100 else None
+    both.append("large", [(row, row + 1, cidr(row), rng.randbytes(30_000 if row < 100 else 3_000).hex()) for row in range(1400)])
+    for sql in [
+        "SELECT app, count(*), count(DISTINCT noise), max(noise) FROM flows JOIN large ON bytes = lo GROUP BY 1",
+        "SELECT lo, count(*), min(noise) FROM flows LEFT JOIN large ON switch_id * 13 >= lo AND switch_id * 13 < hi GROUP BY 1",
+        "SELECT lo, count(bytes), count(*), min(noise) FROM flows FULL JOIN large ON switch_id * 9 = lo GROUP BY 1",
+        "SELECT noise, count(*) FROM flows LEFT JOIN large ON in_subnet(dst_ip, cidr) AND cidr IS NOT NULL GROUP BY 1",
+    ]:
+        both.check(sql)
+    both.cluster.ask("DROP TABLE large")
 
 
 @pytest.mark.parametrize("sql, code", [

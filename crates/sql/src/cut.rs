@@ -14,6 +14,7 @@ use datafusion::common::{DFSchemaRef, DataFusionError, Result};
 use datafusion::logical_expr::{Distinct, Expr, Extension, LogicalPlan, TableScan};
 use layout::Table;
 
+use self::joins::without_unread_columns;
 use crate::SqlError;
 use crate::above::is_inner_join;
 use crate::algebra::outer_columns;
@@ -135,7 +136,7 @@ impl Cutter<'_> {
         let (keys, aggregates) = (self.restate_all(keys, &rows)?, self.restate_all(aggregates, &rows)?);
         records::refuse_whole(&keys, &aggregates, &rows)?;
         let parts = Parts { joins: take(&mut rows.joins), filter: take(&mut rows.filter), keys, aggregates };
-        let mut parts = parts.try_map(|expr| self.cut_inner(expr))?;
+        let mut parts = without_unread_columns(parts)?.try_map(|expr| self.cut_inner(expr))?;
         for join in &mut parts.joins {
             if !outer_columns(&join.other).is_empty() {
                 return Err(correlated());

@@ -202,7 +202,14 @@ impl Frame {
     }
 
     fn coded(&self, expr: &Expr) -> Result<Option<Source>> {
-        self.on_dictionary(expr).map_or_else(|| self.choice_of_texts(expr), |coded| Ok(Some(coded)))
+        match (self.on_dictionary(expr), &expr.node) {
+            (Some(coded), _) => Ok(Some(coded)),
+            (None, Node::Apply(Op::Lookup(map), keys)) => {
+                let keys = self.operands(keys)?.into_iter().map(|key| key.spread(self.rows));
+                map.get(&keys.collect::<Result<Vec<_>>>()?, self.rows).map(Some)
+            }
+            (None, _) => self.choice_of_texts(expr),
+        }
     }
 
     /// A `CASE` whose results are all constant strings. A row's code is the number of its arm.
@@ -429,9 +436,6 @@ fn apply(ty: ValueType, op: &Op, operands: &[Expr], values: &[Value], rows: usiz
                 return Err(Error::ManyRows);
             }
             value.spread(rows)?
-        }
-        (Op::Lookup(map), keys) => {
-            map.get(&keys.iter().map(|key| key.spread(rows)).collect::<Result<Vec<_>>>()?, rows)?
         }
         (Op::Row { or_null }, _) => rows::write(operands, values, *or_null, rows)?,
         (Op::InRows, [subject, list]) => Arc::new(rows::is_in(&strings(subject)?, list)?),

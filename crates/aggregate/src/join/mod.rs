@@ -9,6 +9,7 @@
 
 mod condition;
 mod layers;
+mod split;
 mod union;
 
 use std::sync::Arc;

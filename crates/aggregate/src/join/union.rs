@@ -12,16 +12,15 @@ use futures::{StreamExt, TryStreamExt, stream};
 use host::Priority;
 use layout::{ColumnId, Labels, Schema, Table, TableId, Type, Values};
 
+use super::split::split;
 use crate::expr::{checkpoint, holds};
 use crate::{
     Accumulator, Aggregation, Ask, Batch, Error, Expr, Finished, Grouper, Input, Job, Kind, Literal, Measure,
-    Node, Op, Partial, Reply, Result, Scatter,
+    Node, Partial, Reply, Result, Scatter,
 };
 
-/// How many branches are asked at a time.
+/// How many jobs are asked at a time.
 const AT_ONCE: usize = 2;
-/// For the maps of one job. The root holds a copy for each peer that it is sending to.
-const MAP_BYTES: usize = 4 << 20;
 const BATCH_ROWS: usize = 4096;
 
 /// Some of the rows of a join.
@@ -40,9 +39,16 @@ pub(super) enum Source {
     Numbers(Arc<[i64]>),
 }
 
+/// Who answers for some of the rows.
+enum Share {
+    Peers(Job),
+    Root(Arc<Branch>, Arc<[i64]>),
+}
+
 pub(super) struct Union<'a> {
-    branches: Vec<Arc<Branch>>,
-    table: Arc<Table>,
+    /// Over the columns of the join.
+    job: Job,
+    shares: Vec<Share>,
     peers: &'a dyn Scatter,
 }
 
@@ -63,21 +69,29 @@ impl Union<'_> {
         peers: &dyn Scatter,
     ) -> Result<Finished> {
         let tests = std::mem::take(&mut aggregation.filter);
-        let narrow =
-            move || branches.iter().map(|branch| branch.filtered(&tests)).collect::<Result<Vec<_>>>();
-        let branches =
-            compute(peers, narrow).await?.into_iter().filter(Branch::may_have_rows).map(Arc::new).collect();
-        aggregation.run(&Union { branches, table: table.clone(), peers }).await
+        let (whole, table) = (aggregation.clone(), table.clone());
+        let prepare = move || {
+            let (job, mut shares) = (whole.job()?, Vec::new());
+            let branches =
+                branches.iter().map(|branch| branch.filtered(&tests)).collect::<Result<Vec<_>>>()?;
+            for branch in branches.into_iter().filter(Branch::may_have_rows) {
+                match branch.source.clone() {
+                    Source::Log => shares.extend(branch.jobs(&job, &table)?.into_iter().map(Share::Peers)),
+                    Source::Numbers(numbers) => shares.push(Share::Root(Arc::new(branch), numbers)),
+                }
+            }
+            Ok((job, shares))
+        };
+        let (job, shares) = compute(peers, prepare).await?;
+        aggregation.run(&Union { job, shares, peers }).await
     }
 
-    async fn ask(&self, branch: Arc<Branch>, job: &Job, ask: &Ask) -> Result<Reply> {
-        let (job, table) = (job.clone(), self.table.clone());
-        match branch.source.clone() {
-            Source::Log => {
-                self.peers.scatter(&compute(self.peers, move || branch.job(&job, &table)).await?, ask).await
-            }
-            Source::Numbers(numbers) => {
-                let ask = ask.clone();
+    async fn ask(&self, share: &Share, ask: &Ask) -> Result<Reply> {
+        match share {
+            Share::Peers(job) => self.peers.scatter(job, ask).await,
+            Share::Root(branch, numbers) => {
+                let (branch, numbers, job, ask) =
+                    (branch.clone(), numbers.clone(), self.job.clone(), ask.clone());
                 compute(self.peers, move || branch.partial(&job, &numbers)?.answer(&job, &ask)).await
             }
         }
@@ -87,8 +101,10 @@ impl Union<'_> {
 #[async_trait]
 impl Scatter for Union<'_> {
     async fn scatter(&self, job: &Job, ask: &Ask) -> Result<Reply> {
-        assert!(job.ranges.is_empty() && job.filters.is_empty(), "the branches have the filter");
-        let asked: Vec<_> = self.branches.iter().map(|branch| self.ask(branch.clone(), job, ask)).collect();
+        if *job != self.job {
+            return Err(Error::Mismatch);
+        }
+        let asked: Vec<_> = self.shares.iter().map(|share| self.ask(share, ask)).collect();
         let (mut replies, mut merged) = (stream::iter(asked).buffer_unordered(AT_ONCE), None);
         while let Some(reply) = replies.try_next().await? {
             merged = Some(match merged {
@@ -158,13 +174,9 @@ impl Branch {
         job.measures.iter().map(measure).collect()
     }
 
-    fn job(&self, job: &Job, table: &Table) -> Result<Job> {
+    fn jobs(&self, job: &Job, table: &Table) -> Result<Vec<Job>> {
         let measures = self.measures(job, table)?;
-        let job = Job::new(table.id, &self.filter, Expr::substitute_all(&job.keys, &self.columns)?, measures);
-        if job.expressions().map(map_bytes).sum::<usize>() > MAP_BYTES {
-            return Err(Error::JoinTooLarge);
-        }
-        Ok(job)
+        split(Job::new(table.id, &self.filter, Expr::substitute_all(&job.keys, &self.columns)?, measures))
     }
 
     /// Does at the root what the peers do for a branch of the log.
@@ -191,11 +203,6 @@ impl Branch {
         let states = accumulators.into_iter().map(|accumulator| accumulator.finish(grouper.len())).collect();
         Ok(Partial::new(grouper.finish()?, states))
     }
-}
-
-fn map_bytes(expr: &Expr) -> usize {
-    let own = if let Node::Apply(Op::Lookup(map), _) = &expr.node { map.packed_bytes() } else { 0 };
-    own + expr.operands().iter().map(map_bytes).sum::<usize>()
 }
 
 fn batch(values: Vec<i64>) -> Batch {

@@ -1,18 +1,19 @@
 //! Joins under an aggregate: of one log with whatever the root can compute by itself, such as a look-up table.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use aggregate::JoinKind;
 use arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{Column, DFSchema, Result};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
-use datafusion::logical_expr::{self as logical, Expr, JoinType, LogicalPlan, Operator};
+use datafusion::logical_expr::{self as logical, Expr, JoinType, LogicalPlan, Operator, lit};
 
 use super::{Cutter, Rows, reads_rows};
 use crate::above::flatten_inner_joins;
 use crate::algebra::{self, columns_read, outer_columns};
-use crate::gather::{Join, subquery};
+use crate::gather::{Join, Parts, subquery};
 
 /// Whether all that the test reads, also in its subqueries, is in these schemas.
 fn reads_only(test: &Expr, schemas: &[&DFSchema]) -> bool {
@@ -159,6 +160,27 @@ impl Rows {
         }
         self.output = output.clone();
     }
+}
+
+/// Puts NULL in the place of each column of a join that nothing reads, so that the root does not copy it.
+pub(super) fn without_unread_columns(mut parts: Parts) -> Result<Parts> {
+    let reads = |exprs: &[&Vec<Expr>]| {
+        exprs.iter().copied().flatten().flat_map(columns_read).collect::<BTreeSet<_>>()
+    };
+    let mut read = reads(&[&parts.filter, &parts.keys, &parts.aggregates]);
+    for join in parts.joins.iter_mut().rev() {
+        read.extend(reads(&[&join.on]));
+        let null = || lit(ScalarValue::Null);
+        let ours = join.columns.iter_mut().zip(join.output.columns());
+        ours.filter(|(_, name)| !read.contains(name)).for_each(|(column, _)| *column = null());
+        let theirs = join.other.schema().columns().into_iter().map(|name| match read.contains(&name) {
+            true => Expr::Column(name),
+            false => null().alias_qualified(name.relation, name.name),
+        });
+        join.other = Arc::new(algebra::project((*join.other).clone(), theirs.collect())?);
+        read = reads(&[&join.filter, &join.columns]);
+    }
+    Ok(parts)
 }
 
 /// The column of the log that a key shows in full: by itself, or as the column of another table that a join equates with it.

@@ -37,6 +37,11 @@ impl KeyColumns {
         arrays.iter().enumerate().map(column).collect::<Result<_>>().map(Self)
     }
 
+    /// The words, if they are all there is to a key.
+    pub fn only_words(&self) -> Option<&Words<'static>> {
+        if let [Column::Words(words)] = &self.0[..] { Some(words) } else { None }
+    }
+
     /// Replaces `key` by this row's. There is none if a part of it is NULL, or should be an address and is not.
     pub fn write(&self, row: usize, key: &mut Vec<u8>) -> Option<()> {
         key.clear();

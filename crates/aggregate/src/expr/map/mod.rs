@@ -2,29 +2,36 @@
 //!
 //! It travels compressed, and is unpacked only where it is evaluated. A relay passes it on as it came.
 
+mod finder;
 mod keys;
 mod packed;
+mod ranges;
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, UInt32Array};
-use arrow::compute::take;
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, UInt32Array, new_null_array};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::{concat, take};
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use self::finder::Finder;
 pub(crate) use self::keys::{KeyColumns, push_address};
+use super::Source;
 use super::limits::{check_size, checkpoint};
 use crate::Result;
 
 #[derive(Clone)]
 pub struct Map(Arc<Forms>);
 
-/// At least one is set.
+#[derive(Default)]
 struct Forms {
+    /// This or `packed` is set from the start.
     entries: OnceLock<Entries>,
     packed: OnceLock<Bytes>,
+    finder: OnceLock<Finder>,
 }
 
 struct Entries {
@@ -51,28 +58,17 @@ pub(crate) enum Search {
     Subnet,
 }
 
-impl Index {
-    fn find(&self, key: &[u8]) -> Option<usize> {
-        let (mut passed, mut end) = (0, self.bounds.len());
-        while passed < end {
-            let middle = passed.midpoint(end);
-            if self.bounds.value(middle) <= key { passed = middle + 1 } else { end = middle }
-        }
-        match self.search {
-            Search::Equal => passed.checked_sub(1).filter(|&last| self.bounds.value(last) == key),
-            Search::Range | Search::Subnet => (passed % 2 == 1).then_some(passed / 2),
-        }
-    }
-}
-
 impl Map {
     pub(crate) fn new(index: Index, places: UInt32Array, values: ArrayRef) -> Self {
-        Self(Arc::new(Forms { entries: Entries { index, places, values }.into(), packed: OnceLock::new() }))
+        Self(Arc::new(Forms { entries: Entries { index, places, values }.into(), ..Forms::default() }))
     }
 
     /// Its size on the wire. The first call packs it.
-    pub(crate) fn packed_bytes(&self) -> usize {
-        self.packed().len()
+    pub(crate) fn packed_bytes(&self) -> Result<usize> {
+        if let (Some(entries), None) = (self.0.entries.get(), self.0.packed.get()) {
+            checkpoint(packed::room_to_pack(entries))?;
+        }
+        Ok(self.packed().len())
     }
 
     fn packed(&self) -> &Bytes {
@@ -87,26 +83,24 @@ impl Map {
         Ok(self.0.entries.get_or_init(|| unpacked))
     }
 
-    /// The value for each row's key, or NULL if there is none.
-    pub(super) fn get(&self, keys: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
-        let Entries { index, places, values } = self.entries()?;
+    /// The value for each row's key, or NULL if there is none. It is coded if the values are strings, and few.
+    pub(super) fn get(&self, keys: &[ArrayRef], rows: usize) -> Result<Source> {
+        let entries @ Entries { index, values, .. } = self.entries()?;
         let keys = KeyColumns::new(keys, index.search == Search::Subnet)?;
-        let (mut key, mut last_key, mut last_place) = (Vec::new(), None, None);
-        let place = |row| {
-            keys.write(row, &mut key)?;
-            // Rows are sorted by their index columns, so a key often repeats.
-            if last_key.as_ref() != Some(&key) {
-                last_place = index.find(&key).map(|entry| places.value(entry));
-                last_key.get_or_insert_default().clone_from(&key);
-            }
-            last_place
-        };
-        let found: UInt32Array = (0..rows).map(place).collect();
-        if let Some(texts) = values.as_string_opt::<i32>() {
-            let bytes = found.iter().flatten().map(|place| texts.value(place as usize).len()).sum();
+        let codes = self.0.finder.get_or_init(|| Finder::new(entries, &keys)).places(entries, &keys, rows);
+        let texts = values.as_string_opt::<i32>();
+        if texts.is_some() && values.len() < rows {
+            checkpoint(values.get_buffer_memory_size())?;
+            let dictionary = concat(&[values, &new_null_array(values.data_type(), 1)])?;
+            return Ok(Source::Coded { codes: codes.into(), dictionary });
+        }
+        let found = BooleanBuffer::collect_bool(rows, |row| codes[row] < values.len() as u32);
+        let places = UInt32Array::new(codes.into(), Some(found.into()));
+        if let Some(texts) = texts {
+            let bytes = places.iter().flatten().map(|place| texts.value(place as usize).len()).sum();
             check_size(bytes).and_then(|()| checkpoint(bytes))?;
         }
-        Ok(take(values, &found, None)?)
+        Ok(Source::Plain(take(values, &places, None)?))
     }
 }
 
@@ -139,6 +133,6 @@ impl Serialize for Map {
 impl<'de> Deserialize<'de> for Map {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let packed = Bytes::deserialize(deserializer)?.into();
-        Ok(Self(Arc::new(Forms { entries: OnceLock::new(), packed })))
+        Ok(Self(Arc::new(Forms { packed, ..Forms::default() })))
     }
 }

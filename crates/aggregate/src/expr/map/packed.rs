@@ -28,6 +28,12 @@ struct Packed<'a> {
     values: &'a [u8],
 }
 
+/// About the most memory that [`pack`] takes.
+pub(super) fn room_to_pack(Entries { places, values, .. }: &Entries) -> usize {
+    const ENTRY_BYTES: usize = 32;
+    places.len() * (ENTRY_BYTES + 4 * values.get_buffer_memory_size() / values.len().max(1))
+}
+
 pub(super) fn pack(entries: &Entries) -> Bytes {
     try_pack(entries).expect("arrays of our types can be encoded in memory")
 }
@@ -84,8 +90,7 @@ impl Packed<'_> {
         let places = UInt32Array::from_iter_values(places.collect::<Vec<_>>());
         let batch = StreamReader::try_new(self.values, None).ok()?.next()?.ok()?;
         let values = Arc::clone(batch.columns().first()?);
-        let bounds_each = if index.search == Search::Equal { 1 } else { 2 };
-        let fits = index.bounds.len() == bounds_each * places.len()
+        let fits = index.bounds.len() == index.bounds_of_each() * places.len()
             && places.values().iter().all(|&place| (place as usize) < values.len());
         fits.then_some(Entries { index, places, values })
     }
