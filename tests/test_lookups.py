@@ -142,6 +142,9 @@ QUERIES = [
     "SELECT pattern, sum(bytes * weight) FROM flows LEFT JOIN patterns ON app LIKE pattern GROUP BY 1",
     "SELECT weight, count(*) FILTER (WHERE port < weight) FROM flows, patterns GROUP BY 1",
     # Subqueries that pick a row.
+    "SELECT (SELECT port * 2 WHERE app = 'web'), count(*) FROM flows WHERE EXISTS (SELECT 1 WHERE bytes > 700) GROUP BY 1",
+    """SELECT (SELECT name FROM switches s WHERE s.switch_id % 4 = port AND core AND site IN (SELECT site FROM sites WHERE city = 'Oslo')
+               ORDER BY name DESC LIMIT 1), count(*) FROM flows GROUP BY 1""",
     "SELECT (SELECT name FROM switches s WHERE s.switch_id = f.switch_id), count(*) FROM flows f WHERE switch_id > 22 GROUP BY 1",
     "SELECT sum((SELECT coalesce(cost, 1) + port FROM switches s WHERE s.switch_id = f.switch_id ORDER BY cost LIMIT 1)) FROM flows f",
     "SELECT (SELECT owner FROM networks WHERE in_subnet(dst_ip, cidr) ORDER BY bits DESC LIMIT 1) AS o, count(*) FROM flows GROUP BY o",

@@ -32,6 +32,7 @@ pub(super) struct Other(Vec<(ValueType, ArrayRef)>);
 
 impl Other {
     pub fn new(columns: &[ArrayRef]) -> Result<Self> {
+        assert!(!columns.is_empty(), "rows are counted by their columns");
         let typed = |array: &ArrayRef| {
             let ty = ValueType::from_arrow(array.data_type())?;
             Ok((ty, conform(array, ty)?))
@@ -40,7 +41,7 @@ impl Other {
     }
 
     pub fn rows(&self) -> usize {
-        self.0.first().map_or(0, |(_, column)| column.len())
+        self.0[0].1.len()
     }
 
     fn row_numbers(&self) -> ArrayRef {

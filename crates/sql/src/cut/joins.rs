@@ -21,7 +21,7 @@ fn reads_only(test: &Expr, schemas: &[&DFSchema]) -> bool {
         && columns_read(test).iter().all(|column| schemas.iter().any(|it| it.has_column(column)))
 }
 
-fn take_tests(tests: &mut Vec<Expr>, schemas: &[&DFSchema]) -> Vec<Expr> {
+pub(super) fn take_tests(tests: &mut Vec<Expr>, schemas: &[&DFSchema]) -> Vec<Expr> {
     tests.extract_if(.., |test| reads_only(test, schemas)).collect()
 }
 

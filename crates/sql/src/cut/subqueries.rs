@@ -11,6 +11,7 @@ use datafusion::logical_expr::{
     Expr, ExprSchemable, FetchType, JoinType, LogicalPlan, SkipType, Sort, SortExpr, lit, when,
 };
 
+use super::joins::take_tests;
 use super::{Cutter, Rows, correlated, reads_rows};
 use crate::algebra::{self, outer_columns};
 use crate::functions::only_value;
@@ -154,10 +155,17 @@ impl Rows {
         if order.iter().any(|key| key.expr.contains_outer()) {
             return Err(correlated());
         }
+        let (mut tests, columns) = (self.adopt(tests)?, self.adopt(columns)?);
+        // Before the sort, since a test with a subquery in it becomes a join, which keeps no order.
+        let theirs = take_tests(&mut tests, &[table.schema()]);
+        table = algebra::filter(table, theirs)?;
+        if table.schema().fields().is_empty() {
+            // It has no `FROM`, and its rows are counted by their columns.
+            table = algebra::project(table, vec![lit(true).alias(format!("row@{}", self.joins.len()))])?;
+        }
         if !order.is_empty() {
             table = LogicalPlan::Sort(Sort { expr: order, input: Arc::new(table), fetch: None });
         }
-        let (tests, columns) = (self.adopt(tests)?, self.adopt(columns)?);
         self.join(JoinKind::First, table, tests)?;
         let mut flags = self.output.columns().into_iter().rev().map(Expr::Column);
         let (several, any) = flags.next().zip(flags.next()).expect("the join has added them");
