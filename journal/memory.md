@@ -137,6 +137,23 @@ cannot tell whose the memory is, so a query's own limit must come first.
   It now runs in one piece, and gives up. Its strings count twice, since its results are a copy: 119 MB of them had taken a root to 282 MiB.
 - **A window's input, and the values of a subquery under `IN`,** are now weighed against their limits as they come.
 
+## Slack under the limit
+
+`tests/test_memory.py` passed 256 MiB in about one run of five. A line was logged at every MiB allocated near the ceiling, with the kernel's count,
+the allocator's, and the stack. It showed four causes. The first guess, that work simply took too much, was right for only two.
+
+| what the trace showed | peak, MiB | what was done |
+| --- | --- | --- |
+| Three columns of 18 MiB each passed the check at 208 MiB resident, since none had been filled yet. Only 110 were in use | 264 | The watch goes by the allocator's pages, used and freed, and no longer asks the kernel |
+| Pages leave that count when their purge begins. While the purging thread waited for a core, others took as many again | 259 | They wait for the purge. Far from the ceiling nobody looks, so nobody waits |
+| An append's 14 pieces had doubled their buffers, and were then copied whole into messages | 253 | They grow by an eighth, and messages share their memory (`net::Request::shared`) |
+| Long answers were collected without asking for room | not known by itself | Each asks after every batch, up to 64 MiB |
+
+The allocator's count leaves out about 10 MiB of stacks and tables, so the ceiling went from 240 to 224 MiB. Lowering it alone would not have done: the
+first two causes overshoot by as much as is being allocated. In six runs, three at a time on a machine with three times more work than cores, the queries now peak at
+221 to 235 MiB, bodies of strings at 214 to 221, and bodies of numbers at 185 to 219. The highest is a sort at the root, which has its own
+limit and asks for no room.
+
 ## Idle
 
 Caches of a peer's own disk are emptied after 20 to 40 s without a query or a commit. Fresh peers have 5 MiB. 75 s after a run with 5 million rows

@@ -11,7 +11,8 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ffi::CStr;
 use std::ptr::null_mut;
-use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Mutex, OnceLock};
 
 use host::Memory;
 use tikv_jemalloc_sys::mallctl;
@@ -28,7 +29,7 @@ static SETTINGS: &[u8; 56] = b"narenas:2,dirty_decay_ms:20000,max_background_thr
 /// between two requests for room. What is above the ceiling is for stacks and the allocator's own tables.
 const BUDGET: usize = 12;
 const CEILING: usize = 14;
-/// A thread looks at the total each time that it has allocated so much.
+/// A thread reports what it has allocated each time that this has come to so much.
 const STRIDE: usize = 1 << 20;
 /// Fewer freed bytes are not given back early. Otherwise a process that is stuck above its ceiling would fault in every
 /// buffer anew, just when it has no time for that.
@@ -39,7 +40,12 @@ static WATCH: OnceLock<Watch> = OnceLock::new();
 /// Keeps this process's private memory to `bytes`, provided that work asks the result for room.
 pub fn limit_to(bytes: usize) -> Memory {
     let page = read(c"arenas.page").expect("the allocator does not say how large its pages are");
-    WATCH.get_or_init(|| Watch { page, ceiling: bytes / 16 * CEILING });
+    WATCH.get_or_init(|| Watch {
+        page,
+        ceiling: bytes / 16 * CEILING,
+        headroom: 0.into(),
+        looking: Mutex::new(()),
+    });
     assert!(in_use() > 0 && freed_pages().is_some(), "the allocator does not count its pages");
     Memory::new(bytes / 16 * BUDGET, in_use)
 }
@@ -69,17 +75,29 @@ fn read(control: &CStr) -> Option<usize> {
 struct Watch {
     page: usize,
     ceiling: usize,
+    /// So much can still be allocated without reaching the ceiling, even if nothing is freed. Until then nobody looks.
+    headroom: AtomicUsize,
+    /// Pages leave the count as their purge begins. Others wait for its end, or they would take as many again meanwhile.
+    looking: Mutex<()>,
 }
 
 impl Watch {
-    /// It goes by the allocator's count and not the kernel's, which leaves out the buffers that are yet to be filled.
+    /// `unwatched` is what the thread has allocated since it was last here, with the `bytes` that it is about to.
     #[cold]
-    fn before_taking(&self, bytes: usize) {
+    fn before_taking(&self, bytes: usize, unwatched: usize) {
+        let spend = |headroom: usize| Some(headroom.saturating_sub(unwatched));
+        if self.headroom.fetch_update(Relaxed, Relaxed, spend).is_ok_and(|headroom| headroom > unwatched) {
+            return;
+        }
+        // By the allocator's count and not the kernel's, which leaves out the buffers that are yet to be filled.
+        let _alone = self.looking.lock();
         let freed = freed_pages().unwrap_or(0) * self.page;
-        if freed >= LEAST_PURGED && (in_use() + freed).saturating_add(bytes) > self.ceiling {
+        let headroom = self.ceiling.saturating_sub((in_use() + freed).saturating_add(bytes));
+        if headroom == 0 && freed >= LEAST_PURGED {
             // SAFETY: this control reads and writes nothing.
             unsafe { mallctl(c"arena.4096.purge".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
         }
+        self.headroom.store(headroom, Relaxed);
     }
 }
 
@@ -90,8 +108,8 @@ fn watch(bytes: usize) {
     }
     UNWATCHED.set(UNWATCHED.get() + bytes);
     if UNWATCHED.get() >= STRIDE {
-        UNWATCHED.set(0);
-        WATCH.get().inspect(|watch| watch.before_taking(bytes));
+        let unwatched = UNWATCHED.take();
+        WATCH.get().inspect(|watch| watch.before_taking(bytes, unwatched));
     }
 }
 
