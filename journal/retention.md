@@ -22,6 +22,9 @@ The horizon moves by days or hours, so that it falls between zones and buckets, 
 Its price is rows with no time, which fail every bound. Letting them expire at once would lose acknowledged rows, and refusing a retention on
 a nullable column would refuse most plain tables. So they never expire, and a relay that has any asks for them separately.
 
+A stripe goes only when its last row has, so one row dated 2099 in each would keep them all. The writer therefore marks an append that has such rows,
+or rows with no time, and the catalog puts those into stripes of their own.
+
 ## Two steps
 
 `Expire` moves the horizon, and the catalog notes from which snapshot. Thirty seconds later `DeleteExpired` raises the *floor* to it, and names the stripes

@@ -155,6 +155,39 @@ def test_rows_with_no_time_never_expire(cluster):
     cluster.ask("DROP TABLE odd")
 
 
+def test_a_sender_with_a_wrong_clock_expires_nothing_and_keeps_only_its_own_appends(cluster):
+    cluster.ask(TABLE.format("mixed"))
+    cluster.ask("ALTER TABLE mixed SET (retention = '10 years')")
+    future = [(datetime(2099, 1, 1), "r1", 1), (None, "r1", 2)]
+    for row in future:
+        append(cluster, "mixed", invent(30, 20, 10))
+        append(cluster, "mixed", [row])
+    assert cluster.rows("SELECT count(*) FROM mixed") == [[22]]
+    assert cluster.status()["stripes"]["total"] == 2
+    expire(cluster, "mixed", "1 day")
+    eventually(lambda: cluster.status()["stripes"]["total"] == 1, "the other appends to go")
+    assert cluster.rows(BY_REGION.format("mixed")) == by_region(future)
+    cluster.ask("DROP TABLE mixed")
+
+
+def test_a_rollup_outlives_more_keys_than_it_can_hold_at_once(cluster):
+    cluster.ask(TABLE.format("keys"))
+    cluster.ask("CREATE ROLLUP keys_daily AS SELECT date_trunc('day', ts), region, sum(bytes) FROM keys GROUP BY 1, 2")
+    old, new = ([(now() - timedelta(days=age), f"{age}-{n}", n) for n in range(60_000)] for age in (50, 0))
+    append(cluster, "keys", old)
+    append(cluster, "keys", kept := invent(2, 1))
+    settle(cluster)
+    files = set(Path(cluster.peers[0]["dir"], "rollups").iterdir())
+    expire(cluster, "keys", "1 week")
+    eventually(lambda: not all(map(Path.exists, files)) and cluster.status()["stripes"]["total"] == 1, "a trim")
+    append(cluster, "keys", new)
+    settle(cluster)
+    assert not cluster.status()["rollups"]["abandoned"]
+    sql = "SELECT region, count(*), sum(bytes) FROM keys WHERE region LIKE 'r%' OR region LIKE '%-7' GROUP BY 1 ORDER BY 1"
+    assert cluster.rows(sql) == by_region([*kept, new[7]])
+    cluster.ask("DROP TABLE keys")
+
+
 def test_a_retention_that_makes_no_sense_is_refused(cluster):
     cluster.ask("CREATE TABLE timeless (a INT, b INT)")
     cluster.ask("CREATE TABLE timed (ts TIMESTAMP, b INT)")

@@ -199,6 +199,9 @@ pub struct Commit {
     pub summary: Summary,
     /// What it adds to the size of a look-up table. For a log it is 0.
     pub lookup_bytes: u64,
+    /// Whether some of its rows will expire long after those of other appends, or never. Such appends share stripes
+    /// only with each other, or one sender's wrong clock would keep a whole cell's rows on its disks.
+    pub outlasts: bool,
     /// A producer's name and sequence.
     pub producer: Option<(String, u64)>,
     pub author: Author,

@@ -54,7 +54,7 @@ impl State {
     }
 
     pub(super) fn commit(&mut self, commit: Commit) -> Decision {
-        let Commit { table, group, append, born, summary, lookup_bytes, producer, author } = commit;
+        let Commit { table, group, append, born, summary, lookup_bytes, outlasts, producer, author } = commit;
         self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
         let mut new_producer = None;
         if let Some((name, sequence)) = &producer {
@@ -84,15 +84,15 @@ impl State {
             if lookup_bytes > 0 {
                 self.grow_lookup(table, lookup_bytes)?;
             }
-            if let Some(&filling) = self.filling.get(&(group, table))
+            if let Some(&filling) = self.filling.get(&(group, table, outlasts))
                 && self.stripe(filling)?.summary.weight + summary.weight > MOST_WEIGHT
             {
                 self.close_stripe(filling)?;
             }
             let cell = CellId::of_group(group);
-            let stripe = self.filling.get(&(group, table)).copied().unwrap_or_else(|| {
+            let stripe = self.filling.get(&(group, table, outlasts)).copied().unwrap_or_else(|| {
                 let stripe = StripeId(cell.id(self.next_serial()));
-                self.filling.insert((group, table), stripe);
+                self.filling.insert((group, table, outlasts), stripe);
                 stripe
             });
             let entry = Entry { append, snapshot };
@@ -128,7 +128,8 @@ impl State {
     pub(super) fn close_stripe(&mut self, id: StripeId) -> Decision {
         let &Stripe { group, table, closed, .. } = self.stripe(id)?;
         if !closed {
-            self.filling.remove(&(group, table));
+            let outlasts = self.filling.get(&(group, table, true)) == Some(&id);
+            self.filling.remove(&(group, table, outlasts));
             self.change_cell(CellId::of_stripe(id), CellChange::Closed(id));
         }
         Ok(Outcome::Done)

@@ -3,7 +3,7 @@
 //! The proposer has chosen the members. What is checked here is what safety rests on, whatever the policy: a group is
 //! 14 distinct peers of one cell, and no move gives a peer a second slot of a stripe.
 
-use layout::{GroupId, Snapshot, StripeId};
+use layout::{GroupId, Snapshot, StripeId, TableId};
 
 use super::{Decision, State};
 use crate::change::CellChange;
@@ -66,10 +66,9 @@ impl State {
     pub(super) fn close_detour(&mut self, id: GroupId) -> Decision {
         self.group(id)?.parent.ok_or(Refusal::Outdated)?;
         self.update_group(id, |group| group.open = false)?;
-        for table in self.common.tables.clone().keys() {
-            if let Some(&stripe) = self.filling.get(&(id, *table)) {
-                self.close_stripe(stripe)?;
-            }
+        let open = self.filling.range((id, TableId(0), false)..=(id, TableId(u64::MAX), true));
+        for stripe in Vec::from_iter(open.map(|(_, &stripe)| stripe)) {
+            self.close_stripe(stripe)?;
         }
         self.drop_if_spent(id);
         Ok(Outcome::Done)

@@ -42,8 +42,8 @@ pub(crate) struct State {
     holdings: OrdMap<CellId, Holdings>,
     /// Peers that have joined and have no cell yet.
     pub waiting: OrdMap<PeerId, Applicant>,
-    /// The open stripes.
-    filling: OrdMap<(GroupId, TableId), StripeId>,
+    /// The open stripes, by group, table and [`crate::Commit::outlasts`].
+    filling: OrdMap<(GroupId, TableId, bool), StripeId>,
     producers: Producers,
     recent: Recent,
     /// The snapshot of the newest append that has expired and been forgotten.
@@ -207,7 +207,7 @@ impl State {
         self.drop_rollups(|rollup| rollup.table == table)?;
         self.change_common(CommonChange::TableDropped(table));
         self.producers.drop_table(table);
-        self.filling = self.filling.clone().into_iter().filter(|((_, of), _)| *of != table).collect();
+        self.filling = self.filling.clone().into_iter().filter(|((_, of, _), _)| *of != table).collect();
         for (cell, holdings) in self.holdings.clone() {
             self.change_cell(cell, CellChange::TableDropped(table));
             holdings.groups.keys().for_each(|&group| self.drop_if_spent(group));

@@ -141,6 +141,7 @@ impl Script {
             born,
             summary,
             lookup_bytes: 0,
+            outlasts: false,
             producer,
             author: crate::Author::Root,
         })

@@ -59,6 +59,7 @@ impl Peer {
             born: view.snapshot(),
             summary,
             lookup_bytes: 0,
+            outlasts: false,
             producer,
             author: shardcount_catalog::Author::Peer,
         };

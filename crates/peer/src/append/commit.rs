@@ -1,10 +1,15 @@
 //! Asking the catalog to make an append visible, and whether it has done so before.
 
+use std::time::UNIX_EPOCH;
+
 use catalog::{Author, Command, Commit, Outcome, Refusal};
-use layout::{AppendId, GroupId, Snapshot, Summary, Table, TableId};
+use layout::{AppendId, GroupId, HOUR, Snapshot, Summary, Table, TableId};
 
 use super::{Ack, Producer, lookup};
 use crate::{Error, Peer};
+
+/// Rows may be dated an hour and this part of their retention ahead, and still share a stripe with the others.
+const USUAL_LEAD_PARTS: u32 = 4;
 
 impl Peer {
     /// The inner error is the snapshot at which the group would not take the append.
@@ -41,10 +46,30 @@ impl Peer {
         Ok(matches!(outcome, Outcome::Committed { .. } | Outcome::Refused(Refusal::StaleSequence { .. })))
     }
 
+    /// See [`Commit::outlasts`]. If this peer's own clock is wrong, that only changes which rows share a stripe.
+    pub(super) fn outlasts(&self, table: &Table, summary: &Summary) -> bool {
+        let period = self.0.catalog.view().retention(table.id).and_then(|retention| retention.period);
+        period.is_some_and(|period| {
+            let now = self.0.host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
+            let usual = (now + period / USUAL_LEAD_PARTS).as_micros() as i64 + HOUR;
+            summary.untimed || summary.time.is_some_and(|(_, last)| last > usual)
+        })
+    }
+
     /// A commit in no group, which can add no rows.
     fn nowhere(&self, table: TableId, rows: u64, producer: Producer, author: Author) -> Commit {
         let (append, born) = (AppendId(self.0.host.random()), self.0.catalog.view().snapshot());
         let summary = Summary { rows, ..Summary::default() };
-        Commit { table, group: GroupId(u64::MAX), append, born, summary, lookup_bytes: 0, producer, author }
+        Commit {
+            table,
+            group: GroupId(u64::MAX),
+            append,
+            born,
+            summary,
+            lookup_bytes: 0,
+            outlasts: false,
+            producer,
+            author,
+        }
     }
 }

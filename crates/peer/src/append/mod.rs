@@ -128,6 +128,7 @@ impl Peer {
                 born,
                 summary,
                 lookup_bytes,
+                outlasts: self.outlasts(table, &summary),
                 producer: producer.clone(),
                 author,
             };

@@ -151,6 +151,7 @@ impl Rig {
             born,
             summary,
             lookup_bytes: 0,
+            outlasts: false,
             producer: None,
             author: catalog::Author::Peer,
         };
