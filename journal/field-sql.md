@@ -41,6 +41,8 @@ None has a new kind of state.
 | `first`, `last`, `arg_min`, `arg_max` | the least or greatest string, of the order's key followed by the value's | finding the extreme first and its row second would send one value for each group back to every peer |
 | `count(DISTINCT (a, b))`, `(a, b) IN (...)` | the row as one string | |
 
+A rollup keeps no distinct values, but its keys are such values, each with a count of rows. So it serves these aggregates of its keys.
+
 `IN` on rows has three outcomes, and NULLs on either side decide between two of them. Spelling that out with subqueries of one column
 takes 3^k of them for k columns. The peers instead hash the rows once for each pair of patterns of NULLs. Above the aggregates, only
 rows that have a NULL are compared with all others.
@@ -59,3 +61,15 @@ would not hold. The root uses DataFusion's own `sum` for this, since ours keeps 
 DataFusion's `generate_series` takes only constants, and a list that is then unnested must be whole in memory first. Gaps are filled
 between `min(ts)` and `max(ts)`, or for each key, so we have an operator of our own, which makes one batch at a time. It needs no limit
 of its own: the timeout and the limit on an answer's rows end it.
+
+## Addresses
+
+| | |
+| --- | --- |
+| Functions on strings alone | `10.10.0.0/16` sorts before `10.9.0.0/16`, and `::1` differs from `0::1` |
+| A new kind of value, of 137 bits | every table of keys, every state and the joins' maps would need a case for it |
+| **A type that is held as a string which sorts rightly** | grouping, extremes, sketches, joins and rollups take it as it is |
+
+`src_ip::inet << '10.0.0.0/8'` is the commonest use, and printing, parsing and encoding each address for it would waste the packed form, in
+which a network is a range of tags. That test runs before any guard, so it must not fail. A string that is no address is therefore in no
+network, as for `in_subnet`, where PostgreSQL would end the query with an error. That holds on every route.

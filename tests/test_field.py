@@ -2,15 +2,18 @@
 
 Each answer is compared with PostgreSQL's, or with DuckDB's where PostgreSQL lacks the function.
 """
+import json
 import random
 from datetime import datetime, timedelta
 from decimal import Decimal
+from ipaddress import ip_address, ip_network
 
 import psycopg
 import pytest
 from psycopg.types.datetime import TimestampLoader
 from psycopg.types.string import TextLoader
 
+from analyst import log_in
 from cluster import eventually, refused
 from conftest import running
 from fuzzer.field import FieldQueries
@@ -212,7 +215,23 @@ AGGREGATES += [
        SELECT *, (port, flags) IN (SELECT port, flags FROM p AS q WHERE q.site < p.site) FROM p""",
 ]
 
-ANSWERED = TIMES + AGGREGATES
+# Addresses
+
+PREFIX = "network(set_masklen(src::INET, CASE family(src::INET) WHEN 4 THEN 24 ELSE 48 END))"
+ADDRESSES = [
+    *(f"SELECT count(*), count(*) FILTER (WHERE NOT {test}) FROM flows WHERE {test} OR port = 22" for test in [
+        "src::INET << '10.1.0.0/17'", "src::INET <<= inet '192.0.2.7'", "src::INET << '192.0.2.7'", "cidr '2001:db8:8::/45' >> src::INET",
+        "'::/0' >>= src::INET", "src::INET && '10.2.9.77/24'", "src::INET BETWEEN '10.0.9.0' AND '10.0.10.255'",
+        "src::INET IN ('192.0.2.1', '192.0.2.02')", f"{PREFIX} IN (SELECT {PREFIX} FROM flows WHERE id < 5)"]),
+    """SELECT site, min(src::INET), max(src::CIDR), count(DISTINCT set_masklen(src::CIDR, 20)), mode() WITHIN GROUP (ORDER BY src::INET),
+              percentile_disc(0.5) WITHIN GROUP (ORDER BY src::INET) FROM flows GROUP BY 1""",
+    f"SELECT {PREFIX}, site, count(*), max(src::INET) FROM flows GROUP BY ROLLUP (1, 2)",
+    f"""SELECT name, sum(bytes), max(prefix) FROM (SELECT {PREFIX} AS prefix, sum(bytes) AS bytes FROM flows GROUP BY 1) AS p
+        LEFT JOIN (VALUES ('a', cidr '10.1.0.0/16'), ('b', '2001:db8::/46')) AS n (name, net) ON prefix << net GROUP BY 1""",
+    "SELECT DISTINCT src::INET FROM flows WHERE id < 9 UNION SELECT cidr '10/8' UNION SELECT '::1'",
+]
+
+ANSWERED = TIMES + AGGREGATES + ADDRESSES
 
 
 @pytest.mark.parametrize("sql", ANSWERED)
@@ -243,6 +262,48 @@ def test_a_rollup_serves_correlations_and_subtotals(twins):
         assert twins.check(sql) and set(twins.cluster.ask(sql)["stats"]["routes"]) == {"coded"}
 
 
+@pytest.mark.parametrize("where", ["true", "ts BETWEEN '2024-03-09 07:21' AND '2024-10-27 09:44'"])
+def test_a_rollup_serves_the_distinct_values_of_its_keys(twins, where):
+    calls = """mode() WITHIN GROUP (ORDER BY port), bit_or(port), count(DISTINCT (port, site)), string_agg(DISTINCT site, ',' ORDER BY site),
+               count(DISTINCT 1000 / (port - 80)) FILTER (WHERE port <> 80), count(DISTINCT ts::DATE), sum(bytes)"""
+    for sql in [f"SELECT {calls} FROM flows WHERE {where}", f"SELECT extract(hour FROM ts), {calls} FROM flows WHERE {where} GROUP BY 1",
+                f"SELECT site, {calls} FROM flows WHERE {where} GROUP BY 1 ORDER BY sum(bytes) DESC LIMIT 2"]:
+        assert twins.check(sql) and "by rollup hourly" in plan(twins.cluster, sql)
+
+
+def test_prefixes_sort_as_addresses_and_come_from_a_rollup(twins):
+    twins.cluster.ask(f"CREATE ROLLUP prefixes AS SELECT {PREFIX}, sum(bytes) FROM flows GROUP BY 1")
+    await_rollups(twins.cluster)
+    for sql in [f"SELECT {PREFIX} AS prefix, sum(bytes) FROM flows GROUP BY 1 ORDER BY 1 DESC LIMIT 20",
+                f"SELECT set_masklen({PREFIX}, 16) AS prefix, count(*) FROM flows WHERE {PREFIX} << '10/8' GROUP BY 1 ORDER BY 1"]:
+        assert twins.check(sql, ordered=True) and "by rollup prefixes" in plan(twins.cluster, sql)
+
+
+def test_a_column_of_networks_in_any_spelling_is_searched_and_joined(twins):
+    """Routes have a length, and are not stored as addresses are. Most are so frequent that they become labels."""
+    rng = random.Random(0)
+    spellings = lambda row: ["10.1.0.0/16", "10.0.0.0/8", "10.1.2.3", "10.01.2.3", "10.1/16", "2001:DB8::1", "2001:db8::1", f"10.{row % 256}.7.0/24", None]
+    twins.create("routes", {"ts": "TIMESTAMP", "route": "VARCHAR", "hops": "INT"}, [(CHANGES[0], rng.choice(spellings(row)), row) for row in range(STRIPE)])
+    networks = "(SELECT ('10.' || i || '.0.0/16')::CIDR AS net FROM generate_series(0, 255) AS i UNION SELECT cidr '10/8' UNION SELECT cidr '2001::/16') AS n"
+    for operator in ["<<", "<<="]:
+        for network in ["10.1.0.0/16", "10.77.0.0/16", "10.1.2.3", "2001:db8::/32"]:
+            assert twins.check(f"SELECT count(*), max(hops) FROM routes WHERE route::INET {operator} '{network}'")
+        assert twins.check(f"SELECT net, sum(hops) FROM routes LEFT JOIN {networks} ON route::INET {operator} net GROUP BY 1")
+
+
+def test_what_is_no_address_is_in_no_network(duck):
+    assert duck.cluster.rows("SELECT count(*) FROM flows WHERE site::INET << '0.0.0.0/0' OR note <<= '::/0'") == [[0]]
+    assert refused(duck.cluster.ask, "SELECT max(site::INET) FROM flows").code == "bad_sql"
+
+
+@pytest.mark.parametrize("binary_parameters", [False, True])
+def test_a_driver_sends_addresses(twins, binary_parameters):
+    sql = "SELECT approx_top_k(src::INET, 1) FROM flows WHERE src::INET << %s OR src::INET = %s".replace("%s", "%b" if binary_parameters else "%t")
+    with log_in(twins.cluster) as session:
+        heaviest, = session.execute(sql, [ip_network("2001:db9::/32"), ip_address("192.0.2.7")]).fetchone()
+    assert [item["value"] for item in json.loads(heaviest)] == ["192.0.2.7"]
+
+
 def test_subtotals_read_the_rows_once(duck):
     rows = lambda by: sum(duck.cluster.ask(f"SELECT count(*), max(rtt) FROM flows GROUP BY {by}")["stats"]["rows_by_route"].values())
     assert rows("CUBE (site, flags, port)") == rows("site, flags, port") > 0
@@ -253,7 +314,7 @@ def test_subtotals_read_the_rows_once(duck):
     "SELECT count(*) FROM flows WHERE (site, port) IN (SELECT port, site FROM flows)",
     "SELECT percentile_cont(1.5) WITHIN GROUP (ORDER BY port) FROM flows", "SELECT string_agg(DISTINCT site, ',' ORDER BY port) FROM flows",
     "SELECT now() AT TIME ZONE 'Mars/Olympus'", "SELECT * FROM generate_series(1, 3, 0)", "SELECT * FROM generate_series(1)",
-    "SELECT to_date('2027-02-30', 'YYYY-MM-DD')", "SELECT 1e300::REAL",
+    "SELECT to_date('2027-02-30', 'YYYY-MM-DD')", "SELECT 1e300::REAL", "SELECT cidr '10.1.2.3/8'", "SELECT set_masklen(src::INET, 48) FROM flows GROUP BY 1",
 ])
 def test_what_postgresql_refuses_is_bad_sql(twins, sql):
     with pytest.raises(psycopg.Error):
@@ -271,6 +332,7 @@ def test_a_series_of_any_length_is_bounded(cluster):
 @pytest.mark.parametrize("sql", [
     "SELECT ts, i FROM visits, generate_series(1, 2) AS i",
     "SELECT count(*) FROM visits GROUP BY ROLLUP (ts, visitor, page)",
+    "SELECT DISTINCT ts::TIMESTAMPTZ, visitor::INET, page FROM visits",
     "SELECT visitor, last(page, ts) FROM visits GROUP BY 1",
     "SELECT arg_max(visitor, ts), first(page ORDER BY ts) FROM visits",
     "SELECT ts, visitor, string_agg(DISTINCT page, ',') FROM visits GROUP BY 1, 2",

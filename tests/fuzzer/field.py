@@ -7,7 +7,7 @@ ZONES = ["Europe/Oslo", "America/Chicago", "Asia/Kolkata"]
 
 class FieldQueries(Queries):
     def next(self):
-        return self.rng.choice([super().next, self.plain, self.subtotals, self.rows_in])()
+        return self.rng.choice([super().next, self.plain, self.subtotals, self.rows_in, self.of_keys])()
 
     def keys(self, least=0):
         keys, time, zone = super().keys(least), self.table.time, self.rng.choice(ZONES)
@@ -29,6 +29,13 @@ class FieldQueries(Queries):
         if number.kind == "int":
             forms += [f"{name}(({number.sql})::BIGINT)" for name in ("bit_or", "bit_and")]
         return self.filtered(rng.choice(forms))
+
+    def of_keys(self):
+        """What a rollup can tell of its own keys, beside what it keeps."""
+        keys, aggregates = self.rng.choice(self.rollups)
+        calls = [self.filtered(f"{name} {key.sql}{more})") for key in keys for name, more in [("count(DISTINCT", ""), ("quantile_disc(", ", 0.5")]]
+        calls = self.rng.sample(calls, min(len(calls), 1)) + [self.rng.choice(aggregates)]
+        return Query(self.select(keys[:self.rng.randrange(2)], calls, f"FROM {self.table.name}"))
 
     def subtotals(self):
         keys = list(dict.fromkeys(f"({key.sql})" for key in self.keys(least=2)))

@@ -6,7 +6,7 @@ import re
 from pathlib import Path
 from typing import NamedTuple
 
-from .values import DECIMALS, INTEGERS, NUMBERS, OF_TYPE, PLAIN, UNITS
+from .values import ADDRESSES, DECIMALS, INTEGERS, NUMBERS, OF_TYPE, PLAIN, UNITS
 
 
 class Form(NamedTuple):
@@ -19,7 +19,7 @@ class Form(NamedTuple):
 
 
 ALIKE = "alike"
-FAMILIES = [NUMBERS, NUMBERS, ["text"], ["boolean"], ["date", "timestamp"], ["time"], ["interval"]]
+FAMILIES = [NUMBERS, NUMBERS, ["text"], ["boolean"], ["date", "timestamp"], ["time"], ["interval"], ADDRESSES]
 
 #: No oracle can say what these give. tests/sql/expressions.slt tests them.
 UNREPEATABLE = {"now()", "current_date()", "random()"}
@@ -34,6 +34,7 @@ SPECIAL = {"date_part": {0: "unit"}, "date_trunc": {0: "unit", 2: "zone"}, "to_c
            "timezone": {0: "offset"}, "local_time": {0: "offset"}, "time_bucket": {0: "width"},
            "time_bucket(INTERVAL, TIMESTAMP, VARCHAR)": {0: "width", 2: "zone"},
            "to_date": {0: "written", 1: "layout"}, "to_timestamp(VARCHAR, VARCHAR)": {0: "written", 1: "layout"},
+           "<<(VARCHAR, INET)": {0: "subnet"}, "<<=(VARCHAR, INET)": {0: "subnet"}, "set_masklen": {1: "few"},
            "overlay": {2: "few", 3: "few"}, "make_time": {0: "few", 1: "few"}, "make_timestamp": dict.fromkeys(range(6), "few")}
 
 #: Calls that are not written `name(arguments)` in both systems: ours, and PostgreSQL's if that differs.
@@ -48,6 +49,8 @@ SPELLED = {
     "round(DOUBLE, INTEGER)": ["round({0}, {1})", "round(({0})::NUMERIC, {1})::FLOAT8"],
     "trunc(DOUBLE, INTEGER)": ["trunc({0}, {1})", "trunc(({0})::NUMERIC, {1})::FLOAT8"],
     "date_bin(INTERVAL, TIMESTAMP)": ["date_bin({0}, {1})", "date_bin({0}, {1}, '1970-01-01')"],
+    "<<(VARCHAR, INET)": ["(({0})::INET << {1})"],
+    "<<=(VARCHAR, INET)": ["({0} <<= {1})", "(({0})::INET <<= {1})"],
     "float4": ["({0})::REAL", "({0})::REAL::FLOAT8"],
     "nvl": ["nvl({0}, {1}, {2})", "coalesce({0}, {1}, {2})"],
     "local_time": ["local_time({0}, {1})", "timezone({0}, ({1})::TIMESTAMPTZ)"],
@@ -101,6 +104,7 @@ def operators():
               "(CASE WHEN {0} THEN {1} ELSE {2} END)": [truth, ALIKE, ALIKE],
               "(CASE {0} WHEN {1} THEN 'a' WHEN {2} THEN 'b' END)": [ALIKE] * 3,
               "round(({0})::NUMERIC, 2)": [NUMBERS], "({0} AT TIME ZONE 'UTC')": [["timestamp"]]}
+    forms |= {f"({{0}} {op} {{1}})": [ADDRESSES] * 2 for op in [">>", ">>="]}
     # Which way AT TIME ZONE converts depends on whether PostgreSQL's type has a zone.
     times = ["{0}", "({0})::TIMESTAMPTZ", "({0} AT TIME ZONE 'UTC')", "(({0})::TIMESTAMPTZ + INTERVAL '1 day')", "date_trunc('day', {0})",
              "coalesce({0}, ({0})::TIMESTAMPTZ)", "(({0})::TIMESTAMPTZ)::TIMESTAMP", "(CASE WHEN true THEN {0} ELSE to_timestamp(0) END)"]
@@ -118,10 +122,10 @@ def casts():
     numbers = ["SMALLINT", "INT", "BIGINT", "DECIMAL(5, 2)", "DECIMAL(18)", "DECIMAL(38, 9)", "FLOAT8"]
     sources = dict.fromkeys(numbers, NUMBERS) | {
         "VARCHAR": PLAIN, "VARCHAR(3)": PLAIN, "BOOLEAN": ["int", "few"], "DATE": ["timestamp"], "TIMESTAMP": ["date"],
-        "TIME": ["timestamp"], "INTERVAL": ["interval"], "INTEGER": ["boolean"]}
+        "TIME": ["timestamp"], "INTERVAL": ["interval"], "INTEGER": ["boolean"], "INET": ADDRESSES, "CIDR": ADDRESSES}
     for to, domains in sources.items():
         yield Form(f"cast to {to}", f"CAST({{0}} AS {to})", [domains])
-        yield Form(f"cast of a string to {to}", f"({{0}})::{to}", [["spelling"]])
+        yield Form(f"cast of a string to {to}", f"({{0}})::{to}", [["written_address" if domains == ADDRESSES else "spelling"]])
 
 
 FORMS = [*map(function, signatures()), *operators(), *casts()]

@@ -20,10 +20,10 @@ from .values import DOMAINS, draw, quoted
 ROWS, COPIES, ATTEMPTS = 48, 3, 4
 PLACES = ["under", "above", "constant"]
 #: No column has these types, so they are stored as strings.
-UNSTORED = {"TIME", "INTERVAL"}
+UNSTORED = {"TIME", "INTERVAL", "INET", "CIDR"}
 #: PostgreSQL's types by their numbers, and the domains whose arguments their values can be.
 TYPES = {16: "boolean", 21: "smallint", 23: "int", 20: "bigint", 1700: "numeric", 701: "double", 25: "text", 1043: "text",
-         1082: "date", 1114: "timestamp", 1184: "timestamp", 1083: "time", 1186: "interval"}
+         1082: "date", 1114: "timestamp", 1184: "timestamp", 1083: "time", 1186: "interval", 869: "inet", 650: "cidr"}
 #: PostgreSQL's errors where we have a value. The last is for the greatest double, whose 15 digits are too great for one.
 LENIENT = ["underflow", "not supported for type date", "^(date|timestamp) out of range", 'type time: "[-0-9]+T',
            '^"-?17976931348623']

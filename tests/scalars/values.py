@@ -33,6 +33,11 @@ def interval(rng):
     return " ".join(f"{rng.choice([rng.randint(-50, 400), round(rng.uniform(-9, 40), 3)])} {unit}" for unit in units)
 
 
+def address(rng):
+    groups = ":".join(rng.choices(["0", "0", "1", "a", "ffff"], k=8))
+    return rng.choice([f"10.{rng.choice([1, 9, 10])}.2.{rng.randrange(256)}/{rng.randint(5, 32)}", f"{groups}/{rng.choice([0, 17, 64, 128])}"])
+
+
 def pattern(rng, depth=2):
     atoms = words(r"a|b|A|é|.|\.|\d|\w|\s|\W|[ab]|[^a]|[a-c1]|[]a]|[a-]|[[:alpha:]]|[\d.]| |-|{|}|&|~|[a&&b]|\b|\1|#")
 
@@ -78,6 +83,9 @@ DOMAINS = {
     "interval": Domain("INTERVAL", words(
         "0|1 day|24 hours|1 mon|30 days|-1 mon|1 year|360 days|15 minutes|90min|1h30m|-1 day +2 hours|1 mon -1 second|1.5 years|"
         "1.5 months|0.5 weeks|1 microsecond|3 days 04:05:06.5|-01:30|1 2:03:04|@ 2 hours ago|-14 mons|1 century 2 decades"), interval),
+    "inet": Domain("INET", words("10.1.2.3|10.1.2.3/8|10.0.0.0/8|10.1.0.0/16|0.0.0.0/0|255.255.255.255|::1|::/0|::ffff:10.1.2.3|::10.1.2.3|"
+                                 "2001:DB8:0:1:0:0:0:1/64|2001:db8::/32"), address),
+    "cidr": Domain("CIDR", words("10.0.0.0/8|10.0.0.0/7|10.1/16|10.1.2.3|9.0.0.0/8|0.0.0.0/0|::/0|2001:db8::/32|2001:db8:0:1::/64")),
     # Strings that mean something.
     "unit": Domain("VARCHAR", UNITS),
     "format": Domain("VARCHAR", ["YYYY-MM-DD HH24:MI:SS"], lambda rng: "".join(rng.choices(FIELDS, k=rng.randint(1, 5)))),
@@ -94,6 +102,8 @@ DOMAINS = {
     "like": Domain("VARCHAR", words(r"|%|_|a%|%b|%a_b%|\%|\_|\\|\a%|É%|%ß%|%σ|i%|10.1.%"), text("ab%%_A.é")),
     "address": Domain("VARCHAR", words("10.1.2.3|10.2.0.0|0.0.0.0|255.255.255.255|::1|2001:DB8::1|::ffff:10.1.2.3")),
     "subnet": Domain("VARCHAR", words("10.0.0.0/15|10.1.2.3/8|0.0.0.0/0|10.1.2.3|::/0|2001:db8::/32")),
+    "written_address": Domain("VARCHAR", words("|x|10/8|10.1/24|10.1.2|010.001.2.3|10.1.2.3/8|10.1.2.3/33|256.1.1.1|1.2.3.4.5|1.2.3.4/|1.2.3.4/+8|"
+                                               "::|1::2::3|::1/129|FE80::/10|::1.2.3.4/96"), address),
     "spelling": Domain("VARCHAR", words(
         "| 12 |+5|-0|1.5|.5|5.|1e3|1E-2|1.005|-2.5|99999|1e40|1e400|0x1F|1_000|--1|1 2|NaN|inf|-Infinity|t|TRUE|of|o|y|no|0|1|x|"
         "2027-01-04|2027-1-4|2027-02-30|2027-01-04 09:15|2027-01-04T09:15:00.25Z|2027-01-04 24:00:00|2027-01-04 23:59:60|"
@@ -103,10 +113,11 @@ DOMAINS = {
 
 #: The domains from which an argument of each type in docs/functions.md is drawn, with those that may stand for it.
 INTEGERS, DECIMALS = ["smallint", "int", "int", "bigint", "few"], ["whole", "money", "precise"]
+ADDRESSES = ["inet", "inet", "cidr"]
 NUMBERS = INTEGERS + DECIMALS + ["double"] * 3
 OF_TYPE = {"INTEGER": INTEGERS + ["few"] * 4, "DECIMAL": DECIMALS * 3 + ["int"], "DOUBLE": ["double"] * 12 + ["few", "money"],
            "VARCHAR": ["text"], "DATE": ["date"], "TIMESTAMP": ["timestamp"] * 5 + ["date"], "TIME": ["time"],
-           "INTERVAL": ["interval"], "BOOLEAN": ["boolean"], "NUMBER": NUMBERS}
+           "INTERVAL": ["interval"], "BOOLEAN": ["boolean"], "NUMBER": NUMBERS, "INET": ADDRESSES}
 PLAIN = list(DOMAINS)[:list(DOMAINS).index("unit")]
 
 

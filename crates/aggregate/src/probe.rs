@@ -1,13 +1,16 @@
 //! Tests of one column against constants, made on its words or tags. No string is printed, and a long
 //! list is made into a set only once.
 
+use std::net::{IpAddr, Ipv4Addr};
+
 use arrow::array::BooleanArray;
 use arrow::buffer::BooleanBuffer;
 use hashbrown::HashSet;
+use ipnet::IpNet;
 use layout::{ColumnId, Dictionary, Table, TextKey, Texts, Values};
 use memchr::memmem::Finder;
 
-use crate::expr::Subnet;
+use crate::expr::{Address, Inside, Subnet, is_inside};
 use crate::text::{FIRST_IPV4, IPV6, stored};
 use crate::words::{each_where, indices};
 use crate::{Batch, Comparison, Error, Expr, Input, Node, Op, Result, ValueType};
@@ -31,6 +34,8 @@ enum Test {
     },
     Words(WordSet),
     Within(Subnet),
+    /// `<<` or `<<=`. Unlike `in_subnet`, they also read strings such as `10.1.0.0/16`.
+    Inside(Address, Inside),
     /// `LIKE '%text%'`. The heap is searched in one go, and not string by string.
     Contains(String),
     /// `LIKE '10.1.%'`, with the tags of the IPv4 addresses that start so. No IPv6 address does.
@@ -75,6 +80,12 @@ pub struct Sieve {
 
 impl Probe {
     pub fn sieve(&self, table: &Table) -> Option<Sieve> {
+        // For a test that these addresses pass, and no other, nor any label.
+        let or_on_heap = |addresses, passes: &dyn Fn(&str) -> bool| {
+            let labels = table.labels.of(self.column);
+            let is_plain = !(0..labels.len() as u32).filter_map(|label| labels.text(label)).any(passes);
+            is_plain.then(|| vec![(i64::MIN, IPV6.tag() - 1), addresses])
+        };
         let mut tags = match &self.test {
             Test::OneOf(constants) => {
                 // A label also has its bytes on the heap, in rows that were stored before it became one.
@@ -86,12 +97,10 @@ impl Probe {
                 let (first, last) = subnet.ipv4()?;
                 vec![(*FIRST_IPV4 + i64::from(first), *FIRST_IPV4 + i64::from(last))]
             }
-            Test::Octets { prefix, tags } => {
-                let labels = table.labels.of(self.column);
-                let mut texts = (0..labels.len() as u32).filter_map(|label| labels.text(label));
-                let is_plain = !texts.any(|text| text.starts_with(prefix));
-                is_plain.then(|| vec![(i64::MIN, IPV6.tag() - 1), *tags])?
+            &Test::Inside(network, how) => {
+                or_on_heap(ipv4_tags(network, how)?, &|text| is_inside(text, network, how))?
             }
+            Test::Octets { prefix, tags } => or_on_heap(*tags, &|text| text.starts_with(prefix))?,
             Test::Texts { .. } | Test::Words(_) | Test::Contains(_) => return None,
         };
         tags.dedup();
@@ -149,6 +158,23 @@ impl Probe {
                     text.clear();
                     stored(texts, row as usize).write(labels, &mut text)?;
                     found[row as usize / 64] |= u64::from(text.starts_with(prefix)) << (row % 64);
+                }
+            }
+            &Test::Inside(network, how) => {
+                if let Some((first, last)) = ipv4_tags(network, how) {
+                    mark(&mut found, tags, |tag| (first <= tag) & (tag <= last));
+                }
+                let (first_ipv4, mut text) = (*FIRST_IPV4, String::new());
+                for row in indices(tags, |tag| tag < first_ipv4).into_iter().map(|row| row as usize) {
+                    let inside = match stored(texts, row) {
+                        TextKey::Ipv6(octets) => Address(IpAddr::from(octets).into()).is_inside(network, how),
+                        other => {
+                            text.clear();
+                            other.write(labels, &mut text)?;
+                            is_inside(&text, network, how)
+                        }
+                    };
+                    found[row / 64] |= u64::from(inside) << (row % 64);
                 }
             }
             Test::Contains(text) => mark_containing(&mut found, texts, labels, text)?,
@@ -238,6 +264,10 @@ impl Test {
                 is_plain.then(|| Self::Contains(text.to_owned()))?
             }
             Op::Call(name) if name == Subnet::FUNCTION => Self::Within(constants.first()?.parse().ok()?),
+            Op::Call(name) if subject.ty == ValueType::Varchar => {
+                let how = Inside::of_operator(name)?;
+                Self::Inside(Address::from_held(constants.first()?).ok()?, how)
+            }
             _ => return None,
         };
         Some((column, test))
@@ -253,6 +283,13 @@ impl Test {
         };
         Some(Self::Octets { prefix: prefix.to_owned(), tags: (tag("0")?, tag("255")?) })
     }
+}
+
+/// The first and the last tag of the IPv4 addresses inside a network, if there are any.
+fn ipv4_tags(network: Address, how: Inside) -> Option<(i64, i64)> {
+    let IpNet::V4(v4) = network.0 else { return None };
+    let tag = |address: Ipv4Addr| *FIRST_IPV4 + i64::from(address.to_bits());
+    (how == Inside::OrEqual || v4.prefix_len() < 32).then(|| (tag(v4.network()), tag(v4.broadcast())))
 }
 
 fn mark_containing(bits: &mut [u64], texts: &Texts, labels: &Dictionary, wanted: &str) -> Result<()> {

@@ -112,7 +112,9 @@ impl<'a> Words<'a> {
             ValueType::Date => Arc::new(words.unary::<_, Date32Type>(|word| word as i32)),
             ValueType::Timestamp => Arc::new(words.reinterpret_cast::<TimestampMicrosecondType>()),
             ValueType::Time => Arc::new(words.reinterpret_cast::<Time64MicrosecondType>()),
-            ValueType::Varchar | ValueType::Interval => return Err(Error::Mismatch),
+            ValueType::Varchar | ValueType::Interval | ValueType::Inet | ValueType::Cidr => {
+                return Err(Error::Mismatch);
+            }
         })
     }
 }

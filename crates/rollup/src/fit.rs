@@ -1,7 +1,7 @@
 //! Whether a rollup can serve a job exactly, and how.
 //!
 //! It can if every filter and key of the job is a function of the bucket and the rollup's keys, and
-//! every measure is one that it keeps. The job is then rewritten to run over cells, each of which
+//! every measure is one that it keeps, or is of the distinct values of such a function. The job is then rewritten to run over cells, each of which
 //! stands for many rows. The time window is not handled here: the caller reads only whole buckets.
 
 use std::cell::RefCell;
@@ -40,6 +40,8 @@ struct Source {
     counters: Vec<usize>,
     /// A FILTER that the rollup does not have, but that its keys decide.
     filter: Option<Expr>,
+    /// For a measure of distinct values that the keys decide: their value in a cell. The counter is its number of rows.
+    value: Option<Expr>,
 }
 
 struct Rewriter<'a> {
@@ -108,6 +110,16 @@ impl Rewriter<'_> {
             .try_fold(i64::MIN, |since, zone| Some(since.max(aligned_since(zone, self.width)?)))
     }
 
+    fn values_of(&self, measure: &Measure) -> Option<Source> {
+        let filter = measure.filter.as_ref().map_or(Some(None), |filter| self.rewrite(filter).map(Some))?;
+        Some(Source {
+            reading: 0,
+            counters: vec![0],
+            filter,
+            value: Some(self.rewrite(measure.argument.as_ref()?)?),
+        })
+    }
+
     /// Where the rollup keeps `wanted`, ignoring the job's other measures.
     fn home(&self, wanted: &Measure) -> Option<Home> {
         let mut kept = self.definition.measures.iter().zip(self.definition.homes());
@@ -146,6 +158,10 @@ impl Fit {
 
         let (mut dense, mut sparse, mut sources) = (vec![0], Vec::new(), Vec::new());
         for measure in &job.measures {
+            if matches!(measure.kind, Kind::Distinct | Kind::Frequencies) {
+                sources.push(rewriter.values_of(measure)?);
+                continue;
+            }
             let (home, filter) = match rewriter.home(measure) {
                 Some(home) => (home, None),
                 None => {
@@ -155,18 +171,20 @@ impl Fit {
             };
             sources.push(match home {
                 Home::Sparse { sheet } => {
-                    Source { reading: 1 + place(&mut sparse, sheet), counters: vec![0], filter }
+                    Source { reading: 1 + place(&mut sparse, sheet), counters: vec![0], filter, value: None }
                 }
                 Home::Dense { first, counters } => {
                     let counters =
                         (first..first + counters).map(|counter| place(&mut dense, counter)).collect();
-                    Source { reading: 0, counters, filter }
+                    Source { reading: 0, counters, filter, value: None }
                 }
             });
         }
 
-        let mut expressions =
-            filters.iter().chain(&keys).chain(sources.iter().filter_map(|source| source.filter.as_ref()));
+        let mut expressions = filters
+            .iter()
+            .chain(&keys)
+            .chain(sources.iter().flat_map(|source| source.filter.iter().chain(&source.value)));
         let width = expressions.any(|expression| expression.columns().contains(&BUCKET)).then_some(width);
         let sheets = [(0, Some(dense))].into_iter().chain(sparse.into_iter().map(|sheet| (sheet, None)));
         let readings = sheets.map(|(sheet, counters)| Reading { sheet, counters, width }).collect();
@@ -227,6 +245,14 @@ impl Fit {
                 Some(filter) => view.passing(filter)?,
                 None => (0..view.cells.len() as u32).collect(),
             };
+            if let Some(value) = &source.value {
+                let counted = view.rows(&rows)?;
+                let values = value.evaluate(&counted.columns, rows.len())?;
+                let counts = counted.cells.iter().map(|&cell| cells.counters[0][cell] as u64);
+                let groups = rows.iter().map(|&row| groups[row as usize]);
+                states.push(States::of_values(measure, &values, groups.zip(counts))?);
+                continue;
+            }
             let (view, groups) = (&view, &groups);
             let counters = rows.into_iter().map(|row| row as usize).flat_map(|row| {
                 (0..).zip(&source.counters).map(move |(component, &counter)| Counter {

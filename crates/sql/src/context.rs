@@ -16,7 +16,7 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo};
 use layout::Table;
 
-use crate::typing::{HUGEINT, TIMESTAMP, built_in, decimal, read_literal};
+use crate::typing::{HUGEINT, TIMESTAMP, built_in, decimal, is_address, read_literal};
 use crate::{SqlError, Tables};
 
 /// A table that can be named and typed, but not scanned.
@@ -119,6 +119,23 @@ fn planned<T>(name: &str, arguments: Vec<Expr>) -> Result<PlannerResult<T>> {
     Ok(PlannerResult::Planned(built_in(name).call(arguments)))
 }
 
+/// If it is an operator on networks: the function for it, and whether that takes the operands the other way round.
+fn on_addresses(raw: &RawBinaryExpr, schema: &DFSchema) -> Option<(&'static str, bool)> {
+    use ast::BinaryOperator::{Custom, PGBitwiseShiftLeft, PGBitwiseShiftRight, PGOverlap};
+    let shifts_bits = || {
+        let types = [&raw.left, &raw.right].map(|side| side.get_type(schema).unwrap_or(DataType::Null));
+        !types.iter().any(is_address) && !types.iter().all(DataType::is_string)
+    };
+    match &raw.op {
+        PGBitwiseShiftLeft | PGBitwiseShiftRight if !shifts_bits() => {
+            Some(("<<", raw.op == PGBitwiseShiftRight))
+        }
+        Custom(name) if name == "<<=" || name == ">>=" => Some(("<<=", name == ">>=")),
+        PGOverlap => Some(("&&", false)),
+        _ => None,
+    }
+}
+
 impl ExprPlanner for Operators {
     fn plan_binary_op(
         &self,
@@ -128,9 +145,15 @@ impl ExprPlanner for Operators {
         use ast::BinaryOperator::{Divide, Minus, Multiply, Plus, StringConcat};
         let is_arithmetic = matches!(raw.op, Plus | Minus | Multiply | Divide);
         let is_quoted = |side: &Expr| side.as_literal().is_some_and(|value| value.data_type().is_string());
+        if let Some((name, is_flipped)) = on_addresses(&raw, schema) {
+            return planned(
+                name,
+                if is_flipped { vec![raw.right, raw.left] } else { vec![raw.left, raw.right] },
+            );
+        }
         if raw.op == StringConcat {
             for side in [&mut raw.left, &mut raw.right] {
-                if side.get_type(schema).is_ok_and(|ty| ty.is_null()) {
+                if side.get_type(schema).is_ok_and(|ty| ty.is_null() || is_address(&ty)) {
                     *side = cast(std::mem::take(side), DataType::Utf8);
                 }
             }
@@ -141,7 +164,7 @@ impl ExprPlanner for Operators {
         }
         let [left, right] =
             [&raw.left, &raw.right].map(|side| side.get_type(schema).unwrap_or(DataType::Null));
-        if is_arithmetic && (left.is_temporal() || right.is_temporal()) {
+        if is_arithmetic && [&left, &right].into_iter().any(|ty| ty.is_temporal() || is_address(ty)) {
             return planned(&raw.op.to_string(), vec![raw.left, raw.right]);
         }
         if let (Multiply, DataType::Decimal128(_, a), DataType::Decimal128(_, b)) = (&raw.op, &left, &right)
@@ -199,6 +222,12 @@ impl TypePlanner for Types {
                 ) =>
             {
                 return Ok(None);
+            }
+            Custom(name, limits) if limits.is_empty() && name.to_string().eq_ignore_ascii_case("inet") => {
+                ValueType::Inet.arrow()
+            }
+            Custom(name, limits) if limits.is_empty() && name.to_string().eq_ignore_ascii_case("cidr") => {
+                ValueType::Cidr.arrow()
             }
             Varchar(None) | CharacterVarying(None) | Text => DataType::Utf8,
             Bool

@@ -145,6 +145,11 @@ fn sql(expr: &Expr, names: &[String]) -> String {
     let (op, operands) = match &expr.node {
         Node::Column(id) => return names[usize::from(id.0)].clone(),
         Node::Literal(Literal::Null) => return "NULL".into(),
+        Node::Literal(_) if expr.ty.is_address() => {
+            let text = expr.clone().cast(ValueType::Varchar).evaluate(&[], 1);
+            let text = text.ok().and_then(|text| array_value_to_string(&text, 0).ok());
+            return format!("'{}'::{}", text.unwrap_or_default(), expr.ty);
+        }
         Node::Literal(_) => {
             let value = expr.evaluate(&[], 1).ok().and_then(|value| array_value_to_string(&value, 0).ok());
             let is_bare =

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use aggregate::{Bound, Expr, Node, ValueType};
+use aggregate::{Bound, Expr, Node, ValueType, show_addresses};
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, Schema};
@@ -11,7 +11,7 @@ use layout::ColumnId;
 
 use crate::SqlError;
 use crate::algebra::shown_name;
-use crate::typing::{HUGEINT, TIMESTAMP};
+use crate::typing::{HUGEINT, TIMESTAMP, is_address};
 
 /// The arrays are only Boolean, Int16, Int32, Int64, Decimal128, Float64, Utf8, Date32 and
 /// Timestamp(Microsecond, None).
@@ -53,6 +53,7 @@ impl Output {
             let arrays =
                 (batch.columns().iter().zip(schema.fields())).map(|(array, field)| match array.data_type() {
                     DataType::Interval(_) | DataType::Time64(_) => as_text(array),
+                    ty if is_address(ty) => Ok(show_addresses(array, ValueType::from_arrow(ty)?)?),
                     _ => Ok(cast_with_options(array, field.data_type(), &strict)?),
                 });
             Ok(RecordBatch::try_new(schema.clone(), arrays.collect::<Result<_, SqlError>>()?)?)
@@ -76,7 +77,7 @@ pub(crate) fn columns(schema: &DFSchema, bounds: Vec<Option<Bound>>) -> Vec<Outp
         .collect()
 }
 
-/// The type in which a value leaves. What SQL here cannot store, such as an interval, leaves as text.
+/// The type in which a value leaves. What SQL here cannot store, such as an interval or an address, leaves as text.
 fn plain(ty: &DataType) -> DataType {
     use DataType::*;
     match ty {

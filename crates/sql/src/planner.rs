@@ -13,7 +13,7 @@ use crate::algebra::Names;
 use crate::bind::{Binder, Nesting, Unbound};
 use crate::context::Context;
 use crate::syntax::{Parsed, parse};
-use crate::typing::Budget;
+use crate::typing::{Budget, is_address};
 use crate::{Description, Output, Query, Session, SqlError, cut, output};
 
 /// The tables that a statement may name.
@@ -179,6 +179,7 @@ impl Planner {
             let name = match ty {
                 DataType::Interval(_) => "INTERVAL".into(),
                 DataType::Time64(_) => "TIME".into(),
+                _ if is_address(&ty) => "INET".into(),
                 _ => output::sql_name(&ty),
             };
             (place, if arrays.contains(&place) { name + "[]" } else { name })

@@ -9,6 +9,7 @@ use arrow::datatypes::{
     Time64MicrosecondType, TimestampMicrosecondType,
 };
 
+use super::address::map_addresses;
 use super::calendar::{Date, Time, Timestamp};
 use super::numeric::Numeric;
 use super::{DAY, Interval, ValueType, spelling};
@@ -43,6 +44,8 @@ pub(super) fn cast(array: &ArrayRef, from: ValueType, to: ValueType, or_null: bo
     let cast: ArrayRef = match (from, to) {
         _ if array.null_count() == array.len() => return Ok(new_null_array(&to.physical(), array.len())),
         _ if from.widens_to(to) => return by_arrow(array, &to.physical(), or_null),
+        (T::Inet | T::Cidr, T::Varchar) => return map_addresses(array, |address| address.to_string()),
+        (T::Inet | T::Cidr, T::Inet | T::Cidr) => return map_addresses(array, |address| address.held(to)),
         (_, T::Varchar) => return spelling::write(array),
         (T::Varchar, _) => {
             return within_limits(spelling::read(array.as_string(), to, or_null)?, to, or_null);

@@ -9,7 +9,7 @@ use datafusion::logical_expr::{self as logical, ExprSchemable, Operator};
 use layout::ColumnId;
 
 use super::zone::Zone;
-use super::{Arithmetic, Comparison, Expr, Literal, Node, Op, ValueType, cast, functions};
+use super::{Arithmetic, Comparison, Expr, Inside, Literal, Node, Op, ValueType, cast, functions};
 use crate::expr::{check_expressions, checkpoint};
 use crate::words::Words;
 use crate::{Error, Result};
@@ -40,7 +40,7 @@ impl Expr {
         }
         let array = cast::conform(&value.to_array()?, ty)?;
         let literal = match ty {
-            ValueType::Varchar => Literal::Text(array.as_string::<i32>().value(0).to_owned()),
+            _ if ty.is_text() => Literal::Text(array.as_string::<i32>().value(0).to_owned()),
             ValueType::Decimal { .. } => Literal::Number(array.as_primitive::<Decimal128Type>().value(0)),
             ValueType::Interval => {
                 let span = array.as_primitive::<IntervalMonthDayNanoType>().value(0);
@@ -60,6 +60,18 @@ impl Expr {
         }
         let fold = || Self::from_scalar(&ScalarValue::try_from_array(&self.evaluate(&[], 1)?, 0)?);
         fold().ok().filter(|value| value.bytes() <= self.bytes()).unwrap_or(self)
+    }
+
+    /// A string that is cast to `inet` only to be sought in a network is tested as it is.
+    fn as_written_address(&self) -> &Self {
+        match (&self.node, self.operands()) {
+            (Node::Apply(Op::Cast { or_null: false }, _), [text])
+                if (text.ty, self.ty) == (ValueType::Varchar, ValueType::Inet) =>
+            {
+                text
+            }
+            _ => self,
+        }
     }
 
     fn negated_if(self, negated: bool) -> Self {
@@ -225,13 +237,16 @@ impl Converter<'_> {
             true => Ok(Expr::literal(ValueType::Boolean, Literal::Null)),
             false => self.convert(each),
         };
-        let operands = call.args.iter().map(operand).collect::<Result<Vec<_>>>()?;
+        let mut operands = call.args.iter().map(operand).collect::<Result<Vec<_>>>()?;
         // A task may be computed twice, and must come out the same.
         if call.name() == "random" {
             return Err(Error::Unsupported("the volatile function random".into()));
         }
         if let Some((_, op)) = PLANNERS_OWN.into_iter().find(|(name, _)| *name == call.name()) {
             return Ok(Expr::apply(ty, op, operands));
+        }
+        if Inside::of_operator(call.name()).is_some() {
+            operands[0] = operands[0].as_written_address().clone();
         }
         let bound = functions::bind(call.name(), operands)?;
         // Ranges and rollups know the day of a time as a cast.

@@ -4,6 +4,7 @@
 //! An [`Expr`] needs nothing: it is evaluated as it stands. Operands have already been coerced, so
 //! there are no typing rules here.
 
+mod address;
 mod arithmetic;
 mod calendar;
 mod cast;
@@ -26,9 +27,12 @@ mod zone;
 use layout::{ColumnId, HOUR, Table};
 use serde::{Deserialize, Serialize};
 
+pub use self::address::show_addresses;
+pub(crate) use self::address::{Address, Inside};
 pub use self::cast::{comparable, distinguishable};
 pub(crate) use self::cast::{conform, logical};
 pub(crate) use self::evaluate::{Frame, Source, holds};
+pub(crate) use self::functions::is_inside;
 pub use self::functions::{functions, signatures};
 pub use self::interval::Interval;
 pub use self::limits::{check_expressions, checkpoint};
@@ -218,7 +222,7 @@ impl Expr {
                 !(*or_null || lossy_but_total || from.ty.widens_to(self.ty))
             }
             (Op::Arithmetic(_) | Op::Negate | Op::Floor { .. } | Op::Only, _) => true,
-            (Op::Call(name), _) => !matches!(&**name, "lower" | "upper" | "starts_with"),
+            (Op::Call(name), _) => !matches!(&**name, "lower" | "upper" | "starts_with" | "<<" | "<<="),
             _ => false,
         };
         itself || operands.iter().any(Self::can_fail)

@@ -10,7 +10,7 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, StringArray, StringBu
 use hashbrown::HashSet;
 
 use super::evaluate::Value;
-use super::limits::{check_size, checkpoint};
+use super::limits::{check_result, check_size, checkpoint};
 use super::{Expr, ValueType, comparable, spelling};
 use crate::words::Words;
 use crate::{Error, Result};
@@ -64,6 +64,7 @@ type Field<'a> = Option<&'a str>;
 fn fields(mut text: &str) -> Result<Vec<Field<'_>>> {
     let mut fields = Vec::new();
     while !text.is_empty() {
+        check_result(size_of_val(&fields[..]))?;
         let next = || match text.strip_prefix('-') {
             Some(rest) => Some((None, rest)),
             None => {
@@ -93,6 +94,8 @@ fn by_nulls<'a>(
 pub(super) fn is_in(subjects: &StringArray, lists: &Value) -> Result<BooleanArray> {
     let texts: &StringArray = lists.array.as_string_opt().ok_or(Error::Mismatch)?;
     if lists.constant {
+        // A field may be written in one byte.
+        check_result(subjects.value_data().len() * size_of::<Field>())?;
         let subjects =
             subjects.iter().map(|row| fields(row.unwrap_or_default())).collect::<Result<Vec<_>>>()?;
         return Ok(search(&subjects, &fields(texts.value(0))?)?.into());

@@ -13,7 +13,7 @@ use arrow::datatypes::{
 
 use super::calendar::{Date, Time, Timestamp};
 use super::numeric::Numeric;
-use super::{Interval, ValueType};
+use super::{Address, Interval, ValueType};
 use crate::{Error, Result};
 
 /// `array` is in a physical form.
@@ -65,6 +65,10 @@ pub(super) fn read(texts: &StringArray, to: ValueType, or_null: bool) -> Result<
         }
         ValueType::Double => reader.array::<Float64Type>(read_double),
         ValueType::Varchar => Ok(Arc::new(texts.clone())),
+        ValueType::Inet | ValueType::Cidr => {
+            let held = reader.values(|text| Ok(Address::read(text, to)?.held(to)));
+            Ok(Arc::new(held.collect::<Result<StringArray>>()?))
+        }
         ValueType::Date => reader.array::<Date32Type>(|text| Ok(text.parse::<Date>()?.0)),
         ValueType::Time => reader.array::<Time64MicrosecondType>(|text| Ok(text.parse::<Time>()?.0)),
         ValueType::Timestamp => {

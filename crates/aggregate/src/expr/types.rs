@@ -17,13 +17,19 @@ pub enum ValueType {
     SmallInt,
     Int,
     BigInt,
-    Decimal { precision: u8, scale: u8 },
+    Decimal {
+        precision: u8,
+        scale: u8,
+    },
     Double,
     Varchar,
     Date,
     Timestamp,
     Time,
     Interval,
+    /// These two are [held as strings](super::address). Outside they are Arrow's two kinds of bytes, to be told apart.
+    Inet,
+    Cidr,
 }
 
 impl ValueType {
@@ -54,6 +60,8 @@ impl ValueType {
             Self::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
             Self::Time => DataType::Time64(TimeUnit::Microsecond),
             Self::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
+            Self::Inet => DataType::Binary,
+            Self::Cidr => DataType::LargeBinary,
         }
     }
 
@@ -76,6 +84,8 @@ impl ValueType {
             D::Timestamp(_, Some(zone)) if matches!(&**zone, "UTC" | "+00:00") => Self::Timestamp,
             D::Time32(_) | D::Time64(_) => Self::Time,
             D::Interval(_) | D::Duration(_) => Self::Interval,
+            D::Binary => Self::Inet,
+            D::LargeBinary => Self::Cidr,
             other => return Err(Error::Unsupported(format!("the type {other}"))),
         })
     }
@@ -83,7 +93,20 @@ impl ValueType {
     /// How values are held during evaluation. All integers are 64 bits wide there, as they are
     /// stored, so that widening one is free.
     pub(crate) fn physical(self) -> DataType {
-        if self.is_integer() { DataType::Int64 } else { self.arrow() }
+        match self {
+            _ if self.is_integer() => DataType::Int64,
+            _ if self.is_address() => DataType::Utf8,
+            _ => self.arrow(),
+        }
+    }
+
+    pub fn is_address(self) -> bool {
+        matches!(self, Self::Inet | Self::Cidr)
+    }
+
+    /// Whether its values are held as strings.
+    pub(crate) fn is_text(self) -> bool {
+        self == Self::Varchar || self.is_address()
     }
 
     pub fn is_integer(self) -> bool {
@@ -106,7 +129,7 @@ impl ValueType {
     pub(crate) fn fits_word(self) -> bool {
         match self {
             Self::Decimal { precision, .. } => precision <= WORD_DIGITS,
-            Self::Varchar | Self::Interval => false,
+            Self::Varchar | Self::Interval | Self::Inet | Self::Cidr => false,
             _ => true,
         }
     }
@@ -135,6 +158,7 @@ impl ValueType {
                 wide
             }
             (Self::Varchar, ty) | (ty, Self::Varchar) => ty,
+            (Self::Inet, Self::Cidr) | (Self::Cidr, Self::Inet) => Self::Inet,
             (Self::Date, Self::Timestamp) | (Self::Timestamp, Self::Date) => Self::Timestamp,
             (Self::Double, exact) | (exact, Self::Double) => exact.scale().map(|_| Self::Double)?,
             _ => {

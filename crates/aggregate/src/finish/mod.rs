@@ -15,7 +15,7 @@ use crate::state::{Dyadic, Ordered, State, Tally, frequent, hyperloglog, log_buc
 use crate::words::{double, flip};
 use crate::{
     Aggregate, Bound, BoundKind, Error, Expr, Fraction, Function, Job, Measure, PairSums, Partial,
-    Percentile, Result, Scatter, Sort, Statistic, ValueType,
+    Percentile, Result, Scatter, Sort, Statistic, ValueType, show_addresses,
 };
 
 /// One aggregate, and where its measures are in the job.
@@ -196,7 +196,10 @@ impl Recipe {
     }
 
     fn heaviest(&self, sketch: &frequent::Frequent, k: u32) -> Result<ArrayRef> {
-        let values = sketch.candidates.values.to_arrow(self.argument)?;
+        let mut values = sketch.candidates.values.to_arrow(self.argument)?;
+        if self.argument.is_address() {
+            values = show_addresses(&values, self.argument)?;
+        }
         let options = FormatOptions::new().with_timestamp_format(Some("%Y-%m-%dT%H:%M:%S%.fZ"));
         let formatter = ArrayFormatter::try_new(&values, &options)?;
         let item = |&(weight, entry): &(u64, u32)| {

@@ -96,13 +96,13 @@ impl Column {
         let wides =
             || self.words.iter().map(|&word| wide(word, self.heap.get(word))).collect::<Result<Vec<_>>>();
         Ok(match ty {
-            ValueType::Varchar => {
+            _ if ty.is_text() => {
                 let mut texts = StringBuilder::with_capacity(self.words.len(), 0);
                 for word in (0..self.words.len()).map(|row| words.get(row)) {
                     word.map(|word| text::print(word, self.heap.get(word), &mut texts)).transpose()?;
                     texts.append_option(word.map(|_| ""));
                 }
-                Arc::new(texts.finish())
+                logical(&(Arc::new(texts.finish()) as _), ty)?
             }
             ValueType::Interval => {
                 let spans = wides()?.into_iter().map(|micros| Interval::of_length(micros)?.arrow());

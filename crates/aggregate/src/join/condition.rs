@@ -1,7 +1,7 @@
 //! Sorts the conjuncts of a join's condition into those that an index of the right side can decide, and the rest.
 
-use crate::expr::{Search, Subnet};
-use crate::{Comparison, Expr, Node, Op};
+use crate::expr::{Inside, Search, Subnet};
+use crate::{Comparison, Expr, Node, Op, ValueType};
 
 pub(super) struct Condition {
     /// Something of the left side, and what of the right it must equal.
@@ -36,7 +36,9 @@ impl Condition {
             }
             _ => true,
         });
-        let within = take_subnet(&mut rest, width).or_else(|| take_between(&mut rest, width));
+        let within = take_subnet(&mut rest, width)
+            .or_else(|| implied_subnet(&rest, width))
+            .or_else(|| take_between(&mut rest, width));
         Self { keys, within, rest }
     }
 
@@ -87,6 +89,19 @@ fn take_subnet(tests: &mut Vec<Expr>, width: usize) -> Option<(Expr, Span)> {
     };
     let test = tests.remove(tests.iter().position(is_subnet)?);
     Some((test.operands()[0].clone(), Span::Subnet(test.operands()[1].clone())))
+}
+
+/// A network can lie inside another only if its address does. The test stays, to compare their lengths.
+fn implied_subnet(tests: &[Expr], width: usize) -> Option<(Expr, Span)> {
+    tests.iter().find_map(|test| {
+        let (Node::Apply(Op::Call(name), _), [inner, outer]) = (&test.node, test.operands()) else {
+            return None;
+        };
+        Inside::of_operator(name).filter(|_| are_across(inner, outer, width))?;
+        let address = Expr::apply(ValueType::Inet, Op::Cast { or_null: true }, vec![inner.clone()]);
+        let host = Expr::apply(ValueType::Varchar, Op::Call("host".into()), vec![address]);
+        Some((host, Span::Subnet(outer.clone().cast(ValueType::Varchar))))
+    })
 }
 
 fn take_between(tests: &mut Vec<Expr>, width: usize) -> Option<(Expr, Span)> {

@@ -15,6 +15,7 @@ mod running;
 mod tally;
 mod total;
 
+use arrow::array::ArrayRef;
 use serde::{Deserialize, Serialize};
 
 pub use self::accumulator::Accumulator;
@@ -28,6 +29,8 @@ use self::ranks::Ranks;
 use self::running::Running;
 pub(crate) use self::tally::{Tallier, Tally};
 pub(crate) use self::total::Total;
+use crate::expr::conform;
+use crate::words::Words;
 use crate::{Error, Kind, Measure, Result, ValueType};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +47,26 @@ impl States {
         Self(State::Totals(
             totals.into_iter().zip(counts).map(|(sum, count)| Total::new(sum, count)).collect(),
         ))
+    }
+
+    /// For [`Kind::Distinct`] or [`Kind::Frequencies`]. Beside each value are its group, and how many rows there have it.
+    pub fn of_values(
+        measure: &Measure,
+        values: &ArrayRef,
+        rows: impl Iterator<Item = (u32, u64)>,
+    ) -> Result<Self> {
+        let (ty, mut tallier) = (measure.argument.as_ref().ok_or(Error::Mismatch)?.ty, Tallier::default());
+        let named = Words::naming(&conform(values, ty)?, ty, &mut tallier.interner)?;
+        let present = rows
+            .enumerate()
+            .filter_map(|(row, (group, count))| Some((i64::from(group), named.get(row)?, count)));
+        let (groups, words, counts): (Vec<_>, Vec<_>, Vec<_>) = present.collect();
+        match measure.kind {
+            Kind::Distinct => tallier.add_members(&groups, &words, !ty.fits_word()),
+            Kind::Frequencies => tallier.add_weighted(&groups, &words, &counts),
+            _ => return Err(Error::Mismatch),
+        }
+        Ok(Self(State::Tally(tallier.finish())))
     }
 
     pub fn bytes(&self) -> usize {

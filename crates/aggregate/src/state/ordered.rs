@@ -45,7 +45,7 @@ impl Ordered {
             let key = bytes.map(|bytes| key_of_value(bytes).ok_or(Error::Mismatch)).transpose()?;
             let word = match (key, ty) {
                 (None | Some([]), _) => None,
-                (Some([text @ .., _]), ValueType::Varchar) => {
+                (Some([text @ .., _]), _) if ty.is_text() => {
                     Some(column.heap.push(&text.iter().map(|byte| byte.wrapping_sub(1)).collect::<Vec<_>>()))
                 }
                 (Some(key), _) if !ty.fits_word() => Some(column.heap.push(key)),

@@ -1,5 +1,7 @@
 //! Types and values in PostgreSQL's forms: its numbers for types, and its binary encodings.
 
+use std::net::IpAddr;
+
 use bytes::{BufMut, BytesMut};
 use pgwire::api::Type;
 use sql::{Parameter, Value};
@@ -16,7 +18,7 @@ const NEGATIVE: u16 = 0x4000;
 const MAX_NUMERIC_DIGITS: i16 = 100;
 
 /// A type, the type of its arrays, and its name in our SQL. The first with a name is the one that it is sent as.
-static TYPES: [(Type, Type, &str); 17] = [
+static TYPES: [(Type, Type, &str); 19] = [
     (Type::BOOL, Type::BOOL_ARRAY, "BOOLEAN"),
     (Type::INT2, Type::INT2_ARRAY, "SMALLINT"),
     (Type::INT4, Type::INT4_ARRAY, "INT"),
@@ -34,6 +36,8 @@ static TYPES: [(Type, Type, &str); 17] = [
     (Type::TIMESTAMPTZ, Type::TIMESTAMPTZ_ARRAY, "TIMESTAMPTZ"),
     (Type::TIME, Type::TIME_ARRAY, "TIME"),
     (Type::INTERVAL, Type::INTERVAL_ARRAY, "INTERVAL"),
+    (Type::INET, Type::INET_ARRAY, "INET"),
+    (Type::CIDR, Type::CIDR_ARRAY, "CIDR"),
 ];
 
 /// The type in which values of this SQL type are sent.
@@ -157,6 +161,12 @@ fn text_of(ty: &Type, bytes: &[u8]) -> Result<String> {
         Type::INTERVAL => {
             let (micros, days, months) = (i64::from_be_bytes(fields.array()?), fields.u32()?, fields.u32()?);
             format!("{} months {} days {micros} microseconds", months as i32, days as i32)
+        }
+        Type::INET | Type::CIDR => {
+            let [_family, bits, _is_cidr, length] = fields.array()?;
+            let address =
+                if length == 4 { IpAddr::from(fields.array::<4>()?) } else { fields.array::<16>()?.into() };
+            format!("{address}/{bits}")
         }
         _ => return Ok(utf8(bytes)?.into()),
     };

@@ -14,6 +14,7 @@ use super::{Cutter, Rows, reads_rows};
 use crate::above::flatten_inner_joins;
 use crate::algebra::{self, columns_read, outer_columns};
 use crate::gather::{Join, Parts, subquery};
+use crate::typing::is_address;
 
 /// Whether all that the test reads, also in its subqueries, is in these schemas.
 fn reads_only(test: &Expr, schemas: &[&DFSchema]) -> bool {
@@ -185,8 +186,9 @@ pub(super) fn without_unread_columns(mut parts: Parts) -> Result<Parts> {
 
 /// The column of the log that a key shows in full: by itself, or as the column of another table that a join equates with it.
 pub(super) fn whole_column<'a>(key: &'a Expr, joins: &'a [Join]) -> Option<&'a str> {
+    let keeps_all = |ty: &DataType| ty.is_string() || is_address(ty) || matches!(ty, DataType::Timestamp(..));
     match (key, joins.split_last()) {
-        (Expr::Cast(cast), _) if cast.field.data_type().is_string() || !joins.is_empty() => {
+        (Expr::Cast(cast), _) if keeps_all(cast.field.data_type()) || !joins.is_empty() => {
             whole_column(&cast.expr, joins)
         }
         (Expr::Column(column), None) => Some(&column.name),

@@ -28,7 +28,7 @@ use datafusion::logical_expr::{
 use datafusion::physical_expr::expressions::Literal;
 
 use crate::SqlError;
-use crate::typing::decimal;
+use crate::typing::{decimal, is_address};
 pub(crate) use only::{any_value, only_value};
 pub(crate) use rows::{ROW, ROW_OR_NULL, gives_rows, in_rows, row, row_fields, row_functions};
 
@@ -232,6 +232,10 @@ impl AggregateUDFImpl for Ours {
         let takes_doubles = matches!(self.function, Function::Regression(_) | Function::PercentileCont(_));
         let typed = |ty: &DataType| match ty {
             _ if takes_doubles && (ty.is_numeric() || ty.is_null()) => DataType::Float64,
+            // PostgreSQL has these for `inet` only.
+            _ if is_address(ty) && matches!(self.function, Function::Min | Function::Max) => {
+                ValueType::Inet.arrow()
+            }
             DataType::Null => DataType::Int64,
             _ => ty.clone(),
         };

@@ -1,4 +1,4 @@
-//! Spells out two short forms that the parser does not know. It would take `ISNULL` for a column's new name.
+//! Spells out three short forms that the parser does not know. It would take `ISNULL` for a column's new name.
 
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
@@ -25,6 +25,14 @@ pub(super) fn spell_out(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
                 push(Token::SingleQuotedString(" ".into()));
                 push(from.clone());
             }
+            // `inet '10.0.0.1'`.
+            Token::SingleQuotedString(_) if is_address_type(&before[2]) => {
+                let ty =
+                    spelled.iter().rposition(|earlier| earlier.token == before[2]).expect("it came before");
+                spelled.truncate(ty);
+                let cast = [next.token.clone(), Token::DoubleColon, before[2].clone()];
+                spelled.extend(cast.map(|token| TokenWithSpan::new(token, next.span)));
+            }
             other => push(other.clone()),
         }
         if !matches!(next.token, Token::Whitespace(_)) {
@@ -33,4 +41,8 @@ pub(super) fn spell_out(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         }
     }
     spelled
+}
+
+fn is_address_type(token: &Token) -> bool {
+    matches!(token, Token::Word(word) if ["inet", "cidr"].iter().any(|ty| word.value.eq_ignore_ascii_case(ty)))
 }

@@ -29,6 +29,10 @@ pub(crate) use rules::read_literal;
 pub(crate) const HUGEINT: DataType = DataType::Decimal128(38, 0);
 pub(crate) const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
+pub(crate) fn is_address(ty: &DataType) -> bool {
+    aggregate::ValueType::from_arrow(ty).is_ok_and(aggregate::ValueType::is_address)
+}
+
 /// Each `CASE` inside a function inside a `CASE` doubles the time that DataFusion takes to find a type.
 pub(crate) const MAX_CASE_DEPTH: usize = 8;
 const MAX_DEPTH: usize = 128;

@@ -15,7 +15,7 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use super::fold::fold;
 use super::union::cast_columns;
-use super::{Budget, HUGEINT, TIMESTAMP, built_in, decimal};
+use super::{Budget, HUGEINT, TIMESTAMP, built_in, decimal, is_address};
 use crate::functions::{ROW, row, row_fields};
 use crate::{SqlError, algebra};
 
@@ -45,6 +45,9 @@ pub(super) fn common_type(types: &[DataType]) -> Option<DataType> {
         && all(|ty| has_zone(ty) || matches!(*ty, TIMESTAMP | DataType::Date32 | DataType::Utf8))
     {
         Some(if types.iter().any(has_zone) { ValueType::timestamptz() } else { TIMESTAMP })
+    } else if types.iter().any(is_address) && all(|ty| is_address(ty) || ty.is_string()) {
+        let are_networks = all(|ty| *ty == ValueType::Cidr.arrow());
+        Some(if are_networks { ValueType::Cidr } else { ValueType::Inet }.arrow())
     } else {
         let spelled = |ty: &&DataType| matches!(**ty, INTERVAL | DataType::Boolean | DataType::Time64(_));
         let wanted = types.iter().find(spelled)?;
@@ -69,6 +72,7 @@ pub(crate) fn read_literal(expr: &mut Expr, beside: &DataType) -> Result<()> {
             }
         }
         _ if beside.is_integer() => beside.clone(),
+        _ if is_address(beside) => ValueType::Inet.arrow(),
         DataType::Float64 | DataType::Boolean | DataType::Interval(_) | DataType::Time64(_) => beside.clone(),
         _ => return Ok(()),
     };

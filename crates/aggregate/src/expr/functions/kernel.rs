@@ -17,7 +17,7 @@ use crate::expr::calendar::{Date, Time, Timestamp};
 use crate::expr::evaluate::Value;
 use crate::expr::limits::check_size;
 use crate::expr::numeric::Numeric;
-use crate::expr::{Interval, conform};
+use crate::expr::{Address, Interval, conform};
 use crate::{Error, Expr, Result, ValueType};
 
 #[derive(Clone, Copy)]
@@ -160,6 +160,26 @@ impl<'a> Argument<'a> for &'a str {
             let place = if value.constant { 0 } else { row };
             Ok(texts.is_valid(place).then(|| texts.value(place)))
         })
+    }
+}
+
+impl<'a> Argument<'a> for Address {
+    const PARAMETER: Parameter = Parameter::Of(ValueType::Inet);
+
+    fn reader(value: &'a Value) -> Result<impl Fn(usize) -> Result<Option<Self>>> {
+        let held = <&str>::reader(value)?;
+        let read = move |row| held(row)?.map(Self::from_held).transpose();
+        let constant = value.constant.then(|| read(0));
+        Ok(move |row| constant.clone().unwrap_or_else(|| read(row)))
+    }
+}
+
+impl Output for Address {
+    const TYPE: ValueType = ValueType::Inet;
+
+    fn collect(call: &Call, mut of_row: impl FnMut(usize) -> Result<Option<Self>>) -> Result<ArrayRef> {
+        let held = (0..call.rows).map(|row| Ok(of_row(row)?.map(|address| address.held(call.ty))));
+        Ok(Arc::new(held.collect::<Result<StringArray>>()?))
     }
 }
 

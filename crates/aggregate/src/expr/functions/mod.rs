@@ -3,6 +3,7 @@
 //! Each is written here to PostgreSQL's meaning, and `tests/test_scalars.py` compares every overload with a real
 //! PostgreSQL. DataFusion's functions of the same names differ in too many corners, so none of them is ever run.
 
+mod addresses;
 mod binder;
 mod buckets;
 mod fields;
@@ -20,6 +21,7 @@ use std::sync::LazyLock;
 
 use arrow::array::ArrayRef;
 
+pub(crate) use self::addresses::is_inside;
 pub use self::binder::{functions, signatures};
 pub(super) use self::buckets::BUCKET_ORIGIN;
 pub(super) use self::fields::fixed_width;
@@ -38,6 +40,7 @@ static OVERLOADS: LazyLock<BTreeMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
         strings::ALL,
         strings::JOINING,
         regex::ALL,
+        addresses::ALL,
         times::ALL,
         fields::EXTRACT,
         fields::TRUNCATE,
@@ -140,6 +143,7 @@ impl Parameter {
             (Self::Numeric, ty) if ty.is_integer() || operand.is_untyped_null() => Some(T::HUGEINT),
             (Self::Of(T::Double), ty) if ty.scale().is_some() => Some(T::Double),
             (Self::Of(T::Timestamp), T::Date) => Some(T::Timestamp),
+            (Self::Of(T::Inet), T::Cidr) => Some(T::Cidr),
             (Self::Of(wanted), ty) if ty == wanted || is_open => Some(wanted),
             _ => None,
         }

@@ -13,7 +13,7 @@ use hashbrown::HashMap;
 use super::kernel::{Argument, Call, Output, Overload, Parameter, overloads};
 use crate::expr::limits::check_size;
 use crate::expr::{Subnet, cast};
-use crate::{Error, Result, ValueType};
+use crate::{Error, Result, ValueType, show_addresses};
 
 pub(super) const ALL: &[Overload] = overloads! {
     "length"(text: &str) -> i64 = length(text);
@@ -83,6 +83,7 @@ fn join(call: &Call, first: usize) -> Result<ArrayRef> {
                 let letters = truths.iter().map(|truth| truth.map(|truth| if truth { "t" } else { "f" }));
                 Ok(Arc::new(letters.collect::<StringArray>()))
             }
+            None if operand.ty.is_address() => show_addresses(array, operand.ty),
             None => cast::cast(array, operand.ty, ValueType::Varchar, false),
         })?;
         bytes += text.text_bytes(call.rows);
