@@ -73,3 +73,21 @@ of its own: the timeout and the limit on an answer's rows end it.
 `src_ip::inet << '10.0.0.0/8'` is the commonest use, and printing, parsing and encoding each address for it would waste the packed form, in
 which a network is a range of tags. That test runs before any guard, so it must not fail. A string that is no address is therefore in no
 network, as for `in_subnet`, where PostgreSQL would end the query with an error. That holds on every route.
+
+## What it costs
+
+The CPU time of all 14 peers for a query over 2 million rows with no rollup, in ns a row: the least of three runs on a busy machine.
+
+| | ns | beside | ns |
+| --- | --- | --- | --- |
+| `src::inet << '10.1.0.0/16'`, on the packed tags | 9 | the same by `&&`, which prints and parses each address | 270 |
+| grouping by `network(set_masklen(src::inet, 24))` | 447 | | |
+| grouping by the day in Oslo | 71 | by the day in UTC, which the directory knows | 9 |
+| `last(rtt, ts)` | 71 | `max(rtt)` | 17 |
+| `corr(rtt, bytes)` | 81 | `var_pop(rtt)` | 24 |
+| `median(rtt)` | 65 | `quantile_disc(rtt, 0.5)` | 42 |
+| `CUBE` of three keys | 29 | its finest set alone | 27 |
+| `count(DISTINCT (src, port))`, nearly all distinct | 1,210 | of the two joined by `\|\|` | 1,060 |
+| `(src, port) IN` about 90,000 rows | 1,210 | one computed string `IN` as many | 2,140 |
+
+Prefixes and local days are therefore worth a rollup. A prefix could be taken from the packed tags too; that is not done.

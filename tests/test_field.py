@@ -193,6 +193,10 @@ AGGREGATES += [
     "SELECT src, count(*), bit_or(flags), mode() WITHIN GROUP (ORDER BY port), corr(rtt, bytes) FROM flows GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5",
     "SELECT src FROM flows GROUP BY 1 HAVING bit_or(flags) = 18 AND percentile_cont(0.5) WITHIN GROUP (ORDER BY port) > 60",
     "SELECT port, regr_count(id, port) OVER w, corr(id, port) OVER w FROM (SELECT port, min(id) AS id FROM flows GROUP BY 1) AS p WINDOW w AS (ORDER BY port ROWS 2 PRECEDING)",
+    *(f"""SELECT name, corr(rtt, weight), mode() WITHIN GROUP (ORDER BY weight), percentile_cont(0.5) WITHIN GROUP (ORDER BY bytes), bit_or(flags),
+                 string_agg(DISTINCT name, ',' ORDER BY name), count(DISTINCT (name, port)), max(src::INET)
+          FROM flows {kind} JOIN (VALUES (80, 'web', 1), (443, 'web', 2), (443, 'tls', 3), (1, 'none', 4)) AS s (number, name, weight) ON port = number
+          GROUP BY ROLLUP (name)""" for kind in ["INNER", "FULL"]),
     # Subtotals that add up, and some that do not.
     "SELECT site, port, grouping(site, port), count(*), sum(bytes), sum(price), min(rtt), max(src), bit_or(flags), bool_and(id > 0) FROM flows GROUP BY CUBE (site, port)",
     "SELECT site, flags, count(*), count(port), sum(bytes) FROM flows WHERE id < 0 GROUP BY ROLLUP (site, flags)",
