@@ -122,14 +122,16 @@ impl Image {
         Ok(Some(Image { committed: committed.into_iter().fold(image.committed, LogId::max), ..image }))
     }
 
-    /// The state after the entries that are known to be committed.
+    /// The state after the entries that are known to be committed, here or `elsewhere`. The leader learns of a commit
+    /// first, and acknowledges it before the others do, so a log that is as long as the leader's may know less.
     ///
     /// A later leader may have overwritten the others. It then gave the same appends other snapshots, and their
     /// members have joined them to their stripes under those, for good.
-    pub fn committed_state(self) -> io::Result<State> {
+    pub fn committed_state(self, elsewhere: &[LogId]) -> io::Result<State> {
         let Image { mut checkpoint, entries, committed, .. } = self;
         // A log holds the leader's entries up to any entry that the two share.
-        let known = entries.iter().rposition(|entry| entry.log_id == committed).map_or(0, |last| last + 1);
+        let is_committed = |entry: &Entry| entry.log_id == committed || elsewhere.contains(&entry.log_id);
+        let known = entries.iter().rposition(is_committed).map_or(0, |last| last + 1);
         for entry in entries.into_iter().take(known) {
             checkpoint.apply(entry)?;
             checkpoint.state.take_changes();
@@ -146,7 +148,12 @@ impl Image {
             EntryPayload::Membership(members) => Some(members),
             _ => None,
         });
-        Ledger::new(self.vote, self.last(), latest.unwrap_or(self.checkpoint.membership.membership()))
+        Ledger::new(
+            self.vote,
+            self.last(),
+            self.committed,
+            latest.unwrap_or(self.checkpoint.membership.membership()),
+        )
     }
 }
 

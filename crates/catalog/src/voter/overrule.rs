@@ -105,11 +105,12 @@ impl Node {
         Ok(self.survey_members(self.seeds()).await)
     }
 
-    /// What the best log knows to be committed. A token stays revoked if this peer knows more than that log.
+    /// The best log, as far as any peer knows it to be committed. A token stays revoked if this peer knows more than that log.
     async fn best_state(&self, heard: &Heard) -> Result<State, OverruleError> {
         let (source, ..) = best(heard).ok_or(OverruleError::NoLog)?;
         let image = self.fetch_image(source).await.ok_or(OverruleError::NoLog)?;
-        let replayed = self.host.blocking(move || image.committed_state());
+        let marks: Vec<_> = heard.values().flat_map(|it| &it.ledger).map(|ledger| ledger.committed).collect();
+        let replayed = self.host.blocking(move || image.committed_state(&marks));
         let mut state = replayed.await.map_err(|_| OverruleError::NoLog)?;
         if let Some(newer) = self.tokens().filter(|tokens| tokens.snapshot > state.snapshot) {
             state.common.access.take_tokens_of(&newer.access);

@@ -43,15 +43,17 @@ pub(crate) struct Standing {
 pub(crate) struct Ledger {
     pub vote: Vote,
     pub last: LogId,
+    /// The last entry that it knows to be committed.
+    pub committed: LogId,
     /// The voters by the log's last membership, committed or not: two sets during a change.
     pub voters: Vec<BTreeSet<PeerId>>,
 }
 
 impl Ledger {
-    pub(super) fn new(vote: Vote, last: LogId, membership: &MembershipOf<Types>) -> Ledger {
+    pub(super) fn new(vote: Vote, last: LogId, committed: LogId, membership: &MembershipOf<Types>) -> Ledger {
         let voters =
             membership.get_joint_config().iter().map(|set| set.iter().copied().map(PeerId).collect());
-        Ledger { vote, last, voters: voters.collect() }
+        Ledger { vote, last, committed, voters: voters.collect() }
     }
 }
 
@@ -113,6 +115,7 @@ impl Voter {
         Ledger::new(
             vote,
             last,
+            self.log.committed(),
             self.log.last_membership().as_ref().unwrap_or(self.replica.checkpoint().membership.membership()),
         )
     }
