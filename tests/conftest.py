@@ -8,6 +8,13 @@ import pytest
 
 from cluster import Cluster
 
+# Each takes a minute or more. Files run side by side, and one of these begun last would keep the run going alone.
+LONG_FILES = {"test_long_query", "test_memory", "test_relational", "test_scalars", "test_slow_peers", "test_commands", "test_voters"}
+
+
+def pytest_collection_modifyitems(items):
+    items.sort(key=lambda item: item.path.stem not in LONG_FILES)
+
 
 @pytest.fixture(scope="session")
 def binary():
