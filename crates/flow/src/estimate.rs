@@ -17,8 +17,10 @@ const MARGIN: u32 = 3;
 const UNUSUAL: usize = 5;
 /// Long queues mean overload only at more than one peer in so many. The stand-ins of a few stragglers are fewer.
 const CROWD: usize = 3;
-/// No link or disk is slow at less, since doing without a peer for long costs more than hedging one stall.
-const LEAST_SLOW: Duration = Duration::from_millis(80);
+/// No link is slow at less, since doing without a peer for long costs more than hedging one stall.
+pub(crate) const LEAST_SLOW: Duration = Duration::from_millis(80);
+/// A healthy disk keeps a scan of cold data waiting for up to this long.
+const LEAST_SLOW_DISK: Duration = Duration::from_millis(250);
 /// For how long an answer says something of its peer.
 const MEMORY: Duration = Duration::from_secs(4);
 /// For how long a report of a queue does. A queue empties at once when its queries are cancelled.
@@ -86,7 +88,7 @@ impl Estimate {
     }
 
     pub fn has_slow_disk(&self, usual: &Usual) -> bool {
-        self.load.disk > (usual.load.disk * MARGIN).max(LEAST_SLOW)
+        self.load.disk > (usual.load.disk * MARGIN).max(LEAST_SLOW_DISK)
     }
 }
 

@@ -1,32 +1,48 @@
 //! Which peers one round of a query does without.
 //!
 //! Doing without a holder means rebuilding its columns from ten others, so it pays only if that ends sooner than the
-//! holder would. There are three cases:
+//! holder would. There are two cases:
 //!
-//! - **It is broken:** it does not answer, or its disk is far slower than the others'. Its work must still be done, so
-//!   this takes no budget. The costlier the rebuild, the longer the wait to be sure of silence.
-//! - **The work is small.** Once all but a few have answered, those few get only as long as rebuilding would take, and
-//!   for a trifle no time at all. If they answer after all, they are taken back.
-//! - **It is only busy,** but the round has waited for it alone as long as rebuilding would take.
-//!   These hedges come out of a budget, or they would feed an overload.
+//! - **It is broken:** it is late with a ping that nearly all the others have answered, or its disk is far slower than
+//!   theirs. Its work must still be done, so this takes no budget. The costlier the rebuild, the longer the wait to be
+//!   sure, and for a trifle there is none. If it answers after all, it is taken back.
+//! - **It is only busy,** but most calls have long ended and the rest wait for it. These hedges come out of a budget, or
+//!   they would feed an overload.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use crate::estimate::LEAST_SLOW;
 use crate::{Estimate, STRAGGLERS, Usual};
 
-/// Rebuilding takes about this many times as long as the holder would have, as several stand-ins share it.
-const REBUILDING: u32 = 3;
+/// Rebuilding takes about this many times the holder's work, if most of its columns have been rebuilt before.
+const REBUILDING: u32 = 2;
 /// Hedges may add one part in so many to a round's work. Its first is always allowed.
 const BUDGET: u32 = 10;
 /// A round is small if no peer has more work in it.
-const SMALL: Duration = Duration::from_millis(5);
+const SMALL: Duration = Duration::from_millis(20);
 /// Work of no more than this is done twice rather than waited for at all.
 const TRIFLE: Duration = Duration::from_millis(1);
 /// The longest that silence is borne for the sake of a costly rebuild.
 const MOST_GRACE: Duration = Duration::from_millis(100);
-/// The last few of many are one in so many.
+/// The last few of many peers are one in so many.
 const FEW: usize = 16;
+/// The last calls of a round are one in so many.
+const TAIL: usize = 6;
+/// A relay sends no more than one ping in this time, after its first to each peer.
+const FOR_A_PING: Duration = Duration::from_millis(2);
+/// The longer a round has run, the less a moment matters: it is watched in steps of one part in so many.
+const STEPS: u32 = 16;
+
+/// When a round that has run for `age` should be judged again, if nothing happens.
+pub fn look_again_after(age: Duration) -> Duration {
+    FOR_A_PING * 2 + age / STEPS
+}
+
+/// How long after a peer's answer it is pinged again, while a round waits for so many `peers`.
+pub fn ping_gap(age: Duration, peers: usize) -> Duration {
+    (FOR_A_PING * (peers + STRAGGLERS) as u32).max(age / STEPS)
+}
 
 pub struct Hedge<P> {
     began: Instant,
@@ -34,17 +50,16 @@ pub struct Hedge<P> {
     work: BTreeMap<P, Duration>,
     most: Duration,
     budget: Duration,
+    broken: BTreeSet<P>,
     hedged: BTreeSet<P>,
-    /// Since when only a few calls have been left.
+    /// Since when only the last calls have been left.
     tail: Option<Instant>,
-    /// When all but a few had been heard from.
-    quorum: Option<Instant>,
 }
 
 /// The calls of a round.
 pub struct Progress<'a, P> {
     pub made: usize,
-    /// For each that has not ended, the peers that it relies on.
+    /// For each that has not ended, the peers that it relies on. The one that was called is first.
     pub open: &'a [&'a [P]],
     /// Whether a client waits. If not, nothing is done twice only to save time.
     pub is_awaited: bool,
@@ -54,7 +69,7 @@ impl<P: Ord + Copy> Hedge<P> {
     pub fn new(work: BTreeMap<P, Duration>, began: Instant) -> Self {
         let most = work.values().copied().max().unwrap_or_default();
         let budget = work.values().sum::<Duration>() / BUDGET;
-        Self { began, work, most, budget, hedged: BTreeSet::new(), tail: None, quorum: None }
+        Self { began, work, most, budget, broken: BTreeSet::new(), hedged: BTreeSet::new(), tail: None }
     }
 
     /// The most work that any peer has.
@@ -68,7 +83,7 @@ impl<P: Ord + Copy> Hedge<P> {
 
     /// Whether it is done without only for being busy.
     pub fn is_hedged(&self, peer: P) -> bool {
-        self.hedged.contains(&peer)
+        self.hedged.contains(&peer) && !self.broken.contains(&peer)
     }
 
     /// The peers to do without now. The members must have been pinged when the round began.
@@ -80,53 +95,61 @@ impl<P: Ord + Copy> Hedge<P> {
         estimate: impl Fn(P) -> Estimate,
     ) -> BTreeSet<P> {
         let awaited: BTreeSet<P> = progress.open.iter().copied().flatten().copied().collect();
-        let everyone = self.work.keys().chain(&awaited);
+        let everyone = self.work.keys().chain(awaited.iter().filter(|peer| !self.work.contains_key(peer)));
         let peers: BTreeMap<P, Estimate> = everyone.map(|&peer| (peer, estimate(peer))).collect();
-        let those = |test: &dyn Fn(&Estimate) -> bool| -> BTreeSet<P> {
-            peers.iter().filter(|(_, estimate)| test(estimate)).map(|(&peer, _)| peer).collect()
-        };
 
-        let borne = usual.timeout + (self.most / 2).min(MOST_GRACE);
-        let mut out = those(&|peer| peer.lag > borne || peer.has_slow_disk(usual));
-        let unheard = those(&|peer| peer.heard.is_none_or(|heard| heard < self.began));
-        if progress.is_awaited && self.is_small() && unheard.len() <= few(peers.len()) {
-            // Not since the round began: the last of many pings leave long after the first.
-            let waited = now - *self.quorum.get_or_insert(now);
-            if waited >= self.most.saturating_sub(TRIFLE) * REBUILDING {
-                out.extend(unheard);
-            }
+        let round_trip = round_trip_of_most(&peers).filter(|_| progress.is_awaited);
+        let round_trip = round_trip.unwrap_or(usual.timeout).min(usual.timeout);
+        let grace = (self.most.saturating_sub(TRIFLE) * REBUILDING).min(MOST_GRACE);
+        let is_broken = |&(peer, estimate): &(&P, &Estimate)| {
+            // One that is out must do better to come back, or a slow link would go in and out.
+            let borne = round_trip + if self.broken.contains(peer) { Duration::ZERO } else { grace };
+            let is_silent = !estimate.silence.is_zero() && estimate.silence >= borne;
+            is_silent || estimate.lag > borne.max(LEAST_SLOW) || estimate.has_slow_disk(usual)
+        };
+        self.broken = peers.iter().filter(is_broken).map(|(&peer, _)| peer).collect();
+        if progress.is_awaited && self.is_overdue(now, progress) {
+            self.hedge_the_busiest(progress.open, &peers);
         }
-        if progress.is_awaited && self.is_overdue(now, usual, progress) {
-            // A call may be waiting for any of its peers. The one with the longest queue is the likeliest.
-            let blame = |call: &&[P]| call.iter().copied().rev().max_by_key(|peer| peers[peer].load.long);
-            let unexplained = progress.open.iter().filter(|call| !call.iter().any(|peer| out.contains(peer)));
-            for peer in unexplained.filter_map(blame) {
-                self.afford(peer);
-            }
-        }
-        out.extend(&self.hedged);
-        out
+        &self.broken | &self.hedged
     }
 
-    /// Whether the last few calls have taken as long again as all the others, and as long as rebuilding would.
-    fn is_overdue(&mut self, now: Instant, usual: &Usual, progress: &Progress<P>) -> bool {
-        let is_tail = progress.open.len() <= few(progress.made).min(progress.made / 2);
+    /// Whether the last calls have taken half as long again as the others, and as long as one holder's work.
+    fn is_overdue(&mut self, now: Instant, progress: &Progress<P>) -> bool {
+        let is_tail = progress.open.len() <= STRAGGLERS.max(progress.made / TAIL).min(progress.made / 2);
         self.tail = self.tail.or(Some(now)).filter(|_| is_tail);
-        let borne = |tail: Instant| (tail - self.began).max(self.most * REBUILDING).max(usual.timeout);
+        let borne = |tail: Instant| ((tail - self.began) / 2).max(self.most).max(SMALL);
         self.tail.is_some_and(|tail| now - tail > borne(tail))
     }
 
-    fn afford(&mut self, peer: P) {
+    /// A call may be waiting for any of its peers. The likeliest is one that other calls wait for too, and then the one
+    /// with the longest queue.
+    fn hedge_the_busiest(&mut self, open: &[&[P]], peers: &BTreeMap<P, Estimate>) {
+        let suspicion =
+            |peer: &P| (open.iter().filter(|call| call.contains(peer)).count(), peers[peer].load.long);
+        let is_explained =
+            |call: &&&[P]| call.iter().any(|it| self.broken.contains(it) || self.hedged.contains(it));
+        let blame = |call: &&[P]| call.iter().copied().rev().max_by_key(suspicion);
+        let blamed = open.iter().filter(|call| !is_explained(call)).filter_map(blame);
+        let Some(peer) = blamed.max_by_key(suspicion) else { return };
         // One that had no work is a stand-in now.
         let work = self.work.get(&peer).copied().filter(|work| !work.is_zero()).unwrap_or(self.most);
-        if (self.hedged.is_empty() || work * REBUILDING <= self.budget) && self.hedged.insert(peer) {
+        if self.hedged.is_empty() || work * REBUILDING <= self.budget {
+            self.hedged.insert(peer);
             self.budget = self.budget.saturating_sub(work * REBUILDING);
         }
     }
 }
 
-fn few(of: usize) -> usize {
-    STRAGGLERS.max(of / FEW)
+/// What all but a few peers took to answer this round's pings, once they have. That includes the time that the relay
+/// itself needs to send and read so many, which older round trips say little about.
+fn round_trip_of_most<P>(peers: &BTreeMap<P, Estimate>) -> Option<Duration> {
+    let few = STRAGGLERS.max(peers.len() / FEW);
+    let mut answered: Vec<_> =
+        peers.values().filter(|peer| peer.silence.is_zero()).map(|peer| peer.lag).collect();
+    let slowest =
+        few.checked_sub(peers.len() - answered.len()).filter(|&slowest| slowest < answered.len())?;
+    Some(*answered.select_nth_unstable_by(slowest, |a, b| b.cmp(a)).1)
 }
 
 #[cfg(test)]

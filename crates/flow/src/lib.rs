@@ -17,7 +17,7 @@ mod queue;
 
 pub use batch::{Batcher, Batching};
 pub use estimate::{Estimate, Estimates, Usual};
-pub use hedge::{Hedge, Progress};
+pub use hedge::{Hedge, Progress, look_again_after, ping_gap};
 pub use queue::{Claim, Load, Priority, Queue, Tier};
 
 /// Reed-Solomon does without this many of a group's members, so as many slow peers are stragglers and not a trend.

@@ -12,23 +12,41 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 const PERMITS: usize = 6;
+/// So many more are for queries far cheaper than all that hold one. Those may be waiting for a slow peer.
+const SPARE: usize = 2;
+const FAR_CHEAPER: u32 = 2;
 
 #[derive(Clone, Default)]
 pub(crate) struct Permits(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
-    taken: usize,
-    waiting: Queue<oneshot::Sender<Permit>>,
+    /// What each holder's query costs.
+    taken: Vec<Duration>,
+    waiting: Queue<(Duration, oneshot::Sender<Permit>)>,
 }
 
 /// Given back when it is dropped.
-pub struct Permit(Option<Permits>);
+pub struct Permit(Option<Permits>, Duration);
+
+impl State {
+    fn admits(&self, cost: Duration) -> bool {
+        let alike = self.taken.iter().filter(|&&other| other <= cost.saturating_mul(FAR_CHEAPER)).count();
+        self.taken.len() < PERMITS || self.taken.len() < PERMITS + SPARE && alike < SPARE
+    }
+}
 
 impl Permits {
     pub(crate) async fn take(&self, claim: Claim) -> Permit {
+        {
+            let mut state = self.0.lock();
+            if state.admits(claim.cost) {
+                state.taken.push(claim.cost);
+                return Permit(Some(self.clone()), claim.cost);
+            }
+        }
         let (give, given) = oneshot::channel();
-        self.0.lock().waiting.push(Priority::Scan(claim), give, Instant::now().into_std());
+        self.0.lock().waiting.push(Priority::Scan(claim), (claim.cost, give), Instant::now().into_std());
         self.hand_out();
         given.await.expect("a waiter stays in the queue until it is served")
     }
@@ -39,11 +57,11 @@ impl Permits {
 
     fn hand_out(&self) {
         let mut state = self.0.lock();
-        while state.taken < PERMITS
-            && let Some((waiter, _)) = state.waiting.pop(Tier::Long)
+        while state.taken.len() < PERMITS
+            && let Some(((cost, waiter), _)) = state.waiting.pop(Tier::Long)
         {
-            match waiter.send(Permit(Some(self.clone()))) {
-                Ok(()) => state.taken += 1,
+            match waiter.send(Permit(Some(self.clone()), cost)) {
+                Ok(()) => state.taken.push(cost),
                 Err(mut unwanted) => unwanted.0 = None,
             }
         }
@@ -52,10 +70,13 @@ impl Permits {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        if let Some(permits) = self.0.take() {
-            permits.0.lock().taken -= 1;
-            permits.hand_out();
+        let Some(permits) = self.0.take() else { return };
+        {
+            let taken = &mut permits.0.lock().taken;
+            let place = taken.iter().position(|&cost| cost == self.1);
+            taken.swap_remove(place.expect("a permit was noted when it was given"));
         }
+        permits.hand_out();
     }
 }
 

@@ -37,6 +37,7 @@ pub(crate) struct Driver<'a> {
     written: usize,
     silent_ticks: u32,
     dozing: bool,
+    awaits_handlers: bool,
 }
 
 impl Drop for Driver<'_> {
@@ -64,13 +65,20 @@ impl<'a> Driver<'a> {
             written: 0,
             silent_ticks: 0,
             dozing: false,
+            awaits_handlers: false,
         }
     }
 
     pub(crate) async fn run(mut self) -> io::Result<()> {
         let mut timer = pin!(sleep_until(self.net.0.host.next_tick()));
         std::future::poll_fn(|context| {
-            self.read(context)?;
+            // A quick handler's reply should share a write with the answer to the ping that came with its request.
+            let has_waited = std::mem::take(&mut self.awaits_handlers);
+            if self.read(context)? && !has_waited {
+                self.awaits_handlers = true;
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
             if self.dozing && self.connection.take_used() {
                 self.dozing = false;
                 timer.as_mut().reset(self.net.0.host.next_tick());
@@ -83,14 +91,15 @@ impl<'a> Driver<'a> {
         .await
     }
 
-    fn read(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+    /// Says whether a request has come.
+    fn read(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
         // On the stack, so that a connection at rest holds no buffer.
         let mut space = [MaybeUninit::uninit(); 16 << 10];
-        let mut messages = Vec::new();
+        let (mut messages, mut is_asked) = (Vec::new(), false);
         for turn in 0..TURN {
             let mut buffer = ReadBuf::uninit(&mut space);
             if Pin::new(&mut self.stream).poll_read(context, &mut buffer)?.is_pending() {
-                return Ok(());
+                return Ok(is_asked);
             }
             if buffer.filled().is_empty() {
                 return Err(ErrorKind::UnexpectedEof.into());
@@ -103,6 +112,7 @@ impl<'a> Driver<'a> {
             self.parser.feed(buffer.filled(), &mut messages).map_err(io::Error::other)?;
             for message in messages.drain(..) {
                 match message.kind {
+                    Kind::Request => is_asked = true,
                     Kind::Goodbye => self.link.retire(self.net, self.connection),
                     Kind::Pong if self.link.uses(self.connection) => {
                         self.link.answered(self.net, read_load(message.body.start()));
@@ -113,7 +123,7 @@ impl<'a> Driver<'a> {
             }
         }
         context.waker().wake_by_ref();
-        Ok(())
+        Ok(is_asked)
     }
 
     /// Ready once the connection has ended in good order.

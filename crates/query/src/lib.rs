@@ -41,7 +41,7 @@ use tokio::sync::Semaphore;
 
 use crate::error::Failure;
 pub use crate::error::{LostRange, QueryError};
-use crate::protocol::{Batch, Filter, Fold, Number, Prepare, Round, Spent, Sum, Trim};
+use crate::protocol::{Batch, Census, Filter, Fold, Number, Prepare, Round, Spent, Sum, Trim};
 pub use crate::relay::is_linear;
 pub use crate::report::{Decoding, Report, Route};
 use crate::root::Root;
@@ -118,7 +118,7 @@ impl Engine {
                 });
             )*};
         }
-        serve!(Round, Sum, Batch, Spent, Trim, Filter, Number, Prepare, Fold);
+        serve!(Round, Census, Sum, Batch, Spent, Trim, Filter, Number, Prepare, Fold);
         serve!(rollups::Read, rollups::Put, rollups::Merge);
         tokio::spawn(host::vital(rollups::tend(node.clone())));
         tokio::spawn(host::vital(root::keep_connected(node.clone())));

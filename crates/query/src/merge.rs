@@ -1,6 +1,6 @@
 //! Replies on their way up to the root, merged often enough that their memory stays bounded.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -8,7 +8,7 @@ use aggregate::{Ask, Reply};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, poll};
 use host::Priority;
-use layout::{SlotSet, StripeId};
+use layout::StripeId;
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -33,8 +33,6 @@ pub(crate) struct Gathered {
     /// The stripes that those are of, for the peer that scanned.
     #[serde(skip)]
     pub lost_stripes: Vec<StripeId>,
-    /// For each set of [`crate::protocol::Task::siblings`], the members that were found to have all its stripes.
-    pub witnesses: BTreeMap<u32, SlotSet>,
     /// See [`crate::protocol::Round::bypassed`].
     pub bypassed: BTreeSet<PeerId>,
 }
@@ -67,9 +65,6 @@ impl Gathered {
         self.report.add(other.report);
         self.lost.extend(other.lost);
         self.lost_stripes.extend(other.lost_stripes);
-        for (set, slots) in other.witnesses {
-            self.witnesses.entry(set).and_modify(|known| *known = known.union(slots)).or_insert(slots);
-        }
         self.bypassed.extend(other.bypassed);
         self.replies.extend(other.replies);
         let merged = self.replies.first().map_or(0, Reply::bytes);

@@ -21,16 +21,15 @@ use crate::{Node, memory};
 
 /// Room for one query's largest pass, and for others.
 const BUDGET: usize = aggregate::PASS_BYTES + (24 << 20);
-/// The next round comes when the slowest task of this one is done. On a peer that is overloaded that
-/// is long, and computing it all again would add to the load, so what took long is kept for long.
-const LEAST_LIFETIME: Duration = Duration::from_secs(1);
-const MOST_LIFETIME: Duration = Duration::from_secs(300);
-const LIFETIME_FACTOR: u32 = 20;
-/// A later round waits for no scan, and is usually the last. Whatever outstays its query makes the next one fault in
-/// fresh memory, so after such a round it is kept for only this part of its lifetime.
-const LATER_ROUND_PARTS: u32 = 4;
-/// When it is certain that another page will be asked for, that may wait for the slowest task of all.
-const BETWEEN_PAGES: Duration = Duration::from_secs(10);
+/// The next round comes when the slowest task of this one is done, however quick this task was. Computing everything
+/// again would then double the load, just when some peer is behind.
+const FOR_NEXT_ROUND: Duration = Duration::from_secs(20);
+/// Any other result is wanted only if a hedge asks for it again, or by an unusual third round. Whatever outstays its
+/// query makes the next one fault in fresh memory.
+const LEAST_STAY: Duration = Duration::from_millis(250);
+const MOST_STAY: Duration = Duration::from_secs(300);
+/// What took long is kept for this many times as long.
+const STAY_FACTOR: u32 = 20;
 const MOST_LENGTHY: usize = 256;
 /// A partial result this small answers in less time than it takes to wake another thread.
 const INLINE_BYTES: usize = 8 << 10;
@@ -55,12 +54,12 @@ pub(crate) async fn answer(
                 true => read(node, bytes, move || partial.for_pass(&asked)).await?,
                 false => partial,
             };
-            let lifetime = (started.elapsed() * LIFETIME_FACTOR).clamp(LEAST_LIFETIME, MOST_LIFETIME);
-            Arc::new(Kept { bytes: partial.bytes(), partial, effort, round, lifetime })
+            Arc::new(Kept { bytes: partial.bytes(), partial, effort, round, took: started.elapsed() })
         }
     };
     let (is_first, mut effort) = (kept.round == round, kept.effort.clone());
-    let stay = if is_first && !ask.is_last() { kept.lifetime } else { kept.lifetime / LATER_ROUND_PARTS };
+    let least = if is_first && !ask.is_last() { FOR_NEXT_ROUND } else { LEAST_STAY };
+    let stay = (kept.took * STAY_FACTOR).clamp(least, MOST_STAY);
     if !origin.options.background {
         node.partials.put(name, kept.clone(), stay);
     }
@@ -72,7 +71,7 @@ pub(crate) async fn answer(
     let (job, ask, source) = (job.clone(), ask.clone(), kept.clone());
     let reply = read(node, kept.bytes, move || source.partial.answer(&job, &ask)).await?;
     if reply.ends_early() && !origin.options.background {
-        node.partials.put(name, kept, stay.max(BETWEEN_PAGES));
+        node.partials.put(name, kept, stay.max(FOR_NEXT_ROUND));
     }
     Ok(Done { value: reply, effort })
 }
@@ -88,6 +87,7 @@ async fn read<T: Send + 'static>(node: &Node, bytes: usize, work: impl FnOnce() 
 
 #[derive(Default)]
 pub(crate) struct Partials {
+    /// The first to expire first.
     kept: Mutex<VecDeque<Entry>>,
     /// The latest tasks that ended in [`Failure::Lengthy`], each with how far it got.
     lengthy: Mutex<VecDeque<(Digest, usize)>>,
@@ -106,7 +106,7 @@ struct Kept {
     bytes: usize,
     effort: Effort,
     round: u32,
-    lifetime: Duration,
+    took: Duration,
 }
 
 impl Partials {
@@ -150,6 +150,10 @@ impl Partials {
         outcome
     }
 
+    pub fn has(&self, task: Digest, ask: &Ask) -> bool {
+        self.get(digest_of(&(task, ask.pass()))).is_some()
+    }
+
     fn get(&self, name: Digest) -> Option<Arc<Kept>> {
         self.kept.lock().iter().find(|entry| entry.name == name).map(|entry| entry.kept.clone())
     }
@@ -159,7 +163,8 @@ impl Partials {
         let until = Instant::now() + stay;
         let mut entries = self.kept.lock();
         entries.retain(|entry| entry.name != name);
-        entries.push_back(Entry { name, until, kept });
+        let place = entries.partition_point(|entry| entry.until <= until);
+        entries.insert(place, Entry { name, until, kept });
         drop(entries);
         self.shrink_to(BUDGET);
         let partials = self.clone();

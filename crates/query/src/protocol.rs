@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use aggregate::{Ask, Expr, Job, Keys, Measure, States};
 use flow::Claim;
-use layout::{Digest, GroupId, Lane, Slice, Slot, SlotSet};
+use layout::{Digest, GroupId, Lane, Slice, Slot, SlotSet, Snapshot, StripeId, TableId};
 use net::{PeerId, Request};
 use pack::{Packed, Selection};
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,7 @@ macro_rules! requests {
 
 requests! {
     Round => Gathered, "query.round";
+    Census => Vec<GroupId>, "query.census";
     Sum => Stamped<Vec<HourSums>>, "query.sum";
     Batch => Finished, "query.batch";
     Spent => Traffic, "query.spent";
@@ -55,9 +56,9 @@ pub(crate) struct Origin {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Round {
     pub origin: Origin,
-    pub snapshot: layout::Snapshot,
+    pub snapshot: Snapshot,
     /// See [`layout::Schema::altered`]. The job may name columns that are newer than the snapshot.
-    pub altered: layout::Snapshot,
+    pub altered: Snapshot,
     pub job: Arc<Job>,
     pub ask: Arc<Ask>,
     /// An earlier round of this job has found enough of every stripe within reach.
@@ -67,6 +68,37 @@ pub(crate) struct Round {
 }
 
 // From a relay to the members of a group.
+
+/// Asks a member in which of these groups it has its fragment of every stripe.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Census {
+    pub table: TableId,
+    pub lists: Vec<Arc<StripeList>>,
+}
+
+/// Some stripes of one group, in a byte or two each. Nothing is decoded from them, so they need not be named in full.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StripeList {
+    pub group: GroupId,
+    pub snapshot: Snapshot,
+    /// Each id less the one before it.
+    gaps: Vec<u64>,
+}
+
+impl StripeList {
+    pub fn new(group: GroupId, snapshot: Snapshot, ids: impl Iterator<Item = StripeId>) -> Self {
+        let mut last = 0;
+        let gaps = ids.map(|id| id.0.wrapping_sub(std::mem::replace(&mut last, id.0))).collect();
+        Self { group, snapshot, gaps }
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = StripeId> {
+        self.gaps.iter().scan(0u64, |last, &gap| {
+            *last = last.wrapping_add(gap);
+            Some(StripeId(*last))
+        })
+    }
+}
 
 /// Asks for the sums of some lanes over the zones that the coded route takes. With none, it asks only whether the
 /// member has the stripes.
@@ -109,8 +141,6 @@ pub(crate) struct Task {
     pub portion: Portion,
     /// See [`crate::plan::candidates`].
     pub spread: usize,
-    /// Shared by the tasks that were first made of the same stripes, for as long as they are not cut again.
-    pub siblings: Option<u32>,
 }
 
 /// One slice of a share.
@@ -225,8 +255,6 @@ pub(crate) struct Effort {
     pub rows: u64,
     pub traffic: Traffic,
     pub rebuilt: bool,
-    /// The members that were found to have all the stripes.
-    pub witnesses: SlotSet,
 }
 
 impl Effort {
@@ -234,6 +262,5 @@ impl Effort {
         self.rows += other.rows;
         self.traffic.add(other.traffic);
         self.rebuilt |= other.rebuilt;
-        self.witnesses = self.witnesses.union(other.witnesses);
     }
 }

@@ -29,7 +29,9 @@ impl Batch {
                 .acquire_many(if task.portion.size == Size::Small { 1 } else { SMALL_FOR_LARGE })
                 .await;
             let Portion { origin, size, .. } = task.portion;
-            let holds_much = size != Size::Small && !origin.options.background;
+            let holds_much = size != Size::Small
+                && !origin.options.background
+                && !task.is_kept(node, &self.job, &self.ask);
             let _memory = if holds_much { Some(node.host.scan_permit(origin.claim).await) } else { None };
             if place > 0 && began.elapsed() > HAND_IN_AFTER {
                 return (place, Err(Failure::NotBegun));
@@ -51,7 +53,6 @@ impl Batch {
                         .report
                         .leads
                         .extend(task.portion.origin.options.trace.then(|| (node.net.me(), 1)));
-                    gathered.witnesses.extend(task.siblings.map(|siblings| (siblings, effort.witnesses)));
                     if effort.rebuilt {
                         gathered.bypassed.extend(task.portion.avoided());
                     }

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use super::steps as step;
 use crate::error::{Failure, unable};
 use crate::failover::first_of;
-use crate::plan::{self, Steps, Tally, Test};
+use crate::plan::{self, Reach, Steps, Tally, Test};
 use crate::protocol::{
     Done, Effort, Filter, Fold, Number, Numbered, Numbers, Portion, Prepare, Rows, Size, Task, Trim,
 };
@@ -32,6 +32,11 @@ use crate::{Node, memory, partials};
 const GIVE_UP_AFTER: Duration = Duration::from_secs(1);
 
 impl Task {
+    /// Whether it has been done already, for an earlier round or before a hedge.
+    pub(super) fn is_kept(&self, node: &Node, job: &Job, ask: &Ask) -> bool {
+        node.partials.has(self.portion.name(job), ask)
+    }
+
     pub(super) async fn run(
         &self,
         node: &Node,
@@ -148,7 +153,15 @@ impl Lead<'_> {
             // The time's holder visits the same zones anyway, and there is no test to do meanwhile.
             Arc::new(self.trim(true).await?)
         } else {
-            let (mut rows, rejected) = tokio::try_join!(safe, self.trim(false))?;
+            let (mut rows, rejected) = if *size == Size::Small {
+                tokio::try_join!(safe, self.trim(false))?
+            } else {
+                // Late rows put an edge into most tasks, but a narrow filter seldom leaves any of its rows.
+                let rows = safe.await?;
+                let rejected =
+                    if self.may_be_at_edges(&rows).await { self.trim(false).await? } else { Vec::new() };
+                (rows, rejected)
+            };
             step::reject(&mut Arc::make_mut(&mut rows)[..], &rejected);
             rows
         };
@@ -156,6 +169,26 @@ impl Lead<'_> {
             rows = self.filter(Some(rows), test).await?;
         }
         Ok(rows)
+    }
+
+    /// Whether the times of some of `rows` may have to be looked at.
+    async fn may_be_at_edges(&self, rows: &Rows) -> bool {
+        let (portion, rows) = (self.task.portion.clone(), rows.clone());
+        if step::count(&rows) == 0 {
+            return false;
+        }
+        let Ok(local) = self.node.reader.local(&portion.share.scan, self.node.net.me()).await else {
+            return true;
+        };
+        let meet = move || {
+            let meets = |(edge, lines): (Selection, &Selection)| {
+                edge.words().iter().zip(lines.words()).any(|(edge, lines)| edge & lines != 0)
+            };
+            portion
+                .derive(&local, &[Reach::Edge])
+                .map_or(true, |edges| edges.into_iter().zip(rows.iter()).any(meets))
+        };
+        self.node.host.compute(Priority::Urgent, meet).await
     }
 
     async fn trim(&self, invert: bool) -> Result<Vec<Selection>, Failure> {

@@ -115,7 +115,7 @@ impl Portion {
         work: impl FnOnce(&Source, Rows) -> Result<T, Failure> + Send + 'static,
     ) -> Result<Done<T>, Failure> {
         let (portion, table, (pace, _waiting)) = (self.clone(), local.table.clone(), self.pace(node));
-        let (held, witnesses) = (local.slice(self.slice, &columns), [local.slot].into_iter().collect());
+        let held = local.slice(self.slice, &columns);
         let source = held.map(|data| Source { table: table.clone(), columns: columns.clone(), data, pace });
         let begin = move || {
             let rows = Arc::new(portion.derive(&local, wanted)?);
@@ -133,7 +133,7 @@ impl Portion {
                 self.with_columns(node, table, columns, rows, work).await?
             }
         };
-        done.effort = Effort { rows: found as u64, witnesses, ..done.effort };
+        done.effort.rows = found as u64;
         Ok(done)
     }
 

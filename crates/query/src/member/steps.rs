@@ -99,12 +99,8 @@ impl Filter {
         let Filter { portion, rows, test } = self;
         if test.ranges.is_empty() && test.filters.is_empty() && rows.is_none() {
             let local = node.reader.local(&portion.share.scan, asker).await?;
-            let witnesses = [local.slot].into_iter().collect();
             let value = node.host.compute(Priority::Urgent, move || portion.derive(&local, LEFT)).await?;
-            return Ok(Done {
-                effort: Effort { rows: count(&value) as u64, witnesses, ..Effort::default() },
-                value,
-            });
+            return Ok(Done { effort: Effort { rows: count(&value) as u64, ..Effort::default() }, value });
         }
         let table = node.table(&portion.share.scan, asker).await?;
         let mut columns = portion.needs(&table).columns(&test.filters);

@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use layout::{PARITY, Slot, SlotSet};
+use layout::{GroupId, PARITY, Slot, SlotSet};
 use net::{Meter, PeerId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -73,7 +73,8 @@ impl<'a> Dispatch<'a> {
     fn deal(&self, tasks: Vec<Pending>) -> BoxFuture<'_, Result<Gathered, Failure>> {
         let deal = async move {
             let mut batches: BTreeMap<PeerId, Assigned> = BTreeMap::new();
-            for task in tasks.into_iter().flat_map(|task| self.without_those_out(task)) {
+            let mut avoided = BTreeMap::new();
+            for task in tasks.into_iter().flat_map(|task| self.without_those_out(task, &mut avoided)) {
                 let (lead, others) = self.place(&task);
                 let batch = batches.entry(lead).or_default();
                 for peer in [lead].into_iter().chain(others) {
@@ -96,11 +97,17 @@ impl<'a> Dispatch<'a> {
     }
 
     /// Tells a task whom to avoid. A large one that needs stand-ins is shared among them.
-    fn without_those_out(&self, mut pending: Pending) -> Vec<Pending> {
-        let net = &self.relay.node.net;
-        let members = Slot::all().zip(pending.task.portion.share.scan.members);
-        let is_out = |peer| self.watch.is_out(peer) || net.is_down(peer) || pending.failed.contains(&peer);
-        let avoid: SlotSet = members.filter(|&(_, peer)| is_out(peer)).map(|(slot, _)| slot).collect();
+    fn without_those_out(
+        &self,
+        mut pending: Pending,
+        known: &mut BTreeMap<GroupId, SlotSet>,
+    ) -> Vec<Pending> {
+        let scan = &pending.task.portion.share.scan;
+        let those =
+            |test: &dyn Fn(PeerId) -> bool| Slot::all().filter(|&slot| test(scan.member(slot))).collect();
+        let is_out = |peer| self.watch.is_out(peer) || self.relay.node.net.is_down(peer);
+        let out = *known.entry(scan.group).or_insert_with(|| those(&is_out));
+        let avoid = out.union(those(&|peer| pending.failed.contains(&peer)));
         pending.task.portion.avoid = avoid;
         let lacks_holder = self.relay.holders(&pending.task.portion).iter().any(|slot| avoid.contains(slot));
         let is_worth_sharing = pending.stripes() > FEW_STRIPES || pending.task.portion.size != Size::Small;
@@ -265,9 +272,9 @@ impl<'a> Dispatch<'a> {
         Ok(followed?.into_iter().flatten().collect())
     }
 
-    /// It waits only for peers that are answering, and for no longer than they may take.
+    /// It waits only for peers that are answering, and only briefly.
     async fn count_the_cancelled(&self) {
-        let Relay { node, round, traffic, .. } = self.relay;
+        let Relay { node, round, traffic, began, .. } = self.relay;
         let peers = std::mem::take(&mut *self.cancelled.lock());
         let ask = async |peer| {
             if let Ok(Ok(spent)) = node.net.call_metered(peer, Spent(round.origin), &self.meter).await {
@@ -275,7 +282,7 @@ impl<'a> Dispatch<'a> {
             }
         };
         let asked = peers.into_iter().filter(|&peer| !self.watch.is_out(peer)).map(ask);
-        _ = timeout(node.net.timeout(), futures::future::join_all(asked)).await;
+        _ = timeout(node.net.timeout().min(began.elapsed() / 8), futures::future::join_all(asked)).await;
     }
 }
 

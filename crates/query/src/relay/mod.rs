@@ -3,6 +3,7 @@
 //! The relay names, from committed state, the stripes that the snapshot sees. A rollup answers for what it can, and
 //! [`scan`] reads the rest. Each part of a stripe goes one way only, so every row is counted once (invariant 6).
 
+mod census;
 mod coded;
 mod dispatch;
 mod retained;
@@ -12,10 +13,12 @@ mod tasks;
 mod watch;
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::{CellId, Stripe, View};
+use futures::future::{Either, ready, select};
 use layout::{Snapshot, StripeName, Summary, Table};
 use net::{PeerId, Request};
 use parking_lot::Mutex;
@@ -99,7 +102,7 @@ impl Round {
                     groups.insert(stripe.group);
                 }
             }
-            gathered.add(relay.read(view, stripes).await?, node).await?;
+            gathered.add(relay.answer(view, &stripes).await?, node).await?;
             traffic.add(relay.traffic.into_inner());
         }
         let members =
@@ -153,6 +156,20 @@ impl<'a> Relay<'a> {
             began: Instant::now(),
             traffic: Mutex::default(),
         }
+    }
+
+    /// A lost range ends it at once, but an answer waits to hear that there is none.
+    async fn answer(&self, view: &View, wanted: &[Wanted]) -> Result<Gathered, Failure> {
+        if self.round.is_repeat {
+            return self.read(view, wanted).await;
+        }
+        let (census, read) = (pin!(self.census(view, wanted)), pin!(self.read(view, wanted)));
+        let (lost, read) = match select(census, read).await {
+            Either::Left((lost, read)) => (lost?, Either::Left(read)),
+            Either::Right((Err(failure), _)) if failure.ends_the_query() => return Err(failure),
+            Either::Right((read, census)) => (census.await?, Either::Right(ready(read))),
+        };
+        if lost.is_empty() { read.await } else { Ok(Gathered { lost, ..Gathered::default() }) }
     }
 
     async fn present_view(&self) -> Result<Arc<View>, Failure> {

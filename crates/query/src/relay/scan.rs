@@ -1,16 +1,14 @@
 //! Reads stripes: the coded route takes what it can, and tasks take the rest.
 //!
-//! An answer must not be given from a stripe with fewer than ten fragments within reach, even if those few would do. The
-//! coded route shows that there are ten. So do tasks that met ten members with every stripe. For any other stripes, all 14
-//! are asked whether they have them.
+//! Tasks fail or hang if their group has lost too many members. They cannot tell which stripes are lost, so all 14 are
+//! then asked what they have.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::time::Duration;
 
 use catalog::{Group, View};
-use code::DATA;
 use futures::stream::FuturesUnordered;
-use layout::{GroupId, SlotSet, Summary};
+use layout::{GroupId, Summary};
 use rebuild::Scan;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -25,8 +23,9 @@ use crate::error::Failure;
 use crate::merge::Gathered;
 use crate::plan::{Cut, Share, contains, is_whole_hours};
 
-/// Tasks that take so many times their work and the timeout may be waiting for members that are gone.
+/// Tasks that take so many times their work, and this much more, may be waiting for members that are gone.
 const OVERDUE: u32 = 10;
+const LEAST_OVERDUE: Duration = Duration::from_secs(1);
 
 /// Why a scan ends before all its parts have.
 enum Stop {
@@ -49,34 +48,29 @@ impl Relay<'_> {
         for (group, wanted) in by_group {
             let group = view.group(group).expect("a stripe's group is in the same view");
             let linear = linear.as_ref().filter(|_| !wanted.iter().all(|stripe| stripe.uncoded));
-            groups.push((group, tasks.add(self, group, &wanted, linear), wanted, linear));
+            tasks.add(self, group, &wanted, linear);
+            groups.push((group, wanted, linear));
         }
         let watch = Watch::begin(&node.net, round, tasks.work)?;
-        let overdue = (node.net.timeout() + watch.most_work()) * OVERDUE;
+        let overdue = node.net.stretched(LEAST_OVERDUE) + watch.most_work() * OVERDUE;
 
-        // Set when the tasks have ended: to their witnesses, if they succeeded.
-        let ended = watch::Sender::<Option<Option<BTreeMap<u32, SlotSet>>>>::default();
+        // Set when the tasks have ended, to whether they succeeded.
+        let ended = watch::Sender::<Option<bool>>::default();
         let run_tasks = async {
-            let mut outcome = Dispatch::all(self, tasks.pending, &watch).await;
-            ended.send_replace(Some(outcome.as_mut().ok().map(|done| std::mem::take(&mut done.witnesses))));
+            let outcome = Dispatch::all(self, tasks.pending, &watch).await;
+            ended.send_replace(Some(outcome.is_ok()));
             // A task that fails for want of members says less than they do, so wait for them.
             match outcome {
                 Err(failure) if failure.ends_the_query() => Err(Stop::Failed(failure)),
                 outcome => Ok(outcome),
             }
         };
-        let is_witnessed = async |sets: Option<Range<u32>>| {
-            if sets.is_none() && !round.is_repeat {
-                return false;
-            }
+        let tasks_succeed = &async || {
             _ = timeout(overdue, ended.subscribe().wait_for(Option::is_some)).await;
-            let Some(Some(witnesses)) = &*ended.borrow() else { return false };
-            let has_ten = |set| witnesses.get(&set).is_some_and(|slots| slots.len() >= DATA);
-            round.is_repeat || sets.is_some_and(|mut sets| sets.all(has_ten))
+            *ended.borrow() == Some(true)
         };
-        let is_witnessed = &is_witnessed;
-        let sums = groups.into_iter().map(|(group, sets, wanted, linear)| async move {
-            if linear.is_none() && is_witnessed(sets).await {
+        let sums = groups.into_iter().map(|(group, wanted, linear)| async move {
+            if linear.is_none() && tasks_succeed().await {
                 return Ok(Gathered::default());
             }
             self.sum(group, wanted, linear, 0).await

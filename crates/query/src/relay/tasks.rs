@@ -40,22 +40,13 @@ pub(super) struct Tasks {
     pub pending: Vec<Pending>,
     /// For every member of their groups, how long its part should take.
     pub work: BTreeMap<PeerId, Duration>,
-    sets: u32,
 }
 
 impl Tasks {
-    /// Adds a task for each slice of each run of `wanted`, and each part of the job. Returns the numbers of those sets of [`Task::siblings`],
-    /// unless a stripe is in none.
-    pub fn add(
-        &mut self,
-        relay: &Relay,
-        group: &Group,
-        wanted: &[Wanted],
-        linear: Option<&Linear>,
-    ) -> Option<std::ops::Range<u32>> {
+    /// Adds a task for each slice of each run of `wanted`, and each part of the job.
+    pub fn add(&mut self, relay: &Relay, group: &Group, wanted: &[Wanted], linear: Option<&Linear>) {
         let lines = |stripe: &&Wanted| relay.lines_left(stripe, linear);
-        let (left, first): (Vec<&Wanted>, _) =
-            (wanted.iter().filter(|stripe| lines(stripe) > 0).collect(), self.sets);
+        let left: Vec<&Wanted> = wanted.iter().filter(|stripe| lines(stripe) > 0).collect();
         let by_hour = relay.goes_by_hour(&left, left.iter().map(lines).sum());
         // A stripe always goes to the same stand-in, so that what has been rebuilt is found again. A long scan is cut
         // that way whoever is out, so that a stall changes none of its tasks, and later rounds find their partial results.
@@ -81,7 +72,7 @@ impl Tasks {
                             cost / holders.len() as u32;
                     }
                     let spread = if classes > 1 { class } else { slice.0.into() };
-                    let task = Task { portion, spread, siblings: Some(self.sets) };
+                    let task = Task { portion, spread };
                     self.pending.push(Pending {
                         task,
                         failed: Vec::new(),
@@ -89,10 +80,8 @@ impl Tasks {
                         shortages: <_>::default(),
                     });
                 }
-                self.sets += 1;
             }
         }
-        (left.len() == wanted.len()).then_some(first..self.sets)
     }
 }
 
@@ -129,9 +118,9 @@ impl Relay<'_> {
         let (job, steps) = (&self.round.job, &self.steps[0][0]);
         let tests: usize =
             steps.safe.iter().chain(&steps.risky).map(|test| test.ranges.len() + test.filters.len()).sum();
-        let for_a_key = if self.round.ask.is_for_leaders() { 48 } else { 12 };
-        let folds = for_a_key * usize::from(!job.keys.is_empty()) + 3 * job.measures.len();
-        let nanos = if tests == 0 { folds } else { 2 + folds / 4 };
+        let folds = 12 * usize::from(!job.keys.is_empty()) + 3 * job.measures.len();
+        let for_many_keys = if self.round.ask.is_for_leaders() { 16 } else { 0 };
+        let nanos = for_many_keys + if tests == 0 { folds } else { 2 + folds / 4 };
         let lines = if self.bounds.index.is_empty() { lines } else { lines / NARROWED };
         Duration::from_nanos(lines * nanos as u64) + FOR_A_STRIPE * stripes as u32
     }
@@ -169,7 +158,7 @@ impl Pending {
             let group = group.and_then(|group| view.group(group)).ok_or(Failure::Dropped)?;
             if group.id != part.task.portion.share.scan.group {
                 let scan = &mut Arc::make_mut(&mut part.task.portion.share).scan;
-                (scan.group, scan.members, part.task.siblings) = (group.id, group.members, None);
+                (scan.group, scan.members) = (group.id, group.members);
             }
             Ok(part)
         };
@@ -190,7 +179,7 @@ impl Pending {
                     places.iter().map(|&at| (whole.scan.stripes[at], whole.cuts[at])).unzip();
                 let scan = Scan { stripes, ..whole.scan };
                 let share = Share { scan, cuts, bounds: whole.bounds.clone(), coded: whole.coded };
-                (part.task.portion.share, part.task.siblings) = (Arc::new(share), None);
+                part.task.portion.share = Arc::new(share);
             }
             (key, part)
         })

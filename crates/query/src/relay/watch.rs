@@ -17,6 +17,9 @@ use tokio::time::{Instant, sleep};
 use crate::error::Failure;
 use crate::protocol::Round;
 
+/// The answers to its first pings may show that a query should not have begun.
+const REFUSE_WITHIN: Duration = Duration::from_millis(200);
+
 pub(super) struct Watch<'a> {
     net: &'a Net,
     round: &'a Round,
@@ -89,31 +92,25 @@ impl<'a> Watch<'a> {
     pub async fn run(&self) -> Failure {
         let answered = |peer| self.net.answered(peer);
         let mut pings: FuturesUnordered<_> = self.members.iter().copied().map(answered).collect();
-        let mut pinged = self.began;
         loop {
-            let gap = self.net.ping_gap(self.began.elapsed()) * 2;
-            let pause =
-                if pings.is_empty() { gap.saturating_sub(pinged.elapsed()) } else { self.net.timeout() / 4 };
             tokio::select! {
                 biased;
                 Some(()) = pings.next() => {}
-                () = sleep(pause) => {}
+                () = sleep(flow::look_again_after(self.began.elapsed())) => {}
             }
             // Answers that lie unread must not count as missing.
             tokio::task::yield_now().await;
             while let Some(Some(())) = pings.next().now_or_never() {}
-            if pinged == self.began
+            if self.began.elapsed() < REFUSE_WITHIN
                 && let Err(refusal) = self.admit()
             {
                 return refusal;
             }
             self.judge();
-            if pinged.elapsed() >= gap {
-                let mut awaited = self.out.borrow().clone();
-                awaited.extend(self.open_calls().iter().flat_map(|needs| needs.iter()));
-                awaited.iter().for_each(|&peer| self.net.ping(peer, Duration::ZERO));
-                (pings, pinged) = (awaited.into_iter().map(answered).collect(), Instant::now());
-            }
+            let mut awaited = self.out.borrow().clone();
+            awaited.extend(self.open_calls().iter().flat_map(|needs| needs.iter()));
+            let gap = flow::ping_gap(self.began.elapsed(), awaited.len());
+            awaited.iter().for_each(|&peer| self.net.ping(peer, gap));
         }
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use aggregate::Partial;
 use catalog::{Build, BuildId, Group, RollupId, View};
 use host::Priority;
-use layout::{GroupId, Position, Slot, StripeId, Table};
+use layout::{Position, Slot, StripeId, Table};
 use rollup::{Cells, Definition, Fit, Sheet};
 
 use super::Read;
@@ -112,10 +112,6 @@ impl<'a> Cover<'a> {
         }
         cover.stripes.sort_unstable();
         Some(cover)
-    }
-
-    pub fn keeper(&self) -> GroupId {
-        self.keeper.id
     }
 
     pub fn rollup(&self) -> RollupId {

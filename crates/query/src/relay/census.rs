@@ -1,0 +1,85 @@
+//! Makes sure that every stripe of a round has ten fragments within reach.
+//!
+//! Holders and rollups can answer for a stripe that has fewer, but the query must then fail. So each member is asked
+//! whether it has its fragments, in one short message for all its groups. Ten of a group saying yes settles it. Only
+//! otherwise are they asked which ones they lack.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use catalog::View;
+use code::{DATA, PARITY};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use layout::GroupId;
+use net::PeerId;
+
+use super::{Relay, Wanted};
+use crate::error::{Failure, LostRange};
+use crate::merge::Gathered;
+use crate::protocol::{Census, StripeList};
+
+/// How long the members that have not answered are waited for, before all are asked in full.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+/// What a group's members have said so far.
+#[derive(Default)]
+struct Count {
+    yes: usize,
+    no: usize,
+}
+
+impl Count {
+    fn is_settled(&self) -> bool {
+        self.yes >= DATA || self.no > PARITY
+    }
+}
+
+impl Relay<'_> {
+    /// The ranges of the stripes that have too few fragments.
+    pub(super) async fn census(&self, view: &View, wanted: &[Wanted]) -> Result<Vec<LostRange>, Failure> {
+        let mut by_group: BTreeMap<GroupId, Vec<&Wanted>> = BTreeMap::new();
+        for stripe in wanted {
+            let group = view.stripe(stripe.name.id).ok_or(Failure::Dropped)?.group;
+            by_group.entry(group).or_default().push(stripe);
+        }
+        let group = |id| view.group(id).expect("a stripe's group is in the same view");
+        let mut by_member: BTreeMap<PeerId, Vec<Arc<StripeList>>> = BTreeMap::new();
+        for (&id, stripes) in &by_group {
+            let snapshot = stripes.iter().map(|stripe| stripe.since).max().unwrap_or_default();
+            let list = Arc::new(StripeList::new(id, snapshot, stripes.iter().map(|stripe| stripe.name.id)));
+            group(id).members.iter().for_each(|&peer| by_member.entry(peer).or_default().push(list.clone()));
+        }
+        let mut counts = by_group.keys().map(|&id| (id, Count::default())).collect();
+        self.node.net.within(PATIENCE, self.count(by_member, &mut counts)).await;
+
+        let doubtful = by_group.into_iter().filter(|(id, _)| counts[id].yes < DATA);
+        let ask_in_full = |(id, stripes): (_, Vec<&Wanted>)| {
+            self.sum(group(id), stripes.into_iter().cloned().collect(), None, 0)
+        };
+        Ok(Gathered::all(doubtful.map(ask_in_full).collect(), self.node).await?.lost)
+    }
+
+    async fn count(
+        &self,
+        by_member: BTreeMap<PeerId, Vec<Arc<StripeList>>>,
+        counts: &mut BTreeMap<GroupId, Count>,
+    ) {
+        let meter = self.node.meter(&self.round.origin);
+        let ask = async |(peer, lists): (PeerId, Vec<Arc<StripeList>>)| {
+            let census = Census { table: self.table.id, lists: lists.clone() };
+            let reply = self.node.net.call_metered(peer, census, &meter).await;
+            (lists, reply.ok().and_then(Result::ok).unwrap_or_default())
+        };
+        let mut replies: FuturesUnordered<_> = by_member.into_iter().map(ask).collect();
+        while !counts.values().all(Count::is_settled)
+            && let Some((lists, held)) = replies.next().await
+        {
+            for list in lists {
+                let count = counts.entry(list.group).or_default();
+                if held.contains(&list.group) { count.yes += 1 } else { count.no += 1 }
+            }
+        }
+    }
+}
