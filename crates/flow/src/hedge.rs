@@ -170,63 +170,90 @@ mod tests {
             Round { hedge: Hedge::new((0..peers).map(|peer| (peer, ms(work))).collect(), began), began }
         }
 
-        /// Who is out after so many ms, while the calls to the first `open` peers have not ended. The first `odd` peers
-        /// are as `estimate` says, and the others answered at once.
+        /// Who is out after so many ms, while these calls have not ended.
+        fn judge(&mut self, after: u64, open: &[&[u32]], estimate: impl Fn(u32) -> Estimate) -> Vec<u32> {
+            let progress = Progress { made: self.hedge.work.len(), open, is_awaited: true };
+            let usual = Usual { timeout: ms(300), load: Load::default() };
+            self.hedge.judge(self.began + ms(after), &usual, &progress, estimate).into_iter().collect()
+        }
+
+        /// The calls to the first `open` peers have not ended. The first `odd` peers are as `estimate` says, and the
+        /// others answered in 10 ms.
         fn out(&mut self, after: u64, open: u32, odd: u32, estimate: Estimate) -> Vec<u32> {
-            let prompt = Estimate { heard: Some(self.began), ..Estimate::default() };
             let calls: Vec<[u32; 1]> = (0..open).map(|peer| [peer]).collect();
             let open: Vec<&[u32]> = calls.iter().map(|call| &call[..]).collect();
-            let progress = Progress { made: self.hedge.work.len(), open: &open, is_awaited: true };
-            let usual = Usual { timeout: ms(20), load: Load::default() };
-            let estimate = |peer| if peer < odd { estimate } else { prompt };
-            self.hedge.judge(self.began + ms(after), &usual, &progress, estimate).into_iter().collect()
+            self.judge(after, &open, |peer| if peer < odd { estimate } else { answered(10) })
         }
     }
 
     fn silent(lag: u64) -> Estimate {
-        Estimate { lag: ms(lag), ..Estimate::default() }
+        Estimate { silence: ms(lag), lag: ms(lag), ..Estimate::default() }
+    }
+
+    fn answered(lag: u64) -> Estimate {
+        Estimate { round_trip: ms(lag), lag: ms(lag), ..Estimate::default() }
     }
 
     #[test]
-    fn small_work_does_without_the_last_four_in_no_time_and_takes_them_back() {
+    fn a_trifle_does_without_the_last_four_in_no_time_and_takes_them_back() {
         let mut round = Round::of(14, 1);
-        assert_eq!(round.out(0, 14, 5, silent(0)), NONE);
-        assert_eq!(round.out(0, 14, 4, silent(0)), [0, 1, 2, 3]);
-        assert_eq!(round.out(0, 14, 1, silent(0)), [0]);
+        assert_eq!(round.out(10, 14, 5, silent(10)), NONE);
+        assert_eq!(round.out(10, 14, 4, silent(10)), [0, 1, 2, 3]);
+        assert_eq!(round.out(10, 14, 1, silent(10)), [0]);
     }
 
     #[test]
     fn the_last_few_get_their_time_after_the_others_have_answered() {
         let mut round = Round::of(140, 4);
         assert_eq!(round.out(15, 140, 8, silent(15)), NONE);
-        assert_eq!(round.out(20, 140, 2, silent(20)), NONE);
-        assert_eq!(round.out(24, 140, 1, silent(20)), [0]);
+        assert_eq!(round.out(16, 140, 2, silent(16)), [0, 1]);
+    }
+
+    #[test]
+    fn more_than_a_few_are_given_the_usual_timeout() {
+        let mut round = Round::of(14, 1);
+        assert_eq!(round.out(290, 14, 5, silent(290)), NONE);
+        assert_eq!(round.out(300, 14, 5, silent(300)), [0, 1, 2, 3, 4]);
     }
 
     #[test]
     fn large_work_waits_to_be_sure_of_silence_but_needs_no_budget() {
         let mut round = Round::of(14, 100);
-        assert_eq!(round.out(60, 14, 4, silent(60)), NONE);
-        assert_eq!(round.out(80, 14, 4, silent(80)), [0, 1, 2, 3]);
+        assert_eq!(round.out(100, 14, 4, silent(100)), NONE);
+        assert_eq!(round.out(110, 14, 4, silent(110)), [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn a_slow_link_stays_out_while_the_others_slow_down_too() {
+        let (mut round, all) = (Round::of(14, 100), [&[0][..]; 14]);
+        let slow = |others| move |peer| answered(if peer == 0 { 200 } else { others });
+        assert_eq!(round.judge(0, &all, slow(1)), [0]);
+        assert_eq!(round.judge(150, &all, slow(150)), [0]);
+        assert_eq!(round.judge(160, &all, |_| answered(10)), NONE);
     }
 
     #[test]
     fn busy_peers_are_waited_for_and_the_last_few_are_hedged_within_the_budget() {
         let mut round = Round::of(140, 100);
-        let load = Load { long: ms(5_000), ..Load::default() };
-        let busy = Estimate { load, heard: Some(round.began), ..Estimate::default() };
+        let busy = Estimate { load: Load { long: ms(5_000), ..Load::default() }, ..answered(10) };
         assert_eq!(round.out(1_000, 40, 40, busy), NONE);
-        assert_eq!(round.out(2_000, 8, 40, busy), NONE);
-        assert_eq!(round.out(3_900, 8, 40, busy), NONE);
-        assert_eq!(round.out(4_100, 8, 40, busy), [0, 1, 2, 3]);
-        assert_eq!(round.out(60_000, 8, 40, busy), [0, 1, 2, 3]);
+        assert_eq!(round.out(2_000, 20, 40, busy), NONE);
+        assert_eq!(round.out(2_900, 20, 40, busy), NONE);
+        let hedged = (3_100..3_200).map(|after| round.out(after, 20, 40, busy).len());
+        assert_eq!(hedged.max(), Some(7));
+    }
+
+    #[test]
+    fn the_peer_that_all_the_last_calls_share_is_the_one_hedged() {
+        let (mut round, open) = (Round::of(140, 100), [&[1, 9][..], &[2, 3, 9], &[9, 1, 2]]);
+        let out = [1_000, 2_000, 3_000].map(|after| round.judge(after, &open, |_| answered(10)));
+        assert_eq!(out, [vec![], vec![9], vec![9]]);
     }
 
     #[test]
     fn slow_disks_are_done_without_at_once() {
         let mut round = Round::of(14, 100);
-        let load = Load { disk: ms(500), ..Load::default() };
-        let slow = Estimate { load, heard: Some(round.began), ..Estimate::default() };
+        let slow = Estimate { load: Load { disk: ms(500), ..Load::default() }, ..answered(10) };
         assert_eq!(round.out(0, 14, 3, slow), [0, 1, 2]);
     }
 }
