@@ -15,8 +15,10 @@ use std::time::{Duration, Instant};
 use crate::estimate::LEAST_SLOW;
 use crate::{Estimate, STRAGGLERS, Usual};
 
-/// Rebuilding takes about this many times the holder's work, if most of its columns have been rebuilt before.
-const REBUILDING: u32 = 2;
+/// Doing without a holder costs about this many times its work if the stand-ins have its columns already, and this many
+/// if they must rebuild them.
+const STANDING_IN: u32 = 2;
+const REBUILDING: u32 = 10;
 /// Hedges may add one part in so many to a round's work. Its first is always allowed.
 const BUDGET: u32 = 10;
 /// A round is small if no peer has more work in it.
@@ -29,6 +31,8 @@ const MOST_GRACE: Duration = Duration::from_millis(100);
 const FEW: usize = 16;
 /// The last calls of a round are one in so many.
 const TAIL: usize = 6;
+/// The last calls are borne so many times as long if none of their peers reports a long queue.
+const UNSURE: u32 = 3;
 /// A relay sends no more than one ping in this time, after its first to each peer.
 const FOR_A_PING: Duration = Duration::from_millis(2);
 /// The longer a round has run, the less a moment matters: it is watched in steps of one part in so many.
@@ -49,6 +53,8 @@ pub struct Hedge<P> {
     /// What each member of the round's groups would do if none were out.
     work: BTreeMap<P, Duration>,
     most: Duration,
+    /// [`STANDING_IN`] or [`REBUILDING`].
+    price: u32,
     budget: Duration,
     broken: BTreeSet<P>,
     hedged: BTreeSet<P>,
@@ -66,10 +72,21 @@ pub struct Progress<'a, P> {
 }
 
 impl<P: Ord + Copy> Hedge<P> {
-    pub fn new(work: BTreeMap<P, Duration>, began: Instant) -> Self {
+    /// `has_columns` says whether the stand-ins are thought to have the columns.
+    pub fn new(work: BTreeMap<P, Duration>, has_columns: bool, began: Instant) -> Self {
         let most = work.values().copied().max().unwrap_or_default();
         let budget = work.values().sum::<Duration>() / BUDGET;
-        Self { began, work, most, budget, broken: BTreeSet::new(), hedged: BTreeSet::new(), tail: None }
+        let price = if has_columns { STANDING_IN } else { REBUILDING };
+        Self {
+            began,
+            work,
+            most,
+            price,
+            budget,
+            broken: BTreeSet::new(),
+            hedged: BTreeSet::new(),
+            tail: None,
+        }
     }
 
     /// The most work that any peer has.
@@ -100,7 +117,7 @@ impl<P: Ord + Copy> Hedge<P> {
 
         let round_trip = round_trip_of_most(&peers).filter(|_| progress.is_awaited);
         let round_trip = round_trip.unwrap_or(usual.timeout).min(usual.timeout);
-        let grace = (self.most.saturating_sub(TRIFLE) * REBUILDING).min(MOST_GRACE);
+        let grace = (self.most.saturating_sub(TRIFLE) * self.price).min(MOST_GRACE);
         let is_broken = |&(peer, estimate): &(&P, &Estimate)| {
             // One that is out must do better to come back, or a slow link would go in and out.
             let borne = round_trip + if self.broken.contains(peer) { Duration::ZERO } else { grace };
@@ -108,35 +125,39 @@ impl<P: Ord + Copy> Hedge<P> {
             is_silent || estimate.lag > borne.max(LEAST_SLOW) || estimate.has_slow_disk(usual)
         };
         self.broken = peers.iter().filter(is_broken).map(|(&peer, _)| peer).collect();
-        if progress.is_awaited && self.is_overdue(now, progress) {
-            self.hedge_the_busiest(progress.open, &peers);
+        let is_tail = progress.open.len() <= STRAGGLERS.max(progress.made / TAIL).min(progress.made / 2);
+        self.tail = self.tail.or(Some(now)).filter(|_| is_tail && progress.is_awaited);
+        if let Some(peer) = self.busiest(now, progress.open, &peers) {
+            self.afford(peer);
         }
         &self.broken | &self.hedged
     }
 
-    /// Whether the last calls have taken half as long again as the others, and as long as one holder's work.
-    fn is_overdue(&mut self, now: Instant, progress: &Progress<P>) -> bool {
-        let is_tail = progress.open.len() <= STRAGGLERS.max(progress.made / TAIL).min(progress.made / 2);
-        self.tail = self.tail.or(Some(now)).filter(|_| is_tail);
-        let borne = |tail: Instant| ((tail - self.began) / 2).max(self.most).max(SMALL);
-        self.tail.is_some_and(|tail| now - tail > borne(tail))
+    /// The peer that the last calls are waiting for, if they have taken half as long again as the others, and as long
+    /// as stand-ins would.
+    fn busiest(&self, now: Instant, open: &[&[P]], peers: &BTreeMap<P, Estimate>) -> Option<P> {
+        let tail = self.tail?;
+        let borne = ((tail - self.began) / 2).max(self.most * self.price / 2).max(SMALL);
+        if now - tail <= borne {
+            return None;
+        }
+        let is_out = |peer| self.broken.contains(peer) || self.hedged.contains(peer);
+        let unexplained: Vec<_> = open.iter().filter(|call| !call.iter().any(is_out)).collect();
+        let queue =
+            |peer: &P| Some(peers[peer].load.long.max(peers[peer].load.short)).filter(|&it| it >= SMALL);
+        let calls = |peer: &P| unexplained.iter().filter(|call| call.contains(peer)).count();
+        let suspects = unexplained.iter().flat_map(|call| call.iter().rev());
+        let &peer = suspects.max_by_key(|peer| (queue(peer), calls(peer)))?;
+        // With no long queue to show for it, it may be the wrong one.
+        (queue(&peer).is_some() || now - tail > borne * UNSURE).then_some(peer)
     }
 
-    /// A call may be waiting for any of its peers. The likeliest is one that other calls wait for too, and then the one
-    /// with the longest queue.
-    fn hedge_the_busiest(&mut self, open: &[&[P]], peers: &BTreeMap<P, Estimate>) {
-        let suspicion =
-            |peer: &P| (open.iter().filter(|call| call.contains(peer)).count(), peers[peer].load.long);
-        let is_explained =
-            |call: &&&[P]| call.iter().any(|it| self.broken.contains(it) || self.hedged.contains(it));
-        let blame = |call: &&[P]| call.iter().copied().rev().max_by_key(suspicion);
-        let blamed = open.iter().filter(|call| !is_explained(call)).filter_map(blame);
-        let Some(peer) = blamed.max_by_key(suspicion) else { return };
+    fn afford(&mut self, peer: P) {
         // One that had no work is a stand-in now.
         let work = self.work.get(&peer).copied().filter(|work| !work.is_zero()).unwrap_or(self.most);
-        if self.hedged.is_empty() || work * REBUILDING <= self.budget {
+        if self.hedged.is_empty() || work * self.price <= self.budget {
             self.hedged.insert(peer);
-            self.budget = self.budget.saturating_sub(work * REBUILDING);
+            self.budget = self.budget.saturating_sub(work * self.price);
         }
     }
 }
@@ -167,7 +188,7 @@ mod tests {
     impl Round {
         fn of(peers: u32, work: u64) -> Round {
             let began = epoch();
-            Round { hedge: Hedge::new((0..peers).map(|peer| (peer, ms(work))).collect(), began), began }
+            Round { hedge: Hedge::new((0..peers).map(|peer| (peer, ms(work))).collect(), true, began), began }
         }
 
         /// Who is out after so many ms, while these calls have not ended.
@@ -244,10 +265,19 @@ mod tests {
     }
 
     #[test]
+    fn where_columns_must_be_rebuilt_a_busy_peer_is_borne_longer_and_only_one_is_hedged() {
+        let mut round = Round::of(140, 400);
+        round.hedge.price = REBUILDING;
+        let busy = Estimate { load: Load { long: ms(5_000), ..Load::default() }, ..answered(10) };
+        let hedged = [1_000, 2_900, 3_100, 3_200].map(|after| round.out(after, 20, 40, busy).len());
+        assert_eq!(hedged, [0, 0, 1, 1]);
+    }
+
+    #[test]
     fn the_peer_that_all_the_last_calls_share_is_the_one_hedged() {
         let (mut round, open) = (Round::of(140, 100), [&[1, 9][..], &[2, 3, 9], &[9, 1, 2]]);
         let out = [1_000, 2_000, 3_000].map(|after| round.judge(after, &open, |_| answered(10)));
-        assert_eq!(out, [vec![], vec![9], vec![9]]);
+        assert_eq!(out, [vec![], vec![], vec![9]]);
     }
 
     #[test]

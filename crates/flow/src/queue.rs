@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 /// A query is due after this many times its cost. So a long one gets at least one part in so many of a busy core.
 const SLACK: u32 = 12;
-/// A cost that proves too low is raised by this factor. Smaller steps would have like queries take turns, and all end late.
+/// A cost that proves too low by this factor is raised by it. Smaller steps would have like queries take turns, and all end late.
 const RAISE: u32 = 4;
 /// For how long what a query has spent is remembered between its jobs.
 const MEMORY: Duration = Duration::from_secs(2);
@@ -144,7 +144,7 @@ impl<T> Queue<T> {
     pub fn charge(&mut self, query: u64, spent: Duration, now: Instant) -> bool {
         let due = self.scans.get_mut(&query).map_or(now, |account| {
             (account.spent, account.used) = (account.spent + spent, now);
-            while account.cost < account.spent {
+            while account.cost * RAISE < account.spent {
                 account.cost *= RAISE;
             }
             account.due()

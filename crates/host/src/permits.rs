@@ -104,7 +104,8 @@ mod tests {
     #[tokio::test]
     async fn a_far_cheaper_query_does_not_wait_for_those_that_hold_all_the_permits() {
         let permits = Permits::default();
-        let take = |cost| permits.take(Claim { query: cost, age: Duration::ZERO, cost: Duration::from_secs(cost) });
+        let take =
+            |cost| permits.take(Claim { query: cost, age: Duration::ZERO, cost: Duration::from_secs(cost) });
         let _dear = join_all((0..PERMITS).map(|_| take(100))).await;
         assert!(take(60).now_or_never().is_none());
         let cheap = [10, 10, 10].map(|cost| take(cost).now_or_never());

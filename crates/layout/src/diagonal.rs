@@ -33,22 +33,27 @@ impl Diagonal {
     }
 
     /// How many families there are.
+    #[inline]
     pub fn families(self) -> usize {
         self.families.into()
     }
 
+    #[inline]
     pub fn all(self) -> FamilySet {
         (0..self.families).map(Family).collect()
     }
 
+    #[inline]
     pub fn position(self, family: Family, slot: Slot) -> Position {
         Position(((usize::from(slot.0) + WIDTH - self.rotation(family)) % WIDTH) as u8)
     }
 
+    #[inline]
     pub fn slot(self, family: Family, position: Position) -> Slot {
         Slot(((usize::from(position.0) + self.rotation(family)) % WIDTH) as u8)
     }
 
+    #[inline]
     pub fn holder(self, family: Family, slice: Slice) -> Slot {
         self.slot(family, slice.position())
     }
@@ -70,10 +75,12 @@ impl Diagonal {
     }
 
     /// Whether `slot` may be sent ten positions of `family`, which shows it every slice.
+    #[inline]
     pub fn may_decode(self, slot: Slot, family: Family) -> bool {
         self.families > 2 && self.position(family, slot).slice().is_none()
     }
 
+    #[inline]
     fn rotation(self, family: Family) -> usize {
         assert!(family.0 < self.families, "there is no family {family}");
         WIDTH * usize::from(family.0) / self.families()

@@ -55,6 +55,7 @@ macro_rules! sets {
         impl $name {
             pub const EMPTY: Self = Self(0);
 
+            #[inline]
             pub fn insert(&mut self, item: $item) {
                 assert!(usize::from(item.0) < WIDTH, "{item:?} is out of range");
                 self.0 |= 1 << item.0;
@@ -64,30 +65,37 @@ macro_rules! sets {
                 *self = self.without(Self::from_iter([item]));
             }
 
+            #[inline]
             pub fn contains(self, item: $item) -> bool {
                 usize::from(item.0) < WIDTH && (self.0 >> item.0) & 1 == 1
             }
 
+            #[inline]
             pub fn contains_all(self, other: Self) -> bool {
                 other.without(self).is_empty()
             }
 
+            #[inline]
             pub fn len(self) -> usize {
-                self.iter().count()
+                (self.0 & ((1 << WIDTH) - 1)).count_ones() as usize
             }
 
+            #[inline]
             pub fn is_empty(self) -> bool {
                 self.len() == 0
             }
 
+            #[inline]
             pub fn iter(self) -> impl Iterator<Item = $item> + Clone {
                 (0..WIDTH as u8).map($item).filter(move |&item| self.contains(item))
             }
 
+            #[inline]
             pub fn union(self, other: Self) -> Self {
                 Self(self.0 | other.0)
             }
 
+            #[inline]
             pub fn without(self, other: Self) -> Self {
                 Self(self.0 & !other.0)
             }

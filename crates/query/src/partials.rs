@@ -19,8 +19,8 @@ use crate::protocol::{Done, Effort, Origin, Portion};
 use crate::quorum::digest_of;
 use crate::{Node, memory};
 
-/// Room for one query's largest pass, and for others.
-const BUDGET: usize = aggregate::PASS_BYTES + (24 << 20);
+/// Room for one query's largest pass, and for a burst of others. Less is kept when memory is short.
+const BUDGET: usize = aggregate::PASS_BYTES + (56 << 20);
 /// The next round comes when the slowest task of this one is done, however quick this task was. Computing everything
 /// again would then double the load, just when some peer is behind.
 const FOR_NEXT_ROUND: Duration = Duration::from_secs(20);

@@ -28,6 +28,13 @@ impl StripeList {
     fn scan(&self, view: &View, table: TableId) -> Option<Scan> {
         let (group, snapshot) = (self.group, self.snapshot);
         let stripes = self.ids().map(|id| view.stripe(id)?.name_at(snapshot)).collect::<Option<_>>()?;
-        Some(Scan { table, group, members: view.group(group)?.members, stripes, snapshot, altered: Snapshot::default() })
+        Some(Scan {
+            table,
+            group,
+            members: view.group(group)?.members,
+            stripes,
+            snapshot,
+            altered: Snapshot::default(),
+        })
     }
 }

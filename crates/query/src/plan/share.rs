@@ -30,7 +30,7 @@ pub(crate) enum Grain {
 }
 
 /// How the job's time window cuts one stripe.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Cut {
     /// Some of its zones may lie across an end of the window or of the hole.
     pub ragged: bool,
@@ -42,10 +42,37 @@ pub(crate) struct Cut {
 pub(crate) struct Share {
     pub scan: Scan,
     /// One for each stripe of the scan.
+    #[serde(with = "few_kinds")]
     pub cuts: Vec<Cut>,
     pub bounds: Bounds,
     /// Set if the job is linear, so that the coded route takes the zones that bounds settle.
     pub coded: Option<Grain>,
+}
+
+/// A share has few different cuts, and each is longer than its stripe's name. So they travel once, and then by number.
+mod few_kinds {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::Cut;
+
+    pub fn serialize<S: Serializer>(cuts: &[Cut], serializer: S) -> Result<S::Ok, S::Error> {
+        let mut kinds = Vec::new();
+        let number = |cut: &Cut| {
+            kinds.iter().position(|kind| kind == cut).unwrap_or_else(|| {
+                kinds.push(*cut);
+                kinds.len() - 1
+            })
+        };
+        let numbers: Vec<usize> = cuts.iter().map(number).collect();
+        (kinds, numbers).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Cut>, D::Error> {
+        let (kinds, numbers) = <(Vec<Cut>, Vec<usize>)>::deserialize(deserializer)?;
+        let cuts: Option<_> = numbers.into_iter().map(|number| kinds.get(number).copied()).collect();
+        cuts.ok_or_else(|| D::Error::custom("a share names a cut that it lacks"))
+    }
 }
 
 /// What must be done to count a zone.

@@ -41,8 +41,7 @@ impl Relay<'_> {
     pub(super) async fn census(&self, view: &View, wanted: &[Wanted]) -> Result<Vec<LostRange>, Failure> {
         let mut by_group: BTreeMap<GroupId, Vec<&Wanted>> = BTreeMap::new();
         for stripe in wanted {
-            let group = view.stripe(stripe.name.id).ok_or(Failure::Dropped)?.group;
-            by_group.entry(group).or_default().push(stripe);
+            by_group.entry(stripe.group).or_default().push(stripe);
         }
         let group = |id| view.group(id).expect("a stripe's group is in the same view");
         let mut by_member: BTreeMap<PeerId, Vec<Arc<StripeList>>> = BTreeMap::new();

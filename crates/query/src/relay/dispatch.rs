@@ -183,6 +183,7 @@ impl<'a> Dispatch<'a> {
         origin.claim.age += self.relay.began.elapsed();
         origin.claim.cost = self.watch.most_work();
         let stranded = async {
+            sleep(SILENCE / 4).await;
             while !tasks.iter().any(|task| self.has_no_meeting_place(task)) {
                 sleep(SILENCE / 4).await;
             }

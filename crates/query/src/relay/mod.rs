@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use catalog::{CellId, Stripe, View};
 use futures::future::{Either, ready, select};
-use layout::{Snapshot, StripeName, Summary, Table};
+use layout::{GroupId, Snapshot, StripeName, Summary, Table};
 use net::{PeerId, Request};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -45,6 +45,8 @@ async fn back_off(tries: u32) {
 #[derive(Clone)]
 pub(crate) struct Wanted {
     pub name: StripeName,
+    /// Where it was when the round began.
+    pub group: GroupId,
     pub summary: Summary,
     /// See [`Stripe::unchanged_since`].
     pub since: Snapshot,
@@ -57,7 +59,7 @@ pub(crate) struct Wanted {
 impl Wanted {
     pub fn at(stripe: &Stripe, snapshot: Snapshot) -> Option<Wanted> {
         let (name, since) = (stripe.name_at(snapshot)?, stripe.unchanged_since(snapshot));
-        Some(Wanted { name, summary: stripe.summary, since, hole: None, uncoded: false })
+        Some(Wanted { name, group: stripe.group, summary: stripe.summary, since, hole: None, uncoded: false })
     }
 
     /// Where a rollup leaves edges, the holders are waited for anyway. A few whole stripes besides cost them less than

@@ -17,7 +17,7 @@ impl Relay<'_> {
         while let Some(cover) = Cover::best(self, view, wanted, &unreadable) {
             let known = unreadable.len();
             let read = async { cover.read(self).await.inspect_err(|_| unreadable.push(cover.rollup())) };
-            match tokio::try_join!(read, self.scan(view, rest(view, wanted, &cover)?)) {
+            match tokio::try_join!(read, self.scan(view, rest(wanted, &cover))) {
                 Ok((mut gathered, rest)) => return gathered.add(rest, self.node).await.map(|()| gathered),
                 Err(failure) if failure.ends_the_query() || unreadable.len() == known => return Err(failure),
                 Err(_) => {}
@@ -28,11 +28,11 @@ impl Relay<'_> {
 }
 
 /// What `cover` leaves to the stripes.
-fn rest(view: &View, wanted: &[Wanted], cover: &Cover) -> Result<Vec<Wanted>, Failure> {
+fn rest(wanted: &[Wanted], cover: &Cover) -> Vec<Wanted> {
     let mut by_group: BTreeMap<GroupId, Vec<Wanted>> = BTreeMap::new();
     for stripe in wanted.iter().filter_map(|stripe| cover.rest_of(stripe)) {
-        by_group.entry(view.stripe(stripe.name.id).ok_or(Failure::Dropped)?.group).or_default().push(stripe);
+        by_group.entry(stripe.group).or_default().push(stripe);
     }
     by_group.values_mut().for_each(|stripes| Wanted::leave_few_to_tasks(stripes));
-    Ok(by_group.into_values().flatten().collect())
+    by_group.into_values().flatten().collect()
 }

@@ -34,13 +34,12 @@ enum Stop {
 }
 
 impl Relay<'_> {
-    /// Reads stripes, in the groups where `view` has them.
+    /// Reads stripes that were found in `view`.
     pub async fn scan(&self, view: &View, wanted: Vec<Wanted>) -> Result<Gathered, Failure> {
         let Relay { node, round, table, .. } = *self;
         let mut by_group: BTreeMap<GroupId, Vec<Wanted>> = BTreeMap::new();
         for stripe in wanted {
-            let group = view.stripe(stripe.name.id).ok_or(Failure::Dropped)?.group;
-            by_group.entry(group).or_default().push(stripe);
+            by_group.entry(stripe.group).or_default().push(stripe);
         }
         let linear =
             Linear::of(&round.job, &table.schema).filter(|_| round.origin.options.allows(Route::Coded));
@@ -51,7 +50,7 @@ impl Relay<'_> {
             tasks.add(self, group, &wanted, linear);
             groups.push((group, wanted, linear));
         }
-        let watch = Watch::begin(&node.net, round, tasks.work)?;
+        let watch = Watch::begin(node, round, tasks.work)?;
         let overdue = node.net.stretched(LEAST_OVERDUE) + watch.most_work() * OVERDUE;
 
         // Set when the tasks have ended, to whether they succeeded.
