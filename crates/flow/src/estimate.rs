@@ -20,7 +20,7 @@ const CROWD: usize = 3;
 /// No link is slow at less, since doing without a peer for long costs more than hedging one stall.
 pub(crate) const LEAST_SLOW: Duration = Duration::from_millis(80);
 /// A healthy disk keeps a scan of cold data waiting for up to this long.
-const LEAST_SLOW_DISK: Duration = Duration::from_millis(250);
+const LEAST_SLOW_DISK: Duration = Duration::from_millis(500);
 /// For how long an answer says something of its peer.
 const MEMORY: Duration = Duration::from_secs(4);
 /// For how long a report of a queue does. A queue empties at once when its queries are cancelled.

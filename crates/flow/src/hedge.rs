@@ -283,7 +283,7 @@ mod tests {
     #[test]
     fn slow_disks_are_done_without_at_once() {
         let mut round = Round::of(14, 100);
-        let slow = Estimate { load: Load { disk: ms(500), ..Load::default() }, ..answered(10) };
+        let slow = Estimate { load: Load { disk: ms(900), ..Load::default() }, ..answered(10) };
         assert_eq!(round.out(0, 14, 3, slow), [0, 1, 2]);
     }
 }

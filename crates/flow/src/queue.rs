@@ -140,6 +140,11 @@ impl<T> Queue<T> {
         }
     }
 
+    /// The scan that is due first.
+    pub fn next_scan(&self) -> Option<&T> {
+        self.scans.get(&self.first_scan()?.0)?.jobs.front().map(|(_, job)| job)
+    }
+
     /// Notes that a scan has run for `spent` more. Says whether other work should now go before it.
     pub fn charge(&mut self, query: u64, spent: Duration, now: Instant) -> bool {
         let due = self.scans.get_mut(&query).map_or(now, |account| {

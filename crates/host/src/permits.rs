@@ -12,8 +12,8 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 const PERMITS: usize = 6;
-/// So many more are for queries far cheaper than all that hold one. Those may be waiting for a slow peer.
-const SPARE: usize = 2;
+/// A query can have so many in any case, if it is far cheaper than the other holders. They may be waiting for a slow peer.
+const LEAST: usize = 2;
 const FAR_CHEAPER: u32 = 2;
 
 #[derive(Clone, Default)]
@@ -32,18 +32,15 @@ pub struct Permit(Option<Permits>, Duration);
 impl State {
     fn admits(&self, cost: Duration) -> bool {
         let alike = self.taken.iter().filter(|&&other| other <= cost.saturating_mul(FAR_CHEAPER)).count();
-        self.taken.len() < PERMITS || self.taken.len() < PERMITS + SPARE && alike < SPARE
+        self.taken.len() < PERMITS || alike < LEAST
     }
 }
 
 impl Permits {
     pub(crate) async fn take(&self, claim: Claim) -> Permit {
-        {
-            let mut state = self.0.lock();
-            if state.admits(claim.cost) {
-                state.taken.push(claim.cost);
-                return Permit(Some(self.clone()), claim.cost);
-            }
+        let give_now = |state: &mut State| state.admits(claim.cost).then(|| state.taken.push(claim.cost));
+        if give_now(&mut self.0.lock()).is_some() {
+            return Permit(Some(self.clone()), claim.cost);
         }
         let (give, given) = oneshot::channel();
         self.0.lock().waiting.push(Priority::Scan(claim), (claim.cost, give), Instant::now().into_std());
@@ -57,7 +54,10 @@ impl Permits {
 
     fn hand_out(&self) {
         let mut state = self.0.lock();
-        while state.taken.len() < PERMITS
+        while state
+            .waiting
+            .next_scan()
+            .is_some_and(|(cost, waiter)| waiter.is_closed() || state.admits(*cost))
             && let Some(((cost, waiter), _)) = state.waiting.pop(Tier::Long)
         {
             match waiter.send(Permit(Some(self.clone()), cost)) {

@@ -1,6 +1,5 @@
 //! Replies on their way up to the root, merged often enough that their memory stays bounded.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -9,10 +8,10 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, poll};
 use host::Priority;
 use layout::StripeId;
-use net::PeerId;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Failure, LostRange};
+use crate::protocol::Avoided;
 use crate::{Node, Report, memory};
 
 /// Unmerged replies may take this much, or as much as those that are merged already.
@@ -33,8 +32,7 @@ pub(crate) struct Gathered {
     /// The stripes that those are of, for the peer that scanned.
     #[serde(skip)]
     pub lost_stripes: Vec<StripeId>,
-    /// See [`crate::protocol::Round::bypassed`].
-    pub bypassed: BTreeSet<PeerId>,
+    pub avoided: Avoided,
 }
 
 impl Gathered {
@@ -65,7 +63,7 @@ impl Gathered {
         self.report.add(other.report);
         self.lost.extend(other.lost);
         self.lost_stripes.extend(other.lost_stripes);
-        self.bypassed.extend(other.bypassed);
+        self.avoided.extend(other.avoided);
         self.replies.extend(other.replies);
         let merged = self.replies.first().map_or(0, Reply::bytes);
         if self.bytes() - merged > UNMERGED_BYTES.max(merged) {

@@ -2,13 +2,13 @@
 //!
 //! Each names committed objects and changes nothing, so it may be sent twice.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use aggregate::{Ask, Expr, Job, Keys, Measure, States};
 use flow::Claim;
 use layout::{Digest, GroupId, Lane, Slice, Slot, SlotSet, Snapshot, StripeId, TableId};
-use net::{PeerId, Request};
+use net::Request;
 use pack::{Packed, Selection};
 use serde::{Deserialize, Serialize};
 
@@ -61,11 +61,12 @@ pub(crate) struct Round {
     pub altered: Snapshot,
     pub job: Arc<Job>,
     pub ask: Arc<Ask>,
-    /// An earlier round of this job has found enough of every stripe within reach.
-    pub is_repeat: bool,
-    /// The holders that it did without. Their stand-ins have its partial results, and they would scan again.
-    pub bypassed: BTreeSet<PeerId>,
+    /// Set if the cell has answered a round of this job, and so had enough of every stripe within reach.
+    pub earlier: Option<Arc<Avoided>>,
 }
+
+/// The members that tasks were done without, by [`Portion::key`]. That says which leads have their partial results.
+pub(crate) type Avoided = BTreeMap<(GroupId, Slice, u8), SlotSet>;
 
 // From a relay to the members of a group.
 

@@ -65,8 +65,7 @@ pub struct Report {
     pub members: BTreeMap<GroupId, Vec<PeerId>>,
     /// The leads whose replies were used, and how many tasks each led. Only a traced query has them.
     pub leads: BTreeMap<PeerId, u64>,
-    /// The members that tasks did without. The root knows them already, so they do not travel.
-    #[serde(skip)]
+    /// The members that tasks did without. Only a traced query has them.
     pub bypassed: BTreeSet<PeerId>,
 }
 
@@ -106,6 +105,7 @@ impl Report {
         self.tasks += other.tasks;
         self.more_decodings += other.more_decodings;
         self.members.extend(other.members);
+        self.bypassed.extend(other.bypassed);
         other.leads.into_iter().for_each(|(lead, tasks)| *self.leads.entry(lead).or_default() += tasks);
         other.decodings.into_iter().for_each(|decoding| self.note(decoding));
     }

@@ -30,7 +30,7 @@ const REPEAT_AFTER: Duration = Duration::from_secs(20);
 /// Advice that reaches further back is given sooner, but not for every task of one query.
 const WIDEN_AFTER: Duration = Duration::from_secs(2);
 /// After each stripe it rests for this many times as long as that took, since every peer of the cell is fetching.
-const REST: u32 = 3;
+const REST: u32 = 8;
 
 /// A stand-in had to rebuild these columns, for stripes that reach back to this time.
 #[derive(Clone, Serialize, Deserialize)]
@@ -82,8 +82,10 @@ impl Reader {
     /// Whether the cell's stand-ins are likely to have the columns that queries read of a table. They all follow the
     /// same advice, so this peer judges by itself.
     pub fn has_prefetched(&self, table: TableId) -> bool {
+        let state = self.prefetch.0.lock();
         self.stash.is_on()
-            && self.prefetch.0.lock().followed.get(&table).is_some_and(|when| when.elapsed() < EXPIRY)
+            && !state.is_running
+            && state.followed.get(&table).is_some_and(|when| when.elapsed() < EXPIRY)
     }
 
     /// Tells the cell, unless the `holder` was done without for only a moment.
@@ -146,10 +148,7 @@ impl Reader {
             }
             let mut state = self.prefetch.0.lock();
             state.followed.retain(|_, when| when.elapsed() < EXPIRY);
-            // While more is wanted, most of what queries read may still be lacking.
-            if state.wanted.is_empty() {
-                state.followed.extend(tables);
-            }
+            state.followed.extend(tables);
         }
     }
 

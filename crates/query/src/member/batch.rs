@@ -49,12 +49,12 @@ impl Batch {
                     let route = if effort.rebuilt { Route::Rebuilt } else { Route::TwoPhase };
                     gathered.report.count(route, effort.rows);
                     gathered.report.tasks = 1;
-                    gathered
-                        .report
-                        .leads
-                        .extend(task.portion.origin.options.trace.then(|| (node.net.me(), 1)));
                     if effort.rebuilt {
-                        gathered.bypassed.extend(task.portion.avoided());
+                        gathered.avoided.insert(task.portion.key(), task.portion.avoid);
+                    }
+                    if task.portion.origin.options.trace {
+                        gathered.report.leads.insert(node.net.me(), 1);
+                        gathered.report.bypassed.extend(task.portion.avoided().filter(|_| effort.rebuilt));
                     }
                     finished.traffic.add(effort.traffic);
                     finished.gathered.add(gathered, node).await?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use aggregate::{Between, Expr, Job};
 use host::Priority;
-use layout::{ColumnId, Digest, FamilySet, Slice, Slot, SlotSet, Table};
+use layout::{ColumnId, Digest, FamilySet, GroupId, Slice, Slot, SlotSet, Table};
 use net::PeerId;
 use pack::Selection;
 use rebuild::{Local, ReadError};
@@ -27,6 +27,11 @@ impl Portion {
     /// Tells a task from all others, in whichever round it is asked.
     pub fn name(&self, job: &Job) -> Digest {
         digest_of(&(self.origin.claim.query, job, &self.share, self.slice, self.part))
+    }
+
+    /// Shared by the tasks that are dealt to one lead, and hedged together.
+    pub fn key(&self) -> (GroupId, Slice, u8) {
+        (self.share.scan.group, self.slice, self.part)
     }
 
     /// Refuses a request whose portion, expressions or ranges name what the table or the share does not have.

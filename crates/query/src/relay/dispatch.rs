@@ -14,9 +14,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use layout::{GroupId, PARITY, Slot, SlotSet};
+use layout::{PARITY, Slot, SlotSet};
 use net::{Meter, PeerId};
 use parking_lot::Mutex;
+use rebuild::Scan;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::tasks::Pending;
@@ -73,9 +74,13 @@ impl<'a> Dispatch<'a> {
     fn deal(&self, tasks: Vec<Pending>) -> BoxFuture<'_, Result<Gathered, Failure>> {
         let deal = async move {
             let mut batches: BTreeMap<PeerId, Assigned> = BTreeMap::new();
-            let mut avoided = BTreeMap::new();
-            for task in tasks.into_iter().flat_map(|task| self.without_those_out(task, &mut avoided)) {
-                let (lead, others) = self.place(&task);
+            let mut known = BTreeMap::new();
+            let assign = |task: Pending| {
+                let scan = &task.task.portion.share.scan;
+                self.assign(*known.entry(scan.group).or_insert_with(|| self.those_out(scan)), task)
+            };
+            for (lead, task) in tasks.into_iter().flat_map(assign) {
+                let others = self.helpers(&task);
                 let batch = batches.entry(lead).or_default();
                 for peer in [lead].into_iter().chain(others) {
                     if !self.watch.is_out(peer) && !batch.needs.contains(&peer) {
@@ -96,20 +101,40 @@ impl<'a> Dispatch<'a> {
         deal.boxed()
     }
 
-    /// Tells a task whom to avoid. A large one that needs stand-ins is shared among them.
-    fn without_those_out(
-        &self,
-        mut pending: Pending,
-        known: &mut BTreeMap<GroupId, SlotSet>,
-    ) -> Vec<Pending> {
-        let scan = &pending.task.portion.share.scan;
-        let those =
-            |test: &dyn Fn(PeerId) -> bool| Slot::all().filter(|&slot| test(scan.member(slot))).collect();
+    fn those_out(&self, scan: &Scan) -> SlotSet {
         let is_out = |peer| self.watch.is_out(peer) || self.relay.node.net.is_down(peer);
-        let out = *known.entry(scan.group).or_insert_with(|| those(&is_out));
-        let avoid = out.union(those(&|peer| pending.failed.contains(&peer)));
+        Slot::all().filter(|&slot| is_out(scan.member(slot))).collect()
+    }
+
+    /// Gives a task a lead, and tells it whom to avoid.
+    fn assign(&self, out: SlotSet, pending: Pending) -> Vec<(PeerId, Pending)> {
+        let portion = &pending.task.portion;
+        let out =
+            out.union(pending.failed.iter().filter_map(|&peer| portion.share.scan.slot_of(peer)).collect());
+        let anew = |pending| self.without(out, pending).into_iter().map(|part| (self.leads(&part)[0], part));
+        let Some(earlier) = self.relay.round.earlier.as_ref().filter(|_| pending.failed.is_empty()) else {
+            return anew(pending).collect();
+        };
+        // The lead that did it for an earlier round has its result, and needs nobody else.
+        let mut assigned = Vec::new();
+        for mut part in self.without(earlier.get(&portion.key()).copied().unwrap_or_default(), pending) {
+            let Relay { node, table, .. } = self.relay;
+            let lead = plan::leads(node, table, &part.task, self.relay.steps(&part.task.portion))[0];
+            if self.watch.is_out(lead) || node.net.is_down(lead) {
+                assigned.extend(anew(part));
+            } else {
+                part.task.portion.avoid = part.task.portion.avoid.union(out);
+                assigned.push((lead, part));
+            }
+        }
+        assigned
+    }
+
+    /// A large task that needs stand-ins is shared among them.
+    fn without(&self, avoid: SlotSet, mut pending: Pending) -> Vec<Pending> {
         pending.task.portion.avoid = avoid;
-        let lacks_holder = self.relay.holders(&pending.task.portion).iter().any(|slot| avoid.contains(slot));
+        let holders = || self.relay.holders(&pending.task.portion);
+        let lacks_holder = !avoid.is_empty() && holders().iter().any(|slot| avoid.contains(slot));
         let is_worth_sharing = pending.stripes() > FEW_STRIPES || pending.task.portion.size != Size::Small;
         if lacks_holder && is_worth_sharing { pending.by_stand_in() } else { vec![pending] }
     }
@@ -121,11 +146,11 @@ impl<'a> Dispatch<'a> {
         leads
     }
 
-    /// A task's lead, and the peers that it will ask.
-    fn place(&self, pending: &Pending) -> (PeerId, impl Iterator<Item = PeerId> + use<>) {
+    /// The peers that a task's lead will ask.
+    fn helpers(&self, pending: &Pending) -> Vec<PeerId> {
         let (Relay { node, table, .. }, task) = (self.relay, &pending.task);
         let first = |families| plan::candidates(node, table, &task.portion, families, task.spread)[0];
-        (self.leads(pending)[0], Vec::from_iter(self.relay.families(&task.portion).map(first)).into_iter())
+        self.relay.families(&task.portion).map(first).collect()
     }
 
     async fn race(&self, lead: PeerId, batch: Assigned) -> Result<Gathered, Failure> {

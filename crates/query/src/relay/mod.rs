@@ -162,7 +162,7 @@ impl<'a> Relay<'a> {
 
     /// A lost range ends it at once, but an answer waits to hear that there is none.
     async fn answer(&self, view: &View, wanted: &[Wanted]) -> Result<Gathered, Failure> {
-        if self.round.is_repeat {
+        if self.round.earlier.is_some() {
             return self.read(view, wanted).await;
         }
         let (census, read) = (pin!(self.census(view, wanted)), pin!(self.read(view, wanted)));

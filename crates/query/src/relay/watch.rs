@@ -53,8 +53,12 @@ impl<'a> Watch<'a> {
         let (net, hedge) = (&node.net, Mutex::new(Hedge::new(work, has_columns, began.into_std())));
         let watch = Watch { net, round, began, members, hedge, calls: Mutex::default(), out: <_>::default() };
         watch.admit()?;
-        // These share their writes with the requests.
-        watch.members.iter().for_each(|&peer| net.ping(peer, Duration::ZERO));
+        // These share their writes with the requests. A later round has just heard from everyone.
+        let gap = round
+            .earlier
+            .as_ref()
+            .map_or(Duration::ZERO, |_| flow::ping_gap(Duration::ZERO, watch.members()));
+        watch.members.iter().for_each(|&peer| net.ping(peer, gap));
         watch.judge();
         Ok(watch)
     }
@@ -72,7 +76,7 @@ impl<'a> Watch<'a> {
     }
 
     pub fn is_out(&self, peer: PeerId) -> bool {
-        self.out.borrow().contains(&peer) || self.round.bypassed.contains(&peer)
+        self.out.borrow().contains(&peer)
     }
 
     pub fn open(&'a self, needs: Arc<[PeerId]>) -> Open<'a> {

@@ -119,8 +119,7 @@ impl Chain<'_> {
             altered: table.schema.altered(),
             job: Arc::new(definition.job(table)),
             ask: Arc::new(Ask::All),
-            is_repeat: false,
-            bypassed: <_>::default(),
+            earlier: None,
         };
         let known = match self.builds() {
             [] => None,

@@ -3,7 +3,7 @@
 mod lookups;
 mod relays;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
@@ -11,7 +11,6 @@ use std::time::Duration;
 use aggregate::{Ask, Finished, Job, Reply, Scatter};
 use catalog::{CellId, View};
 use flow::Claim;
-use futures::stream::FuturesUnordered;
 use layout::{Digest, Snapshot, Table};
 use net::{Health, Meter, PeerId};
 use parking_lot::Mutex;
@@ -24,7 +23,7 @@ pub(crate) use self::relays::keep_connected;
 use crate::error::{Failure, LostRange, QueryError};
 use crate::failover::first_of;
 use crate::merge::Gathered;
-use crate::protocol::{Origin, Round};
+use crate::protocol::{Avoided, Origin, Round};
 use crate::quorum::digest_of;
 use crate::{Node, Options, Report};
 
@@ -42,8 +41,8 @@ pub(crate) struct Root {
     options: Options,
     /// The catalog when the query began, which still has a table that is dropped meanwhile.
     tables: Arc<View>,
-    /// The passes of jobs of which a round has been answered, each with the holders that the first did without.
-    answered: Mutex<BTreeMap<Digest, BTreeSet<PeerId>>>,
+    /// For each pass of a job, the cells that have answered a round of it.
+    answered: Mutex<BTreeMap<(Digest, CellId), Arc<Avoided>>>,
     report: Mutex<Report>,
     /// Why a round was aborted. The planner's errors have no room for it.
     pub aborted: Mutex<Option<QueryError>>,
@@ -67,9 +66,7 @@ impl Root {
     }
 
     pub fn take_report(&self) -> Report {
-        let mut report = std::mem::take(&mut *self.report.lock());
-        report.bypassed = self.answered.lock().values().flatten().copied().collect();
-        report
+        std::mem::take(&mut *self.report.lock())
     }
 
     /// If stripes are deleted from under a round, the catalog tells whether it needed any of their rows.
@@ -102,19 +99,20 @@ impl Root {
         let claim = Claim { query: self.query, age: self.began.elapsed(), cost: Duration::ZERO };
         let origin =
             Origin { claim, round: self.rounds.fetch_add(1, Ordering::Relaxed), options: self.options };
-        let earlier = self.answered.lock().get(&name).cloned();
-        let (is_repeat, bypassed) = (earlier.is_some(), earlier.unwrap_or_default());
         let altered = self.tables.table_by_id(job.table).map(|it| it.schema.altered()).unwrap_or_default();
-        let round = Round { origin, snapshot: self.snapshot, altered, job, ask, is_repeat, bypassed };
-        let cells = relays::of_all_cells(view, self.node.net.me(), round.ask.page()).into_iter();
-        let cells: FuturesUnordered<_> =
-            cells.map(|(cell, relays)| self.ask_cell(view, cell, relays, &round)).collect();
-        let mut gathered = Gathered::all(cells, &self.node).await?;
+        let round = &Round { origin, snapshot: self.snapshot, altered, job, ask, earlier: None };
+        let ask_cell = async |(cell, relays)| {
+            let earlier = self.answered.lock().get(&(name, cell)).cloned();
+            let mut gathered = self.ask_cell(view, cell, relays, &Round { earlier, ..round.clone() }).await?;
+            if gathered.lost.is_empty() {
+                let avoided = Arc::new(std::mem::take(&mut gathered.avoided));
+                self.answered.lock().entry((name, cell)).or_insert(avoided);
+            }
+            Ok(gathered)
+        };
+        let cells = relays::of_all_cells(view, self.node.net.me(), round.ask.page());
+        let mut gathered = Gathered::all(cells.into_iter().map(ask_cell).collect(), &self.node).await?;
         gathered.merge(&self.node).await?;
-        if gathered.lost.is_empty() {
-            // Were later rounds to add theirs, a query of many pages would end up doing without everyone.
-            self.answered.lock().entry(name).or_insert(std::mem::take(&mut gathered.bypassed));
-        }
         Ok(gathered)
     }
 
