@@ -6,8 +6,8 @@
 //! - **It is broken:** it is late with a ping that nearly all the others have answered, or its disk is far slower than
 //!   theirs. Its work must still be done, so this takes no budget. The costlier the rebuild, the longer the wait to be
 //!   sure, and for a trifle there is none. If it answers after all, it is taken back.
-//! - **It is only busy,** but most calls have long ended and the rest wait for it. These hedges come out of a budget, or
-//!   they would feed an overload.
+//! - **It is only busy,** but the last few calls have waited for it far longer than all the others took. That is a last
+//!   resort, for a peer that is starved or stuck. It comes out of a budget, or it would feed an overload.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -15,10 +15,10 @@ use std::time::{Duration, Instant};
 use crate::estimate::LEAST_SLOW;
 use crate::{Estimate, STRAGGLERS, Usual};
 
-/// Doing without a holder costs about this many times its work if the stand-ins have its columns already, and this many
-/// if they must rebuild them.
-const STANDING_IN: u32 = 2;
-const REBUILDING: u32 = 10;
+/// Rebuilding takes about this many times as long as the holder would have, as several stand-ins share it.
+const REBUILDING: u32 = 3;
+/// The last calls are overdue after so many times as long as the others took, and as rebuilding would.
+const OVERDUE: u32 = 2;
 /// Hedges may add one part in so many to a round's work. Its first is always allowed.
 const BUDGET: u32 = 10;
 /// A round is small if no peer has more work in it.
@@ -27,12 +27,8 @@ const SMALL: Duration = Duration::from_millis(20);
 const TRIFLE: Duration = Duration::from_millis(1);
 /// The longest that silence is borne for the sake of a costly rebuild.
 const MOST_GRACE: Duration = Duration::from_millis(100);
-/// The last few of many peers are one in so many.
+/// The last few of many are one in so many.
 const FEW: usize = 16;
-/// The last calls of a round are one in so many.
-const TAIL: usize = 6;
-/// The last calls are borne so many times as long if none of their peers reports a long queue.
-const UNSURE: u32 = 3;
 /// A relay sends no more than one ping in this time, after its first to each peer.
 const FOR_A_PING: Duration = Duration::from_millis(2);
 /// The longer a round has run, the less a moment matters: it is watched in steps of one part in so many.
@@ -53,8 +49,6 @@ pub struct Hedge<P> {
     /// What each member of the round's groups would do if none were out.
     work: BTreeMap<P, Duration>,
     most: Duration,
-    /// [`STANDING_IN`] or [`REBUILDING`].
-    price: u32,
     budget: Duration,
     broken: BTreeSet<P>,
     hedged: BTreeSet<P>,
@@ -72,21 +66,10 @@ pub struct Progress<'a, P> {
 }
 
 impl<P: Ord + Copy> Hedge<P> {
-    /// `has_columns` says whether the stand-ins are thought to have the columns.
-    pub fn new(work: BTreeMap<P, Duration>, has_columns: bool, began: Instant) -> Self {
+    pub fn new(work: BTreeMap<P, Duration>, began: Instant) -> Self {
         let most = work.values().copied().max().unwrap_or_default();
         let budget = work.values().sum::<Duration>() / BUDGET;
-        let price = if has_columns { STANDING_IN } else { REBUILDING };
-        Self {
-            began,
-            work,
-            most,
-            price,
-            budget,
-            broken: BTreeSet::new(),
-            hedged: BTreeSet::new(),
-            tail: None,
-        }
+        Self { began, work, most, budget, broken: BTreeSet::new(), hedged: BTreeSet::new(), tail: None }
     }
 
     /// The most work that any peer has.
@@ -117,7 +100,7 @@ impl<P: Ord + Copy> Hedge<P> {
 
         let round_trip = round_trip_of_most(&peers).filter(|_| progress.is_awaited);
         let round_trip = round_trip.unwrap_or(usual.timeout).min(usual.timeout);
-        let grace = (self.most.saturating_sub(TRIFLE) * self.price).min(MOST_GRACE);
+        let grace = (self.most.saturating_sub(TRIFLE) * REBUILDING).min(MOST_GRACE);
         let is_broken = |&(peer, estimate): &(&P, &Estimate)| {
             // One that is out must do better to come back, or a slow link would go in and out.
             let borne = round_trip + if self.broken.contains(peer) { Duration::ZERO } else { grace };
@@ -125,7 +108,7 @@ impl<P: Ord + Copy> Hedge<P> {
             is_silent || estimate.lag > borne.max(LEAST_SLOW) || estimate.has_slow_disk(usual)
         };
         self.broken = peers.iter().filter(is_broken).map(|(&peer, _)| peer).collect();
-        let is_tail = progress.open.len() <= STRAGGLERS.max(progress.made / TAIL).min(progress.made / 2);
+        let is_tail = progress.open.len() <= few(progress.made).min(progress.made / 2);
         self.tail = self.tail.or(Some(now)).filter(|_| is_tail && progress.is_awaited);
         if let Some(peer) = self.busiest(now, progress.open, &peers) {
             self.afford(peer);
@@ -133,11 +116,11 @@ impl<P: Ord + Copy> Hedge<P> {
         &self.broken | &self.hedged
     }
 
-    /// The peer that the last calls are waiting for, if they have taken half as long again as the others, and as long
-    /// as stand-ins would.
+    /// The peer that the last calls are waiting for, once they are overdue. A call may be waiting for any of its peers.
+    /// The likeliest has a long queue, or else is one that the other calls wait for too.
     fn busiest(&self, now: Instant, open: &[&[P]], peers: &BTreeMap<P, Estimate>) -> Option<P> {
         let tail = self.tail?;
-        let borne = ((tail - self.began) / 2).max(self.most * self.price / 2).max(SMALL);
+        let borne = (tail - self.began).max(self.most * REBUILDING).max(SMALL) * OVERDUE;
         if now - tail <= borne {
             return None;
         }
@@ -147,17 +130,15 @@ impl<P: Ord + Copy> Hedge<P> {
             |peer: &P| Some(peers[peer].load.long.max(peers[peer].load.short)).filter(|&it| it >= SMALL);
         let calls = |peer: &P| unexplained.iter().filter(|call| call.contains(peer)).count();
         let suspects = unexplained.iter().flat_map(|call| call.iter().rev());
-        let &peer = suspects.max_by_key(|peer| (queue(peer), calls(peer)))?;
-        // With no long queue to show for it, it may be the wrong one.
-        (queue(&peer).is_some() || now - tail > borne * UNSURE).then_some(peer)
+        suspects.max_by_key(|peer| (queue(peer), calls(peer))).copied()
     }
 
     fn afford(&mut self, peer: P) {
         // One that had no work is a stand-in now.
         let work = self.work.get(&peer).copied().filter(|work| !work.is_zero()).unwrap_or(self.most);
-        if self.hedged.is_empty() || work * self.price <= self.budget {
+        if self.hedged.is_empty() || work * REBUILDING <= self.budget {
             self.hedged.insert(peer);
-            self.budget = self.budget.saturating_sub(work * self.price);
+            self.budget = self.budget.saturating_sub(work * REBUILDING);
         }
     }
 }
@@ -165,12 +146,16 @@ impl<P: Ord + Copy> Hedge<P> {
 /// What all but a few peers took to answer this round's pings, once they have. That includes the time that the relay
 /// itself needs to send and read so many, which older round trips say little about.
 fn round_trip_of_most<P>(peers: &BTreeMap<P, Estimate>) -> Option<Duration> {
-    let few = STRAGGLERS.max(peers.len() / FEW);
     let mut answered: Vec<_> =
         peers.values().filter(|peer| peer.silence.is_zero()).map(|peer| peer.lag).collect();
-    let slowest =
-        few.checked_sub(peers.len() - answered.len()).filter(|&slowest| slowest < answered.len())?;
+    let slowest = few(peers.len())
+        .checked_sub(peers.len() - answered.len())
+        .filter(|&slowest| slowest < answered.len())?;
     Some(*answered.select_nth_unstable_by(slowest, |a, b| b.cmp(a)).1)
+}
+
+fn few(of: usize) -> usize {
+    STRAGGLERS.max(of / FEW)
 }
 
 #[cfg(test)]
@@ -188,7 +173,7 @@ mod tests {
     impl Round {
         fn of(peers: u32, work: u64) -> Round {
             let began = epoch();
-            Round { hedge: Hedge::new((0..peers).map(|peer| (peer, ms(work))).collect(), true, began), began }
+            Round { hedge: Hedge::new((0..peers).map(|peer| (peer, ms(work))).collect(), began), began }
         }
 
         /// Who is out after so many ms, while these calls have not ended.
@@ -226,8 +211,8 @@ mod tests {
     #[test]
     fn the_last_few_get_their_time_after_the_others_have_answered() {
         let mut round = Round::of(140, 4);
-        assert_eq!(round.out(15, 140, 8, silent(15)), NONE);
-        assert_eq!(round.out(16, 140, 2, silent(16)), [0, 1]);
+        assert_eq!(round.out(18, 140, 8, silent(18)), NONE);
+        assert_eq!(round.out(19, 140, 2, silent(19)), [0, 1]);
     }
 
     #[test]
@@ -258,26 +243,17 @@ mod tests {
         let mut round = Round::of(140, 100);
         let busy = Estimate { load: Load { long: ms(5_000), ..Load::default() }, ..answered(10) };
         assert_eq!(round.out(1_000, 40, 40, busy), NONE);
-        assert_eq!(round.out(2_000, 20, 40, busy), NONE);
-        assert_eq!(round.out(2_900, 20, 40, busy), NONE);
-        let hedged = (3_100..3_200).map(|after| round.out(after, 20, 40, busy).len());
-        assert_eq!(hedged.max(), Some(7));
-    }
-
-    #[test]
-    fn where_columns_must_be_rebuilt_a_busy_peer_is_borne_longer_and_only_one_is_hedged() {
-        let mut round = Round::of(140, 400);
-        round.hedge.price = REBUILDING;
-        let busy = Estimate { load: Load { long: ms(5_000), ..Load::default() }, ..answered(10) };
-        let hedged = [1_000, 2_900, 3_100, 3_200].map(|after| round.out(after, 20, 40, busy).len());
-        assert_eq!(hedged, [0, 0, 1, 1]);
+        assert_eq!(round.out(2_000, 8, 40, busy), NONE);
+        assert_eq!(round.out(5_900, 8, 40, busy), NONE);
+        let hedged = (6_100..6_200).map(|after| round.out(after, 8, 40, busy).len());
+        assert_eq!(hedged.max(), Some(4));
     }
 
     #[test]
     fn the_peer_that_all_the_last_calls_share_is_the_one_hedged() {
         let (mut round, open) = (Round::of(140, 100), [&[1, 9][..], &[2, 3, 9], &[9, 1, 2]]);
-        let out = [1_000, 2_000, 3_000].map(|after| round.judge(after, &open, |_| answered(10)));
-        assert_eq!(out, [vec![], vec![], vec![9]]);
+        let out = [1_000, 2_900, 3_100, 9_000].map(|after| round.judge(after, &open, |_| answered(10)));
+        assert_eq!(out, [vec![], vec![], vec![9], vec![9]]);
     }
 
     #[test]

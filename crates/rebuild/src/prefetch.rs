@@ -20,7 +20,6 @@ use tokio::time::{Instant, sleep};
 use crate::decode::Order;
 use crate::gather::{Errand, Purpose};
 use crate::lanes::Want;
-use crate::stash::EXPIRY;
 use crate::{Context, Reader, Result, Scan, stand_in_of};
 
 /// A holder that is back within this was no straggler.
@@ -55,8 +54,6 @@ struct State {
     /// What has not been followed yet.
     wanted: BTreeMap<(TableId, ColumnId), Option<i64>>,
     is_running: bool,
-    /// When the advice for each table was last followed to its end.
-    followed: BTreeMap<TableId, Instant>,
 }
 
 impl State {
@@ -79,15 +76,6 @@ impl Context {
 }
 
 impl Reader {
-    /// Whether the cell's stand-ins are likely to have the columns that queries read of a table. They all follow the
-    /// same advice, so this peer judges by itself.
-    pub fn has_prefetched(&self, table: TableId) -> bool {
-        let state = self.prefetch.0.lock();
-        self.stash.is_on()
-            && !state.is_running
-            && state.followed.get(&table).is_some_and(|when| when.elapsed() < EXPIRY)
-    }
-
     /// Tells the cell, unless the `holder` was done without for only a moment.
     pub(crate) async fn advise(self, mut advice: Advice, holder: PeerId) {
         self.net.ping(holder, Duration::ZERO);
@@ -133,7 +121,6 @@ impl Reader {
                 };
                 by_family.entry((table, family)).or_default().push((column, since));
             }
-            let tables = Vec::from_iter(by_family.keys().map(|&(table, _)| (table, Instant::now())));
             for ((table, family), columns) in by_family {
                 let mut stripes: Vec<_> = view.stripes(table).filter(|stripe| stripe.closed).collect();
                 stripes.sort_by_key(|stripe| std::cmp::Reverse(last_time(stripe)));
@@ -146,9 +133,6 @@ impl Reader {
                     }
                 }
             }
-            let mut state = self.prefetch.0.lock();
-            state.followed.retain(|_, when| when.elapsed() < EXPIRY);
-            state.followed.extend(tables);
         }
     }
 

@@ -29,7 +29,7 @@ const QUEUE_BYTES: usize = 32 << 20;
 /// As in the cache, a full stash gives up only what is idle, or a scan larger than it would never hit.
 const IDLE: Duration = Duration::from_secs(120);
 /// So a cluster without stragglers pays nothing.
-pub(crate) const EXPIRY: Duration = Duration::from_secs(15 * 60);
+const EXPIRY: Duration = Duration::from_secs(15 * 60);
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
 /// The stash grows only while the disk has this many times its size free, and is emptied once it has less than its size.
 const FREE_FACTOR: u64 = 4;

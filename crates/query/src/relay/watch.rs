@@ -14,7 +14,6 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use crate::Node;
 use crate::error::Failure;
 use crate::protocol::Round;
 
@@ -43,14 +42,9 @@ impl Drop for Open<'_> {
 
 impl<'a> Watch<'a> {
     /// `work` has every member of the round's groups. Fails if a new query should not begin.
-    pub fn begin(
-        node: &'a Node,
-        round: &'a Round,
-        work: BTreeMap<PeerId, Duration>,
-    ) -> Result<Self, Failure> {
+    pub fn begin(net: &'a Net, round: &'a Round, work: BTreeMap<PeerId, Duration>) -> Result<Self, Failure> {
         let (began, members) = (Instant::now(), Vec::from_iter(work.keys().copied()));
-        let has_columns = node.reader.has_prefetched(round.job.table);
-        let (net, hedge) = (&node.net, Mutex::new(Hedge::new(work, has_columns, began.into_std())));
+        let hedge = Mutex::new(Hedge::new(work, began.into_std()));
         let watch = Watch { net, round, began, members, hedge, calls: Mutex::default(), out: <_>::default() };
         watch.admit()?;
         // These share their writes with the requests. A later round has just heard from everyone.
