@@ -290,7 +290,7 @@ def test_a_column_of_networks_in_any_spelling_is_searched_and_joined(twins):
     twins.create("routes", {"ts": "TIMESTAMP", "route": "VARCHAR", "hops": "INT"}, [(CHANGES[0], rng.choice(spellings(row)), row) for row in range(STRIPE)])
     networks = "(SELECT ('10.' || i || '.0.0/16')::CIDR AS net FROM generate_series(0, 255) AS i UNION SELECT cidr '10/8' UNION SELECT cidr '2001::/16') AS n"
     for operator in ["<<", "<<="]:
-        for network in ["10.1.0.0/16", "10.77.0.0/16", "10.1.2.3", "2001:db8::/32"]:
+        for network in ["10.1.0.0/16", "10.200.0.0/16", "10.1.2.3", "2001:db8::/32"]:
             assert twins.check(f"SELECT count(*), max(hops) FROM routes WHERE route::INET {operator} '{network}'")
         assert twins.check(f"SELECT net, sum(hops) FROM routes LEFT JOIN {networks} ON route::INET {operator} net GROUP BY 1")
 

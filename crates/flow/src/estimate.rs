@@ -274,7 +274,7 @@ mod tests {
     fn a_disk_is_slow_only_among_quicker_ones() {
         for (slow, is_straggler) in [(4, true), (5, false)] {
             let (mut estimates, now) = pinged();
-            answer(&mut estimates, 0..slow, Load { disk: ms(500), ..Load::default() }, now);
+            answer(&mut estimates, 0..slow, Load { disk: ms(900), ..Load::default() }, now);
             answer(&mut estimates, slow..14, Load::default(), now);
             assert_eq!(estimates.of(0, now).has_slow_disk(&estimates.usual(now)), is_straggler);
         }

@@ -205,8 +205,8 @@ mod tests {
         queue.push(scan(1, 0, 10), (), now);
         queue.push(scan(2, 0, 50), (), now);
         assert_eq!(queue.pop(Tier::Long), Some(((), Some(1))));
-        assert!(!queue.charge(1, ms(30), now + ms(30)));
-        assert!(queue.charge(1, ms(30), now + ms(60)));
+        assert!(!queue.charge(1, ms(150), now + ms(150)));
+        assert!(queue.charge(1, ms(30), now + ms(180)));
     }
 
     /// One core, in steps of a millisecond. Returns how long each admitted query took, and how many were refused.

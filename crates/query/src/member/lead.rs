@@ -18,7 +18,6 @@ use layout::{FamilySet, Table};
 use net::{Health, PeerId, Request};
 use pack::{Packed, Selection};
 use parking_lot::Mutex;
-use tokio::time::sleep;
 
 use super::steps as step;
 use crate::error::{Failure, unable};
@@ -29,9 +28,8 @@ use crate::protocol::{
 };
 use crate::{Node, memory, partials};
 
-/// How long a lead bears a silent peer. For a small step, it only begins to watch it after a moment.
+/// The relay notices a peer that is out far sooner. This is for one that only the lead cannot reach.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(1);
-const SMALL_GIVE_UP_AFTER: Duration = Duration::from_millis(20);
 
 impl Task {
     /// Whether it has been done already, for an earlier round or before a hedge.
@@ -287,25 +285,6 @@ impl Lead<'_> {
         self.candidates(families).first() == Some(&self.node.net.me())
     }
 
-    /// The relay sees only its own links. This is for a peer that the lead alone cannot reach, as after a lost packet.
-    async fn give_up_on(&self, peer: PeerId) {
-        let (Portion { origin, size, .. }, net) = (&self.task.portion, &self.node.net);
-        if origin.options.no_hedges {
-            return std::future::pending().await;
-        }
-        if *size == Size::Small && !origin.options.background && peer != net.me() {
-            sleep(SMALL_GIVE_UP_AFTER).await;
-            return net.stalled(peer).await;
-        }
-        loop {
-            sleep(net.stretched(GIVE_UP_AFTER)).await;
-            net.ping(peer, Duration::ZERO);
-            if net.unanswered(peer) >= GIVE_UP_AFTER && net.health(peer) != Health::Up {
-                return;
-            }
-        }
-    }
-
     /// Runs a step at the best place for `families` that answers.
     async fn call<R, T>(&self, families: FamilySet, request: impl Fn(Portion) -> R) -> Result<T, Failure>
     where
@@ -317,7 +296,16 @@ impl Lead<'_> {
             let call = net.call_metered(peer, request(portion.without(out)), &meter);
             async { call.await? }
         };
-        let given_up = |peer| self.give_up_on(peer);
+        let given_up = async |peer| loop {
+            tokio::time::sleep(net.stretched(GIVE_UP_AFTER)).await;
+            net.ping(peer, Duration::ZERO);
+            if net.unanswered(peer) >= GIVE_UP_AFTER
+                && net.health(peer) != Health::Up
+                && !portion.origin.options.no_hedges
+            {
+                break;
+            }
+        };
         let done = first_of(&candidates, ask, given_up).await.map_err(|failure| match failure {
             Failure::Unable => plan::failure_of_all(self.node, &candidates, families),
             failure => failure,

@@ -133,7 +133,8 @@ impl Relay<'_> {
             Some(linear) if linear.grain == Grain::Hour && !stripe.summary.hourly => lines,
             _ if cut.hole.is_some() => within(self.bounds.time).saturating_sub(within(cut.hole)) + 1,
             Some(_) if self.bounds.index.is_empty() => u64::from(cut.ragged) * (lines / NARROWED + 1),
-            _ => lines,
+            // Late rows stretch a stripe over a day, so a short window meets many stripes and little of each.
+            _ => within(self.bounds.time).max(lines.div_ceil(NARROWED)),
         }
     }
 }
