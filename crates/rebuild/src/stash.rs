@@ -31,7 +31,8 @@ const IDLE: Duration = Duration::from_secs(120);
 /// So a cluster without stragglers pays nothing.
 const EXPIRY: Duration = Duration::from_secs(15 * 60);
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
-/// The stash grows only while the disk has this many times its size free, and is emptied once it has less than its size.
+/// The stash grows only while the disk has this many times its size left for appends, and is emptied once it has less
+/// than its size.
 const FREE_FACTOR: u64 = 4;
 
 pub(crate) struct Stash {
@@ -103,7 +104,7 @@ impl Stash {
     }
 
     fn most_bytes(&self) -> u64 {
-        self.budget.min(self.host.disk().free_bytes().unwrap_or(0) / FREE_FACTOR)
+        self.budget.min(store::spare_bytes(&**self.host.disk()) / FREE_FACTOR)
     }
 
     pub fn bytes(&self) -> u64 {
@@ -213,7 +214,7 @@ impl Stash {
             sleep(SWEEP_EVERY).await;
             let stash = self.clone();
             let sweep = move || {
-                let is_cramped = stash.host.disk().free_bytes().is_ok_and(|free| free < stash.bytes());
+                let is_cramped = store::spare_bytes(&**stash.host.disk()) < stash.bytes();
                 stash.remove(|_, file| is_cramped || file.used.elapsed() > EXPIRY);
             };
             self.host.blocking(sweep).await;

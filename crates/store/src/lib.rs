@@ -30,7 +30,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub use fragment::Fragment;
-pub use log::check_room_for_derived;
+pub use log::{check_room_for_derived, spare_bytes};
 pub use owned::{OwnedDisk, Owner};
 pub use staging::Parcel;
 pub use whole::{Manifest, Whole};

@@ -85,6 +85,11 @@ pub fn check_room(disk: &dyn Disk) -> Result<(), StoreError> {
     if disk.free_bytes()? < RESERVE_BYTES { Err(StoreError::Full) } else { Ok(()) }
 }
 
+/// What may be written before appends are refused.
+pub fn spare_bytes(disk: &dyn Disk) -> u64 {
+    disk.free_bytes().unwrap_or(0).saturating_sub(RESERVE_BYTES)
+}
+
 /// Whether `bytes` that could be computed again may be stored. They may take half of the reserve, so that the last rows
 /// which a disk took can still be rolled up.
 pub fn check_room_for_derived(disk: &dyn Disk, bytes: usize) -> Result<(), StoreError> {
