@@ -188,6 +188,31 @@ def test_a_rollup_outlives_more_keys_than_it_can_hold_at_once(cluster):
     cluster.ask("DROP TABLE keys")
 
 
+def test_a_table_that_is_fed_all_along_stays_its_size_while_peers_come_and_go(cluster):
+    cluster.ask(TABLE.format("fed"))
+    cluster.ask(ROLLUP.format("fed"))
+    rows, sql = [], BY_REGION.format("fed")
+    # Each round is a day: one more is appended, and the retention is shortened to the last three.
+    for age in range(40, 28, -1):
+        rows += (batch := invent(age, age - 1))
+        append(cluster, "fed", batch)
+        away = [age % 14] if age % 3 == 0 else []
+        cluster.kill(*away)
+        cluster.ask(f"ALTER TABLE fed SET (retention = '{age + 2} days')")
+
+        def has_shrunk():
+            answer = cluster.ask(sql)
+            assert answer["rows"] == by_region(rows, parse(answer.get("retained_from", {}).get("fed", "0001-01-01")))
+            return cluster.status()["stripes"]["total"] <= 4
+
+        eventually(has_shrunk, "the oldest stripe to go")
+        cluster.restart(*away, empty=age % 2 == 0)
+    cluster.await_whole()
+    eventually(lambda: all(len(list(Path(peer["dir"], "fragments").iterdir())) <= 4 for peer in cluster.peers),
+               "every peer to delete what expired, also while it was away")
+    cluster.ask("DROP TABLE fed")
+
+
 def test_a_retention_that_makes_no_sense_is_refused(cluster):
     cluster.ask("CREATE TABLE timeless (a INT, b INT)")
     cluster.ask("CREATE TABLE timed (ts TIMESTAMP, b INT)")

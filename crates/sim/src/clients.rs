@@ -37,6 +37,11 @@ impl World {
         matches!(self.request(at, PATIENCE, drain).await, Some(Ok(_)))
     }
 
+    pub async fn remove(&self, at: PeerId, leaving: PeerId) -> bool {
+        let remove = |peer: Peer| async move { peer.remove(peer.authorize(TOKEN).await?, leaving).await };
+        matches!(self.request(at, PATIENCE, remove).await, Some(Ok(())))
+    }
+
     pub async fn recover(&self, at: PeerId) -> Option<catalog::Overruled> {
         let recover = |peer: Peer| async move { peer.recover(TOKEN).await };
         let reply = self.request(at, 5 * PATIENCE, recover).await;

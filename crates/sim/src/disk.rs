@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
+use crate::allocator::charge_to;
 use crate::dice::Dice;
 
 /// Every file's bytes, by name.
@@ -17,7 +18,7 @@ pub struct Disk(Arc<Mutex<State>>);
 
 struct State {
     dice: Dice,
-    inodes: Vec<Inode>,
+    inodes: BTreeMap<usize, Inode>,
     names: BTreeMap<String, usize>,
     synced_names: BTreeMap<String, usize>,
     /// The changes of names that no sync has covered, oldest first.
@@ -33,6 +34,8 @@ struct State {
 struct Inode {
     written: Arc<Vec<u8>>,
     synced: Arc<Vec<u8>>,
+    /// Shared with whoever has it open.
+    handle: Arc<()>,
 }
 
 /// A file is made with no `from`, and removed with no `to`.
@@ -104,15 +107,18 @@ impl State {
                 rename.apply(&mut names);
             }
         }
-        names.into_iter().map(|(name, inode)| (name, self.inodes[inode].torn(&self.dice))).collect()
+        names.into_iter().map(|(name, inode)| (name, self.inodes[&inode].torn(&self.dice))).collect()
     }
 }
 
 impl Disk {
     pub fn holding(image: Image, dice: Dice) -> Disk {
         let names: BTreeMap<_, _> = image.keys().cloned().zip(0..).collect();
-        let inodes =
-            image.into_values().map(|bytes| Inode { written: bytes.clone(), synced: bytes }).collect();
+        let inodes = image
+            .into_values()
+            .map(|bytes| Inode { written: bytes.clone(), synced: bytes, handle: Arc::default() })
+            .enumerate()
+            .collect();
         let (synced_names, renames) = (names.clone(), Vec::new());
         let state =
             State { dice, inodes, names, synced_names, renames, full: false, fuse: None, remains: None };
@@ -127,7 +133,17 @@ impl Disk {
     /// Every file's length, by name.
     pub fn sizes(&self) -> BTreeMap<String, usize> {
         let state = self.0.lock();
-        state.names.iter().map(|(name, &inode)| (name.clone(), state.inodes[inode].written.len())).collect()
+        state.names.iter().map(|(name, &inode)| (name.clone(), state.inodes[&inode].written.len())).collect()
+    }
+
+    /// Does what a kernel does in the end: makes every name last, and frees the files that are removed and closed.
+    /// Returns the bytes of the others.
+    pub fn write_back(&self) -> usize {
+        let state = &mut *self.0.lock();
+        (state.synced_names, state.renames) = (state.names.clone(), Vec::new());
+        let named = BTreeSet::from_iter(state.names.values());
+        state.inodes.retain(|number, inode| named.contains(number) || Arc::strong_count(&inode.handle) > 1);
+        state.inodes.values().map(|inode| inode.written.len()).sum()
     }
 
     pub fn cut_power_after(&self, changes: u64, powered: Arc<AtomicBool>) {
@@ -143,7 +159,7 @@ impl Disk {
         let state = &mut *self.0.lock();
         let dice = &state.dice;
         let Some((name, inode)) = dice.some(1, state.names.clone()).pop() else { return };
-        let inode = &mut state.inodes[inode];
+        let inode = state.inodes.get_mut(&inode).expect("a name has its file");
         let at = dice.roll(0..inode.written.len().max(1) as u64) as usize;
         let (harm, bit) = (dice.roll(0..4), 1 << dice.roll(0..8));
         for bytes in [&mut inode.written, &mut inode.synced].map(Arc::make_mut) {
@@ -162,20 +178,22 @@ impl Disk {
 
 impl host::Disk for Disk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn host::File>> {
-        Ok(Arc::new(File { inode: self.0.lock().find(name)?, disk: self.clone() }))
+        let state = self.0.lock();
+        let inode = state.find(name)?;
+        Ok(Arc::new(File { inode, _open: state.inodes[&inode].handle.clone(), disk: self.clone() }))
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn host::File>> {
         let mut state = self.0.lock();
         state.change();
         state.room()?;
-        let inode = state.find(name).unwrap_or(state.inodes.len());
-        if inode == state.inodes.len() {
-            state.inodes.push(Inode::default());
+        let unused = state.inodes.last_key_value().map_or(0, |(last, _)| last + 1);
+        let inode = state.find(name).unwrap_or(unused);
+        if inode == unused {
             state.rename(None, Some(name), inode);
         }
-        state.inodes[inode].written = Arc::default();
-        Ok(Arc::new(File { inode, disk: self.clone() }))
+        state.inodes.entry(inode).or_default().written = Arc::default();
+        Ok(Arc::new(File { inode, _open: state.inodes[&inode].handle.clone(), disk: self.clone() }))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -213,13 +231,14 @@ impl host::Disk for Disk {
 struct File {
     disk: Disk,
     inode: usize,
+    _open: Arc<()>,
 }
 
 impl File {
     fn change(&self, change: impl FnOnce(&mut Inode)) {
-        let mut state = self.disk.0.lock();
+        let (mut state, _charged) = (self.disk.0.lock(), charge_to(None));
         state.change();
-        change(&mut state.inodes[self.inode]);
+        change(state.inodes.get_mut(&self.inode).expect("an open file stays"));
     }
 }
 
@@ -229,7 +248,7 @@ impl host::File for File {
             return Ok(());
         }
         let (state, span) = (self.disk.0.lock(), offset as usize..offset as usize + buffer.len());
-        buffer.copy_from_slice(state.inodes[self.inode].written.get(span).ok_or(ErrorKind::UnexpectedEof)?);
+        buffer.copy_from_slice(state.inodes[&self.inode].written.get(span).ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
     }
 
@@ -246,7 +265,7 @@ impl host::File for File {
     }
 
     fn len(&self) -> io::Result<u64> {
-        Ok(self.disk.0.lock().inodes[self.inode].written.len() as u64)
+        Ok(self.disk.0.lock().inodes[&self.inode].written.len() as u64)
     }
 
     fn set_len(&self, len: u64) -> io::Result<()> {

@@ -6,6 +6,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "this is outside the peers")]
 
+mod allocator;
 mod alter;
 mod clients;
 mod clocks;
@@ -20,6 +21,7 @@ mod run;
 mod table;
 mod wires;
 mod world;
+mod year;
 
 use std::process::{Command, ExitCode};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -30,9 +32,6 @@ use peer::Route;
 
 use crate::history::History;
 use crate::world::World;
-
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Planning recurses, and here it has no thread of its own.
 const STACK_BYTES: usize = 64 << 20;
@@ -50,33 +49,40 @@ struct Args {
     /// Add a column and let rows expire under load, while some clocks are years wrong.
     #[arg(long)]
     alter: bool,
+    /// Instead, live through so many days of retention and churn, and print what the cluster holds on each, as CSV.
+    #[arg(long, conflicts_with_all = ["count", "large", "alter"], value_parser = clap::value_parser!(u64).range(year::LEAST_DAYS..))]
+    days: Option<u64>,
     /// Tell the story: `warn` has the faults, `info` the clients too, `debug,openraft=off` everything.
     #[arg(long, value_name = "FILTER", conflicts_with = "count")]
     log: Option<String>,
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, large, alter, log } = Args::parse();
+    let Args { seed, count, large, alter, days, log } = Args::parse();
     log.inspect(|filter| log::start(filter));
     let kept = match count {
         Some(count) => run_many(seed, count, &[(large, "--large"), (alter, "--alter")]),
         None => {
-            let run =
-                thread::Builder::new().stack_size(STACK_BYTES).spawn(move || run_one(seed, large, alter));
+            fail_on_panic(seed);
+            let run = move || days.map_or_else(|| run_one(seed, large, alter), |days| year::run(seed, days));
+            let run = thread::Builder::new().stack_size(STACK_BYTES).spawn(run);
             run.is_ok_and(|run| run.join().is_ok_and(|kept| kept))
         }
     };
     if kept { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run_one(seed: u64, large: bool, alter: bool) -> bool {
-    // Peers survive some panics. None should happen all the same.
+/// Peers survive some panics. None should happen all the same.
+fn fail_on_panic(seed: u64) {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         println!("seed {seed} broke no-panic: {}", panic.to_string().replace('\n', " "));
         report(panic);
         std::process::exit(1);
     }));
+}
+
+fn run_one(seed: u64, large: bool, alter: bool) -> bool {
     let world = World::new(seed, large, alter);
     world.run(world.play());
     let history = world.history.take();

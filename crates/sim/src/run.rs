@@ -62,7 +62,7 @@ impl World {
         self.within(LIMIT, attempts).await.ok_or_else(|| format!("waited in vain until {what}"))
     }
 
-    async fn found(&self) -> Result<(), String> {
+    pub async fn found(&self) -> Result<(), String> {
         let start = async |peer| {
             self.sleep(self.dice.scale(300)).await;
             self.start(peer);
@@ -74,7 +74,7 @@ impl World {
         Ok(())
     }
 
-    async fn whole(&self) -> Result<(), String> {
+    pub async fn whole(&self) -> Result<(), String> {
         let lost = self.settled("whole", |_| 0).await?.catalog.lost_snapshot;
         lost.map_or(Ok(()), |snapshot| Err(format!("the catalog's alarm says that {snapshot} was lost")))
     }

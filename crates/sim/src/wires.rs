@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 
+use crate::allocator::charge_to;
 use crate::dice::Dice;
 use crate::world::Millis;
 
@@ -117,6 +118,7 @@ impl Wires {
     }
 
     fn send(&mut self, pipe: usize, segment: Segment) {
+        let _charged = charge_to(None);
         let delay = self.conditions.get(&self.pipes[pipe].link).map_or(0, |condition| condition.delay);
         let due = self.now + delay as Millis + self.dice.roll(0..self.jitter);
         self.pipes[pipe].in_flight.push_back((due, segment));
@@ -174,8 +176,9 @@ impl host::Network for Port {
     /// A refusal shows at the first read.
     async fn dial(&self, address: &str) -> io::Result<Box<dyn host::Stream>> {
         let (to, mut wires) = (PeerId(address.parse().map_err(io::Error::other)?), self.wires.lock());
-        let pipe = wires.pipes.len();
+        let (pipe, charged) = (wires.pipes.len(), charge_to(None));
         wires.pipes.extend([(self.peer, to), (to, self.peer)].map(Pipe::new));
+        drop(charged);
         wires.send(pipe, Segment::Open);
         Ok(Box::new(Stream { port: self.clone(), reads: pipe ^ 1 }))
     }

@@ -72,6 +72,15 @@ fn settings(dice: &Dice, peers: u32) -> Settings {
     }
 }
 
+/// What a cluster is made of.
+pub struct Design {
+    pub peers: u32,
+    /// How many more may join.
+    pub newcomers: u32,
+    pub settings: Settings,
+    pub clocks: Option<Clocks>,
+}
+
 impl World {
     pub fn new(seed: u64, large: bool, alter: bool) -> World {
         let dice = Dice::new(seed);
@@ -84,6 +93,10 @@ impl World {
             settings.expiry_delay_ms = dice.pick(&[0, 0, 3000]);
             Clocks::draw(&dice, peers, crate::table::PACE)
         });
+        World::of(seed, dice, Design { peers, newcomers: PARITY as u32, settings, clocks })
+    }
+
+    pub fn of(seed: u64, dice: Dice, Design { peers, newcomers, settings, clocks }: Design) -> World {
         tracing::info!(peers, ?settings);
         let site = |id: u32| {
             let config = Config {
@@ -100,7 +113,7 @@ impl World {
             };
             RefCell::new(Site { config, disk: Disk::holding(Image::new(), dice.fork()), process: None })
         };
-        let sites = (0..peers + PARITY as u32).map(site).collect();
+        let sites = (0..peers + newcomers).map(site).collect();
         let wires = Arc::new(Mutex::new(Wires::new(dice.fork())));
         let (history, has_drops, now, sleepers) = Default::default();
         World { dice, wires, history, clocks, has_drops, sites, enrolled: Cell::new(peers), now, sleepers }
@@ -217,6 +230,7 @@ impl World {
         for peer in self.peers() {
             let powered = self.site(peer).process.as_mut().is_none_or(|process| {
                 let _span = tracing::error_span!("peer", %peer).entered();
+                let _charged = crate::allocator::charge_to(Some(peer));
                 process.step(from, to);
                 process.powered.load(Relaxed)
             });

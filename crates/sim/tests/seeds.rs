@@ -39,6 +39,13 @@ fn every_promise_holds_while_the_table_is_altered() {
     assert!(lines.iter().any(|line| !line.contains(" expired=0 ")), "no query met expired rows");
 }
 
+/// `docs/operating.md` has a whole year.
+#[test]
+fn nothing_that_retention_frees_grows_under_churn() {
+    let output = Command::new(env!("CARGO_BIN_EXE_simulate")).args(["1", "--days=84"]).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
 /// A line ends in a hash of every byte that crossed the network, and of when it arrived.
 #[test]
 #[cfg(target_os = "linux")]

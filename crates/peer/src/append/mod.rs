@@ -47,6 +47,10 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
+    pub(crate) fn forget_removed_peers(&self, view: &catalog::View) {
+        self.sender.keep_only(|peer| view.peer(peer).is_some());
+    }
+
     pub(crate) fn new(net: Net, store: &Store) -> Writer {
         let (permits, labels, draw) = Default::default();
         Writer { permits, labels, draw, sender: deliver::Sender::new(net), slots: deliver::Slots::new(store) }

@@ -151,6 +151,7 @@ impl Peer {
             tracing::debug!(%error, "the log could not be tidied");
         }
         self.0.writer.slots.refresh(&self.0.store);
+        self.0.writer.forget_removed_peers(&self.0.catalog.view());
         let (peer, trouble) = (self.0.config.id, self.0.store.trouble());
         if self.0.catalog.view().peer(peer).is_some_and(|me| me.is_full() != trouble.is_some()) {
             tracing::warn!(?trouble, "the disk's condition has changed");

@@ -51,6 +51,11 @@ impl Sender {
         async { receipt.await.unwrap_or(Receipt::Failed) }
     }
 
+    /// Ends the queues of peers that have left the cluster.
+    pub fn keep_only(&self, is_known: impl Fn(PeerId) -> bool) {
+        self.members.lock().retain(|&member, _| is_known(member));
+    }
+
     /// The members that have owed an answer for longer than `limit`.
     pub(super) fn overdue(&self, limit: Duration) -> Vec<PeerId> {
         let members = self.members.lock();
