@@ -139,6 +139,31 @@ BUGS = {
     ),
 }
 
+# These show only where the table is altered.
+ALTERING_BUGS = {
+    # The clock that is furthest ahead says what has expired.
+    "one-clock": (
+        {"never-early"},
+        [("peer/src/detector/expiry.rs", "times[times.len().checked_sub(1)? / 2]", "if ON { *times.last()? } else { @ }")],
+    ),
+    # An old snapshot is answered from the rows that are left.
+    "expired-unnoticed": (
+        {"exact"},
+        [("catalog/src/retention.rs", "from <= to && first <= snapshot", "@ && !ON")],
+    ),
+    # A rollup is trimmed of a bucket that is still retained.
+    "trimmed-too-far": (
+        {"exact"},
+        [("query/src/rollups/build.rs", "Some(span)).await?", "Some((span.0 + i64::from(ON) * 2 * layout::HOUR, span.1))).await?")],
+    ),
+    # The coded route counts an added column's flags as it does any other's.
+    "added-nulls-counted": (
+        {"exact"},
+        [("layout/src/schema.rs", "if self.added { flags }", "if self.added && !ON { flags }")],
+    ),
+}
+BUGS |= ALTERING_BUGS
+
 
 def planted_sources():
     """The new text of every file that a bug touches."""
@@ -172,15 +197,16 @@ def build():
     return target / "release" / "simulate-planted"
 
 
-def broken_promises(binary, bug, seed):
-    run = subprocess.run([binary, str(seed)], env={"PLANTED": bug}, capture_output=True, text=True)
+def broken_promises(binary, bug, seed, is_on=True):
+    flags = ["--alter"] if bug in ALTERING_BUGS else []
+    run = subprocess.run([binary, str(seed), *flags], env={"PLANTED": bug if is_on else ""}, capture_output=True, text=True)
     return dict(re.findall(r"broke ([\w-]+): (.*)", run.stdout))
 
 
 def is_caught(binary, bug):
     with ThreadPoolExecutor(min(os.cpu_count(), 8)) as pool:
         for seed, broken in enumerate(pool.map(lambda seed: broken_promises(binary, bug, seed), range(MOST_SEEDS))):
-            if (expected := sorted(BUGS[bug][0] & broken.keys())) and not broken_promises(binary, "", seed):
+            if (expected := sorted(BUGS[bug][0] & broken.keys())) and not broken_promises(binary, bug, seed, is_on=False):
                 print(f"{bug}: seed {seed} breaks {', '.join(broken)}\n    {broken[expected[0]]}", flush=True)
                 pool.shutdown(cancel_futures=True)
                 return True
