@@ -101,7 +101,9 @@ def test_a_look_up_table_and_a_table_of_two_columns_take_columns_too(cluster):
     cluster.deliver("names", "id\n1")
     cluster.deliver("pairs", "id,n\n1,10")
     assert cluster.rows("SELECT * FROM names", peer=0) == [[1]]
+    cluster.ask("CREATE VIEW all_names AS SELECT * FROM names")
     cluster.ask("ALTER TABLE names ADD COLUMN name VARCHAR")
+    assert cluster.rows("SELECT * FROM all_names") == [[1]]
     cluster.ask("ALTER TABLE pairs ADD COLUMN m INT")
     assert cluster.rows("SELECT * FROM names", peer=0) == [[1, None]]
     cluster.deliver("names", "id,name\n2,two")

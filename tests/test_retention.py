@@ -180,6 +180,8 @@ def test_a_rollup_outlives_more_keys_than_it_can_hold_at_once(cluster):
     files = set(Path(cluster.peers[0]["dir"], "rollups").iterdir())
     expire(cluster, "keys", "1 week")
     eventually(lambda: not all(map(Path.exists, files)) and cluster.status()["stripes"]["total"] == 1, "a trim")
+    # The trimmed rollup still has the names of the expired keys.
+    assert cluster.rows("SELECT count(DISTINCT region), min(region) FROM keys") == [[len(by_region(kept)), "r0"]]
     append(cluster, "keys", new)
     settle(cluster)
     assert not cluster.status()["rollups"]["abandoned"]
