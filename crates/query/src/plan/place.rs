@@ -71,19 +71,25 @@ pub(crate) fn leads(node: &Node, table: &Table, task: &Task, steps: &Steps) -> V
     if steps.anchor.contains_all(steps.shown) {
         return places(steps.anchor);
     }
-    let (scan, for_anchor) = (&portion.share.scan, places(steps.anchor));
+    let for_anchor = places(steps.anchor);
     let for_tallies = steps.tallies.iter().filter(|tally| !tally.families.is_empty());
     let working =
         for_anchor.first().copied().into_iter().chain(for_tallies.map(|tally| places(tally.families)[0]));
-    let sees = |peer: &PeerId| rebuild::sees(table, scan, *peer, portion.slice).contains_all(steps.shown);
+    let sees = |peer: &PeerId| !is_blind_lead(table, portion, steps, *peer);
     let mut leads = Vec::new();
     for peer in working.chain(places(steps.shown)).filter(sees).chain(for_anchor) {
         if !leads.contains(&peer) {
             leads.push(peer);
         }
     }
-    leads.sort_by_key(|&peer| portion.avoided().any(|avoided| avoided == peer));
+    leads.sort_by_cached_key(|peer| (!sees(peer), portion.avoided().any(|avoided| avoided == *peer)));
     leads
+}
+
+/// Whether `peer`, as the lead, would be shown aggregates of a family that it is blind to.
+pub(crate) fn is_blind_lead(table: &Table, portion: &Portion, steps: &Steps, peer: PeerId) -> bool {
+    !steps.anchor.contains_all(steps.shown)
+        && !rebuild::sees(table, &portion.share.scan, peer, portion.slice).contains_all(steps.shown)
 }
 
 /// What it means that every one of the `candidates` for a step over `families` has failed.

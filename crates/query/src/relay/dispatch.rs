@@ -139,11 +139,22 @@ impl<'a> Dispatch<'a> {
         if lacks_holder && is_worth_sharing { pending.by_stand_in() } else { vec![pending] }
     }
 
+    /// A blind lead can complete records, so it comes after one that is merely slow.
     fn leads(&self, pending: &Pending) -> Vec<PeerId> {
         let (Relay { node, table, .. }, task) = (self.relay, &pending.task);
-        let mut leads = plan::leads(node, table, task, self.relay.steps(&task.portion));
-        leads.sort_by_key(|lead| (pending.failed.contains(lead), self.watch.is_out(*lead)));
+        let steps = self.relay.steps(&task.portion);
+        let mut leads = plan::leads(node, table, task, steps);
+        leads.sort_by_cached_key(|&lead| {
+            let is_blind = plan::is_blind_lead(table, &task.portion, steps, lead);
+            (pending.failed.contains(&lead), self.is_gone(lead), is_blind, self.watch.is_out(lead))
+        });
         leads
+    }
+
+    /// Whether it is dead or has long been silent.
+    fn is_gone(&self, peer: PeerId) -> bool {
+        let net = &self.relay.node.net;
+        self.watch.is_out(peer) && (net.is_down(peer) || net.unanswered(peer) >= net.stretched(SILENCE))
     }
 
     /// The peers that a task's lead will ask.
@@ -208,9 +219,16 @@ impl<'a> Dispatch<'a> {
         origin.claim.age += self.relay.began.elapsed();
         origin.claim.cost = self.watch.most_work();
         let stranded = async {
-            sleep(SILENCE / 4).await;
-            while !tasks.iter().any(|task| self.has_no_meeting_place(task)) {
+            loop {
                 sleep(SILENCE / 4).await;
+                if tasks.iter().any(|task| self.has_no_meeting_place(task)) {
+                    return Failure::NoMeetingPlace;
+                }
+                // Nothing hedges a lead that was out already when it was chosen.
+                let has_other_lead = |task| !self.is_gone(self.leads(task)[0]);
+                if !needs.contains(&lead) && self.is_gone(lead) && tasks.iter().any(has_other_lead) {
+                    return Failure::Unable;
+                }
             }
         };
         let mut tasks: Vec<_> = tasks.iter().map(|pending| pending.task.clone()).collect();
@@ -223,7 +241,7 @@ impl<'a> Dispatch<'a> {
         let reply = tokio::select! {
             biased;
             reply = node.net.call_metered(lead, batch, &self.meter) => reply,
-            () = stranded => return Err(Failure::NoMeetingPlace),
+            failure = stranded => return Err(failure),
         };
         unanswered.1 = &[];
         tracing::trace!(query = origin.claim.query, round = origin.round, %lead, took = ?began.elapsed(), "a batch ended");
@@ -236,10 +254,7 @@ impl<'a> Dispatch<'a> {
     /// unlike a dead one, fails no call.
     fn has_no_meeting_place(&self, Pending { task, .. }: &Pending) -> bool {
         let (Relay { node, table, .. }, portion) = (self.relay, &task.portion);
-        let is_gone = |peer: &&PeerId| {
-            self.watch.is_out(**peer)
-                && (node.net.is_down(**peer) || node.net.unanswered(**peer) >= node.net.stretched(SILENCE))
-        };
+        let is_gone = |peer: &&PeerId| self.is_gone(**peer);
         let places = |families| plan::candidates(node, table, portion, families, task.spread);
         (1..=PARITY).contains(&portion.share.scan.members.iter().filter(is_gone).count())
             && self.relay.families(portion).any(|families| places(families).iter().all(|peer| is_gone(&peer)))
