@@ -6,6 +6,8 @@ Small appends shared messages by four mechanisms: a beat on the wall clock, a co
 went with them, and most asked whether the cluster was large or crowded. The beat made the median acknowledgement 100 ms.
 [small-appends.md](small-appends.md) says why each was built.
 
+The gap and the 400 ms have since been replaced: see [cost-of-an-append.md](cost-of-an-append.md).
+
 ## What was built
 
 `flow::Batcher`: an item leaves at once if nothing is in flight to its destination and a short gap has passed, and otherwise joins the next batch. It serves a

@@ -22,9 +22,8 @@ use crate::command::{Proposal, Verdict};
 use crate::node::{Backoff, Node, RETRY};
 
 const MOST_WAITING: usize = 16_384;
-/// By count, at each hop on the way to the leader.
-const PROPOSALS: Batching =
-    Batching { size: 1024, gap: Duration::from_millis(5), delay: Duration::from_millis(20) };
+/// By count, at each hop on the way to the leader. A busy writer's commits are ready together, so they need no timetable.
+const PROPOSALS: Batching = Batching { size: 1024, period: Duration::ZERO, delay: Duration::from_millis(20) };
 /// A leader or feeder that is alive but cut off from the rest keeps a batch no longer than this.
 const HOLD_LIMIT: Duration = Duration::from_secs(2);
 /// Watching a peer takes pings, and most batches have been answered by now.
@@ -117,7 +116,7 @@ impl Node {
         for (waiting, is_own) in [(own, true), (relayed, false)] {
             let node = self.clone();
             let deliver = move |batch| node.clone().deliver(batch, is_own);
-            self.spawn(net::in_batches(waiting, PROPOSALS, |_| 1, deliver));
+            self.spawn(self.net.clone().in_batches(waiting, PROPOSALS, |_| 1, deliver));
         }
     }
 

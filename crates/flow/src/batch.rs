@@ -1,17 +1,19 @@
 //! When the items that wait for one destination leave together.
 //!
 //! An item that finds the way clear leaves at once, so a quiet system pays nothing. Otherwise it joins the next batch,
-//! which leaves when the last has been answered and a short gap has passed. So the busier or slower the destination,
-//! the more share a message, with nothing to tune for the load. A batch that is full, or has waited long, leaves anyway.
+//! which leaves by the [`Timetable`] once the last has been answered. So the busier or slower the destination, the more
+//! share a message. A batch that is full, or has waited long, leaves anyway.
 
 use std::time::{Duration, Instant};
+
+use crate::Timetable;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Batching {
     /// The weight at which a batch is full.
     pub size: usize,
-    /// The least time between two batches that are not full. It bounds the messages that a quick destination gets.
-    pub gap: Duration,
+    /// Of the [`Timetable`]. It bounds the messages that a quick destination gets from a busy sender.
+    pub period: Duration,
     /// The longest that a batch waits for the answers to earlier ones.
     pub delay: Duration,
 }
@@ -20,16 +22,15 @@ pub struct Batcher<T> {
     limits: Batching,
     items: Vec<T>,
     weight: usize,
-    /// When the oldest of `items` came.
-    since: Option<Instant>,
-    /// When the last batch left.
-    left: Option<Instant>,
+    /// When the oldest of `items` came, and when it may leave.
+    waiting: Option<(Instant, Instant)>,
+    timetable: Timetable,
     in_flight: usize,
 }
 
 impl<T> Batcher<T> {
-    pub fn new(limits: Batching) -> Self {
-        Batcher { limits, items: Vec::new(), weight: 0, since: None, left: None, in_flight: 0 }
+    pub fn new(limits: Batching, timetable: Timetable) -> Self {
+        Batcher { limits, items: Vec::new(), weight: 0, waiting: None, timetable, in_flight: 0 }
     }
 
     /// Returns a batch that must leave now: a full one, or the item alone if it is that heavy by itself.
@@ -40,18 +41,16 @@ impl<T> Batcher<T> {
         }
         self.items.push(item);
         self.weight += weight;
-        self.since.get_or_insert(now);
+        // Waiting behind a batch in flight is how a quiet sender finds out that it has become busy.
+        let departure = if self.in_flight > 0 { Timetable::next } else { Timetable::departure };
+        self.waiting.get_or_insert_with(|| (now, departure(&self.timetable, now)));
         (self.weight >= self.limits.size).then(|| self.take(now))
     }
 
     /// When the items that wait should leave, if any wait and nothing happens meanwhile.
     pub fn due(&self) -> Option<Instant> {
-        let since = self.since?;
-        Some(match self.left {
-            _ if self.in_flight > 0 => since + self.limits.delay,
-            Some(left) => since.max(left + self.limits.gap),
-            None => since,
-        })
+        let (since, departure) = self.waiting?;
+        Some(if self.in_flight > 0 { since + self.limits.delay } else { departure })
     }
 
     /// The batch that is due by now, if any.
@@ -65,7 +64,8 @@ impl<T> Batcher<T> {
     }
 
     fn take(&mut self, now: Instant) -> Vec<T> {
-        (self.weight, self.since, self.left) = (0, None, Some(now));
+        (self.weight, self.waiting) = (0, None);
+        self.timetable.left(self.items.len(), now);
         self.in_flight += 1;
         std::mem::take(&mut self.items)
     }
@@ -80,7 +80,8 @@ mod tests {
     /// Returns when each batch left, and how many it held.
     fn play(items: impl IntoIterator<Item = (u64, usize)>, round_trip: u64) -> Vec<(u64, usize)> {
         let epoch = epoch();
-        let mut batcher = Batcher::new(Batching { size: 100, gap: ms(10), delay: ms(50) });
+        let limits = Batching { size: 100, period: ms(10), delay: ms(50) };
+        let mut batcher = Batcher::new(limits, Timetable::new(limits.period, epoch, ms(0)));
         let (mut items, mut sent) = (items.into_iter().peekable(), Vec::new());
         for time in 0..1000 {
             let now = epoch + ms(time);
@@ -95,11 +96,11 @@ mod tests {
 
     #[test]
     fn lone_items_do_not_wait() {
-        assert_eq!(play([(0, 1), (15, 1), (400, 1)], 2), [(0, 1), (15, 1), (400, 1)]);
+        assert_eq!(play([(0, 1), (3, 1), (15, 1), (400, 1)], 2), [(0, 1), (3, 1), (15, 1), (400, 1)]);
     }
 
     #[test]
-    fn a_stream_leaves_once_in_a_gap_a_round_trip_or_a_delay() {
+    fn a_stream_leaves_once_in_a_period_a_round_trip_or_a_delay() {
         let stream = || (0..31).map(|time| (time, 1));
         assert_eq!(play(stream(), 2), [(0, 1), (10, 10), (20, 10), (30, 10)]);
         assert_eq!(play(stream(), 15), [(0, 1), (15, 15), (30, 15)]);

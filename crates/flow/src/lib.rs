@@ -3,7 +3,7 @@
 //! | | decides |
 //! | --- | --- |
 //! | [`Estimates`] | how long a peer may take to answer, from how long the others do |
-//! | [`Batcher`] | when the items that wait for one destination leave together |
+//! | [`Batcher`] | when the items that wait for one destination leave together, by a [`Timetable`] |
 //! | [`Hedge`] | which peers a query does without |
 //! | [`Queue`] | what a peer works on next, and with [`Load`], whether a new query is admitted |
 //!
@@ -14,11 +14,13 @@ mod batch;
 mod estimate;
 mod hedge;
 mod queue;
+mod timetable;
 
 pub use batch::{Batcher, Batching};
 pub use estimate::{Estimate, Estimates, Usual};
 pub use hedge::{Hedge, Progress, look_again_after, ping_gap};
 pub use queue::{Claim, Load, Priority, Queue, Tier};
+pub use timetable::Timetable;
 
 /// Reed-Solomon does without this many of a group's members, so as many slow peers are stragglers and not a trend.
 const STRAGGLERS: usize = 4;

@@ -29,7 +29,7 @@ use tokio::time::Instant;
 pub use capped::CappedDisk;
 pub use checkpoint::{Stop, checkpoint};
 pub use disk::{Disk, File, LocalDisk};
-pub use flow::Priority;
+pub use flow::{Priority, Timetable};
 pub use machine::{Job, LocalMachine, Machine};
 pub use memory::{Cache, Memory, MemoryUsage, NoRoom, Reservation};
 pub use network::{Listener, Network, Stream, Tcp};
@@ -117,9 +117,15 @@ impl Host {
         *[(); 4].map(|()| self.random().to_le_bytes()).as_flattened().first_chunk().expect("it has 256 bits")
     }
 
-    /// For showing to people and for expiry. No promise about data may depend on it.
+    /// For showing to people, for expiry and for timetables. No promise about data may depend on it.
     pub fn wall_clock(&self) -> SystemTime {
         self.machine.wall_clock()
+    }
+
+    /// One whose departures fall together with other peers', as far as their clocks agree.
+    pub fn timetable(&self, period: Duration) -> Timetable {
+        let wall_clock = self.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        Timetable::new(period, Instant::now().into_std(), wall_clock)
     }
 
     /// When to do next what is done once a [`TICK`]: at least half of one from now. All such work then falls together,

@@ -29,7 +29,6 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
 
-pub use batches::in_batches;
 pub use call::{Meter, NetError, Received, Request};
 pub use frame::MAX_MESSAGE_BYTES;
 pub use health::Health;

@@ -116,7 +116,7 @@ impl Store {
     /// Recovers whatever is sound on the disk. The rest is missing.
     pub async fn open(host: Host) -> Result<Store, StoreError> {
         let recover = {
-            let host = host.clone();
+            let (host, queue) = (host.clone(), Mutex::new(Queue::new(&host)));
             move || {
                 let mut index = Index::default();
                 index.note_deaths();
@@ -127,7 +127,7 @@ impl Store {
                     host,
                     publishing: Mutex::default(),
                     log: Mutex::new(log),
-                    queue: Mutex::default(),
+                    queue,
                     index: Mutex::new(index),
                 })))
             }

@@ -1,17 +1,23 @@
-//! Group commit: whatever arrives while the disk syncs one batch of pieces makes the next batch.
+//! Group commit: whatever arrives while the disk syncs one batch of pieces makes the next batch. While batches are
+//! shared, a sync also waits a moment for the pieces that other writers have sent at the same time.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use host::{Host, Timetable};
 use layout::{Piece, Slot, WIDTH};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
 
 use crate::log::Record;
 use crate::{FragmentError, Shared, Staged, Store, StoreError, envelope};
 
 /// Beyond this the disk is not keeping up, and the sender is better off with another group.
 const MAX_WAITING_BYTES: usize = 48 << 20;
+/// A sync costs as much processor time as several messages, whatever it holds.
+const SYNC_PERIOD: Duration = Duration::from_millis(4);
 
 /// A piece in postcard, as it travels and as it is logged. Only its slot and directory, which lead, are read
 /// on the way, which saves a member dozens of allocations. The lanes are checked when they are first used.
@@ -60,14 +66,21 @@ impl Parcel {
     }
 }
 
-#[derive(Default)]
 pub struct Queue {
     records: Vec<(Arc<Record>, Vec<u8>)>,
     waiters: Vec<oneshot::Sender<Result<(), StoreError>>>,
     bytes: usize,
     writing: bool,
+    timetable: Timetable,
     /// Why the last write failed, if it did.
     pub trouble: Option<StoreError>,
+}
+
+impl Queue {
+    pub fn new(host: &Host) -> Queue {
+        let timetable = host.timetable(SYNC_PERIOD);
+        Queue { records: Vec::new(), waiters: Vec::new(), bytes: 0, writing: false, timetable, trouble: None }
+    }
 }
 
 impl Store {
@@ -100,8 +113,7 @@ impl Store {
             !std::mem::replace(&mut queue.writing, true)
         };
         if idle {
-            let shared = self.0.clone();
-            drop(self.0.host.blocking(move || while shared.write_batch() {}));
+            tokio::spawn(self.0.clone().write_all());
         }
         outcome.await.unwrap_or(Err(StoreError::Busy))
     }
@@ -152,26 +164,41 @@ impl Store {
 }
 
 impl Shared {
-    /// Returns false if there was nothing to write.
-    fn write_batch(&self) -> bool {
+    async fn write_all(self: Arc<Self>) {
+        loop {
+            let now = Instant::now().into_std();
+            let departure = self.queue.lock().timetable.departure(now);
+            if departure > now {
+                sleep_until(departure.into()).await;
+            }
+            let shared = self.clone();
+            let puts = self.host.blocking(move || shared.write_batch()).await;
+            let mut queue = self.queue.lock();
+            queue.timetable.left(puts, Instant::now().into_std());
+            queue.writing = !queue.records.is_empty();
+            if !queue.writing {
+                return;
+            }
+        }
+    }
+
+    /// Returns how many calls of [`Store::put_all`] shared the sync.
+    fn write_batch(&self) -> usize {
         // The log stays locked until the records are in the index, so that tidying never takes them for dead.
         let mut log = self.log.lock();
         let (records, waiters) = {
             let mut queue = self.queue.lock();
-            queue.writing = !queue.records.is_empty();
             queue.bytes = 0;
             (std::mem::take(&mut queue.records), std::mem::take(&mut queue.waiters))
         };
-        if records.is_empty() {
-            return false;
-        }
         let outcome = log.append(&records);
         self.queue.lock().trouble = outcome.clone().err();
         if outcome.is_ok() {
             let mut index = self.index.lock();
             records.into_iter().for_each(|(record, _)| index.stage_synced(record));
         }
+        let puts = waiters.len();
         waiters.into_iter().for_each(|waiter| drop(waiter.send(outcome.clone())));
-        true
+        puts
     }
 }

@@ -62,7 +62,7 @@ const HEARTBEAT_MS: u64 = 200;
 const ELECTION_MS: std::ops::Range<u64> = 550..850;
 /// By count. An entry costs the voters some fifty packets and nine syncs, whatever it holds.
 const ENTRIES: Batching =
-    Batching { size: 2048, gap: Duration::from_millis(10), delay: Duration::from_millis(20) };
+    Batching { size: 2048, period: Duration::from_millis(10), delay: Duration::from_millis(20) };
 const WRITE_LIMIT: Duration = Duration::from_secs(2);
 
 /// The proposals of one entry, encoded once for the log and all followers.
@@ -210,7 +210,7 @@ impl Voter {
 
     async fn batch(self: Arc<Self>, node: Arc<Node>, waiting: mpsc::Receiver<Pending>) {
         let commit = |batch| self.commit(&node, batch).map(drop);
-        net::in_batches(waiting, ENTRIES, |_| 1, commit).await;
+        node.net.clone().in_batches(waiting, ENTRIES, |_| 1, commit).await;
     }
 
     async fn commit(&self, node: &Node, batch: Vec<Pending>) -> Option<()> {

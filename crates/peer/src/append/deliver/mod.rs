@@ -5,6 +5,7 @@
 //! gone. One delivery never sends anybody two different slots, and `slots` keeps apart those of different deliveries.
 
 mod draw;
+mod lags;
 mod receive;
 mod send;
 mod slots;
@@ -15,9 +16,10 @@ use catalog::{Command, Group, Members, View, seats};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use layout::{AppendId, DATA, GroupId, PARITY, Slot, SlotSet, Snapshot, TableId, WIDTH};
+use layout::{AppendId, DATA, GroupId, Slot, SlotSet, Snapshot, TableId, WIDTH};
 use net::PeerId;
 use store::{Parcel, Staged};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use self::draw::Draw;
@@ -26,6 +28,7 @@ pub(super) use self::receive::Piece;
 #[cfg(test)]
 pub(super) use self::receive::Put;
 use self::receive::Receipt;
+use self::send::Reply;
 pub(super) use self::send::Sender;
 pub(crate) use self::slots::Slots;
 use self::slots::Tag;
@@ -36,10 +39,6 @@ use crate::Peer;
 const TICK: Duration = Duration::from_millis(25);
 /// Watching a member takes pings, which cost as much as its piece. Most have been synced by now.
 const UNWATCHED: Duration = Duration::from_millis(40);
-/// A member that answers pings is overdue once it has owed a receipt for this long, and for some times as long as ten
-/// others took.
-const OVERDUE: Duration = Duration::from_millis(400);
-const OVERDUE_FACTOR: u32 = 4;
 /// Most silences are over by then.
 const BEFORE_DETOUR: Duration = Duration::from_millis(100);
 const BETWEEN_DETOURS: Duration = Duration::from_millis(250);
@@ -67,18 +66,8 @@ impl Attempt {
     }
 
     fn is_overdue(&self) -> bool {
-        self.tenth_took.is_some_and(|tenth| self.started.elapsed() > OVERDUE.max(tenth * OVERDUE_FACTOR))
+        self.tenth_took.is_some_and(|tenth| self.started.elapsed() > lags::HARMLESS.max(tenth * lags::SLOWER))
     }
-}
-
-enum Event {
-    Receipt {
-        attempt: usize,
-        slot: Slot,
-        receipt: Receipt,
-    },
-    /// Whether the catalog has decided on a detour, which the view then shows.
-    Detour(bool),
 }
 
 pub(super) struct Delivery<'a> {
@@ -88,7 +77,11 @@ pub(super) struct Delivery<'a> {
     pieces: [Parcel; WIDTH],
     tag: Tag,
     attempts: Vec<Attempt>,
-    events: FuturesUnordered<BoxFuture<'a, Event>>,
+    /// Each with its attempt's number.
+    receipts: mpsc::UnboundedReceiver<(usize, Slot, Receipt)>,
+    to_receipts: mpsc::UnboundedSender<(usize, Slot, Receipt)>,
+    /// Each ends with whether the catalog has decided on it, which the view then shows.
+    detours: FuturesUnordered<BoxFuture<'a, bool>>,
     /// Who has been sent which slot.
     held: Vec<(PeerId, Slot)>,
     failed: Vec<PeerId>,
@@ -107,7 +100,7 @@ impl<'a> Delivery<'a> {
         producer: &'a Producer,
         pieces: [Parcel; WIDTH],
     ) -> Self {
-        let now = Instant::now();
+        let (now, (to_receipts, receipts)) = (Instant::now(), mpsc::unbounded_channel());
         Self {
             peer,
             table,
@@ -115,7 +108,9 @@ impl<'a> Delivery<'a> {
             pieces,
             tag: Tag::new(table, producer, &peer.0.host),
             attempts: Vec::new(),
-            events: FuturesUnordered::new(),
+            receipts,
+            to_receipts,
+            detours: FuturesUnordered::new(),
             held: Vec::new(),
             failed: Vec::new(),
             started: now,
@@ -133,16 +128,23 @@ impl<'a> Delivery<'a> {
             if self.hopeful.elapsed() > WITHOUT_HOPE || self.started.elapsed() > LONGEST {
                 return None;
             }
-            let mut tick = std::pin::pin!(sleep(TICK.max(self.started.elapsed() / 8)));
+            let age = self.started.elapsed();
+            // Nobody can be found silent sooner, and most appends end without a look.
+            let mut tick = std::pin::pin!(sleep(UNWATCHED.saturating_sub(age) + TICK.max(age / 8)));
             loop {
-                let event = tokio::select! {
+                let (attempt, slot, receipt) = tokio::select! {
                     biased;
-                    Some(event) = self.events.next() => event,
+                    Some(receipt) = self.receipts.recv() => receipt,
+                    Some(decided) = self.detours.next() => {
+                        let pause = if decided { Duration::ZERO } else { BETWEEN_DETOURS };
+                        self.next_detour = Some(Instant::now() + pause);
+                        break;
+                    }
                     () = &mut tick => break,
                 };
-                match event {
-                    Event::Receipt { attempt, slot, receipt: Receipt::Synced } => {
-                        let attempt = &mut self.attempts[attempt];
+                let attempt = &mut self.attempts[attempt];
+                match receipt {
+                    Receipt::Synced => {
                         attempt.synced.insert(slot);
                         if attempt.synced.len() == DATA {
                             attempt.tenth_took = Some(attempt.started.elapsed());
@@ -151,17 +153,12 @@ impl<'a> Delivery<'a> {
                             return Some(*attempt);
                         }
                     }
-                    Event::Receipt { attempt, slot, receipt: Receipt::Failed } => {
-                        self.attempts[attempt].over = true;
-                        self.failed.push(self.attempts[attempt].members[usize::from(slot.0)]);
+                    Receipt::Failed => {
+                        attempt.over = true;
+                        self.failed.push(attempt.members[usize::from(slot.0)]);
                         break;
                     }
-                    Event::Receipt { receipt: Receipt::Repeated, .. } => return None,
-                    Event::Detour(decided) => {
-                        let pause = if decided { Duration::ZERO } else { BETWEEN_DETOURS };
-                        self.next_detour = Some(Instant::now() + pause);
-                        break;
-                    }
+                    Receipt::Repeated => return None,
                 }
             }
         }
@@ -169,11 +166,7 @@ impl<'a> Delivery<'a> {
 
     /// Starts another attempt, or asks for a detour, unless an attempt is going well.
     fn reconsider(&mut self) {
-        // When more are overdue than a group can do without, the cause is load, and going round them would add to it.
-        let mut overdue = self.peer.0.writer.sender.overdue(OVERDUE);
-        if overdue.len() > PARITY {
-            overdue.clear();
-        }
+        let overdue = self.peer.0.writer.sender.laggards();
         if self.is_going_well(&overdue) || self.attempts.len() >= MOST_ATTEMPTS {
             return;
         }
@@ -273,21 +266,8 @@ impl<'a> Delivery<'a> {
         let append = self.tag.new_attempt(&parts.host);
         for ((member, slot), piece) in seats(&group.members).zip(self.pieces.clone()) {
             let staged = Staged { append, table: self.table, group: group.id, born, piece };
-            let receipt = parts.writer.sender.send(member, Piece { staged, producer: self.producer.clone() });
-            // Whether a peer is silent is found out only while somebody waits to know.
-            let watch = async move {
-                sleep(UNWATCHED).await;
-                parts.net.stays_silent(member, TICK).await;
-                std::future::pending().await
-            };
-            let event = async move {
-                tokio::select! {
-                    biased;
-                    receipt = receipt => Event::Receipt { attempt, slot, receipt },
-                    never = watch => never,
-                }
-            };
-            self.events.push(event.boxed());
+            let reply = Reply { attempt, slot, receipt: Receipt::Failed, delivery: self.to_receipts.clone() };
+            parts.writer.sender.send(member, Piece { staged, producer: self.producer.clone() }, reply);
             if !self.held.contains(&(member, slot)) {
                 self.held.push((member, slot));
             }
@@ -307,11 +287,11 @@ impl<'a> Delivery<'a> {
 
     fn propose(&mut self, detour: Command) {
         let catalog = &self.peer.0.catalog;
-        let event = async move {
-            let Ok((snapshot, _)) = catalog.propose(detour).await else { return Event::Detour(false) };
+        let decided = async move {
+            let Ok((snapshot, _)) = catalog.propose(detour).await else { return false };
             // If it was refused, another writer's came first, and may do.
-            Event::Detour(catalog.view_at(snapshot, None).await.is_ok())
+            catalog.view_at(snapshot, None).await.is_ok()
         };
-        self.events.push(event.boxed());
+        self.detours.push(decided.boxed());
     }
 }

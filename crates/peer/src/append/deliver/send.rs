@@ -5,78 +5,97 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flow::Batching;
+use layout::Slot;
 use net::{Net, PeerId};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
 
-use super::LONGEST;
+use super::lags::Lags;
 use super::receive::{Piece, Put, Receipt};
+use super::{LONGEST, TICK, UNWATCHED};
 
-/// By bytes. A piece of that size travels alone, so that small ones overtake it.
+/// By bytes. A piece of that size travels alone, so that small ones overtake it. A busy writer's append waits half
+/// a period on average, and the writer makes 14 calls in each.
 const PIECES: Batching =
-    Batching { size: 64 << 10, gap: Duration::from_millis(20), delay: Duration::from_millis(100) };
+    Batching { size: 64 << 10, period: Duration::from_millis(40), delay: Duration::from_millis(100) };
 /// For one member. Admission keeps them far fewer.
 const MOST_WAITING: usize = 4096;
 
-type Waiting = (Piece, oneshot::Sender<Receipt>);
+/// Where a piece's receipt goes. Unless it is given another, it reports a failure when it is dropped.
+pub(super) struct Reply {
+    pub attempt: usize,
+    pub slot: Slot,
+    pub receipt: Receipt,
+    /// One for all of a delivery's pieces, which are few.
+    pub delivery: mpsc::UnboundedSender<(usize, Slot, Receipt)>,
+}
 
-/// When each call that a member has yet to answer was made, the oldest first.
-type Unanswered = Mutex<Vec<Instant>>;
+impl Drop for Reply {
+    fn drop(&mut self) {
+        _ = self.delivery.send((self.attempt, self.slot, self.receipt));
+    }
+}
 
-type Member = (mpsc::Sender<Waiting>, Arc<Unanswered>);
+type Waiting = (Piece, Reply);
 
 pub(in crate::append) struct Sender {
     net: Net,
-    members: Mutex<BTreeMap<PeerId, Member>>,
+    queues: Mutex<BTreeMap<PeerId, mpsc::Sender<Waiting>>>,
+    lags: Arc<Mutex<Lags>>,
 }
 
 impl Sender {
     pub fn new(net: Net) -> Sender {
-        Sender { net, members: Mutex::default() }
+        Sender { net, queues: Mutex::default(), lags: Arc::default() }
     }
 
-    pub(super) fn send(&self, member: PeerId, piece: Piece) -> impl Future<Output = Receipt> + use<> {
-        let (reply, receipt) = oneshot::channel();
-        let mut members = self.members.lock();
-        let (queue, _) = members.entry(member).or_insert_with(|| {
-            let ((queue, waiting), unanswered) = (mpsc::channel(MOST_WAITING), Arc::<Unanswered>::default());
-            let (net, calls) = (self.net.clone(), unanswered.clone());
+    pub(super) fn send(&self, member: PeerId, piece: Piece, reply: Reply) {
+        let mut queues = self.queues.lock();
+        let queue = queues.entry(member).or_insert_with(|| {
+            let ((queue, waiting), net, lags) =
+                (mpsc::channel(MOST_WAITING), self.net.clone(), self.lags.clone());
             let weigh = |(piece, _): &Waiting| piece.staged.piece.byte_len();
-            let send = move |batch| call(net.clone(), member, batch, calls.clone());
-            tokio::spawn(net::in_batches(waiting, PIECES, weigh, send));
-            (queue, unanswered)
+            let send = move |batch| call(net.clone(), member, batch, lags.clone());
+            tokio::spawn(self.net.clone().in_batches(waiting, PIECES, weigh, send));
+            queue
         });
         _ = queue.try_send((piece, reply));
-        async { receipt.await.unwrap_or(Receipt::Failed) }
     }
 
     /// Ends the queues of peers that have left the cluster.
     pub fn keep_only(&self, is_known: impl Fn(PeerId) -> bool) {
-        self.members.lock().retain(|&member, _| is_known(member));
+        self.queues.lock().retain(|&member, _| is_known(member));
+        self.lags.lock().keep_only(is_known);
     }
 
-    /// The members that have owed an answer for longer than `limit`.
-    pub(super) fn overdue(&self, limit: Duration) -> Vec<PeerId> {
-        let members = self.members.lock();
-        let is_overdue = |calls: &Unanswered| calls.lock().first().is_some_and(|sent| sent.elapsed() > limit);
-        members.iter().filter(|(_, (_, calls))| is_overdue(calls)).map(|(&member, _)| member).collect()
+    pub(super) fn laggards(&self) -> Vec<PeerId> {
+        self.lags.lock().laggards(Instant::now())
     }
 }
 
 /// The call goes on when its appends have found another group: its answer is how a member shows that it is well again.
-async fn call(net: Net, member: PeerId, batch: Vec<Waiting>, unanswered: Arc<Unanswered>) {
+async fn call(net: Net, member: PeerId, batch: Vec<Waiting>, lags: Arc<Mutex<Lags>>) {
     let (pieces, replies): (Vec<_>, Vec<_>) =
-        batch.into_iter().filter(|(_, reply)| !reply.is_closed()).unzip();
+        batch.into_iter().filter(|(_, reply)| !reply.delivery.is_closed()).unzip();
     if pieces.is_empty() {
         return;
     }
     let sent = Instant::now();
-    unanswered.lock().push(sent);
-    if let Ok(Ok(receipts)) = timeout(LONGEST, net.call(member, Put(pieces))).await {
-        replies.into_iter().zip(receipts).for_each(|(reply, receipt)| _ = reply.send(receipt));
+    lags.lock().called(member, sent);
+    // Whether a peer is silent is found out only while somebody waits to know.
+    let watch = async {
+        sleep(UNWATCHED).await;
+        net.stays_silent(member, TICK).await;
+        std::future::pending().await
+    };
+    let answer = tokio::select! {
+        biased;
+        answer = timeout(LONGEST, net.call(member, Put(pieces))) => answer,
+        never = watch => never,
+    };
+    lags.lock().ended(member, sent, Instant::now());
+    if let Ok(Ok(receipts)) = answer {
+        replies.into_iter().zip(receipts).for_each(|(mut reply, receipt)| reply.receipt = receipt);
     }
-    let mut unanswered = unanswered.lock();
-    let place = unanswered.partition_point(|&other| other < sent);
-    unanswered.remove(place);
 }

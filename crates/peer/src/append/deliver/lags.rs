@@ -1,0 +1,103 @@
+//! Which members are far slower than the others to sync a writer's pieces. No I/O.
+//!
+//! A slow disk answers pings at once, so only the receipts show it. An append needs all 14, so one such member sets the
+//! wait of every append that goes to its group.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use layout::PARITY;
+use net::PeerId;
+use tokio::time::Instant;
+
+/// A quicker member is waited for, however quick the others are.
+pub(super) const HARMLESS: Duration = Duration::from_millis(100);
+/// A member lags if it takes so many times as long as the others.
+pub(super) const SLOWER: u32 = 4;
+/// A member that is passed by cannot show that it is well again, so after this long it is given another try.
+const MEMORY: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub(super) struct Lags(BTreeMap<PeerId, Calls>);
+
+#[derive(Default)]
+struct Calls {
+    /// When each was made, the oldest first.
+    unanswered: Vec<Instant>,
+    /// What the last two took. One slow call is no trend.
+    took: [Duration; 2],
+    answered: Option<Instant>,
+}
+
+impl Calls {
+    fn lag(&self, now: Instant) -> Duration {
+        let lately =
+            self.answered.filter(|&when| now - when < MEMORY).map(|_| self.took[0].min(self.took[1]));
+        self.unanswered.first().map(|&sent| now - sent).max(lately).unwrap_or_default()
+    }
+}
+
+impl Lags {
+    pub fn called(&mut self, member: PeerId, now: Instant) {
+        self.0.entry(member).or_default().unanswered.push(now);
+    }
+
+    /// The call that was made at `sent` has been answered, or given up.
+    pub fn ended(&mut self, member: PeerId, sent: Instant, now: Instant) {
+        let Some(calls) = self.0.get_mut(&member) else { return };
+        if let Some(place) = calls.unanswered.iter().position(|&other| other == sent) {
+            calls.unanswered.remove(place);
+        }
+        (calls.took, calls.answered) = ([now - sent, calls.took[0]], Some(now));
+    }
+
+    pub fn keep_only(&mut self, is_known: impl Fn(PeerId) -> bool) {
+        self.0.retain(|&member, _| is_known(member));
+    }
+
+    /// At most [`PARITY`]. When more are slow the cause is load, and going round them would add to it.
+    pub fn laggards(&self, now: Instant) -> Vec<PeerId> {
+        let lags = self.0.iter().map(|(&member, calls)| (calls.lag(now), member));
+        let mut lags: Vec<_> = lags.filter(|&(lag, _)| lag > HARMLESS / SLOWER).collect();
+        lags.sort_unstable_by(|a, b| b.cmp(a));
+        let limit = lags.get(PARITY).map_or(HARMLESS, |&(usual, _)| usual * SLOWER);
+        lags.into_iter().take_while(|&(lag, _)| lag > limit).map(|(_, member)| member).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Calls 14 members at `start`, of which the first `slow` take 200 ms and the rest `usual` ms.
+    fn round(lags: &mut Lags, start: Instant, slow: u32, usual: u64) -> Instant {
+        for member in 0..14 {
+            let took = Duration::from_millis(if member < slow { 200 } else { usual });
+            lags.called(PeerId(member), start);
+            lags.ended(PeerId(member), start, start + took);
+        }
+        start + Duration::from_millis(200)
+    }
+
+    #[test]
+    fn a_member_lags_while_it_owes_a_receipt_and_for_a_while_after_two_slow_ones() {
+        let mut lags = Lags::default();
+        let now = round(&mut lags, Instant::now(), 1, 5);
+        assert_eq!(lags.laggards(now), []);
+        let now = round(&mut lags, now, 1, 5);
+        assert_eq!(lags.laggards(now), [PeerId(0)]);
+        lags.called(PeerId(7), now + MEMORY);
+        assert_eq!(lags.laggards(now + MEMORY + HARMLESS), []);
+        assert_eq!(lags.laggards(now + MEMORY + HARMLESS * 2), [PeerId(7)]);
+    }
+
+    #[test]
+    fn nobody_lags_when_many_are_slow() {
+        for (slow, usual, expected) in [(4, 5, 4), (5, 5, 0), (1, 60, 0)] {
+            let mut lags = Lags::default();
+            let now = round(&mut lags, Instant::now(), slow, usual);
+            let now = round(&mut lags, now, slow, usual);
+            assert_eq!(lags.laggards(now).len(), expected);
+        }
+    }
+}
