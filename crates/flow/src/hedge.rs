@@ -3,9 +3,9 @@
 //! Doing without a holder means rebuilding its columns from ten others, so it pays only if that ends sooner than the
 //! holder would. There are two cases:
 //!
-//! - **It is broken:** it is late with a ping that nearly all the others have answered, or its disk is far slower than
-//!   theirs. Its work must still be done, so this takes no budget. The costlier the rebuild, the longer the wait to be
-//!   sure, and for a trifle there is none. If it answers after all, it is taken back.
+//! - **It is broken:** it has not answered the round's first ping though nearly all the others have, a later ping has
+//!   timed out, or its disk is far slower than theirs. Its work must still be done, so this takes no budget. The costlier
+//!   the rebuild, the longer the wait to be sure, and for a trifle there is none. If it answers after all, it is taken back.
 //! - **It is only busy,** but the last few calls have waited for it far longer than all the others took. That is a last
 //!   resort, for a peer that is starved or stuck. It comes out of a budget, or it would feed an overload.
 
@@ -25,6 +25,8 @@ const BUDGET: u32 = 10;
 const SMALL: Duration = Duration::from_millis(20);
 /// Work of no more than this is done twice rather than waited for at all.
 const TRIFLE: Duration = Duration::from_millis(1);
+/// Silence is borne for so many times the work, which is what a first rebuild of it costs.
+const GRACE: u32 = 10;
 /// The longest that silence is borne for the sake of a costly rebuild.
 const MOST_GRACE: Duration = Duration::from_millis(100);
 /// The last few of many are one in so many.
@@ -99,13 +101,18 @@ impl<P: Ord + Copy> Hedge<P> {
         let peers: BTreeMap<P, Estimate> = everyone.map(|&peer| (peer, estimate(peer))).collect();
 
         let round_trip = round_trip_of_most(&peers).filter(|_| progress.is_awaited);
-        let round_trip = round_trip.unwrap_or(usual.timeout).min(usual.timeout);
-        let grace = (self.most.saturating_sub(TRIFLE) * REBUILDING).min(MOST_GRACE);
+        let grace = (self.most.saturating_sub(TRIFLE) * GRACE).min(MOST_GRACE);
+        let is_absent = |peer: &Estimate| {
+            let is_unheard = !peer.silence.is_zero() && peer.heard.is_none_or(|heard| heard < self.began);
+            is_unheard && round_trip.is_some_and(|round_trip| peer.silence >= round_trip + grace)
+        };
         let is_broken = |&(peer, estimate): &(&P, &Estimate)| {
-            // One that is out must do better to come back, or a slow link would go in and out.
-            let borne = round_trip + if self.broken.contains(peer) { Duration::ZERO } else { grace };
-            let is_silent = !estimate.silence.is_zero() && estimate.silence >= borne;
-            is_silent || estimate.lag > borne.max(LEAST_SLOW) || estimate.has_slow_disk(usual)
+            let borne = match self.broken.contains(peer) {
+                // It must do better to come back, or a slow link would go in and out.
+                true => round_trip.unwrap_or_default().max(LEAST_SLOW).min(usual.timeout),
+                false => usual.timeout + (self.most / 2).min(MOST_GRACE),
+            };
+            is_absent(estimate) || estimate.lag > borne || estimate.has_slow_disk(usual)
         };
         self.broken = peers.iter().filter(is_broken).map(|(&peer, _)| peer).collect();
         let is_tail = progress.open.len() <= few(progress.made).min(progress.made / 2);
@@ -211,15 +218,23 @@ mod tests {
     #[test]
     fn the_last_few_get_their_time_after_the_others_have_answered() {
         let mut round = Round::of(140, 4);
-        assert_eq!(round.out(18, 140, 8, silent(18)), NONE);
-        assert_eq!(round.out(19, 140, 2, silent(19)), [0, 1]);
+        assert_eq!(round.out(39, 140, 8, silent(39)), NONE);
+        assert_eq!(round.out(40, 140, 2, silent(40)), [0, 1]);
     }
 
     #[test]
     fn more_than_a_few_are_given_the_usual_timeout() {
         let mut round = Round::of(14, 1);
         assert_eq!(round.out(290, 14, 5, silent(290)), NONE);
-        assert_eq!(round.out(300, 14, 5, silent(300)), [0, 1, 2, 3, 4]);
+        assert_eq!(round.out(310, 14, 5, silent(310)), [0, 1, 2, 3, 4]);
+    }
+
+    #[test]
+    fn a_peer_that_has_answered_in_this_round_is_given_the_usual_timeout() {
+        let mut round = Round::of(14, 1);
+        let heard = Some(round.began);
+        assert_eq!(round.out(300, 14, 1, Estimate { heard, ..silent(290) }), NONE);
+        assert_eq!(round.out(320, 14, 1, Estimate { heard, ..silent(310) }), [0]);
     }
 
     #[test]
@@ -233,9 +248,9 @@ mod tests {
     fn a_slow_link_stays_out_while_the_others_slow_down_too() {
         let (mut round, all) = (Round::of(14, 100), [&[0][..]; 14]);
         let slow = |others| move |peer| answered(if peer == 0 { 200 } else { others });
-        assert_eq!(round.judge(0, &all, slow(1)), [0]);
-        assert_eq!(round.judge(150, &all, slow(150)), [0]);
-        assert_eq!(round.judge(160, &all, |_| answered(10)), NONE);
+        assert_eq!(round.out(150, 14, 1, silent(150)), [0]);
+        assert_eq!(round.judge(200, &all, slow(150)), [0]);
+        assert_eq!(round.judge(210, &all, |_| answered(10)), NONE);
     }
 
     #[test]
