@@ -176,7 +176,8 @@ impl Chain<'_> {
     }
 
     async fn trim(&self, Trim { parts, span, stripes, summary }: Trim) -> Result<(), Failure> {
-        if stripes.is_empty() && parts.len() == self.builds().len() {
+        // A merge needs ten members that have the sheets. Dropping a chain that covers nothing needs none.
+        if self.builds().iter().flat_map(|build| &build.stripes).all(|&id| self.view.stripe(id).is_none()) {
             return self.start_afresh().await;
         }
         let merged = self.merge(&self.builds()[parts.clone()], Some(span)).await?;
