@@ -154,7 +154,7 @@ impl<'a> Dispatch<'a> {
     /// Whether it is dead or has long been silent.
     fn is_gone(&self, peer: PeerId) -> bool {
         let net = &self.relay.node.net;
-        self.watch.is_out(peer) && (net.is_down(peer) || net.unanswered(peer) >= net.stretched(SILENCE))
+        net.is_down(peer) || self.watch.is_out(peer) && net.unanswered(peer) >= net.stretched(SILENCE)
     }
 
     /// The peers that a task's lead will ask.
@@ -192,7 +192,7 @@ impl<'a> Dispatch<'a> {
                     },
                     () = watch.until(|| !lacks_one()) => {}
                     hedged = &mut hedge => match hedged {
-                        Err(failure) if !matches!(failure, Failure::Data(_)) => break call.await,
+                        Err(failure) if !matches!(failure, Failure::Data(_) | Failure::Dropped) => break call.await,
                         hedged => return hedged,
                     },
                 }
@@ -254,7 +254,7 @@ impl<'a> Dispatch<'a> {
     /// unlike a dead one, fails no call.
     fn has_no_meeting_place(&self, Pending { task, .. }: &Pending) -> bool {
         let (Relay { node, table, .. }, portion) = (self.relay, &task.portion);
-        let is_gone = |peer: &&PeerId| self.is_gone(**peer);
+        let is_gone = |peer: &&PeerId| self.watch.is_out(**peer) && self.is_gone(**peer);
         let places = |families| plan::candidates(node, table, portion, families, task.spread);
         (1..=PARITY).contains(&portion.share.scan.members.iter().filter(is_gone).count())
             && self.relay.families(portion).any(|families| places(families).iter().all(|peer| is_gone(&peer)))
