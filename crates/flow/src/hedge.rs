@@ -35,15 +35,17 @@ const FEW: usize = 16;
 const FOR_A_PING: Duration = Duration::from_millis(2);
 /// The longer a round has run, the less a moment matters: it is watched in steps of one part in so many.
 const STEPS: u32 = 16;
+const LONGEST_STEP: Duration = Duration::from_millis(500);
 
 /// When a round that has run for `age` should be judged again, if nothing happens.
 pub fn look_again_after(age: Duration) -> Duration {
-    FOR_A_PING * 2 + age / STEPS
+    (FOR_A_PING * 2 + age / STEPS).min(LONGEST_STEP)
 }
 
-/// How long after a peer's answer it is pinged again, while a round waits for so many `peers`.
-pub fn ping_gap(age: Duration, peers: usize) -> Duration {
-    (FOR_A_PING * (peers + STRAGGLERS) as u32).max(age / STEPS)
+/// How long after a peer's answer it is pinged again, while a round waits for so many `peers`. When all are slow to
+/// answer, pinging often would only slow them more.
+pub fn ping_gap(age: Duration, peers: usize, usual: &Usual) -> Duration {
+    (FOR_A_PING * peers as u32).max(look_again_after(age)).max(usual.timeout / 2)
 }
 
 pub struct Hedge<P> {

@@ -80,7 +80,7 @@ impl<'a> Dispatch<'a> {
                 self.assign(*known.entry(scan.group).or_insert_with(|| self.those_out(scan)), task)
             };
             for (lead, task) in tasks.into_iter().flat_map(assign) {
-                let others = self.helpers(&task);
+                let others = self.partners(&task);
                 let batch = batches.entry(lead).or_default();
                 for peer in [lead].into_iter().chain(others) {
                     if !self.watch.is_out(peer) && !batch.needs.contains(&peer) {
@@ -158,7 +158,7 @@ impl<'a> Dispatch<'a> {
     }
 
     /// The peers that a task's lead will ask.
-    fn helpers(&self, pending: &Pending) -> Vec<PeerId> {
+    fn partners(&self, pending: &Pending) -> Vec<PeerId> {
         let (Relay { node, table, .. }, task) = (self.relay, &pending.task);
         let first = |families| plan::candidates(node, table, &task.portion, families, task.spread)[0];
         self.relay.families(&task.portion).map(first).collect()

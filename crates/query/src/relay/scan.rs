@@ -50,7 +50,7 @@ impl Relay<'_> {
             tasks.add(self, group, &wanted, linear);
             groups.push((group, wanted, linear));
         }
-        let watch = Watch::begin(&node.net, round, tasks.work)?;
+        let watch = Watch::begin(&node.net, round, &tasks)?;
         let overdue = node.net.stretched(LEAST_OVERDUE) + watch.most_work() * OVERDUE;
 
         // Set when the tasks have ended, to whether they succeeded.

@@ -2,7 +2,7 @@
 //!
 //! This is the only place where a query hedges a holder. It pings, and [`flow::Hedge`] decides.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,8 +14,9 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use super::tasks::Tasks;
 use crate::error::Failure;
-use crate::protocol::Round;
+use crate::protocol::{Round, Size};
 
 /// The answers to its first pings may show that a query should not have begun.
 const REFUSE_WITHIN: Duration = Duration::from_millis(200);
@@ -25,6 +26,8 @@ pub(super) struct Watch<'a> {
     round: &'a Round,
     began: Instant,
     members: Vec<PeerId>,
+    /// Whether any task is large enough to queue with the scans.
+    has_scans: bool,
     hedge: Mutex<Hedge<PeerId>>,
     /// Every call of the round so far, with the peers that it relies on while it is open.
     calls: Mutex<Vec<Option<Arc<[PeerId]>>>>,
@@ -41,17 +44,27 @@ impl Drop for Open<'_> {
 }
 
 impl<'a> Watch<'a> {
-    /// `work` has every member of the round's groups. Fails if a new query should not begin.
-    pub fn begin(net: &'a Net, round: &'a Round, work: BTreeMap<PeerId, Duration>) -> Result<Self, Failure> {
+    /// Fails if a new query should not begin.
+    pub fn begin(net: &'a Net, round: &'a Round, Tasks { work, pending }: &Tasks) -> Result<Self, Failure> {
+        let has_scans = pending.iter().any(|it| it.task.portion.size != Size::Small);
         let (began, members) = (Instant::now(), Vec::from_iter(work.keys().copied()));
-        let hedge = Mutex::new(Hedge::new(work, began.into_std()));
-        let watch = Watch { net, round, began, members, hedge, calls: Mutex::default(), out: <_>::default() };
+        let hedge = Mutex::new(Hedge::new(work.clone(), began.into_std()));
+        let watch = Watch {
+            net,
+            round,
+            began,
+            members,
+            has_scans,
+            hedge,
+            calls: Mutex::default(),
+            out: <_>::default(),
+        };
         watch.admit()?;
         // These share their writes with the requests. A later round has just heard from everyone.
         let gap = round
             .earlier
             .as_ref()
-            .map_or(Duration::ZERO, |_| flow::ping_gap(Duration::ZERO, watch.members()));
+            .map_or(Duration::ZERO, |_| flow::ping_gap(Duration::ZERO, watch.members(), &net.usual()));
         watch.members.iter().for_each(|&peer| net.ping(peer, gap));
         watch.judge();
         Ok(watch)
@@ -105,7 +118,7 @@ impl<'a> Watch<'a> {
             // Answers that lie unread must not count as missing.
             tokio::task::yield_now().await;
             while let Some(Some(())) = pings.next().now_or_never() {}
-            if self.began.elapsed() < REFUSE_WITHIN
+            if self.began.elapsed() < REFUSE_WITHIN.max(self.net.timeout())
                 && let Err(refusal) = self.admit()
             {
                 return refusal;
@@ -113,7 +126,7 @@ impl<'a> Watch<'a> {
             self.judge();
             let mut awaited = self.out.borrow().clone();
             awaited.extend(self.open_calls().iter().flat_map(|needs| needs.iter()));
-            let gap = flow::ping_gap(self.began.elapsed(), awaited.len());
+            let gap = flow::ping_gap(self.began.elapsed(), awaited.len(), &self.net.usual());
             awaited.iter().for_each(|&peer| self.net.ping(peer, gap));
         }
     }
@@ -122,7 +135,7 @@ impl<'a> Watch<'a> {
     fn admit(&self) -> Result<(), Failure> {
         let origin = &self.round.origin;
         let is_new = origin.round == 0 && !origin.options.background;
-        if is_new && !self.net.usual().load.admits(self.is_small()) { Err(Failure::Busy) } else { Ok(()) }
+        if is_new && !self.net.usual().load.admits(!self.has_scans) { Err(Failure::Busy) } else { Ok(()) }
     }
 
     fn open_calls(&self) -> Vec<Arc<[PeerId]>> {
