@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use aggregate::{Batch, Grouper, Input, Job, Kind, Partial, Predicate, States};
-use catalog::Group;
+use catalog::{Group, Stripe};
 use code::DATA;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -113,10 +113,12 @@ impl Relay<'_> {
         let view = self.latest_view().await?;
         let mut shares: BTreeMap<(GroupId, Option<SlotSet>), Vec<Wanted>> = BTreeMap::new();
         let mut unread = Gathered::default();
-        for stripe in wanted {
-            let now_in = view.stripe(stripe.name.id).ok_or(Failure::Dropped)?.group;
-            let holders =
-                shortfall.as_ref().filter(|_| now_in == group).map(|short| short.holders(stripe.name.id));
+        for mut stripe in wanted {
+            let &Stripe { group: now_in, moves, .. } = view.stripe(stripe.name.id).ok_or(Failure::Dropped)?;
+            // It may have left and come back while silent members were waited for. What the others said is then stale.
+            let has_stayed = std::mem::replace(&mut stripe.moves, moves) == moves || tries >= RETRIES;
+            let shortfall = shortfall.as_ref().filter(|_| now_in == group && has_stayed);
+            let holders = shortfall.map(|shortfall| shortfall.holders(stripe.name.id));
             match holders {
                 Some(holders) if holders.len() < DATA => {
                     unread.lost.extend(self.ranges(&stripe, holders));

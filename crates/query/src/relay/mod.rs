@@ -47,6 +47,8 @@ pub(crate) struct Wanted {
     pub name: StripeName,
     /// Where it was when the round began.
     pub group: GroupId,
+    /// See [`Stripe::moves`].
+    pub moves: u32,
     pub summary: Summary,
     /// See [`Stripe::unchanged_since`].
     pub since: Snapshot,
@@ -59,7 +61,15 @@ pub(crate) struct Wanted {
 impl Wanted {
     pub fn at(stripe: &Stripe, snapshot: Snapshot) -> Option<Wanted> {
         let (name, since) = (stripe.name_at(snapshot)?, stripe.unchanged_since(snapshot));
-        Some(Wanted { name, group: stripe.group, summary: stripe.summary, since, hole: None, uncoded: false })
+        Some(Wanted {
+            name,
+            group: stripe.group,
+            moves: stripe.moves,
+            summary: stripe.summary,
+            since,
+            hole: None,
+            uncoded: false,
+        })
     }
 
     /// Where a rollup leaves edges, the holders are waited for anyway. A few whole stripes besides cost them less than
