@@ -19,10 +19,6 @@ use crate::{Estimate, STRAGGLERS, Usual};
 const REBUILDING: u32 = 3;
 /// The last calls are overdue after so many times as long as the others took, and as rebuilding would.
 const OVERDUE: u32 = 2;
-/// No shorter queue is taken for a jam.
-const LEAST_JAM: Duration = Duration::from_millis(500);
-/// A round is nearly done when one call in so many is left.
-const NEARLY_DONE: usize = 4;
 /// Hedges may add one part in so many to a round's work. Its first is always allowed.
 const BUDGET: u32 = 10;
 /// A round is small if no peer has more work in it.
@@ -123,31 +119,10 @@ impl<P: Ord + Copy> Hedge<P> {
         self.broken = peers.iter().filter(is_broken).map(|(&peer, _)| peer).collect();
         let is_tail = progress.open.len() <= few(progress.made).min(progress.made / 2);
         self.tail = self.tail.or(Some(now)).filter(|_| is_tail && progress.is_awaited);
-        if let Some(peer) =
-            self.jammed(now, usual, progress, &peers).or_else(|| self.busiest(now, progress.open, &peers))
-        {
+        if let Some(peer) = self.busiest(now, progress.open, &peers) {
             self.afford(peer);
         }
         &self.broken | &self.hedged
-    }
-
-    /// The one peer whose queue is longer than rebuilding would take, while the others have done their part.
-    fn jammed(
-        &self,
-        now: Instant,
-        usual: &Usual,
-        progress: &Progress<P>,
-        peers: &BTreeMap<P, Estimate>,
-    ) -> Option<P> {
-        let rebuilding = (self.most * REBUILDING).max(LEAST_JAM);
-        let is_nearly_done =
-            progress.open.len() <= progress.made / NEARLY_DONE && now - self.began > rebuilding;
-        if !progress.is_awaited || !is_nearly_done || !self.hedged.is_empty() {
-            return None;
-        }
-        let awaited = progress.open.iter().copied().flatten().filter(|peer| !self.broken.contains(peer));
-        let longest = awaited.copied().max_by_key(|peer| peers[peer].load.long)?;
-        (peers[&longest].load.long > rebuilding + usual.load.long * REBUILDING).then_some(longest)
     }
 
     /// The peer that the last calls are waiting for, once they are overdue. A call may be waiting for any of its peers.
