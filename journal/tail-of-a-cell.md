@@ -14,7 +14,7 @@ One burst of heavy queries moves a p99 twofold, so the traces decided more than 
 | --- | --- | --- |
 | A top-k's second round scanned everything again. A task's result was kept for a second if the task was quick, and one slow peer made the first round longer than that. `top_networks` then moved 3.9 GB and not 2.0 | that it always moved 3.5 to 4 GB, and needed a new plan | A first round's results are kept for 20 s, and those that expire first make way first |
 | The second round also went to other leads than the first, as it did without every peer that any task had avoided | | The root remembers whom each task did without, and the task goes back to its lead. A second round took 0.9 to 1.1 s in the worst cases, and now takes 50 ms |
-| A peer with a slow link was done without, and taken back 50 ms later. A frozen one was noticed only after 300 to 600 ms. The timeout was three times the usual round trip, and the relay's own sending made that 50 to 100 ms | that the constants needed tuning | A peer is late if all but a few have answered *this round's* ping, and a grace has passed. One that is out gets no grace to come back |
+| A peer with a slow link was done without, and taken back 50 ms later. A frozen one was noticed only after 300 to 600 ms. The timeout was three times the usual round trip, and the relay's own sending made that 50 to 100 ms | that the constants needed tuning | A peer is late if all but a few have answered the round's *first* ping, and a grace has passed. One that is out gets no grace to come back |
 | `one_switch`, with 20 ms of work for each peer, waited 1.4 s for a permit. Heavy tasks held all six while they waited for a slow machine | | A far cheaper query can always have two |
 | A scan on a slow machine overran its claimed cost, fell behind every newer query, and stood still for 7 s | | It falls back only at four times its claim |
 | A dashboard's relay made 560 calls, with 1.5 MB of stripes' names, to learn that each group had its fragments | that the edges' tasks were the cost | The census, below |
@@ -37,6 +37,23 @@ slowest machines. Rough; waits in ms, as the median and the p99. *Cold* runs beg
 
 Nearly every slow round spent its whole budget, mostly on the wrong peers. A batch waits for up to eight peers, and a long queue of permits spreads to a slow peer's partners. Hedging a stand-in
 also moves its tasks to one that has nothing. So a busy peer is now hedged only as a last resort, after twice as long again as all the others took.
+
+A narrower rule (850f3b4) hedged just one peer a round, and only if its queue was longer than rebuilding would take. It picked the right peer, the catalog's leader. But the same 300 calm
+queries, in turn, had a p99 of 1,824 and 2,277 ms with it, and 2,072 and 1,734 without. It was removed too. We did not get to try it under the slower leader, where it might have paid.
+
+## Judging every ping by the round's own: lost
+
+At first the quick rule applied to all of a round's pings, with a grace of three times the work (2a3612f). In the cell that was fine. With 9 peers to a core, whole machines stall for 100 ms or more in most
+rounds, and a rebuild is paid for by the same few cores. 315 peers on 35 machines, calm:
+
+| | p50, p99 in ms |
+| --- | --- |
+| the quick rule for all pings | 318, 2,780; 327, 6,303; 322, 5,028 |
+| the same with hedges off | 162, 952 |
+| before any of these changes (bc88930) | 177, 818 |
+| **only for a peer that has not been heard from, with a grace of ten times the work** | 176, 1,230; 155, 1,005 |
+
+The tables above were measured before this change, and the figures in docs/results.md after it.
 
 ## Letting a lead give up on a small step: lost
 
@@ -70,4 +87,10 @@ Every query must hear from a hundred peers, so the next design would be a tree o
 **The first half minute of a first straggler** still sets the p99 of a rough run, since it must be rebuilt while the rest of the cell fetches ahead. One such run, after a restart that left
 many disks cold, had a heavy p99 of 9.9 s.
 
-**The catalog's leader** spends a third of its core on commits and reads, and has a full share of every scan besides. It was the busiest machine in every run that we looked at.
+**The catalog's leader** spends a third of its core on commits and reads, and has a full share of every scan besides. It was the busiest machine in every run that we looked at, and the last batches of the slowest
+heavy queries waited for it. Giving it fewer stripes, or its tasks to stand-ins for good, is the next thing to try.
+
+## A bug that the new timing uncovered
+
+Seed 62 of the simulation named a range as lost with only four peers out. A member had said that it lacked a stripe, which had just moved. The relay waited 6 s for the silent four, and by then the stripe had
+moved back, so the old reply was believed. A stripe whose count of moves has changed is now asked for again.
