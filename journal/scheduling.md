@@ -63,7 +63,7 @@ The longer timeout won one pair and lost the other, so the constants stayed. Two
 - **The last peers to be pinged were hedged in calm rounds.** A trace showed the eight with the highest numbers, 15 to 20 ms into a round. Their time ran from the round's start, and one core needs about that long to
   send to 140. It now runs from when the others have answered.
 
-What is left, none of it yet profiled:
+What was left then is below. [tail-of-a-cell.md](tail-of-a-cell.md) has since traced it, and changed the rules for hedges that this file describes.
 
 - **A dashboard takes 143 ms at the median** in a calm cell with hedges off, and 25 to 67 ms alone. Its edges, 1% of its rows, still make tasks in every group, so it waits for the slowest of about 140 machines.
 - **`top_networks` sets the heavy p99.** Its key and its measure are in different families, and a week of it moves 3.5 to 4 GB of group numbers. Its median was 2.8 s in the rough run.
