@@ -31,8 +31,8 @@ or rows with no time, and the catalog puts those into stripes of their own.
 under that. With one step, every query in flight at midnight would have failed or begun again. With two, only one that outlasts the default timeout does.
 
 The catalog forgets the horizons under the floor, so its record does not grow. A snapshot whose horizon is forgotten can be answered only if
-no row that it saw is under the floor. Two numbers decide that: the earliest time and the earliest snapshot of any row that has expired. They
-err towards refusing.
+no row that it saw is under the floor. The earliest time of any row that has expired decides that, with the ranges of snapshots that saw such a row
+([bug 79](bugs/79-retained-snapshot-refused.md)).
 
 ## What is in flight
 
@@ -62,7 +62,8 @@ A change of a chain used to be guarded by the id of its last build. Trimming cha
 | the newest time in the rows | so does one wrong switch |
 | **the time that over half of a cell's machines have reached** | chosen. Clocks ride on the heartbeats' answers, so it costs no message |
 
-The first version counted all of a cell's machines. Then those that are lost for good would in the end stop all expiry, so it counts the live ones, and at least two.
+The first version counted all of a cell's machines. Then those that are lost for good would in the end stop all expiry, so it counted the live ones. That was wrong: see
+[bug 5](bugs/05-wrong-clocks-and-an-outage.md). It counts all again, and at least two.
 
 ## Tests
 

@@ -126,9 +126,10 @@ def test_expiry_frees_the_disk_the_rollups_and_the_catalog_and_old_snapshots_nam
     assert "by rollup logs_hourly" in str(cluster.rows(f"EXPLAIN ANALYZE {sql}"))
 
     # Rows that come too late are never seen, and what has expired does not come back.
-    cluster.ask("ALTER TABLE logs RESET (retention)")
     rows += (late := invent(400, 300, 10))
     append(cluster, "logs", late)
+    cluster.ask("ALTER TABLE logs RESET (retention)")
+    assert refused(append, cluster, "logs", late).code == "bad_rows"
     check()
     eventually(lambda: cluster.status()["stripes"]["total"] == 2, "the late rows to go")
     cluster.ask("DROP TABLE logs")

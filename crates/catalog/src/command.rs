@@ -6,6 +6,7 @@
 //! A command may be delivered twice. Commits and DDL are remembered, and get their first reply again; for
 //! the others a second delivery changes nothing, or nothing that matters.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use layout::{
@@ -202,6 +203,8 @@ pub struct Commit {
     /// Whether some of its rows will expire long after those of other appends, or never. Such appends share stripes
     /// only with each other, or one sender's wrong clock would keep a whole cell's rows on its disks.
     pub outlasts: bool,
+    /// Times at which it has no row. They must cover the table's [`crate::Retention::closed_times`].
+    pub no_rows_in: Range<i64>,
     /// A producer's name and sequence.
     pub producer: Option<(String, u64)>,
     pub author: Author,
@@ -259,6 +262,8 @@ pub enum Refusal {
     ViewColumnsDiffer,
     #[error("the view would read itself")]
     ViewReadsItself,
+    #[error("some rows may have times that a shorter retention has closed")]
+    ClosedTimes,
 }
 
 /// A command as it is stored in the log.

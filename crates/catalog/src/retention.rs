@@ -6,15 +6,20 @@
 //!
 //! Rows with no time never expire. No clock is read here: the proposer has decided, and the log holds what it decided.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use layout::{Snapshot, TableId};
+use layout::{Snapshot, Summary, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Stripe, View};
 
 /// Microseconds, ends included.
 type Span = (i64, i64);
+
+/// Past these, what is remembered of old snapshots gets coarser, which errs towards refusing them.
+const MOST_OUTLIVED: usize = 64;
+const MOST_LATECOMERS: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Retention {
@@ -24,8 +29,12 @@ pub struct Retention {
     pub floor: i64,
     /// Each with the snapshot from which it holds, oldest first. Those under the floor are forgotten.
     pub(crate) horizons: Vec<(Snapshot, i64)>,
-    /// No row that a horizon has passed has an earlier time than this, or was appended before this snapshot.
-    pub(crate) earliest: (i64, Snapshot),
+    /// The period from which the latest horizon was worked out.
+    pub(crate) expired_by: Duration,
+    /// No row that a horizon has passed has an earlier time than this.
+    pub(crate) earliest: i64,
+    /// The snapshots that saw a row which has expired since, oldest first.
+    pub(crate) outlived: Vec<Range<Snapshot>>,
 }
 
 impl Default for Retention {
@@ -34,7 +43,9 @@ impl Default for Retention {
             period: None,
             floor: i64::MIN,
             horizons: Vec::new(),
-            earliest: (i64::MAX, Snapshot(u64::MAX)),
+            expired_by: Duration::ZERO,
+            earliest: i64::MAX,
+            outlived: Vec::new(),
         }
     }
 }
@@ -45,6 +56,25 @@ impl Retention {
         self.horizons.last().map_or(self.floor, |&(_, time)| time)
     }
 
+    /// The times that no query sees any more, though the present period may keep them, because it was shorter once.
+    /// A row among them must be refused: it would be acknowledged and then deleted before its time.
+    pub fn closed_times(&self) -> Range<i64> {
+        let longer_by = self.period.map(|period| period.saturating_sub(self.expired_by).as_micros());
+        let from = longer_by.and_then(|micros| self.horizon().checked_sub(micros.try_into().ok()?));
+        from.unwrap_or(i64::MIN)..self.horizon()
+    }
+
+    /// Notes that rows which were appended at `first` have expired at `now`.
+    pub(crate) fn outlive(&mut self, mut first: Snapshot, now: Snapshot) {
+        while let Some(last) = self.outlived.pop_if(|last| first <= last.end) {
+            first = first.min(last.start);
+        }
+        self.outlived.push(first..now);
+        if self.outlived.len() > MOST_OUTLIVED {
+            self.outlived[0].start = self.outlived.remove(0).start;
+        }
+    }
+
     /// The time before which a query of `window` at `snapshot` must leave rows out, if there is one. The error is the
     /// span of the rows that it would have to see, and that may be gone.
     pub fn horizon_for(&self, snapshot: Snapshot, window: Option<Span>) -> Result<Option<i64>, Span> {
@@ -53,9 +83,10 @@ impl Retention {
         }
         let Some(last_gone) = self.floor.checked_sub(1) else { return Ok(None) };
         // The snapshot's own horizon was under the floor. The floor will do in its place if no row lay between them.
-        let ((from, to), (earliest, first)) = (window.unwrap_or((i64::MIN, i64::MAX)), self.earliest);
-        match (from.max(earliest), to.min(last_gone)) {
-            (from, to) if from <= to && first <= snapshot => Err((from, to)),
+        let (from, to) = window.unwrap_or((i64::MIN, i64::MAX));
+        let is_outlived = self.outlived.iter().any(|snapshots| snapshots.contains(&snapshot));
+        match (from.max(self.earliest), to.min(last_gone)) {
+            (from, to) if from <= to && is_outlived => Err((from, to)),
             _ => Ok(Some(self.floor)),
         }
     }
@@ -65,6 +96,20 @@ impl Stripe {
     /// Whether it may have rows in `from..until`.
     pub fn has_rows_between(&self, from: i64, until: i64) -> bool {
         self.summary.time.is_some_and(|(first, last)| from.max(first) < until && from <= last)
+    }
+
+    /// No earlier snapshot sees a row of it from before `time`.
+    pub(crate) fn first_with_rows_before(&self, time: i64) -> Snapshot {
+        self.latecomers.iter().rfind(|&&(_, until_then)| time <= until_then).map_or(self.first, |it| it.0)
+    }
+
+    /// To be called before the append's summary is merged in.
+    pub(crate) fn note_if_late(&mut self, snapshot: Snapshot, append: &Summary) {
+        let earliest = |summary: &Summary| summary.time.map_or(i64::MAX, |(from, _)| from);
+        if earliest(append) < earliest(&self.summary) {
+            self.latecomers.truncate(MOST_LATECOMERS - 1);
+            self.latecomers.push((snapshot, earliest(&self.summary)));
+        }
     }
 
     /// Whether all its rows have times before this one.

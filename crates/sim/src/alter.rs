@@ -36,6 +36,7 @@ impl World {
             self.set_retention(self.dice.pick(&[20, 45, 70, 130])).await;
         }
         if self.dice.one_in(2) {
+            self.history.borrow_mut().retentions.push((self.now(), i64::MAX));
             self.execute(self.any_peer(), &format!("ALTER TABLE {NAME} RESET (retention)")).await;
         }
     }

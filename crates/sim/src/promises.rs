@@ -3,7 +3,7 @@
 use layout::{PARITY, Snapshot};
 use peer::Error;
 
-use crate::history::{Answer, Ask, Exchange, History};
+use crate::history::{Answer, Ask, Exchange, History, Send};
 use crate::table::{Grid, Shape, row_time};
 use crate::world::IDLE_STEP;
 
@@ -223,11 +223,21 @@ fn expired_ranges(history: &History) -> Option<String> {
     })
 }
 
+/// Whether an append was refused for a row that one retention may have let expire, and that another one keeps.
+fn is_behind_an_old_horizon(history: &History, append: &Exchange<Send, peer::Ack>) -> bool {
+    let periods = || history.retentions.iter().filter(|(when, _)| *when <= append.time.end).map(|it| it.1);
+    let Some(shortest) = periods().min().filter(|&it| Some(it) < periods().max()) else { return false };
+    let horizon = row_time(append.time.end + IDLE_STEP) - shortest;
+    matches!(append.error(), Some(Error::BadRows(_)))
+        && history.batches[append.request.batch].rows.iter().any(|row| row.ts < horizon)
+}
+
 /// Faults never make a sound request look like the client's mistake.
 fn errors(history: &History) -> Option<String> {
     let of_append = history.appends.iter().find(|append| {
         use Error::*;
         !matches!(append.error(), None | Some(NoQuorum | Overloaded | TooFewPeers | StaleSequence { .. }))
+            && !is_behind_an_old_horizon(history, append)
     });
     let of_query = history.queries.iter().find(|query| {
         use Error::*;
@@ -249,6 +259,7 @@ fn available(history: &History) -> Option<String> {
     });
     let append = history.appends.iter().find(|append| {
         append.error().is_some_and(|error| !matches!(error, Error::StaleSequence { .. }))
+            && !is_behind_an_old_horizon(history, append)
             && history.impaired_during(&append.time).is_empty()
     });
     let query = query.map(|query| {

@@ -54,7 +54,18 @@ impl State {
     }
 
     pub(super) fn commit(&mut self, commit: Commit) -> Decision {
-        let Commit { table, group, append, born, summary, lookup_bytes, outlasts, producer, author } = commit;
+        let Commit {
+            table,
+            group,
+            append,
+            born,
+            summary,
+            lookup_bytes,
+            outlasts,
+            no_rows_in,
+            producer,
+            author,
+        } = commit;
         self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
         let mut new_producer = None;
         if let Some((name, sequence)) = &producer {
@@ -81,6 +92,7 @@ impl State {
             if !self.group(group).is_ok_and(|group| group.open && group.floor <= born) {
                 return Err(Refusal::GroupClosed);
             }
+            self.check_times(table, &no_rows_in)?;
             if lookup_bytes > 0 {
                 self.grow_lookup(table, lookup_bytes)?;
             }

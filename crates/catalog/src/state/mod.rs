@@ -121,7 +121,8 @@ impl State {
             return verdict;
         }
         let outcome = self.decide(command).unwrap_or_else(Outcome::Refused);
-        if remembered && !sequenced {
+        // Times can open again, so without a record a second delivery of that commit might succeed.
+        if remembered && !sequenced || outcome == Outcome::Refused(Refusal::ClosedTimes) {
             self.recent.remember(id, self.snapshot, outcome);
         }
         Some(outcome)

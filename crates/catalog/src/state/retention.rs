@@ -1,6 +1,7 @@
 //! Moving a table's horizon and its floor, and forgetting the stripes under that.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use layout::{StripeId, TableId};
@@ -26,6 +27,13 @@ impl State {
         self.put_retention(table, Retention { period, ..self.retention(table)? })
     }
 
+    /// Refuses an append unless its writer has found no row in the table's closed times, as they are now.
+    pub(super) fn check_times(&self, table: TableId, checked: &Range<i64>) -> Result<(), Refusal> {
+        let closed = self.common.retentions.get(&table).map(Retention::closed_times).unwrap_or_default();
+        let is_checked = closed.is_empty() || checked.start <= closed.start && closed.end <= checked.end;
+        is_checked.then_some(()).ok_or(Refusal::ClosedTimes)
+    }
+
     pub(super) fn expire(&mut self, table: TableId, period: Duration, horizon: i64) -> Decision {
         let mut retention = self.retention(table)?;
         let from = retention.horizon();
@@ -35,9 +43,11 @@ impl State {
         let stripes = self.holdings.values().flat_map(|holdings| holdings.stripes.values());
         for stripe in stripes.filter(|stripe| stripe.table == table && stripe.has_rows_between(from, horizon))
         {
-            let ((time, snapshot), first) = (retention.earliest, stripe.summary.time.map_or(from, |it| it.0));
-            retention.earliest = (time.min(first.max(from)), snapshot.min(stripe.first));
+            let first = stripe.summary.time.map_or(from, |it| it.0);
+            retention.earliest = retention.earliest.min(first.max(from));
+            retention.outlive(stripe.first_with_rows_before(horizon), self.snapshot);
         }
+        retention.expired_by = period;
         retention.horizons.push((self.snapshot, horizon));
         self.put_retention(table, retention)
     }

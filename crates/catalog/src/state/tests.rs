@@ -142,6 +142,7 @@ impl Script {
             summary,
             lookup_bytes: 0,
             outlasts: false,
+            no_rows_in: 0..0,
             producer,
             author: crate::Author::Root,
         })

@@ -68,6 +68,7 @@ impl Peer {
             summary,
             lookup_bytes: 0,
             outlasts: false,
+            no_rows_in: 0..0,
             producer,
             author,
         }

@@ -11,6 +11,7 @@ mod encode;
 mod lookup;
 #[cfg(test)]
 mod tests;
+mod times;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +25,7 @@ use tokio::time::{Instant, timeout};
 
 pub use self::admission::Admission;
 use self::deliver::{Attempt, Delivery};
+use self::times::Times;
 use crate::{Error, Peer, Permit};
 
 /// How long a refusal may be held back to see whether the sequence was committed earlier.
@@ -116,6 +118,7 @@ impl Peer {
         let lookup_bytes = if table.schema.is_lookup() { lookup::size(table, &rows) } else { 0 };
         self.room_for_append(rows.get_array_memory_size()).await;
         let recovered_at = self.0.catalog.view().recovered_at();
+        let times = Times::of(table, &rows);
         let (pieces, summary) = self.encode(table, rows).await?;
 
         let mut delivery = Delivery::new(self, table.id, &producer, pieces);
@@ -133,6 +136,7 @@ impl Peer {
                 summary,
                 lookup_bytes,
                 outlasts: self.outlasts(table, &summary),
+                no_rows_in: times.gap(&view),
                 producer: producer.clone(),
                 author,
             };
@@ -140,6 +144,8 @@ impl Peer {
                 Ok(ack) => return Ok(ack),
                 Err(refused_at) => _ = self.0.catalog.view_at(refused_at, None).await,
             }
+            // Only after a refusal, since a retry of what has been committed gets its first reply.
+            times.check(&self.0.catalog.view())?;
         }
         drop(delivery);
         if producer.is_none() {

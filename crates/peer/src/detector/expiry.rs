@@ -18,10 +18,11 @@ const LEAST_STEPS: i64 = 24;
 const MOST_DELETIONS: usize = 1024;
 
 /// The latest time that the clocks of over half of the cell's failure domains have reached, in microseconds. A domain
-/// has the earliest of its peers' clocks. One that is silent has reached nothing, until it is counted as down.
+/// has the earliest of its peers' clocks. One that is silent has reached nothing, for as long as it is in the cell: were
+/// those that are down left out, an outage would make any two wrong clocks a majority.
 pub(super) fn agreed_time(view: &View, clock: impl Fn(PeerId) -> Option<SystemTime>) -> Option<i64> {
-    let cell = || view.peers_of(view.cell()).filter(|peer| peer.up);
-    // A cell that is up on one machine has one clock. That is believed only if the cluster has no other.
+    let cell = || view.peers_of(view.cell());
+    // A cell on one machine has one clock. That is believed only if the cluster has no other.
     let first = cell().next()?;
     let is_beside = |peer: &PeerInfo| peer.domain == first.domain;
     if cell().all(is_beside) && !view.peers().all(is_beside) {

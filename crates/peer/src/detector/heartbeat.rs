@@ -16,18 +16,22 @@ use super::probes::Timings;
 const LONGEST_ANSWER: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Heartbeat;
+pub(super) struct Heartbeat {
+    /// Whether the detector has just begun, and wants [`Answer::debts`].
+    pub is_new: bool,
+}
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Answer {
     pub timings: Timings,
     pub clock: SystemTime,
+    pub debts: Vec<(PeerId, u32)>,
 }
 
 impl Answer {
     pub fn new(timings: Timings, clock: SystemTime) -> Answer {
         // An earlier time cannot be serialised.
-        Answer { timings, clock: clock.max(SystemTime::UNIX_EPOCH) }
+        Answer { timings, clock: clock.max(SystemTime::UNIX_EPOCH), debts: Vec::new() }
     }
 }
 
@@ -39,6 +43,7 @@ impl Request for Heartbeat {
 #[derive(Default)]
 pub(super) struct Heartbeats {
     calls: FuturesUnordered<BoxFuture<'static, Option<(PeerId, Answer)>>>,
+    has_called: bool,
 }
 
 impl Heartbeats {
@@ -49,10 +54,11 @@ impl Heartbeats {
         peers: impl Iterator<Item = PeerId>,
         deadline: Instant,
     ) -> BTreeMap<PeerId, Answer> {
+        let is_new = !std::mem::replace(&mut self.has_called, true);
         for peer in peers {
             let net = net.clone();
             let call = async move {
-                Some((peer, timeout(LONGEST_ANSWER, net.call(peer, Heartbeat)).await.ok()?.ok()?))
+                Some((peer, timeout(LONGEST_ANSWER, net.call(peer, Heartbeat { is_new })).await.ok()?.ok()?))
             };
             self.calls.push(call.boxed());
         }

@@ -12,6 +12,8 @@ const DOWN_AFTER: u32 = 3;
 /// The same while more than a few, and more than a fifth of the cell, are silent. The likely cause is then load, and
 /// the detours that follow a mark would add to it.
 const DOWN_IN_A_CROWD_AFTER: u32 = 10;
+/// Rounds in which most are silent, after which a detector that still hears enough peers to rebuild from believes it.
+const OUTNUMBERED_ROUNDS: u32 = 10;
 
 #[derive(Clone, Copy, Default)]
 struct Record {
@@ -23,43 +25,76 @@ struct Record {
     was_full: bool,
 }
 
+impl Record {
+    fn after(self, rounds: u32, here: bool, peer: &PeerInfo) -> Record {
+        let is_of_use = here && !peer.is_full();
+        Record {
+            missed: if here { 0 } else { self.missed.saturating_add(rounds) },
+            debt: if is_of_use { self.debt.saturating_sub(rounds) } else { self.debt.saturating_add(rounds) },
+            was_full: self.was_full || peer.is_full(),
+        }
+    }
+}
+
+/// Every peer keeps one, also while it stands by, so that a change of detector gives nobody a new grace.
 pub(super) struct Liveness {
     grace_rounds: u32,
+    outnumbered: u32,
     records: BTreeMap<PeerId, Record>,
 }
 
 impl Liveness {
     pub fn new(grace_rounds: u32) -> Liveness {
-        Liveness { grace_rounds: grace_rounds.max(DOWN_AFTER), records: BTreeMap::new() }
+        Liveness { grace_rounds: grace_rounds.max(DOWN_AFTER), outnumbered: 0, records: BTreeMap::new() }
+    }
+
+    /// For rounds in which this peer has not seen for itself, and goes by the catalog's marks.
+    pub fn follow<'a>(&mut self, peers: impl Iterator<Item = &'a PeerInfo>, rounds: u32) {
+        let earlier = std::mem::take(&mut self.records);
+        for peer in peers {
+            let record = earlier.get(&peer.id).copied().unwrap_or_default().after(rounds, peer.up, peer);
+            let debt = record.debt.min(self.grace_rounds);
+            if debt > 0 || record.was_full {
+                self.records.insert(peer.id, Record { missed: 0, debt, ..record });
+            }
+        }
+    }
+
+    /// How much of their grace peers have used up, for a detector that has just begun.
+    pub fn debts(&self) -> Vec<(PeerId, u32)> {
+        self.records.iter().map(|(&peer, record)| (peer, record.debt)).filter(|it| it.1 > 0).collect()
+    }
+
+    /// Takes another peer's word for how long one that is down has been away. This peer may have restarted meanwhile.
+    pub fn inherit(&mut self, peer: PeerId, debt: u32) {
+        let record = self.records.entry(peer).or_default();
+        record.debt = record.debt.max(debt.min(self.grace_rounds));
     }
 
     /// Takes each peer of the cell, and whether it answered. Returns what the catalog should be told, or `None` if
-    /// most of those who are thought to be up were silent: then it is likelier that the detector is cut off.
+    /// most of those who are thought to be up were silent: then it is likelier that the detector is cut off. But only
+    /// a detector marks peers down, so if that lasts it must be believed, or the cell would never be repaired again.
     pub fn record<'a>(
         &mut self,
         answers: impl Iterator<Item = (&'a PeerInfo, bool)> + Clone,
     ) -> Option<Vec<Command>> {
         let answered = answers.clone().filter(|(_, here)| *here).count();
         let up = answers.clone().filter(|(peer, _)| peer.up).count();
-        if answered * 2 < up {
+        self.outnumbered = if answered * 2 < up { self.outnumbered.saturating_add(1) } else { 0 };
+        if self.outnumbered > 0 && (answered < layout::DATA || self.outnumbered <= OUTNUMBERED_ROUNDS) {
+            self.follow(answers.map(|(peer, _)| peer), 1);
             return None;
         }
         let crowd = up.saturating_sub(answered) > (2 * layout::PARITY).max(up / 5);
         let down_after = if crowd { DOWN_IN_A_CROWD_AFTER } else { DOWN_AFTER };
         let (earlier, mut commands) = (std::mem::take(&mut self.records), Vec::new());
         for (peer, here) in answers {
-            let Record { missed, debt, was_full } = earlier.get(&peer.id).copied().unwrap_or_default();
-            let missed = if here { 0 } else { missed.saturating_add(1) };
-            let debt = if here && !peer.is_full() {
-                debt.saturating_sub(1)
-            } else {
-                self.grace_rounds.min(debt + 1)
-            };
-            if here != peer.up && (here || missed >= down_after) {
+            let record = earlier.get(&peer.id).copied().unwrap_or_default().after(1, here, peer);
+            if here != peer.up && (here || record.missed >= down_after) {
                 tracing::info!(peer = %peer.id, up = here, "a peer of the cell has come or gone");
                 commands.push(Command::SetUp { peer: peer.id, up: here });
             }
-            self.records.insert(peer.id, Record { missed, debt, was_full: was_full || peer.is_full() });
+            self.records.insert(peer.id, Record { debt: record.debt.min(self.grace_rounds), ..record });
         }
         Some(commands)
     }
@@ -117,6 +152,28 @@ mod tests {
         assert!(peers[0].up && !liveness.has_no_grace(PeerId(0)));
         play(&mut liveness, &mut peers, &[0, 1, 1].repeat(8));
         assert!(peers[0].up && liveness.has_no_grace(PeerId(0)));
+    }
+
+    #[test]
+    fn the_loss_of_most_of_a_cell_is_believed_in_the_end() {
+        let (mut liveness, mut peers) = (Liveness::new(8), cell());
+        play(&mut liveness, &mut peers, &[16; 15]);
+        assert!(peers.iter().all(|peer| peer.up));
+        play(&mut liveness, &mut peers, &[16; 5]);
+        assert_eq!(peers.iter().filter(|peer| peer.up).count(), 12);
+    }
+
+    #[test]
+    fn a_new_detector_gives_nobody_a_new_grace() {
+        let (mut standing_by, mut restarted, mut peers) = (Liveness::new(8), Liveness::new(8), cell());
+        peers[0].up = false;
+        standing_by.follow(peers.iter(), 7);
+        standing_by.debts().into_iter().for_each(|(peer, debt)| restarted.inherit(peer, debt));
+        for mut liveness in [standing_by, restarted] {
+            assert!(!liveness.has_no_grace(PeerId(0)));
+            play(&mut liveness, &mut peers, &[1]);
+            assert!(liveness.has_no_grace(PeerId(0)));
+        }
     }
 
     #[test]

@@ -3,7 +3,7 @@
 //!
 //! There is no election. Every command that a detector proposes is safe coming from anyone, so two detectors cost a few
 //! messages, and none costs time. A peer that nobody has called for a while starts calling; it stops when a more
-//! senior peer calls it, or when it cannot reach the catalog or most of its cell.
+//! senior peer calls it, or when it cannot reach the catalog or enough of its cell.
 
 mod expiry;
 mod heartbeat;
@@ -12,11 +12,13 @@ mod plan;
 mod probes;
 mod stragglers;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::{Command, seniority};
 use host::vital;
 use net::PeerId;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
@@ -35,8 +37,10 @@ const VACANCY: Duration = Duration::from_millis(2500);
 const STAGGER: Duration = Duration::from_millis(400);
 /// A new detector must first connect to each peer. In a large cell the stagger allows for that, or many would do so at once.
 const FIRST_CALL: Duration = Duration::from_millis(10);
-/// A detector gives up after so many rounds in a row in which most were silent.
+/// A detector gives up after so many rounds in a row in which it heard too few to repair anything.
 const UNHEARD_ROUNDS: u32 = 5;
+/// In rounds. No peer that stands by sleeps for longer, in a cell of any usual size.
+const LONGEST_NAP: u32 = 20;
 
 /// In one round.
 const MOST_REGROUPINGS: usize = 16;
@@ -48,28 +52,56 @@ struct Called {
     by_senior: Instant,
 }
 
+/// What a peer keeps from one turn as the detector to the next, so that no wait begins anew each time the duty changes hands.
+struct Waits {
+    liveness: Arc<Mutex<Liveness>>,
+    planner: Planner,
+    expiry: Expiry,
+}
+
+fn rounds(time: Duration) -> u32 {
+    (time.as_millis() / ROUND.as_millis()) as u32
+}
+
 impl Peer {
     pub(crate) fn start_detector(&self) {
         let (me, now) = (self.0.config.id, Instant::now());
         let (sender, called) = watch::channel(Called { by_any: now, by_senior: now });
         let readings = self.start_probing();
-        let (told, host) = (readings.clone(), self.0.host.clone());
-        self.0.net.serve(move |detector: PeerId, Heartbeat| {
+        let settings = self.0.config.settings;
+        let waits = Waits {
+            liveness: Arc::new(Mutex::new(Liveness::new(rounds(Duration::from_millis(settings.grace_ms))))),
+            planner: Planner::new(Duration::from_millis(settings.stripe_age_ms)),
+            expiry: Expiry::new(Duration::from_millis(settings.expiry_delay_ms)),
+        };
+        let (told, host, liveness) = (readings.clone(), self.0.host.clone(), waits.liveness.clone());
+        self.0.net.serve(move |detector: PeerId, Heartbeat { is_new }| {
             sender.send_modify(|called| {
                 called.by_any = Instant::now();
                 called.by_senior =
                     if seniority(detector) < seniority(me) { called.by_any } else { called.by_senior };
             });
-            std::future::ready(Answer::new(told.borrow().timings(), host.wall_clock()))
+            let debts = if is_new { liveness.lock().debts() } else { Vec::new() };
+            std::future::ready(Answer { debts, ..Answer::new(told.borrow().timings(), host.wall_clock()) })
         });
-        tokio::spawn(vital(self.clone().stand_by(called, readings)));
+        tokio::spawn(vital(self.clone().stand_by(called, readings, waits)));
     }
 
-    async fn stand_by(self, called: watch::Receiver<Called>, readings: watch::Receiver<Readings>) {
+    async fn stand_by(
+        self,
+        called: watch::Receiver<Called>,
+        readings: watch::Receiver<Readings>,
+        mut waits: Waits,
+    ) {
         self.0.catalog.placed().await;
         let (mut since, me) = (Instant::now(), seniority(self.0.config.id));
+        let mut counted = since;
         loop {
             let view = self.0.catalog.view();
+            let passed = rounds(counted.elapsed());
+            counted += ROUND * passed;
+            // A peer that was frozen has seen nothing.
+            waits.liveness.lock().follow(view.peers_of(view.cell()), passed.min(LONGEST_NAP));
             let cell: Vec<_> = view.peers_of(view.cell()).map(|peer| seniority(peer.id)).collect();
             drop(view);
             let rank = cell.iter().filter(|&&other| other < me).count();
@@ -79,21 +111,24 @@ impl Peer {
             if Instant::now() < vacant() {
                 sleep_until(vacant()).await;
             } else {
-                self.watch_over_cell(&called, &readings).await;
-                since = Instant::now();
+                self.watch_over_cell(&called, &readings, &mut waits).await;
+                (since, counted) = (Instant::now(), Instant::now());
             }
         }
     }
 
     /// Returns when another peer should do it.
-    async fn watch_over_cell(&self, called: &watch::Receiver<Called>, readings: &watch::Receiver<Readings>) {
+    async fn watch_over_cell(
+        &self,
+        called: &watch::Receiver<Called>,
+        readings: &watch::Receiver<Readings>,
+        Waits { liveness, planner, expiry }: &mut Waits,
+    ) {
         let (settings, began) = (self.0.config.settings, Instant::now());
-        let rounds = |millis| (u128::from(millis) / ROUND.as_millis()) as u32;
-        let mut liveness = Liveness::new(rounds(settings.grace_ms));
-        let mut stragglers =
-            Stragglers::new(rounds(settings.slow_ms), stragglers::marked(&self.0.catalog.view()));
-        let mut planner = Planner::new(Duration::from_millis(settings.stripe_age_ms));
-        let mut expiry = Expiry::new(Duration::from_millis(settings.expiry_delay_ms));
+        let mut stragglers = Stragglers::new(
+            rounds(Duration::from_millis(settings.slow_ms)),
+            stragglers::marked(&self.0.catalog.view()),
+        );
         let (mut heartbeats, mut unheard, me) = (Heartbeats::default(), 0, self.0.config.id);
         let mut proposing: Option<tokio::task::JoinHandle<bool>> = None;
         while called.borrow().by_senior <= began && self.0.catalog.view().peer(self.0.config.id).is_some() {
@@ -105,8 +140,12 @@ impl Peer {
             answers.insert(me, Answer::new(readings.borrow().timings(), self.0.host.wall_clock()));
             let view = self.0.catalog.view();
             let present = cell.iter().filter_map(|id| Some((view.peer(*id)?, answers.contains_key(id))));
-            let Some(mut commands) = liveness.record(present) else {
-                unheard += 1;
+            let debts = answers.values().flat_map(|answer| &answer.debts);
+            for &(peer, debt) in debts.filter(|(peer, _)| !view.is_up(*peer) && !answers.contains_key(peer)) {
+                liveness.lock().inherit(peer, debt);
+            }
+            let Some(mut commands) = liveness.lock().record(present) else {
+                unheard = if answers.len() < layout::DATA { unheard + 1 } else { 0 };
                 if unheard == UNHEARD_ROUNDS {
                     return;
                 }
@@ -122,10 +161,10 @@ impl Peer {
                 return;
             }
             if proposing.is_none() {
-                let mut leaving = liveness.leaving(&view);
+                let mut leaving = liveness.lock().leaving(&view);
                 commands.extend(stragglers.judge(&view, &mut leaving));
                 commands.extend(planner.plan(&view, &leaving, Instant::now()));
-                let unsteady = liveness.unsteady();
+                let unsteady = liveness.lock().unsteady();
                 commands.extend(planner.rebalance(&view, &unsteady, &settings.catalog, Instant::now()));
                 let time = expiry::agreed_time(&view, |peer| Some(answers.get(&peer)?.clock));
                 commands.extend(expiry.plan(&view, time, Instant::now()));

@@ -113,3 +113,38 @@ fn a_build_is_replaced_only_in_the_chain_and_under_the_floor_that_its_builder_sa
     assert_eq!(script.run(rechain(&from_lost_view, 1..2, 6, &[b])), OUTDATED);
     assert_eq!(script.run(rechain(&script.followed, 1..2, 6, &[b])), Outcome::Done);
 }
+
+#[test]
+fn a_late_row_costs_only_the_snapshots_that_saw_it() {
+    let mut script = Script::retaining();
+    let mut snapshots = Vec::new();
+    for (time, horizon) in [((10, 19), Some(20)), ((50, 59), None), ((25, 29), Some(30))] {
+        script.append_times(1, time);
+        snapshots.push(script.state.snapshot);
+        horizon.into_iter().for_each(|horizon| _ = script.expire(horizon));
+        script.run(Command::CloseStripe { stripe: script.stripe().id });
+    }
+    script.delete(30, &[]);
+    let answered = snapshots.iter().map(|&at| script.retention().horizon_for(at, None).is_ok());
+    assert_eq!(Vec::from_iter(answered), [false, true, false]);
+}
+
+#[test]
+fn a_commit_is_checked_against_the_times_that_are_closed_when_it_arrives() {
+    const REFUSED: Outcome = Outcome::Refused(Refusal::ClosedTimes);
+    let mut script = Script::retaining();
+    script.append_times(1, (10, 19));
+    script.expire(20);
+    let mut commit_under = |period, no_rows_in| {
+        script.run(Command::SetRetention { table: script.table, period });
+        let Command::Commit(commit) = script.commit(script.home().id, 1, None) else { panic!() };
+        script.run(Command::Commit(Commit { no_rows_in, ..commit }))
+    };
+    let longer = Some(PERIOD + Duration::from_micros(5));
+    assert_ne!(commit_under(Some(PERIOD), 0..0), REFUSED);
+    assert_eq!(commit_under(longer, 0..0), REFUSED, "its writer has not heard of the change");
+    assert_ne!(commit_under(longer, 15..20), REFUSED);
+    assert_eq!(commit_under(None, 15..20), REFUSED);
+    assert_ne!(commit_under(None, i64::MIN..20), REFUSED);
+    assert_ne!(commit_under(Some(PERIOD / 2), 0..0), REFUSED);
+}

@@ -1,0 +1,50 @@
+//! Keeps rows out of the times that a shorter retention has closed. See [`catalog::Retention::closed_times`].
+//!
+//! The catalog knows the retention as of the commit, and only the writer knows the rows. So the writer names a gap in
+//! its rows' times, and the catalog checks that the closed times lie within it.
+
+use std::ops::Range;
+
+use arrow::array::{AsArray, RecordBatch, TimestampMicrosecondArray};
+use catalog::{Retention, View};
+use layout::Table;
+
+use crate::Error;
+
+pub(super) struct Times<'a> {
+    table: &'a Table,
+    /// The time column and its name.
+    column: Option<(&'a str, TimestampMicrosecondArray)>,
+}
+
+impl<'a> Times<'a> {
+    pub fn of(table: &'a Table, rows: &RecordBatch) -> Self {
+        let name = table.schema.time().map(|id| table.schema.column(id).name.as_str());
+        let column =
+            name.and_then(|name| Some((name, rows.column_by_name(name)?.as_primitive_opt()?.clone())));
+        Times { table, column }
+    }
+
+    /// The closed times as `view` has them, unless a row is among them.
+    pub fn gap(&self, view: &View) -> Range<i64> {
+        if self.check(view).is_ok() { self.closed(view) } else { 0..0 }
+    }
+
+    pub fn check(&self, view: &View) -> Result<(), Error> {
+        let closed = self.closed(view);
+        let Some((name, times)) = self.column.as_ref().filter(|_| !closed.is_empty()) else { return Ok(()) };
+        let Some(row) = times.iter().position(|time| time.is_some_and(|time| closed.contains(&time))) else {
+            return Ok(());
+        };
+        Err(Error::BadRows(format!(
+            "row {}, column {name}: the time is before {}'s retained_from, which a shorter retention has set and \
+             which cannot go back; leave such rows out, or load them into a new table",
+            row + 1,
+            self.table.name
+        )))
+    }
+
+    fn closed(&self, view: &View) -> Range<i64> {
+        view.retention(self.table.id).map(Retention::closed_times).unwrap_or_default()
+    }
+}
