@@ -184,6 +184,12 @@ class Cluster:
     def healthy(self):
         return [peer for peer in range(len(self.peers)) if peer not in self.frozen | self.dead]
 
+    def most_dispensable(self, count, peers=None):
+        """So many of these peers, or of all, as the catalog misses least: those without a vote first, and its leader last."""
+        catalog = self.status()["catalog"]
+        weight = lambda peer: (f"p{peer}" == catalog["leader"], f"p{peer}" in catalog["voters"])
+        return sorted(self.healthy() if peers is None else peers, key=weight)[:count]
+
     def await_whole(self):
         """Waits until every peer is up and no stripe is degraded."""
 

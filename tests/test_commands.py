@@ -60,8 +60,7 @@ def test_sql_names_the_unreadable_range_whichever_peers_it_tries(start_cluster):
     cluster.ask("CREATE TABLE t (ts TIMESTAMP, n BIGINT)")
     cluster.deliver("t", "ts,n\n2027-01-04 09:15:00,1\n")
     cluster.await_whole()
-    voters = {int(voter[1:]) for voter in cluster.status()["catalog"]["voters"]}
-    cluster.kill(*sorted(set(range(18)) - voters))
+    cluster.kill(*cluster.most_dispensable(9))
     eventually(lambda: cluster.status()["peers"]["up"] == 9, "the deaths to show")
     ask = lambda _: run(cluster.binary, "sql", "SELECT sum(n) FROM t", "--cluster", cluster.directory, ok=False).stderr
     with ThreadPoolExecutor(8) as pool:

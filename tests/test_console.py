@@ -183,8 +183,7 @@ def test_a_snapshot_can_be_pinned_and_advice_can_be_taken(console, cluster):
 
 
 def test_the_picture_names_the_stragglers(console, cluster):
-    voters = cluster.status()["catalog"]["voters"]
-    frozen = [peer for peer in range(1, 14) if f"p{peer}" not in voters][:4]
+    frozen = cluster.most_dispensable(4, range(1, 14))
     names = {f"p{peer}" for peer in frozen}
     console.click("traffic")
     with cluster.while_frozen(*frozen):

@@ -55,7 +55,7 @@ def test_machines_found_join_and_return_with_one_token_until_it_expires(binary, 
         machine_of = {peer["id"]: peer["http"].split(":")[0] for peer in cluster.peers}
         status = eventually(cluster.status, "the status")
         assert len(machine_of) == status["peers"]["total"] == MACHINES * PEERS
-        assert len({machine_of[voter] for voter in status["catalog"]["voters"]}) == 9
+        assert len({machine_of[voter] for voter in status["catalog"]["voters"]}) == 13
         assert status["stripes"]["total"] and not status["stripes"]["crowded"]
 
         fleet.start(MACHINES)

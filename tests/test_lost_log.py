@@ -162,7 +162,8 @@ def test_a_peer_that_took_a_slot_in_the_lost_end_gets_no_other(start_cluster):
     stripe = eventually(files, "a sealed stripe").pop().name
     holders = lambda: [peer for peer in range(15) if Path(cluster.peers[peer]["dir"], "fragments", stripe).exists()]
     eventually(lambda: len(holders()) == 14, "all its members to seal it")
-    first, second, *_ = [peer for peer in holders() if peer not in voters]
+    first, second = cluster.most_dispensable(2, holders())
+    assert first not in voters
     old_logs = copy_logs(cluster, voters[:4])
 
     before = {file.name for file in files()}
@@ -183,7 +184,7 @@ def test_a_peer_that_took_a_slot_in_the_lost_end_gets_no_other(start_cluster):
 def test_nor_does_one_whose_fragment_had_moved_on_again(start_cluster):
     cluster = start_cluster(peers=16, flags=["--stripe-rows", 5 * ROWS])
     ledger, voters = Ledger(cluster), voters_of(cluster)
-    passing, spare, first, second, *_ = [peer for peer in range(16) if peer not in voters]
+    passing, spare, first, second = cluster.most_dispensable(4)
     restart_without_linger(cluster, [passing])
     order = lambda action, peer: eventually(lambda: cluster.request(f"/v1/peers/p{peer}/{action}", ""), "an order")
     drain = lambda peer: eventually(lambda: not any(order("drain", peer).values()), "a drained peer")

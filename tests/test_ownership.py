@@ -55,9 +55,7 @@ def test_status_notices_files_that_are_deleted_under_a_running_peer(start_cluste
 def test_slow_peers_do_not_make_stripes_unreadable(start_cluster):
     cluster = start_cluster(flags=["--drag", "--stripe-rows", 600])
     table = Table(cluster).fill(14)
-    voters = cluster.status()["catalog"]["voters"]
-    others = [peer for peer in range(14) if f"p{peer}" not in voters]
-    asked = int(voters[0][1:])
+    *others, asked = cluster.most_dispensable(6)
     cluster.kill(*others[:2])
     for peer in others[2:]:
         cluster.drag(peer, round_trip_ms=1400)

@@ -1,4 +1,4 @@
-"""Restarting a catalog that has lost its majority."""
+"""Restarting a catalog that has lost too many voters."""
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -15,17 +15,21 @@ def operate(cluster, *words):
 def test_only_an_operator_can_give_up_a_lost_majority(start_cluster):
     cluster = start_cluster(peers=28, flags=["--cell-size", 14])
     lost = [int(voter[1:]) for voter in cluster.status()["catalog"]["voters"]]
-    # Three voters in one cell and two in the other: the catalog's majority, but no stripe's ten.
+    # Four voters in one cell and three in the other: the catalog's majority, but no stripe's ten.
     cells = {peer: cluster.status(peer=peer)["cell"] for peer in lost}
     lost = sorted(lost, key=cells.get)
-    lost = lost[:3] + lost[-2:]
+    lost = lost[:4] + lost[-3:]
     cluster.ask("CREATE TABLE t (a INT, b INT)")
     for _ in range(28):
         cluster.deliver("t", "a,b\n" + "1,2\n" * 50)
     survivor = ["--peer", cluster.peers[next(peer for peer in range(28) if peer not in lost)]["http"]]
     assert "nothing to recover" in operate(cluster, "recover", "--accept-loss", *survivor).stderr
 
-    cluster.kill(*lost)
+    cluster.kill(*lost[2:])
+    assert refused(cluster.ask, "CREATE TABLE u (a INT, b INT)").code == "no_quorum"
+    assert eventually(lambda: cluster.rows("SELECT count(*) FROM t"), "an answer") == [[1400]]
+    assert "nothing can be committed" in cluster.command("status", ok=False)
+    cluster.kill(*lost[:2])
     assert refused(cluster.ask, "SELECT count(*) FROM t").code == "no_quorum"
     assert "no majority" in cluster.command("status", ok=False)
     assert "--accept-loss" in operate(cluster, "recover", *survivor).stderr

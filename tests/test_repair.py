@@ -62,7 +62,7 @@ def test_the_one_spare_peer_replaces_one_of_two_lost_members(start_cluster):
     table = Table(cluster).fill(14)
     cluster.request("/v1/peers/p14/undrain", "")
     status = cluster.status()
-    victims = [peer for peer in range(14) if f"p{peer}" not in status["catalog"]["voters"]]
+    victims = cluster.most_dispensable(5, range(14))
     cluster.kill(*victims[:2])
     eventually(lambda: total(cluster, "fragments_repaired") == status["stripes"]["total"], "a fragment of each stripe")
     eventually(lambda: not cluster.status()["stripes"]["moving"], "the moves to end")

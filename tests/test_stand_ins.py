@@ -43,8 +43,7 @@ def warm(start_cluster):
 
 def test_five_losses_name_their_range_whatever_the_stand_ins_have_kept(warm):
     cluster, expected = warm
-    voters = cluster.status()["catalog"]["voters"]
-    victims = [peer for peer in range(14) if f"p{peer}" not in voters]
+    victims = cluster.most_dispensable(5)
     cluster.kill(*victims[:4])
     assert answers(cluster) == expected
     cluster.kill(victims[4])

@@ -41,7 +41,7 @@ def test_after_four_more_restart_at_once_and_they_are_not_ready_before_they_vote
     assert_serves_and_lost_nothing(cluster)
 
 
-def test_a_rolling_restart_that_waits_for_ready_never_takes_the_majority(start_cluster):
+def test_a_rolling_restart_that_waits_for_ready_never_takes_the_quorum(start_cluster):
     cluster, voters = start_without_a_voter(start_cluster)
     for peer in voters:
         cluster.kill(peer)

@@ -142,7 +142,7 @@ async fn fleet() {
     for rate in [2_000, 20_000, 20_000, 20_000] {
         load("fleet", bystanders(&cluster), table, rate).await;
     }
-    let (voter, began) = (cluster.voters().await[8], Instant::now());
+    let (voter, began) = (cluster.voters().await[12], Instant::now());
     cluster.kill([voter]);
     cluster.revive([voter]).await;
     let bytes = std::fs::metadata(cluster.directory(voter).join("catalog/checkpoint")).unwrap().len();
@@ -169,7 +169,7 @@ async fn cells() {
         let after = join_all(voters.iter().map(|&id| spent(id))).await;
         let mut times: Vec<_> = after.into_iter().zip(before).map(|(after, before)| after - before).collect();
         times.sort();
-        println!("  CPU of the busiest voter {:.2?}, of the median one {:.2?}", times[8], times[4]);
+        println!("  CPU of the busiest voter {:.2?}, of the median one {:.2?}", times[12], times[6]);
     }
 }
 

@@ -1,6 +1,6 @@
 //! The few peers of each cell that deal with the voters for all the others.
 //!
-//! Nine voters cannot serve thousands of peers, or even shake hands with them all. So changes, proposals and reads go
+//! Thirteen voters cannot serve thousands of peers, or even shake hands with them all. So changes, proposals and reads go
 //! through a cell's *feeders*. The hard part is to keep it so under load, when everyone looks stalled now and then:
 //! peers that then went round their feeders would bring the voters down, and keep them down.
 

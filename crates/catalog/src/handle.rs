@@ -27,7 +27,7 @@ const PROPOSAL_LIMIT: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum CatalogError {
     /// A proposal may or may not have taken effect.
-    #[error("a majority of the catalog's voters cannot be reached; try again")]
+    #[error("too few of the catalog's voters can be reached; try again")]
     NoQuorum,
     /// The proposal was not sent.
     #[error("too many proposals are waiting for the catalog; try again later")]
@@ -151,9 +151,14 @@ impl Catalog {
         }
     }
 
-    /// Whether the catalog would survive 4 more losses: all 9 voters answer, and have caught up.
+    /// Whether the catalog would survive 4 more losses: all 13 voters answer, and have caught up.
     pub async fn robust(&self) -> bool {
         self.0.all_voters_ready().await
+    }
+
+    /// Whether enough voters answer for a commit. Reads need fewer.
+    pub async fn writable(&self) -> bool {
+        self.0.has_quorum().await
     }
 
     /// False while this peer is a voter that has restarted and does not vote yet.

@@ -2,7 +2,7 @@
 //!
 //! - `placement` chooses who gets which slot, on the peer that proposes. The log holds only what it chose.
 //! - `state` checks and applies commands, purely, and says what changed.
-//! - `voter` runs that state machine under Raft on 9 of the peers, and brings back those who restart.
+//! - `voter` runs that state machine under Raft on 13 of the peers, and brings back those who restart.
 //! - `feed` carries the changes to every peer, which keeps a [`View`] of its own cell.
 //! - `feeders` stand between a cell and the voters in a large cluster.
 //! - `propose` carries commands to the leader in batches, and `latest` reads the snapshot without it.
@@ -48,5 +48,8 @@ pub use voter::{OverruleError, Overruled};
 /// The slots of a group.
 const WIDTH: usize = 14;
 
-/// A majority of these survives any 4 losses.
-const VOTERS: usize = 9;
+/// How many peers may be out, and how many disks may be empty, old or rotten.
+const LOSSES: usize = 4;
+
+/// The fewest with which the catalog bears both: see `voter::quorum`.
+pub const VOTERS: usize = 3 * LOSSES + 1;

@@ -1,5 +1,5 @@
 //! The way of a proposal to the leader: batched on its own peer, then by its cell's first feeder, then by one of the
-//! voters, then by the leader. So the leader hears from eight peers, however many there are. Without feeders it is
+//! voters, then by the leader. So the leader hears from twelve peers, however many there are. Without feeders it is
 //! asked directly.
 //!
 //! A batch is sent again whenever its fate is unknown, for as long as anyone waits for it. That is safe
@@ -217,7 +217,7 @@ impl Node {
         None
     }
 
-    async fn who_leads(&self) -> PeerId {
+    pub async fn who_leads(&self) -> PeerId {
         self.hedged(|| self.voters_by_health(), self.hedge_after(RETRY), WhoLeads).await
     }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 pub struct Config {
     pub domain: String,
     /// Peers to ask for the cluster. The first of them founds it, once every one of them has said that it
-    /// knows of none. So the first must list at least 9, and should list 14 or more: while one of them keeps
+    /// knows of none. So the first must list at least 13, and should list 14 or more: while one of them keeps
     /// its disk, no second cluster can be founded. Any other peer needs only one that is alive.
     pub seeds: Vec<(PeerId, String)>,
     pub settings: Settings,

@@ -102,28 +102,33 @@ async fn reads_need_no_leader_and_appends_outlive_it() {
     assert!(append(&cluster).await > acknowledged);
 
     cluster.freeze([voters[4]]);
+    assert_eq!(cluster.bystander().propose(Command::Admit(Vec::new())).await, Err(CatalogError::NoQuorum));
+    cluster.freeze([voters[5]]);
+    assert_eq!(rows(&cluster).await, 2);
+    cluster.freeze([voters[6]]);
     assert_eq!(cluster.bystander().count().await, Err(CatalogError::NoQuorum));
     cluster.thaw();
     assert_eq!(eventually(async || cluster.peer(voters[0]).count().await.ok()).await.1, 2);
 }
 
 #[tokio::test]
-async fn a_commit_on_five_disks_survives_four_of_them_going_back() {
-    let mut cluster = cluster().await;
+async fn a_commit_on_nine_disks_survives_four_of_them_going_back() {
+    let mut cluster = Cluster::start(PEERS, Settings::default()).await;
     let voters = cluster.voters().await;
-    let (forgetful, witness, laggards) = (voters[..4].to_vec(), voters[4], voters[5..].to_vec());
+    let (forgetful, witnesses, laggards) = (voters[..4].to_vec(), &voters[4..9], voters[9..].to_vec());
     cluster.kill(laggards.clone());
     let old: Vec<_> = forgetful.iter().flat_map(|&id| files(&cluster, id)).collect();
     append(&cluster).await;
-    cluster.kill(forgetful.iter().copied().chain([witness]));
+    cluster.kill(forgetful.iter().chain(witnesses).copied());
     old.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
 
-    // Eight of nine agree that nothing happened, and must not act on it.
+    // A majority agrees that nothing happened, and must not act on it, however long the others stay away.
     cluster.launch(forgetful.into_iter().chain(laggards));
+    sleep(Duration::from_secs(12)).await;
     assert_eq!(cluster.bystander().count().await, Err(CatalogError::NoQuorum));
     assert_eq!(cluster.bystander().propose(Command::Admit(Vec::new())).await, Err(CatalogError::NoQuorum));
 
-    cluster.revive([witness]).await;
+    cluster.revive([witnesses[0]]).await;
     assert_eq!(rows(&cluster).await, 1);
 }
 
@@ -142,20 +147,20 @@ async fn a_blackout_ends_with_four_voters_dead_or_emptied() {
 }
 
 #[tokio::test]
-async fn five_voters_dead_or_emptied_are_waited_for() {
+async fn five_dead_voters_are_waited_for_and_emptied_ones_count_as_back() {
     let mut cluster = Cluster::start(PEERS, Settings::default()).await;
     let voters = cluster.voters().await;
     append(&cluster).await;
     cluster.kill(0..PEERS);
-    wipe(&cluster, &voters[1..5]);
-    cluster.launch((0..PEERS).filter(|&id| id != voters[0]));
+    wipe(&cluster, &voters[5..9]);
+    cluster.launch((0..PEERS).filter(|id| !voters[..5].contains(id)));
     sleep(Duration::from_secs(12)).await;
     assert_eq!(cluster.bystander().count().await, Err(CatalogError::NoQuorum));
     cluster.revive([voters[0]]).await;
     assert_eq!(rows(&cluster).await, 1);
 }
 
-/// The leader has three followers and is heard, so nobody stands against it. It must be made to step down.
+/// The leader has seven followers and is heard, so nobody stands against it. It must be made to step down.
 #[tokio::test]
 async fn a_leader_that_cannot_commit_is_fenced_and_a_frozen_voter_comes_back_in_step() {
     let mut cluster = Cluster::start(PEERS, Settings::default()).await;
@@ -176,11 +181,11 @@ async fn lost_snapshot(cluster: &Cluster) -> Option<layout::Snapshot> {
     cluster.bystander().run(|catalog| async move { Ok(catalog.survey_lost_snapshot().await) }).await.unwrap()
 }
 
-/// Five losses: a commit is on five disks, four go back, and the leader, who has the fifth, is frozen while
+/// Too many losses: a commit is on nine disks, eight go back, and the leader, who has the ninth, is frozen while
 /// the rest go on. So is `onlooker`, who has seen the commit. Returns the leader and the commit.
 async fn lose_a_commit(cluster: &mut Cluster, onlooker: Option<u32>) -> (u32, layout::Snapshot) {
     let voters = cluster.voters().await;
-    let (witness, forgetful, laggards) = (voters[0], &voters[1..5], &voters[5..]);
+    let (witness, forgetful, laggards) = (voters[0], &voters[1..9], &voters[9..]);
     cluster.kill(laggards.to_vec());
     let old: Vec<_> = forgetful.iter().flat_map(|&id| files(cluster, id)).collect();
     let acknowledged = append(cluster).await;
@@ -263,7 +268,7 @@ async fn running_voters_replace_their_lost_files() {
 #[tokio::test]
 async fn lost_voters_are_replaced_until_none_of_the_first_is_left() {
     let mut cluster =
-        Cluster::start(SEEDS + 8, Settings { voter_grace_ms: 1000, ..Settings::default() }).await;
+        Cluster::start(SEEDS + 12, Settings { voter_grace_ms: 1000, ..Settings::default() }).await;
     let first = cluster.voters().await;
     for lost in first.chunks(4) {
         append(&cluster).await;
@@ -274,7 +279,7 @@ async fn lost_voters_are_replaced_until_none_of_the_first_is_left() {
         cluster.robust().await;
     }
     cluster.revive(first.clone()).await;
-    assert_eq!(cluster.peer(first[0]).count().await.unwrap().1, 3);
+    assert_eq!(cluster.peer(first[0]).count().await.unwrap().1, 4);
 }
 
 #[tokio::test]
@@ -289,7 +294,7 @@ async fn a_draining_leader_hands_over_and_leaves() {
 #[tokio::test]
 async fn a_voter_that_slept_through_checkpoints_gets_one() {
     let mut cluster = cluster().await;
-    let sleeper = cluster.voters().await[8];
+    let sleeper = cluster.voters().await[12];
     cluster.freeze([sleeper]);
     let peer = cluster.bystander();
     for _ in 0..700 {
@@ -299,7 +304,7 @@ async fn a_voter_that_slept_through_checkpoints_gets_one() {
     append(&cluster).await;
     cluster.thaw();
     let others = cluster.voters().await.into_iter().filter(|&voter| voter != sleeper);
-    cluster.kill(others.skip(4).collect::<Vec<_>>());
+    cluster.kill(others.skip(8).collect::<Vec<_>>());
     append(&cluster).await;
     assert_eq!(eventually(async || cluster.peer(sleeper).count().await.ok()).await.1, 2);
 }
@@ -313,7 +318,7 @@ async fn five_lost_voters_need_an_operator() {
     assert_eq!(overrule(cluster.bystander()).await.unwrap_err(), OverruleError::NotNeeded);
     let acknowledged = append(&cluster).await;
     let voters = cluster.voters().await;
-    let lost = voters[4..].to_vec();
+    let lost = voters[8..].to_vec();
     cluster.kill(0..PEERS);
     wipe(&cluster, &lost);
     cluster.launch(0..PEERS);
@@ -327,16 +332,17 @@ async fn five_lost_voters_need_an_operator() {
 
 #[tokio::test]
 async fn of_recoveries_at_once_exactly_one_succeeds() {
-    let mut cluster = cluster().await;
+    // Thirteen are left.
+    let mut cluster = Cluster::start(18, Settings { voter_grace_ms: 600_000, ..Settings::default() }).await;
     let (acknowledged, voters) = (append(&cluster).await, cluster.voters().await);
-    cluster.kill(voters[4..].to_vec());
+    cluster.kill(voters[8..].to_vec());
     // At a voter, at others, twice at one peer, and late enough to hear of the winner on the way.
     let recover = async |(id, delay)| {
         sleep(Duration::from_millis(delay)).await;
         cluster.peer(id).run(|catalog| async move { Ok(catalog.overrule().await) }).await.unwrap()
     };
     let outcomes =
-        join_all([(voters[1], 0), (15, 0), (15, 0), (14, 0), (13, 20), (12, 300)].map(recover)).await;
+        join_all([(voters[1], 0), (17, 0), (17, 0), (16, 0), (15, 20), (14, 300)].map(recover)).await;
     assert_eq!(outcomes.iter().flatten().count(), 1, "{outcomes:?}");
     cluster.robust().await;
     assert!(append(&cluster).await > acknowledged);
@@ -434,17 +440,17 @@ async fn clients_are_never_misled_under_random_faults() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn voters_that_came_back_under_load_can_carry_the_majority() {
+async fn voters_that_came_back_under_load_can_carry_the_quorum() {
     let mut cluster = cluster().await;
     let voters = cluster.voters().await;
     let told = Arc::new(Mutex::new(Told { peers: vec![cluster.bystander()], ..Told::default() }));
     let load: Vec<_> = (0..4).map(|turn| tokio::spawn(client(told.clone(), cluster.table, turn))).collect();
-    // Each half can come back only if the other, which has just done so, commits with the leader.
-    for half in [&voters[1..5], &voters[5..], &voters[1..5]] {
-        cluster.kill(half.to_vec());
-        wipe(&cluster, &half[..2]);
+    // Each four can come back only if the others, who have just done so, commit with the leader.
+    for four in [&voters[1..5], &voters[5..9], &voters[9..], &voters[1..5]] {
+        cluster.kill(four.to_vec());
+        wipe(&cluster, &four[..2]);
         sleep(Duration::from_secs(1)).await;
-        cluster.revive(half.to_vec()).await;
+        cluster.revive(four.to_vec()).await;
     }
     stop(load).await;
 }

@@ -130,6 +130,7 @@ impl Status {
             ("rollups_pending", "Stripes that wait to be rolled up, once for each rollup", rollups.pending),
             ("rollups_abandoned", "Rollups that are no longer built", rollups.abandoned.len()),
             ("catalog_reachable", "1 if a majority of the voters answered", catalog.reachable.into()),
+            ("catalog_writable", "1 if enough voters answered for a commit", catalog.writable.into()),
             ("catalog_robust", "1 if the catalog could survive four more losses", catalog.robust.into()),
         ];
         let mut registry = Registry::with_prefix("shardcount_cluster");

@@ -53,7 +53,7 @@ enum Command {
     Drain(drain::Args),
     /// Drain a peer, then take it out of the cluster
     Remove(drain::Target),
-    /// Restart a catalog that has lost the majority of its voters for good
+    /// Restart a catalog that has lost five or more of its voters for good
     Recover(recover::Args),
     /// See it work: start a cluster, load logs, ask, freeze 4 peers, and ask again
     Demo(demo::Args),

@@ -35,6 +35,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         status["catalog"]["reachable"] == true,
         "nothing can be read, since the catalog has no majority within reach"
     );
+    ensure!(
+        status["catalog"]["writable"] == true,
+        "nothing can be committed, since too few of the catalog's voters are within reach"
+    );
     Ok(())
 }
 

@@ -1,6 +1,7 @@
 //! One seed from start to end: found a cluster, load it under faults, let it heal, perhaps lose the end of the
 //! catalog's log, do without some voters or replace some peers, destroy four, perhaps cut the power, and read everything back.
 
+use catalog::VOTERS;
 use futures::future::{OptionFuture, join, join_all, join3, join4, try_join_all};
 use layout::{PARITY, Snapshot, WIDTH};
 use net::PeerId;
@@ -86,8 +87,12 @@ impl World {
             let peers = status.peers.up == self.running().len() && status.peers.full.is_empty();
             // A rollup's chain may need the very members that are gone.
             let idle = status.stripes.moving == 0 && (status.rollups.pending == 0 || excused(&status) > 0);
-            let stripes = idle && status.stripes.degraded == excused(&status);
-            (peers && stripes && status.catalog.robust).then_some(status)
+            // Too few peers for all the voters leave every stripe degraded.
+            let whole = match self.running().len() {
+                ..VOTERS => status.catalog.writable,
+                _ => status.catalog.robust && status.stripes.degraded == excused(&status),
+            };
+            (peers && idle && whole).then_some(status)
         };
         self.eventually(&format!("all peers are up, and all stripes rolled up and {how}"), settled).await
     }

@@ -1,4 +1,4 @@
-//! Noticing that a commit was lost, which takes more than 4 voters that are silent or have old or empty disks.
+//! Noticing that a commit was lost, which takes more than 4 voters with old, rotten or empty disks.
 //!
 //! An old disk looks sound, so the voters may go on without the only one that still has a commit. Whenever a peer
 //! starts, or stops voting, it therefore asks them whether they have the last entry that it knows to be committed. If not, it
@@ -100,7 +100,7 @@ impl Node {
         *alarm = Some(snapshot);
         tracing::error!(
             %snapshot,
-            "the catalog has lost commits up to this snapshot: over 4 voters were silent or had old disks; \
+            "the catalog has lost commits up to this snapshot: over 4 voters had bad disks; \
              restart every peer, and see docs/operating.md"
         );
     }

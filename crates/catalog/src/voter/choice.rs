@@ -1,7 +1,7 @@
-//! Which peers should be the voters: 9 that answer, in as many failure domains as there are.
+//! Which peers should be the voters: 13 that answer, in as many failure domains as there are.
 //!
 //! A voter is replaced only by a learner that has caught up, and in one joint change, so that there are never
-//! fewer than 9. Nothing here does I/O: `steward` takes the steps.
+//! fewer than 13. Nothing here does I/O: `steward` takes the steps.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -105,10 +105,10 @@ mod tests {
     use super::*;
     use crate::{CellId, PeerInfo};
 
-    /// Takes every step, from peers 0 to 8 as voters. Returns the voters' machines.
+    /// Takes every step, from peers 0 to 12 as voters. Returns the voters' machines.
     fn settle(machine_of: impl Fn(u32) -> u32, dead: &[u32]) -> Vec<u32> {
         let mut common = Common::default();
-        for id in (0..60).map(PeerId) {
+        for id in (0..70).map(PeerId) {
             let (address, domain, up) = (String::new(), machine_of(id.0).to_string(), !dead.contains(&id.0));
             let peer = PeerInfo {
                 id,
@@ -125,7 +125,7 @@ mod tests {
             let silent_for = Duration::from_secs(if dead.contains(&peer.0) { 60 } else { 0 });
             (peer, Member { votes, silent_for, caught_up: true })
         };
-        let members = (0..9).map(|id| member(PeerId(id), true)).collect();
+        let members = (0..13).map(|id| member(PeerId(id), true)).collect();
         let mut now = Situation { leader: PeerId(0), members, common: &common, grace: PRESENT, lot: 0 };
         for _ in 0..30 {
             match now.next_step(|_| true) {
@@ -152,13 +152,13 @@ mod tests {
     #[test]
     fn voters_spread_as_far_as_the_machines_allow_and_then_stay() {
         assert_eq!(most_on_one(&settle(|peer| peer / 5, &[])), 1);
-        assert_eq!(most_on_one(&settle(|peer| peer / 20, &[])), 3);
-        assert_eq!(most_on_one(&settle(|_| 0, &[])), 9);
+        assert_eq!(most_on_one(&settle(|peer| peer / 24, &[])), 5);
+        assert_eq!(most_on_one(&settle(|_| 0, &[])), 13);
     }
 
     #[test]
     fn a_dead_voter_is_replaced_even_from_a_machine_that_has_one() {
-        let machines = settle(|peer| peer % 9, &[4, 13, 22, 31, 40, 49, 58]);
-        assert!(machines.len() == 9 && !machines.contains(&4));
+        let machines = settle(|peer| peer % 13, &[4, 17, 30, 43, 56, 69]);
+        assert!(machines.len() == 13 && !machines.contains(&4));
     }
 }

@@ -2,11 +2,12 @@
 //!
 //! A silent voter may be a live leader or candidate, and still count an acknowledgement or a vote that its sender
 //! has since forgotten. So those who answer first promise, on disk, to take part in no term below a new one, and only
-//! then say how far their logs go. A majority of them have sound disks, so no lower term can commit or elect again.
+//! then say how far their logs go. Any nine voters include five of them, and so one with a sound disk: no lower term
+//! can commit or elect again.
 //!
 //! The new term must be above any that a silent candidate has had a vote in. That is bounded because a voter grants
 //! a pre-vote only once it has stored the candidate's own term. Whoever stands in term `t + 1` has thus left `t` on a
-//! majority, and two more than the highest term heard is enough.
+//! quorum, and two more than the highest term heard is enough.
 
 use std::io;
 use std::sync::Arc;

@@ -25,7 +25,7 @@ use crate::state::State;
 const FILE: &str = "checkpoint";
 const CHUNK_BYTES: usize = 4 << 20;
 const CHUNK_LIMIT: Duration = Duration::from_secs(10);
-const MOST_PARCELS: usize = 12;
+const MOST_PARCELS: usize = 16;
 
 /// The state as of one entry. Raft calls this a snapshot, a word that has another meaning here.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,7 +75,12 @@ impl Checkpoint {
             cluster: self.state.cluster,
             index: self.membership.log_id().map_or(0, |id| id.index),
             voters: self.membership.voter_ids().map(PeerId).collect(),
-            members: self.membership.nodes().map(|(&id, node)| (PeerId(id), node.addr.clone())).collect(),
+            members: self
+                .membership
+                .membership()
+                .nodes()
+                .map(|(&id, node)| (PeerId(id), node.addr.clone()))
+                .collect(),
         })
     }
 

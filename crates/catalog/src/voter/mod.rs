@@ -11,6 +11,7 @@ mod log;
 mod model;
 mod oust;
 mod overrule;
+mod quorum;
 mod rejoin;
 mod replica;
 mod seat;
@@ -40,15 +41,16 @@ use tokio_util::sync::CancellationToken;
 use self::image::Image;
 use self::log::Log;
 pub use self::overrule::{OverruleError, Overruled};
+use self::quorum::{FEWEST_VOTERS, Members};
 use self::replica::{Machine, Replica};
 pub(crate) use self::seat::Seat;
 use self::transport::Transport;
 use crate::command::{Proposal, Verdict};
+use crate::files;
 use crate::node::Node;
 use crate::propose::{Pending, Queue};
-use crate::{VOTERS, files};
 
-openraft::declare_raft_types!(pub(crate) Types: D = Batch, R = Vec<Verdict>, NodeId = u32);
+openraft::declare_raft_types!(pub(crate) Types: D = Batch, R = Vec<Verdict>, NodeId = u32, Membership = Members);
 
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type LeaderId = alias::CommittedLeaderIdOf<Types>;
@@ -60,9 +62,12 @@ type Raft = openraft::Raft<Types, Machine>;
 const HEARTBEAT_MS: u64 = 200;
 /// openraft waits for a lease and then for a timeout, so an election starts after twice this much silence.
 const ELECTION_MS: std::ops::Range<u64> = 550..850;
-/// By count. An entry costs the voters some fifty packets and nine syncs, whatever it holds.
+/// By count. An entry costs the voters some seventy packets and thirteen syncs, whatever it holds.
 const ENTRIES: Batching =
     Batching { size: 2048, period: Duration::from_millis(10), delay: Duration::from_millis(20) };
+/// A leader that cannot commit falls silent for this long, by turns. Its followers may be too few for it and still so
+/// many that, while they hear it, the others cannot elect another.
+const SILENCE_MS: u64 = 2000;
 const WRITE_LIMIT: Duration = Duration::from_secs(2);
 
 /// The proposals of one entry, encoded once for the log and all followers.
@@ -116,6 +121,7 @@ impl Voter {
             // A voter that wakes from a pause must not depose a leader that the rest are content with. And
             // `fence` relies on it to bound the terms of silent candidates.
             enable_pre_vote: Some(true),
+            quorum_loss_probe_interval: Some(SILENCE_MS),
             enable_leader_restore: Some(false),
             allow_log_reversion: Some(true),
             snapshot_policy: SnapshotPolicy::Never,
@@ -173,7 +179,7 @@ impl Voter {
         self.raft.is_leader()
     }
 
-    /// Whether it has lately heard from a leader, or as one from a majority.
+    /// Whether it has lately heard from a leader, or as one from a quorum.
     pub fn is_in_touch(&self) -> bool {
         let metrics = self.raft.metrics();
         let metrics = metrics.borrow_watched();
@@ -201,7 +207,7 @@ impl Voter {
         }
     }
 
-    /// Commits a new entry, if this is the leader of a majority.
+    /// Commits a new entry, if this is the leader of a quorum.
     async fn write(&self, node: &Node, proposals: &[Proposal]) -> Option<(LogId, Vec<Verdict>)> {
         let written =
             node.within(WRITE_LIMIT, self.raft.client_write(Batch::of(proposals))).await.ok()?.ok()?;
@@ -214,8 +220,7 @@ impl Voter {
     }
 
     async fn commit(&self, node: &Node, batch: Vec<Pending>) -> Option<()> {
-        // After an overrule there are fewer voters for a moment, and a commit would not survive 4 losses.
-        node.roster().filter(|roster| roster.voters.len() >= VOTERS)?;
+        node.roster().filter(|roster| roster.voters.len() >= FEWEST_VOTERS)?;
         let wanted = batch.into_iter().filter(|pending| !pending.reply.is_closed());
         let (proposals, replies): (Vec<_>, Vec<_>) = wanted.map(|it| (it.proposal, it.reply)).unzip();
         let (mark, verdicts) = self.write(node, &proposals).await?;

@@ -3,7 +3,7 @@
 //! Raft's own timeout has to outlast the gaps between heartbeats, which an idle cluster wants long. But a peer whose
 //! proposal is stuck asks a voter who leads, and that voter can ping the leader itself. If it gets no answer it gives
 //! up the leader's *lease*, the promise not to vote for another, and canvasses. Each voter that it asks does likewise,
-//! on its own evidence. So a leader that a majority can hear is never deposed. Nothing else rests on the lease: reads
+//! on its own evidence. So a leader that a quorum can hear is never deposed. Nothing else rests on the lease: reads
 //! do not go through the leader.
 
 use std::sync::Arc;

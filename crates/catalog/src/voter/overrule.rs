@@ -10,14 +10,14 @@ use layout::Snapshot;
 use net::PeerId;
 use openraft::impls::leader_id_adv::LeaderId;
 use serde::Serialize;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::LogId;
 use super::claim::Claim;
 use super::image::{Checkpoint, Image};
 use super::survey::{Heard, best, surely_best};
 use crate::Access;
-use crate::node::Node;
+use crate::node::{Node, RETRY};
 use crate::state::State;
 
 /// More entries, terms and ids than a lost end of the log can have had: two months of the busiest log.
@@ -43,7 +43,7 @@ pub struct Overruled {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OverruleError {
-    #[error("the catalog has a majority, so there is nothing to recover")]
+    #[error("the catalog can commit, so there is nothing to recover")]
     NotNeeded,
     #[error("no peer that answers has a copy of the catalog; start more of the voters")]
     NoLog,
@@ -66,7 +66,7 @@ impl Node {
         // Noted before the wait: a catalog that another recovery starts from now on must not be replaced.
         let replaces = self.known_roster().await.index;
         let chance = if surely_best(&heard).is_ok() { LAST_CHANCE_TO_REJOIN } else { LAST_CHANCE };
-        if self.within(chance, self.read_mark()).await.is_ok() {
+        if self.within(chance, self.commit_something()).await.is_ok() {
             return Err(OverruleError::NotNeeded);
         }
         let arbiters = self.arbiters(&self.best_state(&heard).await?);
@@ -86,6 +86,13 @@ impl Node {
         tracing::warn!(%source, %kept, ?silent, "restarting the catalog on the operator's word");
         self.start_from(checkpoint).await?;
         Ok(Overruled { source, kept, resumed: Snapshot(index), silent })
+    }
+
+    /// A read would not do, since it needs fewer voters.
+    async fn commit_something(&self) {
+        while self.barrier(self.who_leads().await).await.is_none() {
+            sleep(RETRY).await;
+        }
     }
 
     pub async fn tokens_after_recovery(&self) -> Result<Access, OverruleError> {

@@ -5,11 +5,11 @@
 //!
 //! - **Through a leader**, which commits a new entry without this voter. Every earlier commit is in that
 //!   leader's log. And a candidate that this voter once backed can no longer win: its log lacks the new entry,
-//!   and its majority would overlap the one that has it.
+//!   and its quorum would overlap the one that has it.
 //! - **From a survey**, when too many have restarted for there to be a leader: it copies the best log among the
-//!   voters that answer (see `survey`). It waits a while for all nine, and then fences off the silent (see `fence`).
-//!   This is safe while at most 4 voters are silent or have old or empty disks. Past that it waits if it can tell,
-//!   and `alarm` speaks up later if it could not.
+//!   voters that answer (see `survey`). It waits a while for all 13, and then fences off the silent (see `fence`).
+//!   It takes 9 that answer, and is safe while at most 4 disks are bad (see `quorum`). Past that it waits if it can
+//!   tell, and `alarm` speaks up later if it could not.
 //!
 //! A new voter comes in the same way. `model` checks both ways, and that plain resuming loses commits.
 

@@ -85,7 +85,13 @@ impl Replica {
     /// The last entry applied, and the index of the membership unless that is half-way through a change.
     pub(super) fn progress(&self) -> (LogId, Option<u64>) {
         let (Checkpoint { last, membership, .. }, _) = &*self.applied.lock();
-        (*last, membership.log_id().filter(|_| membership.get_joint_config().len() == 1).map(|id| id.index))
+        (
+            *last,
+            membership
+                .log_id()
+                .filter(|_| membership.membership().get_joint_config().len() == 1)
+                .map(|id| id.index),
+        )
     }
 }
 

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::image::{Checkpoint, Image, Parcels};
 use super::rejoin::{Permit, Waiting};
-use super::survey::{Ledger, Survey};
+use super::survey::{Ledger, Seated, Survey};
 use super::{LogId, Voter, fence, log, transport};
 use crate::node::{Backoff, Node, RETRY};
 use crate::roster::ClusterId;
@@ -71,6 +71,7 @@ impl Node {
         }
         let node = self.clone();
         self.net.serve(move |_, Survey| std::future::ready(node.standing()));
+        self.serve(|node, _, Seated| async move { node.voter().map(drop) });
         self.serve(Node::answer_fetch);
         self.serve(Node::answer_barrier);
         self.serve(Node::answer_claim);

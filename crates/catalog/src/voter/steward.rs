@@ -1,4 +1,4 @@
-//! A voter's chores: checkpoints and, on the leader, placing new peers and keeping 9 good voters.
+//! A voter's chores: checkpoints and, on the leader, placing new peers and keeping 13 good voters.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -94,14 +94,15 @@ impl Voter {
 
     async fn mend_voters(&self, node: &Node, term: &mut Term) -> Option<()> {
         let metrics = self.raft.metrics().borrow_watched().clone();
-        let configs = metrics.membership_config.get_joint_config();
+        let membership = metrics.membership_config.membership();
+        let configs = membership.get_joint_config();
         let mut voters: BTreeSet<u32> = configs.last()?.clone();
         if configs.len() > 1 {
             // An earlier leader left this change half done.
             return self.raft.change_membership(voters, false).await.ok().map(drop);
         }
         let (heartbeats, matched) = (metrics.heartbeat?, metrics.replication?);
-        let ids: Vec<PeerId> = metrics.membership_config.nodes().map(|(&id, _)| PeerId(id)).collect();
+        let ids: Vec<PeerId> = membership.nodes().map(|(&id, _)| PeerId(id)).collect();
         term.expected.retain(|peer, _| ids.contains(peer));
         let members = ids.into_iter().map(|peer| {
             let expected = term.expected.entry(peer).or_insert_with(Instant::now).elapsed();
@@ -115,7 +116,7 @@ impl Voter {
         if common.peers.is_empty() {
             return None;
         }
-        let moved = metrics.membership_config.nodes().find_map(|(&id, member)| {
+        let moved = membership.nodes().find_map(|(&id, member)| {
             let peer = common.peers.get(&PeerId(id)).filter(|peer| peer.address != member.addr)?;
             Some(ChangeMembers::SetNodes([(id, BasicNode::new(&peer.address))].into()))
         });

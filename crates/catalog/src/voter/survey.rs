@@ -4,13 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use layout::Snapshot;
 use net::{PeerId, Request};
 use openraft::type_config::alias::MembershipOf;
 use serde::{Deserialize, Serialize};
 
+use super::quorum::{FEWEST_VOTERS, quorum};
 use super::{LogId, Types, Vote, Voter};
+use crate::LOSSES;
 use crate::node::Node;
 use crate::roster::Roster;
 
@@ -36,6 +40,15 @@ pub(crate) struct Standing {
     pub leads: bool,
     /// A committed snapshot that it knows to be lost.
     pub alarm: Option<Snapshot>,
+}
+
+/// Answered only by a peer that runs Raft.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Seated;
+
+impl Request for Seated {
+    type Reply = ();
+    const NAME: &'static str = "catalog.seated";
 }
 
 /// How far a peer's log goes.
@@ -88,9 +101,9 @@ impl Ledger {
 
 /// [`best`], if it holds every entry committed so far. Silent voters may commit more unless they are fenced off.
 ///
-/// A committed entry was on 5 of 9 disks. While at most 4 voters are silent or have empty or old disks, one of the
-/// five is heard with the entry. Old disks cannot be seen, so only the others are counted. If the voters have
-/// changed since the best log, that change was itself such an entry.
+/// A committed entry was on 9 of 13 disks, so on five of any nine that answer. While at most 4 disks are bad, one of
+/// the five is heard with the entry. Old disks cannot be seen, but five empty ones show that more are bad. If the
+/// voters have changed since the best log, that change was itself such an entry.
 pub(super) fn surely_best(heard: &Heard) -> Result<(PeerId, &Ledger, Vote), Doubt> {
     let (peer, ledger, vote) = best(heard).ok_or(Doubt::NoLog)?;
     if heard.values().flat_map(|standing| &standing.roster).any(|roster| roster.index > ledger.last.index) {
@@ -102,7 +115,8 @@ pub(super) fn surely_best(heard: &Heard) -> Result<(PeerId, &Ledger, Vote), Doub
             voters.iter().filter_map(|voter| heard.get(voter)).filter(|it| it.ledger.is_none()).count();
         // At the founding only the founder has a log, and nothing has been committed.
         let founding = ledger.last.index == 0 && silent == 0;
-        if silent + empty > (voters.len() - 1) / 2 && !founding {
+        let too_few = voters.len() - silent < quorum(voters.len());
+        if (too_few || empty >= voters.len().min(LOSSES + 1)) && !founding {
             return Err(Doubt::TooManyLost { silent, empty });
         }
     }
@@ -150,6 +164,15 @@ impl Node {
         };
         let peers: BTreeSet<PeerId> = peers.into_iter().collect();
         join_all(peers.into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    /// Whether enough voters run Raft, and answer, for a client's commit.
+    pub async fn has_quorum(&self) -> bool {
+        let voters = self.voters_by_health();
+        let needed = quorum(voters.len());
+        let calls: FuturesUnordered<_> = voters.iter().map(|&voter| self.call(voter, Seated)).collect();
+        let seated = calls.filter_map(std::future::ready).take(needed).count();
+        voters.len() >= FEWEST_VOTERS && self.within(SURVEY_LIMIT, seated).await == Ok(needed)
     }
 
     /// Resolves once `peer` is frozen rather than slow, for calls that are costly to start again.

@@ -83,6 +83,8 @@ pub struct CatalogStatus {
     pub voters: Vec<String>,
     /// Whether a majority of the voters answered. If not, no query can be.
     pub reachable: bool,
+    /// Whether 9 of the 13 answered. If not, nothing can be committed: no append, no statement and no repair.
+    pub writable: bool,
     /// Whether it could survive four more losses.
     pub robust: bool,
     /// An alarm: commits up to this snapshot were acknowledged and then lost.
@@ -175,8 +177,10 @@ impl Peer {
         let view = fresh.clone().unwrap_or_else(|| catalog.view());
         let surveys = join_all(view.cells().map(|cell| self.survey_of(&view, cell)));
         let lost = timeout(PATIENCE, catalog.survey_lost_snapshot());
-        let (surveys, robust, lost) = tokio::join!(surveys, timeout(PATIENCE * 2, catalog.robust()), lost);
-        let robust = fresh.is_some() && robust == Ok(true);
+        let (robust, writable) =
+            (timeout(PATIENCE * 2, catalog.robust()), timeout(PATIENCE * 2, catalog.writable()));
+        let (surveys, robust, writable, lost) = tokio::join!(surveys, robust, writable, lost);
+        let [robust, writable] = [robust, writable].map(|it| fresh.is_some() && it == Ok(true));
         let mut all = Survey::default();
         let surveys = surveys.into_iter().collect::<Result<Vec<_>, _>>()?;
         for Survey { silent, groups, stripes, pending_rollups, .. } in &surveys {
@@ -223,6 +227,7 @@ impl Peer {
                 leader: catalog.leader().map(|id| id.to_string()),
                 voters: catalog.voters().iter().map(PeerId::to_string).collect(),
                 reachable: fresh.is_some(),
+                writable,
                 robust,
                 lost_snapshot: lost.unwrap_or_else(|_| catalog.lost_snapshot()).map(|snapshot| snapshot.0),
             },

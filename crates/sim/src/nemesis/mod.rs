@@ -9,6 +9,7 @@ mod lost_log;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
+use catalog::VOTERS;
 use futures::future::{join, join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use net::PeerId;
@@ -37,7 +38,7 @@ enum Fault {
     Blackout,
     /// Four disks are lost the moment after an acknowledgement.
     Ambush,
-    /// A bare majority of the voters commits, and then some of it forgets.
+    /// A bare quorum of the voters commits, and then some of it forgets.
     Amnesia,
     /// Four disks are lost while fragments move.
     Drain,
@@ -57,7 +58,7 @@ pub struct Nemesis<'a> {
 
 impl<'a> Nemesis<'a> {
     pub fn new(world: &'a World) -> Self {
-        let voters = RefCell::new(world.peers().take(9).collect());
+        let voters = RefCell::new(world.peers().take(VOTERS).collect());
         let (backups, losses, rotten) = Default::default();
         Nemesis { world, dice: world.dice.fork(), backups, losses, rotten, voters }
     }
@@ -236,18 +237,20 @@ impl<'a> Nemesis<'a> {
         join(self.impairing(&[straggler], self.slow_down(&[straggler], 1000)), ambush).await;
     }
 
+    /// Those who remember stay away for longer than the rest wait for them.
     async fn amnesia(&self) {
-        let voters = self.voters.borrow().clone();
-        let (majority, ignorant) = voters.split_at(voters.len().min(5));
+        let (dice, voters) = (&self.dice, self.voters.borrow().clone());
+        let (quorum, ignorant) = voters.split_at(voters.len().min(VOTERS - MOST_LOSSES as usize));
         let links: Vec<_> =
-            majority.iter().flat_map(|&from| ignorant.iter().map(move |&to| (from, to))).collect();
+            quorum.iter().flat_map(|&from| ignorant.iter().map(move |&to| (from, to))).collect();
         self.back_up();
         let forget = async {
             self.worsen_until(links, Condition { cuts: 1, delay: 0 }, self.next_ack()).await;
-            let majority = self.dice.some(5, majority.iter().copied());
-            let (forgetful, absent) = majority.split_at(self.dice.roll(0..majority.len() as u64) as usize);
-            let forget = self.strike_all(forgetful, &[Blow::OldDisk], || self.dice.scale(500));
-            join(forget, self.strike_all(absent, &[Blow::PowerLoss], || self.dice.roll(3000..6000))).await;
+            let forgetful = dice.some(dice.roll(0..MOST_LOSSES + 1), quorum.iter().copied());
+            let mindful = quorum.iter().copied().filter(|peer| !forgetful.contains(peer));
+            let absent = dice.some(dice.roll(3..10), mindful);
+            let forget = self.strike_all(&forgetful, &[Blow::OldDisk], || dice.scale(500));
+            join(forget, self.strike_all(&absent, &[Blow::PowerLoss], || dice.roll(13_000..22_000))).await;
         };
         self.impairing(&voters, forget).await;
     }
