@@ -2,15 +2,20 @@
 //!
 //! Thirteen voters cannot serve thousands of peers, or even shake hands with them all. So changes, proposals and reads go
 //! through a cell's *feeders*. The hard part is to keep it so under load, when everyone looks stalled now and then:
-//! peers that then went round their feeders would bring the voters down, and keep them down.
+//! peers that then went round their feeders would bring the voters down, and keep them down. So a peer leaves a feeder
+//! only if that has long been silent, or says itself that the voters have.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::join_all;
 use imbl::OrdSet;
-use net::{Health, PeerId};
+use net::{Health, PeerId, Request};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::node::Node;
@@ -23,6 +28,17 @@ const FEEDERS: usize = 3;
 /// A peer keeps to its feeders until all are gone, or have been silent for this long and for some patiences.
 const LOYALTY: Duration = Duration::from_secs(1);
 const LOYAL_TIMEOUTS: u32 = 5;
+/// How often feeders are asked whether they are cut off, while one is or somebody waits in vain.
+const ASK_EVERY: Duration = Duration::from_secs(2);
+
+/// Whether most voters have long been silent to the receiver.
+#[derive(Serialize, Deserialize)]
+struct IsCutOff;
+
+impl Request for IsCutOff {
+    type Reply = bool;
+    const NAME: &'static str = "catalog.is_cut_off";
+}
 
 /// The order in which a cell's peers take on its duties: detectors from the lowest, and feeders mostly from the highest. Ids
 /// would not do, since a machine's peers have neighbouring ones, and a few machines would get every cell's duties.
@@ -77,8 +93,55 @@ impl View {
 }
 
 impl Node {
+    pub fn start_checking_feeders(self: &Arc<Self>) {
+        self.serve(|node, _, IsCutOff| async move {
+            let voters = node.own_voters();
+            // Nobody is known to be silent unless somebody asks.
+            voters.iter().for_each(|&voter| node.net.ping(voter, ASK_EVERY));
+            Some(voters.iter().filter(|&&voter| node.has_long_been_silent(voter)).count() * 2 > voters.len())
+        });
+        self.spawn(self.clone().check_feeders());
+    }
+
+    async fn check_feeders(self: Arc<Self>) {
+        loop {
+            if self.feed.cut_off.lock().is_empty() {
+                self.feed.let_down.notified().await;
+            }
+            let ask = async |feeder| {
+                let is_cut_off = self.net.within(LOYALTY, self.call(feeder, IsCutOff)).await.flatten();
+                is_cut_off.unwrap_or_else(|| self.feed.cut_off.lock().contains(&feeder)).then_some(feeder)
+            };
+            let cut_off = join_all(self.appointed_feeders().into_iter().map(ask)).await;
+            *self.feed.cut_off.lock() = cut_off.into_iter().flatten().collect();
+            sleep(self.hedge_after(ASK_EVERY)).await;
+        }
+    }
+
+    /// Runs beside a request that goes through the feeders, and has them checked if that takes long.
+    pub async fn doubt_feeders<T>(&self) -> T {
+        loop {
+            self.net.outlast(LOYALTY).await;
+            self.feed.let_down.notify_one();
+        }
+    }
+
+    pub fn has_long_been_silent(&self, peer: PeerId) -> bool {
+        match self.net.health(peer) {
+            Health::Up | Health::Late => false,
+            Health::Suspect => self.net.unanswered(peer) > LOYALTY.max(self.net.timeout() * LOYAL_TIMEOUTS),
+            Health::Down => true,
+        }
+    }
+
     /// The feeders between this peer and the voters. None if it deals with the voters itself.
     pub fn feeders(&self) -> Vec<PeerId> {
+        let mut feeders = self.appointed_feeders();
+        feeders.retain(|feeder| !self.feed.cut_off.lock().contains(feeder));
+        feeders
+    }
+
+    fn appointed_feeders(&self) -> Vec<PeerId> {
         let view = self.feed.view();
         let feeders: Vec<PeerId> = match &*self.feed.place.borrow() {
             _ if view.snapshot.0 > 0 => view.feeders(view.cell),
@@ -94,11 +157,7 @@ impl Node {
     pub fn go_betweens(&self) -> Vec<PeerId> {
         let mut feeders = self.feeders();
         feeders.sort_by_cached_key(|&feeder| self.net.health(feeder));
-        let is_useless = |&feeder: &PeerId| match self.net.health(feeder) {
-            Health::Up | Health::Late => false,
-            Health::Suspect => self.net.unanswered(feeder) > LOYALTY.max(self.net.timeout() * LOYAL_TIMEOUTS),
-            Health::Down => true,
-        };
+        let is_useless = |&feeder: &PeerId| self.has_long_been_silent(feeder);
         if self.feed.bypassed.load(Relaxed) || feeders.iter().all(is_useless) {
             feeders.clear();
         }

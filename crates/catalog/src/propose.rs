@@ -1,6 +1,6 @@
 //! The way of a proposal to the leader: batched on its own peer, then by its cell's first feeder, then by one of the
 //! voters, then by the leader. So the leader hears from twelve peers, however many there are. Without feeders it is
-//! asked directly.
+//! asked directly, or through another voter if only the link to it is broken.
 //!
 //! A batch is sent again whenever its fate is unknown, for as long as anyone waits for it. That is safe
 //! because the state machine knows a second delivery.
@@ -138,7 +138,7 @@ impl Node {
                     failed.push(relay);
                     self.submit_through(relay, proposals, is_own).await
                 }
-                None if relays.is_empty() => self.submit_to_leader(proposals).await,
+                None if relays.is_empty() => self.submit_to_leader(proposals, is_own).await,
                 None => {
                     failed.clear();
                     sleep(self.hedge_after(pause.next())).await;
@@ -189,12 +189,13 @@ impl Node {
             biased;
             reply = self.call(relay, Submit { proposals, relay: true }) => reply?,
             () = outdone => return None,
+            never = self.doubt_feeders() => never,
         };
         *self.outbox.leader.lock() = leader;
         Some(receipts)
     }
 
-    async fn submit_to_leader(&self, proposals: Vec<Proposal>) -> Option<Vec<Receipt>> {
+    async fn submit_to_leader(&self, proposals: Vec<Proposal>, is_own: bool) -> Option<Vec<Receipt>> {
         // A voter that has lost touch with the rest would name the same leader for ever.
         let known = *self.outbox.leader.lock();
         let leader = match known {
@@ -202,6 +203,21 @@ impl Node {
             None => self.within(HOLD_LIMIT, self.who_leads()).await.ok()?,
         };
         *self.outbox.leader.lock() = Some(leader);
+        // The voters may hear a leader that this peer cannot reach, and then they will choose no other.
+        let way_round = || {
+            let is_other = |&voter: &PeerId| voter != self.me() && !self.net.health(voter).is_silent();
+            let is_needed = is_own && self.has_long_been_silent(leader);
+            is_needed.then(|| self.voters_by_health().into_iter().find(is_other)).flatten()
+        };
+        if let Some(voter) = way_round() {
+            let submit = self.call(voter, Submit { proposals, relay: true });
+            let reply = self.within(HOLD_LIMIT, submit).await.ok().flatten();
+            *self.outbox.leader.lock() = reply.as_ref().and_then(|(_, leader)| *leader);
+            if reply.is_none() {
+                sleep(RETRY).await;
+            }
+            return reply.map(|(receipts, _)| receipts);
+        }
         tokio::select! {
             biased;
             reply = self.call(leader, Submit { proposals, relay: false }) => match reply {
@@ -212,7 +228,7 @@ impl Node {
                     return refusal.map(|(none, _)| none);
                 }
             },
-            successor = self.successor_of(leader) => *self.outbox.leader.lock() = Some(successor),
+            named = self.successor_of(leader, || way_round().is_some()) => *self.outbox.leader.lock() = Some(named),
         }
         None
     }
@@ -221,13 +237,13 @@ impl Node {
         self.hedged(|| self.voters_by_health(), self.hedge_after(RETRY), WhoLeads).await
     }
 
-    /// Resolves if `leader` stalls and a voter names another.
-    async fn successor_of(&self, leader: PeerId) -> PeerId {
+    /// Resolves if `leader` stalls and a voter names another, or the same one once that is `given_up`.
+    async fn successor_of(&self, leader: PeerId, given_up: impl Fn() -> bool) -> PeerId {
         sleep(UNWATCHED).await;
         loop {
             self.net.stalled(leader).await;
             match self.who_leads().await {
-                named if named == leader => sleep(self.hedge_after(RETRY)).await,
+                named if named == leader && !given_up() => sleep(self.hedge_after(RETRY)).await,
                 successor => return successor,
             }
         }

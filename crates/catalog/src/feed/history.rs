@@ -14,6 +14,8 @@ use crate::{CellId, View};
 /// when there is no time to send them.
 const LEAST_ENTRIES: u64 = 64;
 const MOST_STRETCH: usize = 4;
+/// All of a history may go into one message, so few large changes must not add up to more than that holds.
+const MOST_BYTES: usize = 16 << 20;
 
 /// What brings a view up to date.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,28 +36,35 @@ pub(crate) struct History {
     /// Every change after this is here.
     base: Snapshot,
     changes: VecDeque<(Snapshot, Change)>,
+    /// What they take on the wire.
+    weight: usize,
+}
+
+fn weight(change: &Change) -> usize {
+    postcard::experimental::serialized_size(change).expect("a change can be serialised")
 }
 
 impl History {
     pub fn after(base: Snapshot) -> History {
-        History { base, changes: VecDeque::new() }
+        History { base, ..History::default() }
     }
 
     pub fn push(&mut self, snapshot: Snapshot, change: Change, capacity: usize) {
         let is_spare = |len: usize, oldest: Snapshot| {
             len >= capacity && oldest.0 + LEAST_ENTRIES < snapshot.0 || len >= capacity * MOST_STRETCH
         };
-        while let Some(&(forgotten, _)) = self.changes.front()
-            && is_spare(self.changes.len(), forgotten)
+        self.weight += weight(&change);
+        while let Some((forgotten, oldest)) = self.changes.front()
+            && (is_spare(self.changes.len(), *forgotten) || self.weight > MOST_BYTES)
         {
+            (self.base, self.weight) = (*forgotten, self.weight - weight(oldest));
             self.changes.pop_front();
-            self.base = forgotten;
         }
         self.changes.push_back((snapshot, change));
     }
 
     pub fn bytes(&self) -> usize {
-        self.changes.capacity() * size_of::<(Snapshot, Change)>()
+        self.changes.capacity() * size_of::<(Snapshot, Change)>() + self.weight
     }
 
     /// `None` if the asker has no view yet, or one so old that it needs a whole one.

@@ -47,6 +47,10 @@ pub(crate) struct Feed {
     confirmed: Mutex<Option<Instant>>,
     /// Whether that was a voter, because every feeder had failed.
     pub bypassed: AtomicBool,
+    /// The feeders that last said that they cannot reach the voters.
+    pub cut_off: Mutex<Vec<PeerId>>,
+    /// Somebody has waited long for the feeders.
+    pub let_down: Notify,
     /// Somebody found the view behind, so the upstream may be frozen.
     doubted: Notify,
     /// Held by the one who pulls for all who are waiting.
@@ -106,6 +110,7 @@ impl Node {
     pub fn start_feed(self: &Arc<Self>) {
         self.serve(Node::answer_pull);
         self.spawn(self.clone().follow());
+        self.start_checking_feeders();
     }
 
     /// Whom to follow, the best first. The order holds still, so that an idle peer keeps one connection.
@@ -144,7 +149,10 @@ impl Node {
                         self.rest(!feeders.is_empty()).await;
                     }
                 }
-                None => failed.push((upstream, Instant::now())),
+                None => {
+                    failed.push((upstream, Instant::now()));
+                    self.feed.let_down.notify_one();
+                }
             }
         }
     }

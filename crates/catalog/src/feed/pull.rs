@@ -73,6 +73,7 @@ impl Node {
             biased;
             view = self.feed.reaches(until) => view,
             never = pull => never,
+            never = self.doubt_feeders() => never,
         }
     }
 

@@ -115,6 +115,7 @@ impl Node {
             biased;
             mark = itself => mark,
             mark = self.hedged(|| self.go_betweens(), self.hedge_after(HEDGE), ReadFor) => mark,
+            never = self.doubt_feeders() => never,
         }
     }
 

@@ -21,11 +21,19 @@ const MOST_DELETIONS: usize = 1024;
 /// has the earliest of its peers' clocks. One that is silent has reached nothing, for as long as it is in the cell: were
 /// those that are down left out, an outage would make any two wrong clocks a majority.
 pub(super) fn agreed_time(view: &View, clock: impl Fn(PeerId) -> Option<SystemTime>) -> Option<i64> {
-    let cell = || view.peers_of(view.cell());
+    time_of(&Vec::from_iter(view.peers_of(view.cell())), view.peers(), clock)
+}
+
+fn time_of<'a>(
+    cell: &[&PeerInfo],
+    mut cluster: impl Iterator<Item = &'a PeerInfo>,
+    clock: impl Fn(PeerId) -> Option<SystemTime>,
+) -> Option<i64> {
+    let cell = || cell.iter().copied();
     // A cell on one machine has one clock. That is believed only if the cluster has no other.
     let first = cell().next()?;
     let is_beside = |peer: &PeerInfo| peer.domain == first.domain;
-    if cell().all(is_beside) && !view.peers().all(is_beside) {
+    if cell().all(is_beside) && !cluster.all(is_beside) {
         return None;
     }
     let time = reached_by_most(cell().map(|peer| (peer.domain.as_str(), clock(peer.id))))?;
@@ -114,6 +122,22 @@ mod tests {
         // A wrong clock is no majority of those who happen to answer.
         assert_eq!(time(&[("a", Some(999)), ("b", None), ("c", None)]), None);
         assert_eq!(time(&[("a", Some(999)), ("b", Some(10)), ("b", None), ("c", None)]), Some(10));
+    }
+
+    #[test]
+    fn machines_that_are_down_still_outvote_wrong_clocks() {
+        let peer = |id: u32| {
+            let (address, cell, condition) = Default::default();
+            let (domain, up) = (id.to_string(), id < 3);
+            PeerInfo { id: PeerId(id), address, cell, domain, up, draining: false, condition }
+        };
+        let peers = Vec::from_iter((0..14).map(peer));
+        let clock = |peer: PeerId| {
+            Some(
+                SystemTime::UNIX_EPOCH + Duration::from_micros([999, 999, 10].get(peer.0 as usize).copied()?),
+            )
+        };
+        assert_eq!(time_of(&Vec::from_iter(&peers), peers.iter(), clock), None);
     }
 
     #[test]

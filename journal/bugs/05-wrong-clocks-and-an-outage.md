@@ -1,0 +1,13 @@
+# 05. Two wrong clocks and a rolling outage expire a whole table
+
+**Fixed.**
+
+**How it showed.** Two of a cell's 14 clocks were a year ahead. Eleven other peers were stopped, a few at a time. The horizon jumped a year, and every row of the table was deleted.
+
+**Cause.** The detector took the time that most of the *live* machines had reached. As peers were marked down, two wrong clocks became most of them.
+
+**Fix.** `peer::detector::expiry::agreed_time` counts every machine of the cell. One that is silent has reached no time.
+
+**Cost.** A cell expires nothing while half of its machines are away, until they return or are removed.
+
+**Tests.** `machines_that_are_down_still_outvote_wrong_clocks` in `expiry.rs`, and the scenario `clocks-alone` of `tools/promises`.

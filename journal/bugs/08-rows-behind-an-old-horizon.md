@@ -1,0 +1,19 @@
+# 08. Rows behind an old horizon are acknowledged and deleted
+
+**Fixed.**
+
+**How it showed.** A retention was set too short, and then reset or lengthened. The expired rows were loaded again. Every append got 200, and none was ever seen.
+
+**Cause.** The horizon outlives the retention that set it, and no append was checked against it.
+
+**Fix.** The catalog remembers the period from which the horizon was worked out. If the present one is longer, the times in between are *closed*
+(`Retention::closed_times`), and an append with a row among them gets `bad_rows`. The writer looks at the rows, and the catalog checks at the commit that it looked for the
+right times, so an `ALTER` that the writer has not heard of changes nothing. A retry of a committed sequence still gets its first reply.
+
+Showing such rows was the other way. But then `retained_from` would no longer say which rows an answer has.
+
+**Cost.** One such row refuses its whole append. The catalog reads no clock, so the closed times stay as they were at the `ALTER` until the horizon next moves, and may take in rows
+that are by then too old for the new retention too. A commit and a table's retention each have another field.
+
+**Tests.** `test_horizon.py`, and `a_commit_is_checked_against_the_times_that_are_closed_when_it_arrives`. `test_retention.py` expected such rows to be acknowledged and lost, and now expects the refusal.
+The simulation accepts `bad_rows` only for an old row, and only after the retention has been changed.

@@ -1,0 +1,17 @@
+# 73. A small cell uses up its spares, and its groups multiply
+
+**Open.** No fix is possible while invariant 1 stands.
+
+**How it showed.** On 18 peers, four were away for longer than the grace, and came back. Then another died, and its stripe stayed degraded with 17 peers up.
+On 20 peers, eight outages left up to 12 groups, which did not fold back.
+
+**Cause.** A peer that has had one slot of a stripe never gets another (`placement::clashes`).
+
+**Why it cannot be mended.** Each slot is blind to one family of each slice, and which one differs from slot to slot. A peer that has had two slots may have been shown every family of some
+slice, and so complete records. In the test each of the 17 living peers has had a slot, and none has had the dead peer's. Swapping does not help: whoever fills the empty slot gets a second one.
+The groups multiply for the same reason, since stripes with different pasts need different members. That costs only time, and there are never more groups than stripes.
+
+**The true threshold.** A stripe outlasts as many replacements as its cell has peers beyond 14. A returning peer can always take its own slot back. A new peer ends it.
+`docs/promises.md` said "many faults", and now says this.
+
+**Tests.** `test_spares_used_up.py`, both expected to fail.
