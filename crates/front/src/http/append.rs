@@ -128,6 +128,10 @@ impl Parameters {
     fn producer(self) -> Result<Option<(String, u64)>, Refusal> {
         match (self.producer, self.sequence) {
             (None, None) => Ok(None),
+            // Bytes that are not UTF-8 have all become this one character by now, which would merge names.
+            (Some(name), _) if name.contains(char::REPLACEMENT_CHARACTER) => {
+                Err(Refusal::bad_request("give the producer's name in UTF-8, and without U+FFFD"))
+            }
             (Some(name), Some(sequence)) if (1..=MAX_PRODUCER_BYTES).contains(&name.len()) => {
                 Ok(Some((name, sequence)))
             }
