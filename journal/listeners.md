@@ -17,7 +17,8 @@ A spool on disk would ride out restarts, but it would hold complete records. So 
 
 An append that gets `no_quorum` may have been committed, so it must go again under a producer and a sequence. A new name for each start would use
 up the catalog's room. A sequence from the clock fails on a switch that boots in 1970. So a listener sends an empty append with sequence 0, whose refusal names
-the latest, and goes on two above that: the one between may still be on its way from before the restart, and would make the new batch look like a retry.
+the latest. The one after that may still be on its way from before the restart, and would make a new batch look like a retry. So it commits a second empty
+append two above the latest, and goes on from there.
 
 ## The parsers
 

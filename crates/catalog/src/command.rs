@@ -205,6 +205,8 @@ pub struct Commit {
     /// A producer's name and sequence.
     pub producer: Option<(String, u64)>,
     pub author: Author,
+    /// Of a producer's rows. It tells a retry from other rows once the producer's token has been replaced.
+    pub digest: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -259,6 +261,8 @@ pub enum Refusal {
     ViewColumnsDiffer,
     #[error("the view would read itself")]
     ViewReadsItself,
+    #[error("the producer belongs to another token")]
+    ForeignProducer,
 }
 
 /// A command as it is stored in the log.

@@ -6,7 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use peer::{Error, Peer};
+use arrow::array::RecordBatch;
+use layout::Table;
+use peer::{Ack, Error, Peer};
 use tokio::time::{Instant, sleep};
 
 use crate::counters::{Counters, Loss};
@@ -30,56 +32,70 @@ struct Producer {
 pub async fn run(peer: Peer, table: String, name: String, mut batches: Batches, counters: Arc<Counters>) {
     let mut producer = Producer { peer, table, name, sequence: None, warned: None };
     while let Some(batch) = batches.next().await {
-        if producer.settle(&batch).await {
-            counters.stored.inc_by(batch.len() as u64);
-        } else {
-            counters.lose(Loss::Refused, batch.len());
-        }
+        let stored = producer.settle(&batch).await;
+        counters.stored.inc_by(stored);
+        counters.lose(Loss::Refused, batch.len().saturating_sub(stored as usize));
         batches.release(batch);
     }
 }
 
 impl Producer {
-    /// Whether the batch is stored. A missing table is waited for, like missing peers.
-    async fn settle(&mut self, batch: &[Record]) -> bool {
+    /// How many of the records are stored. A missing table is waited for, like missing peers.
+    async fn settle(&mut self, batch: &[Record]) -> u64 {
         let mut pause = SHORTEST_PAUSE;
         loop {
-            let outcome = self.attempt(batch).await;
-            outcome.as_ref().err().into_iter().for_each(|error| self.warn(error));
-            match outcome {
-                Ok(()) | Err(Error::BadRows(_) | Error::TooLarge(_)) => {
+            match self.attempt(batch).await {
+                Ok(ack) => {
                     self.sequence = self.sequence.map(|sequence| sequence + 1);
-                    return outcome.is_ok();
+                    return ack.rows;
                 }
-                // Somebody else has used this producer's name.
-                Err(Error::StaleSequence { .. }) => self.sequence = None,
-                Err(_) => {}
+                Err(error) => {
+                    self.warn(&error);
+                    // Another process has run as this peer.
+                    if matches!(error, Error::StaleSequence { .. }) {
+                        self.sequence = None;
+                    }
+                }
             }
             sleep(pause).await;
             pause = (pause * 2).min(LONGEST_PAUSE);
         }
     }
 
-    async fn attempt(&mut self, batch: &[Record]) -> Result<(), Error> {
+    async fn attempt(&mut self, batch: &[Record]) -> Result<Ack, Error> {
         let table = self.peer.table(&self.table).await?;
-        let rows =
-            record::rows(batch, &table.schema.arrow()).map_err(|why| Error::BadRows(why.to_string()))?;
-        let append = |rows, sequence| self.peer.append(&table, rows, Some((self.name.clone(), sequence)));
         let sequence = match self.sequence {
             Some(sequence) => sequence,
-            None => {
-                // The refusal of the lowest sequence names the latest.
-                let latest = match append(rows.slice(0, 0), 0).await {
-                    Err(Error::StaleSequence { latest }) => latest,
-                    first => first.map(|_| 0)?,
-                };
-                // The one after it may still be on its way from before the restart.
-                latest.saturating_add(2)
-            }
+            None => self.first_sequence(&table).await?,
         };
-        let outcome = append(rows, sequence).await;
         self.sequence = Some(sequence);
-        outcome.map(drop)
+        let (rows, misfit) = record::rows(batch, &table.schema.arrow());
+        misfit.into_iter().for_each(|why| self.warn(&Error::BadRows(why.to_string())));
+        match self.peer.append(&table, rows, Some((self.name.clone(), sequence))).await {
+            Err(error @ (Error::BadRows(_) | Error::TooLarge(_))) => {
+                self.warn(&error);
+                // An earlier attempt may have been committed, or be on its way. This settles it.
+                self.append_nothing(&table, sequence).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// One that no earlier run has sent rows under. Each run sends them only under the sequence after a committed one.
+    async fn first_sequence(&self, table: &Arc<Table>) -> Result<u64, Error> {
+        // The refusal of the lowest sequence names the latest.
+        let latest = match self.append_nothing(table, 0).await {
+            Err(Error::StaleSequence { latest }) => latest,
+            first => first.map(|_| 0)?,
+        };
+        // The one after it may still be on its way from before the restart. This shuts it out.
+        self.append_nothing(table, latest + 2).await?;
+        Ok(latest + 3)
+    }
+
+    async fn append_nothing(&self, table: &Arc<Table>, sequence: u64) -> Result<Ack, Error> {
+        let nothing = RecordBatch::new_empty(table.schema.arrow());
+        self.peer.append(table, nothing, Some((self.name.clone(), sequence))).await
     }
 
     fn warn(&mut self, error: &Error) {

@@ -50,7 +50,7 @@ pub fn start(listeners: Vec<Listener>, peer: &Peer, host: &Host) -> Result<(), S
         let (queue, batches) = queue::bounded();
         let counters = receive::start(listener, queue, host.clone(), runtime.handle())
             .map_err(|error| StartError::Bind(address, error))?;
-        let producer = format!("listener-{}-{number}", peer.id());
+        let producer = peer.producer_of_listener(number);
         tokio::spawn(host::vital(deliver::run(peer.clone(), table, producer, batches, counters.clone())));
         all_counters.push(counters);
         Ok(())

@@ -3,10 +3,9 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
-use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Field, SchemaRef};
-use arrow::error::ArrowError;
+use arrow::array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringArray, new_null_array};
+use arrow::compute::{cast, filter};
+use arrow::datatypes::{DataType, SchemaRef};
 
 /// Microseconds since 1970, in the years 1 to 9999.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -114,28 +113,37 @@ impl Record {
 
 /// It never quotes a value, since it is logged.
 #[derive(Debug, thiserror::Error)]
-pub enum Misfit {
-    #[error("the type of column {0} cannot hold what the listener has for it")]
-    Type(String),
-    #[error(transparent)]
-    Null(ArrowError),
+#[error("column {0} cannot hold what the listener has for it")]
+pub struct Misfit(String);
+
+/// The rows of the records that the table can hold, and why if that is not all of them. Columns are matched by name.
+/// One that the records know nothing of is NULL.
+pub fn rows(records: &[Record], schema: &SchemaRef) -> (RecordBatch, Option<Misfit>) {
+    let (mut fits, mut misfit, mut columns) = (vec![true; records.len()], None, Vec::new());
+    for field in schema.fields() {
+        let (name, ty) = (field.name(), field.data_type());
+        let given = values(records, name);
+        // What cannot be cast becomes NULL.
+        let column = cast(&given, ty).ok().filter(|_| name != "ts" || matches!(ty, DataType::Timestamp(..)));
+        let column = column.unwrap_or_else(|| new_null_array(ty, records.len()));
+        for (row, fits) in fits.iter_mut().enumerate() {
+            if column.is_null(row) && (given.is_valid(row) || !field.is_nullable()) {
+                *fits = false;
+                misfit.get_or_insert_with(|| Misfit(name.clone()));
+            }
+        }
+        columns.push(column);
+    }
+    let fits = BooleanArray::from(fits);
+    let columns = columns.iter().map(|column| filter(column, &fits)).collect::<Result<_, _>>();
+    let rows = columns.and_then(|columns| RecordBatch::try_new(schema.clone(), columns));
+    (rows.expect("the rows that are left fit the schema"), misfit)
 }
 
-/// Columns are matched by name. One that the records know nothing of is NULL.
-pub fn rows(records: &[Record], schema: &SchemaRef) -> Result<RecordBatch, Misfit> {
-    let columns = schema.fields().iter().map(|field| column(records, field)).collect::<Result<_, _>>()?;
-    RecordBatch::try_new(schema.clone(), columns).map_err(Misfit::Null)
-}
-
-fn column(records: &[Record], field: &Field) -> Result<ArrayRef, Misfit> {
-    let (name, ty) = (field.name(), field.data_type());
-    let values: ArrayRef = if records.iter().any(|record| record.number(name).is_some()) {
+fn values(records: &[Record], name: &str) -> ArrayRef {
+    if records.iter().any(|record| record.number(name).is_some()) {
         Arc::new(records.iter().map(|record| record.number(name)).collect::<Int64Array>())
     } else {
         Arc::new(records.iter().map(|record| record.text(name)).collect::<StringArray>())
-    };
-    let is_time = matches!(ty, DataType::Timestamp(..));
-    let strict = CastOptions { safe: false, ..Default::default() };
-    let column = cast_with_options(&values, ty, &strict).ok().filter(|_| name != "ts" || is_time);
-    column.ok_or_else(|| Misfit::Type(name.clone()))
+    }
 }

@@ -22,6 +22,10 @@ pub enum Error {
     Unauthorized,
     #[error("this token's role does not allow that; use one that does")]
     Forbidden,
+    #[error(
+        "this producer belongs to another token, or to a listener, and nothing was stored; use another name, or have that token revoked"
+    )]
+    ForeignProducer,
     /// Holds the table's name.
     #[error("there is no table {0}; create it first")]
     UnknownTable(String),
@@ -70,7 +74,7 @@ impl Error {
             Self::RawRows(_) => "raw_rows",
             Self::BadRows(_) => "bad_rows",
             Self::Unauthorized => "unauthorized",
-            Self::Forbidden => "forbidden",
+            Self::Forbidden | Self::ForeignProducer => "forbidden",
             Self::UnknownTable(_) => "unknown_table",
             Self::UnknownSnapshot { .. } | Self::LostSnapshot(_) => "unknown_snapshot",
             Self::StaleSequence { .. } => "stale_sequence",

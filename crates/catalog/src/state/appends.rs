@@ -8,7 +8,7 @@ use super::{Decision, State};
 use crate::change::{CellChange, CommonChange};
 use crate::command::Verdict;
 use crate::lookups::{Contents, MAX_LOOKUP_BYTES};
-use crate::{CellId, Commit, Outcome, Refusal, Role, Stripe};
+use crate::{Author, CellId, Commit, Outcome, Refusal, Role, Stripe};
 
 /// Every peer of a cell keeps an open stripe's entries, so tiny appends close it early.
 const MOST_APPENDS: u32 = 4096;
@@ -54,18 +54,21 @@ impl State {
     }
 
     pub(super) fn commit(&mut self, commit: Commit) -> Decision {
-        let Commit { table, group, append, born, summary, lookup_bytes, outlasts, producer, author } = commit;
+        let Commit { table, group, append, born, summary, lookup_bytes, outlasts, producer, author, digest } =
+            commit;
         self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
         let mut new_producer = None;
         if let Some((name, sequence)) = &producer {
             match self.producers.get(table, name) {
-                Some(Producer { sequence: latest, snapshot, rows }) if latest == *sequence => {
-                    return Ok(Outcome::Committed { snapshot, rows });
+                Some(known) => {
+                    self.may_use(&known, author)?;
+                    let Producer { sequence: latest, snapshot, rows, .. } = known;
+                    if latest == *sequence && (known.author == author || known.digest == digest) {
+                        return Ok(Outcome::Committed { snapshot, rows });
+                    } else if latest >= *sequence {
+                        return Err(Refusal::StaleSequence { latest });
+                    }
                 }
-                Some(Producer { sequence: latest, .. }) if latest > *sequence => {
-                    return Err(Refusal::StaleSequence { latest });
-                }
-                Some(_) => {}
                 None => new_producer = Some(name),
             }
         }
@@ -106,9 +109,23 @@ impl State {
             }
         }
         if let Some((name, sequence)) = producer {
-            self.producers.record(table, &name, author, Producer { sequence, snapshot, rows });
+            self.producers.record(table, &name, Producer { sequence, snapshot, rows, author, digest });
         }
         Ok(Outcome::Committed { snapshot, rows })
+    }
+
+    /// A peer may use any name: it asks so whether a client's rows are committed.
+    fn may_use(&self, producer: &Producer, author: Author) -> Result<(), Refusal> {
+        let is_valid = |author| self.common.access.role_of(author).is_some();
+        if author == producer.author || author == Author::Peer {
+            Ok(())
+        } else if !is_valid(author) {
+            Err(Refusal::Revoked)
+        } else if is_valid(producer.author) {
+            Err(Refusal::ForeignProducer)
+        } else {
+            Ok(())
+        }
     }
 
     fn grow_lookup(&mut self, table: TableId, added: u64) -> Result<(), Refusal> {

@@ -121,7 +121,9 @@ impl State {
             return verdict;
         }
         let outcome = self.decide(command).unwrap_or_else(Outcome::Refused);
-        if remembered && !sequenced {
+        // These leave no record, and their reasons can pass before another delivery comes.
+        let may_pass = matches!(outcome, Outcome::Refused(Refusal::ForeignProducer | Refusal::TooMany));
+        if remembered && (!sequenced || may_pass) {
             self.recent.remember(id, self.snapshot, outcome);
         }
         Some(outcome)

@@ -3,6 +3,9 @@
 //! A retry may come at any later time, so a producer is never forgotten to make room: a new one is refused instead.
 //! Room is freed only by dropping the table, or by an administrator who knows that no retry will come.
 //!
+//! A producer belongs to the author of its latest commit, or one token could have another's rows taken for a retry.
+//! Once that token is revoked, any other may go on from its sequence.
+//!
 //! A token that only appends may hold no more of the room than is still free. So one that makes up names stops at half,
 //! a second at half of the rest, and tokens with few producers still find room.
 
@@ -22,6 +25,8 @@ pub(super) struct Producer {
     pub sequence: u64,
     pub snapshot: Snapshot,
     pub rows: u64,
+    pub author: Author,
+    pub digest: u64,
 }
 
 /// Sequences are counted for each table: a name may be used with several, and again after a drop.
@@ -30,8 +35,7 @@ pub(super) struct Producers(OrdMap<TableId, OfTable>);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct OfTable {
-    /// With the author of its first append. Others may use the name later, as when a token is replaced.
-    by_name: OrdMap<Arc<str>, (Producer, Author)>,
+    by_name: OrdMap<Arc<str>, Producer>,
     bytes: u64,
     bytes_by_author: OrdMap<Author, u64>,
     /// When some were last forgotten.
@@ -42,9 +46,20 @@ fn bytes_of(name: &str) -> u64 {
     RECORD_BYTES + name.len() as u64
 }
 
+impl OfTable {
+    fn remove(&mut self, name: &str) {
+        let Some(Producer { author, .. }) = self.by_name.remove(name) else { return };
+        self.bytes_by_author[&author] -= bytes_of(name);
+        if self.bytes_by_author[&author] == 0 {
+            self.bytes_by_author.remove(&author);
+        }
+        self.bytes -= bytes_of(name);
+    }
+}
+
 impl Producers {
     pub fn get(&self, table: TableId, name: &str) -> Option<Producer> {
-        self.0.get(&table)?.by_name.get(name).map(|&(producer, _)| producer)
+        self.0.get(&table)?.by_name.get(name).copied()
     }
 
     pub fn bytes(&self) -> u64 {
@@ -60,14 +75,15 @@ impl Producers {
             && self.0.values().map(counted).sum::<u64>() + bytes_of(name) <= limit
     }
 
-    pub fn record(&mut self, table: TableId, name: &str, author: Author, producer: Producer) {
+    pub fn record(&mut self, table: TableId, name: &str, producer: Producer) {
         let of_table = self.0.entry(table).or_default();
-        if let Some((known, _)) = of_table.by_name.get_mut(name) {
+        if let Some(known) = of_table.by_name.get_mut(name).filter(|known| known.author == producer.author) {
             *known = producer;
         } else {
-            of_table.by_name.insert(name.into(), (producer, author));
+            of_table.remove(name);
+            of_table.by_name.insert(name.into(), producer);
             of_table.bytes += bytes_of(name);
-            *of_table.bytes_by_author.entry(author).or_default() += bytes_of(name);
+            *of_table.bytes_by_author.entry(producer.author).or_default() += bytes_of(name);
         }
     }
 
@@ -77,12 +93,7 @@ impl Producers {
         let from_prefix = of_table.by_name.range(Arc::<str>::from(prefix)..).map(|(name, _)| name.clone());
         let names: Vec<_> = from_prefix.take_while(|name| name.starts_with(prefix)).collect();
         for name in &names {
-            let (_, author) = of_table.by_name.remove(name).expect("it has just been found");
-            of_table.bytes_by_author[&author] -= bytes_of(name);
-            if of_table.bytes_by_author[&author] == 0 {
-                of_table.bytes_by_author.remove(&author);
-            }
-            of_table.bytes -= bytes_of(name);
+            of_table.remove(name);
             of_table.forgot_at = now;
         }
         names.len() as u64

@@ -144,6 +144,7 @@ impl Script {
             outlasts: false,
             producer,
             author: crate::Author::Root,
+            digest: 0,
         })
     }
 

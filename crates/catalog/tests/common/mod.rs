@@ -62,6 +62,7 @@ impl Peer {
             outlasts: false,
             producer,
             author: shardcount_catalog::Author::Peer,
+            digest: 0,
         };
         match self.propose(Command::Commit(commit)).await? {
             (_, Outcome::Committed { snapshot, .. }) => Ok(snapshot),

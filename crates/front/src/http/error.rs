@@ -72,7 +72,7 @@ fn status(error: &Error) -> StatusCode {
         | Error::RawRows(_)
         | Error::BadRows(_) => StatusCode::BAD_REQUEST,
         Error::Unauthorized => StatusCode::UNAUTHORIZED,
-        Error::Forbidden => StatusCode::FORBIDDEN,
+        Error::Forbidden | Error::ForeignProducer => StatusCode::FORBIDDEN,
         Error::UnknownTable(_) | Error::UnknownSnapshot { .. } | Error::LostSnapshot(_) => {
             StatusCode::NOT_FOUND
         }

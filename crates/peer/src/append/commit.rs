@@ -17,6 +17,7 @@ impl Peer {
         match self.0.catalog.propose(Command::Commit(commit)).await? {
             (_, Outcome::Committed { snapshot, rows }) => Ok(Ok(Ack { snapshot, rows })),
             (_, Outcome::Refused(Refusal::StaleSequence { latest })) => Err(Error::StaleSequence { latest }),
+            (_, Outcome::Refused(Refusal::ForeignProducer)) => Err(Error::ForeignProducer),
             (_, Outcome::Refused(Refusal::TooMany)) => Err(Error::TooManyProducers),
             (_, Outcome::Refused(Refusal::LookupFull)) => Err(lookup::full(table)),
             (_, Outcome::Refused(Refusal::Revoked)) => Err(Error::Unauthorized),
@@ -31,10 +32,11 @@ impl Peer {
         &self,
         table: &Table,
         rows: u64,
+        digest: u64,
         producer: Producer,
         author: Author,
     ) -> Result<Ack, Error> {
-        self.commit(table, self.nowhere(table.id, rows, producer, author))
+        self.commit(table, Commit { digest, ..self.nowhere(table.id, rows, producer, author) })
             .await?
             .map_err(|_| Error::TooFewPeers)
     }
@@ -70,6 +72,7 @@ impl Peer {
             outlasts: false,
             producer,
             author,
+            digest: 0,
         }
     }
 }

@@ -59,7 +59,20 @@ impl Writer {
 
 type Producer = Option<(String, u64)>;
 
+/// Followed by a peer's id. A listener has no other name to turn to, so no client may take one first.
+const LISTENER: &str = "listener-";
+
+fn is_of_a_listener(producer: &str) -> bool {
+    let number = producer.strip_prefix(LISTENER).and_then(|id| id.strip_prefix('p'));
+    number.is_some_and(|number| number.starts_with(|c: char| c.is_ascii_digit()))
+}
+
 impl Peer {
+    /// The name under which this peer's listener of that number appends.
+    pub fn producer_of_listener(&self, number: usize) -> String {
+        format!("{LISTENER}{}-{number}", self.id())
+    }
+
     /// Appends on this peer's own authority. `rows` must have the table's schema. If the future
     /// is dropped the append may or may not be committed.
     pub async fn append(
@@ -97,6 +110,9 @@ impl Peer {
         rows: RecordBatch,
         producer: Producer,
     ) -> Result<Ack, Error> {
+        if permit.is_some() && producer.as_ref().is_some_and(|(name, _)| is_of_a_listener(name)) {
+            return Err(Error::ForeignProducer);
+        }
         let author = permit.map_or(Author::Peer, |permit| Author::of(permit.token, self.0.config.root_token));
         let ack = self.write(table, rows, producer, author).await;
         self.0.metrics.appends.record(&ack, admission.asked.elapsed());
@@ -111,11 +127,12 @@ impl Peer {
         author: Author,
     ) -> Result<Ack, Error> {
         if rows.num_rows() == 0 {
-            return self.commit_nowhere(table, 0, producer, author).await;
+            return self.commit_nowhere(table, 0, 0, producer, author).await;
         }
         let lookup_bytes = if table.schema.is_lookup() { lookup::size(table, &rows) } else { 0 };
         self.room_for_append(rows.get_array_memory_size()).await;
         let recovered_at = self.0.catalog.view().recovered_at();
+        let digest = if producer.is_some() { self.digest(&rows).await } else { 0 };
         let (pieces, summary) = self.encode(table, rows).await?;
 
         let mut delivery = Delivery::new(self, table.id, &producer, pieces);
@@ -135,6 +152,7 @@ impl Peer {
                 outlasts: self.outlasts(table, &summary),
                 producer: producer.clone(),
                 author,
+                digest,
             };
             match self.commit(table, commit).await? {
                 Ok(ack) => return Ok(ack),
@@ -145,8 +163,8 @@ impl Peer {
         if producer.is_none() {
             return Err(Error::TooFewPeers);
         }
-        match timeout(RECALL, self.commit_nowhere(table, summary.rows, producer, author)).await {
-            Ok(earlier @ (Ok(_) | Err(Error::StaleSequence { .. }))) => earlier,
+        match timeout(RECALL, self.commit_nowhere(table, summary.rows, digest, producer, author)).await {
+            Ok(earlier @ (Ok(_) | Err(Error::StaleSequence { .. } | Error::ForeignProducer))) => earlier,
             _ => Err(Error::TooFewPeers),
         }
     }

@@ -154,6 +154,7 @@ impl Rig {
             outlasts: false,
             producer: None,
             author: catalog::Author::Peer,
+            digest: 0,
         };
         assert!(matches!(self.commit(Command::Commit(commit)).await, Outcome::Committed { .. }));
     }

@@ -93,11 +93,17 @@ fn a_commit_delivered_again_after_its_producer_was_forgotten_adds_nothing() {
 #[test]
 fn two_tables_have_room_for_ten_times_larchmont_with_the_longest_names() {
     let (mut producers, limit) = (Producers::default(), Settings::default().producer_bytes);
-    let record = crate::state::producers::Producer { sequence: 1, snapshot: Snapshot(1), rows: 1 };
+    let record = crate::state::producers::Producer {
+        sequence: 1,
+        snapshot: Snapshot(1),
+        rows: 1,
+        author: Author::Root,
+        digest: 0,
+    };
     for table in [TableId(1), TableId(2)] {
         for name in (0..90_000).map(|switch| format!("{switch:0200}")) {
             assert!(producers.has_room(table, &name, None, limit));
-            producers.record(table, &name, Author::Root, record);
+            producers.record(table, &name, record);
         }
     }
 }
@@ -126,5 +132,29 @@ fn a_revoked_token_commits_nothing_but_what_it_had_committed_is_still_recalled()
     assert_eq!(script.deliver(Proposal { again: true, ..early }), first);
     assert_eq!(script.run(script.commit_by(leaver, "b")), Outcome::Refused(Refusal::Revoked));
     script.run(script.commit_by(stayer, "b"));
+    assert_eq!(script.rows(), 2);
+}
+
+#[test]
+fn a_producer_passes_to_another_token_only_once_its_own_is_revoked() {
+    let mut script = tight();
+    let [old, new, other] = [1, 2, 3].map(|number| script.grant(number));
+    let commit = |script: &Script, author, sequence, digest| {
+        let Command::Commit(commit) = script.commit_as("a", sequence) else { unreachable!() };
+        Command::Commit(Commit { author, digest, ..commit })
+    };
+    let (foreign, stale) = (Refusal::ForeignProducer, Refusal::StaleSequence { latest: 5 });
+    let first = script.run(commit(&script, old, 5, 55));
+    let early = script.proposal(commit(&script, new, 6, 66));
+    assert_eq!(script.deliver(early.clone()), Some(Outcome::Refused(foreign)));
+    assert_eq!(script.run(commit(&script, Author::Root, 5, 55)), Outcome::Refused(foreign));
+
+    script.run(Command::Access(AccessChange::RevokeToken { name: "1".into() }));
+    assert_eq!(script.deliver(early), Some(Outcome::Refused(foreign)));
+    assert_eq!(script.run(commit(&script, new, 5, 55)), first);
+    assert_eq!(script.run(commit(&script, new, 5, 56)), Outcome::Refused(stale));
+    assert_eq!(script.rows(), 1);
+    script.run(commit(&script, new, 6, 66));
+    assert_eq!(script.run(commit(&script, other, 7, 77)), Outcome::Refused(foreign));
     assert_eq!(script.rows(), 2);
 }

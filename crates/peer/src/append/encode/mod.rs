@@ -8,6 +8,7 @@ use arrow::array::RecordBatch;
 use host::Priority;
 use layout::{Summary, Table, WIDTH};
 use store::Parcel;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(super) use self::labels::Admitter;
 use crate::{Error, Peer};
@@ -30,6 +31,22 @@ impl Peer {
             layout::Error::TooLarge => Error::TooLarge(format!("{error}; send them in several appends")),
             _ => Error::BadRows(error.to_string()),
         })
+    }
+
+    /// The same for the same rows in any format, also once the table has more columns.
+    pub(super) async fn digest(&self, rows: &RecordBatch) -> u64 {
+        let digest = |rows: RecordBatch| {
+            let mut digest = rows.num_rows() as u64;
+            let mut mix = |bytes: &[u8]| digest = xxh3_64_with_seed(bytes, digest);
+            for (number, column) in (0u32..).zip(rows.columns()).filter(|(_, it)| it.null_count() < it.len())
+            {
+                mix(&number.to_le_bytes());
+                column.to_data().buffers().iter().for_each(|buffer| mix(buffer));
+                column.nulls().into_iter().for_each(|nulls| mix(nulls.validity()));
+            }
+            digest
+        };
+        self.work_on(rows.clone(), digest).await
     }
 
     async fn work_on<T: Send + 'static>(
