@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
-use client::{Attempts, Batch, Client, Script};
+use client::{Attempts, Batch, Client};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
@@ -22,8 +22,8 @@ const ROWS_MADE_IN_PLACE: u32 = 2_000;
 const DOUBTS_AT_ONCE: usize = 64;
 
 pub async fn create_tables(client: &Client, schema: &str) -> Result<(), Error> {
-    for statement in Script::statements(schema) {
-        client.sql(&statement).await.map_err(Error::Schema)?;
+    for statement in script::trimmed_statements(schema) {
+        client.sql(statement).await.map_err(Error::Schema)?;
     }
     Ok(())
 }

@@ -10,7 +10,6 @@
 mod race;
 mod replies;
 mod retry;
-mod script;
 mod transport;
 mod trust;
 
@@ -27,7 +26,6 @@ use race::Race;
 pub use replies::{Ack, Answer, Bound, Column, Failure, Stats, TableColumn};
 use retry::Budget;
 pub use retry::{Overload, Policy};
-pub use script::Script;
 use transport::{Request, Transport};
 pub use trust::Trust;
 

@@ -1,7 +1,8 @@
 //! The statements that concern only a session: transactions, settings and cursors.
 
+use script::Tokens;
+
 use super::complaint::{Failure, Result, refusal, refuse, state};
-use super::script::Tokens;
 
 /// PostgreSQL cuts names here too.
 const MAX_NAME_CHARS: usize = 63;

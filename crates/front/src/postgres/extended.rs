@@ -15,7 +15,6 @@ use sql::{OutputColumn, Parameter, Value};
 use super::command::Command;
 use super::complaint::{Failure, Result, refusal, refuse, state};
 use super::rows::{self, Formats, Rows};
-use super::script;
 use super::session::Session;
 use super::statement::Outcome;
 use super::values::{self, postgres_type};

@@ -11,7 +11,6 @@ mod complaint;
 mod extended;
 mod login;
 mod rows;
-mod script;
 mod session;
 mod settings;
 mod statement;

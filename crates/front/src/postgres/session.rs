@@ -16,6 +16,7 @@ use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery};
 use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
 
+use super::Port;
 use super::complaint::{Failure, Result, refuse, state};
 use super::extended::Kept;
 use super::rows::{self, Formats};
@@ -23,7 +24,6 @@ use super::settings::{self, BOUNDS, SNAPSHOT, Settings};
 use super::statement::Outcome;
 use super::transaction::State;
 use super::wire::{Fields, Wire, malformed};
-use super::{Port, script};
 use crate::MAX_SQL_BYTES;
 use crate::connections::Stage;
 

@@ -10,7 +10,6 @@ use sql::{BoundKind, Description, OutputColumn, Parameter};
 use super::command::Command;
 use super::complaint::{Complaint, Result, refuse, state};
 use super::rows::{Rows, check_width};
-use super::script;
 use super::session::Session;
 use super::settings;
 use crate::cells::bound_in_json;

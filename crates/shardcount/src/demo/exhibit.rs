@@ -13,7 +13,7 @@ use arrow::record_batch::RecordBatch;
 use arrow::util::display::array_value_to_string;
 use bench::cluster::Cluster;
 use bench::logs::{self, Append, Switches, World};
-use client::{Batch, Script};
+use client::Batch;
 use host::Host;
 use layout::{ColumnId, DATA, HOUR, Labels, Lane, Piece, Slice, Symbols, Table, TableId, Values};
 use pack::{Packed, Selection};
@@ -29,7 +29,8 @@ const TABLE: &str = "exhibit";
 const SHOWN: [&str; 6] = ["subscriber_id", "bytes", "dst_ip", "dst_asn", "src_ip", "src_port"];
 
 pub async fn show(cluster: &Cluster, world: &World, scratch: &Path) -> anyhow::Result<()> {
-    let ddl = Script::statements(bench::mix::SCHEMA).remove(0).replacen("traffic", TABLE, 1);
+    let ddl = script::trimmed_statements(bench::mix::SCHEMA).next().unwrap_or_default();
+    let ddl = ddl.replacen("traffic", TABLE, 1);
     let client = cluster.client();
     client.sql(&ddl).await?;
     let table = table(&ddl)?;

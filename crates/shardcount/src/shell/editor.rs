@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use client::{Client, Script};
+use client::Client;
 use rustyline::completion::Completer;
 use rustyline::validate::{ValidationContext, ValidationResult, Validator};
 use rustyline::{Context, Helper};
@@ -81,9 +81,7 @@ impl Completer for Sql {
 /// Enter starts a new line until the semicolon, so a statement is edited and recalled whole.
 impl Validator for Sql {
     fn validate(&self, context: &mut ValidationContext) -> rustyline::Result<ValidationResult> {
-        let mut script = Script::default();
-        script.push(&format!("{}\n", context.input()));
-        let is_whole = !script.is_open() || is_shell_command(context.input().trim());
+        let is_whole = !script::is_open(context.input()) || is_shell_command(context.input().trim());
         Ok(if is_whole { ValidationResult::Valid(None) } else { ValidationResult::Incomplete })
     }
 }

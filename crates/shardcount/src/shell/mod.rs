@@ -11,7 +11,7 @@ use std::convert::Infallible;
 use std::io::{IsTerminal, Write};
 use std::time::Duration;
 
-use client::{Client, Policy, Script};
+use client::{Client, Policy};
 use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::json;
 use serde_json::value::RawValue;
@@ -59,7 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         None if std::io::stdin().is_terminal() => return prompt::run(&runtime, &client, &args),
         None => std::io::read_to_string(std::io::stdin())?,
     };
-    Script::statements(&text).iter().try_for_each(|sql| runtime.block_on(execute(&client, &args, sql)))
+    script::trimmed_statements(&text).try_for_each(|sql| runtime.block_on(execute(&client, &args, sql)))
 }
 
 /// Shows how long a slow statement has taken, if standard error is a terminal. Dropping it clears the line.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use client::{Client, Policy, Script};
+use client::{Client, Policy};
 use rustyline::error::ReadlineError;
 use rustyline::history::FileHistory;
 use rustyline::{CompletionType, Config, Editor};
@@ -48,7 +48,7 @@ pub fn run(runtime: &Runtime, client: &Client, args: &Args) -> anyhow::Result<()
 /// What the text asks for. `None` is to leave.
 fn statements(text: &str) -> Option<Vec<String>> {
     if !is_shell_command(text) {
-        return Some(Script::statements(text));
+        return Some(script::trimmed_statements(text).map(String::from).collect());
     }
     let text = text.trim_end_matches(';');
     Some(match text.split_once(' ').unwrap_or((text, "")) {

@@ -1,7 +1,9 @@
 //! Just enough of SQL's spelling to cut a script into statements, and to read the commands that concern a session.
 //!
-//! It copies nothing and takes one pass, so it can run on the I/O thread. It decides nothing about safety: what is not
-//! a command is parsed again, in full, as one statement.
+//! The commands and the PostgreSQL port both cut with it, so that they agree with a peer on what is quoted and what is a
+//! comment. A quote or a comment that is left open stays in its statement, for the peer to refuse.
+//!
+//! It copies nothing and takes one pass, so it can run on the I/O thread.
 
 /// The words, numbers, quoted strings and signs of a text, without its space and comments.
 #[derive(Clone)]
@@ -17,7 +19,8 @@ impl<'a> Iterator for Tokens<'a> {
             let text = self.rest.trim_start();
             let token;
             (token, self.rest) = text.split_at(token_length(text.as_bytes())?.min(text.len()));
-            let is_comment = token.starts_with("--") || token.starts_with("/*") && token.ends_with("*/");
+            let is_comment = token.starts_with("--")
+                || token.starts_with("/*") && comment_length(token.as_bytes()).is_some();
             if !is_comment {
                 return Some(token);
             }
@@ -36,8 +39,8 @@ fn token_length(text: &[u8]) -> Option<usize> {
     };
     Some(match *text {
         [] => return None,
-        [b'-', b'-', ..] => run(2, |byte| byte != b'\n'),
-        [b'/', b'*', ..] => comment_length(text),
+        [b'-', b'-', ..] => run(2, |byte| byte != b'\n' && byte != b'\r'),
+        [b'/', b'*', ..] => comment_length(text).unwrap_or(text.len()),
         [b'\'' | b'"', ..] => quoted_length(text, false),
         [b'e' | b'E', b'\'', ..] => 1 + quoted_length(&text[1..], true),
         [b'$', b'0'..=b'9', ..] => run(1, |byte| byte.is_ascii_digit()),
@@ -62,8 +65,8 @@ fn quoted_length(text: &[u8], has_escapes: bool) -> usize {
     at + 1
 }
 
-/// Comments nest.
-fn comment_length(text: &[u8]) -> usize {
+/// Comments nest. `None` if it is never closed.
+fn comment_length(text: &[u8]) -> Option<usize> {
     let (mut depth, mut at) = (1, 2);
     while depth > 0 && at < text.len() {
         (depth, at) = match text[at..] {
@@ -72,7 +75,16 @@ fn comment_length(text: &[u8]) -> usize {
             _ => (depth, at + 1),
         };
     }
-    at
+    (depth == 0).then_some(at)
+}
+
+/// The statements for requests, which take one each. They begin at their first token, from which an error counts lines.
+pub fn trimmed_statements(script: &str) -> impl Iterator<Item = &str> {
+    statements(script).map(|statement| {
+        let mut tokens = Tokens { rest: statement };
+        let first = tokens.next().unwrap_or_default();
+        statement[statement.len() - tokens.rest.len() - first.len()..].trim_end()
+    })
 }
 
 /// The statements that are not empty, without their semicolons. Each is a part of `script`.
@@ -86,6 +98,17 @@ pub fn statements(script: &str) -> impl Iterator<Item = &str> {
         let after = tokens.find(|token| *token == ";").map_or(0, |end| end.len() + tokens.rest.len());
         Some(&start[..start.len() - after])
     })
+}
+
+/// Whether a statement has begun, and lacks its semicolon.
+pub fn is_open(script: &str) -> bool {
+    Tokens { rest: script }.last().is_some_and(|last| last != ";")
+}
+
+/// Whether it surely changes nothing, and so may be sent twice.
+pub fn is_query(statement: &str) -> bool {
+    let first = Tokens { rest: statement }.next().unwrap_or_default();
+    ["select", "with", "values", "table", "explain", "("].iter().any(|word| word.eq_ignore_ascii_case(first))
 }
 
 /// The highest `n` of any `$n`.
@@ -104,6 +127,25 @@ mod tests {
         let script = format!(";; /**/ ;{whole}\n;c;'\\';d /* ;");
         assert_eq!(statements(&script).collect::<Vec<_>>(), [&format!("{whole}\n"), "c", "'\\'", "d /* ;"]);
         assert_eq!(parameter_count("$2 '$7' a$9 -- $8"), 2);
+    }
+
+    #[test]
+    fn a_comment_ends_where_it_does_for_a_peer() {
+        assert_eq!(statements("-- a\rb; c").collect::<Vec<_>>(), ["-- a\rb", " c"]);
+        for open in ["/* a; b", "/* /* a; */", "/*/"] {
+            assert_eq!(statements(open).collect::<Vec<_>>(), [open]);
+            assert!(is_open(open));
+        }
+    }
+
+    #[test]
+    fn a_statement_may_span_lines() {
+        assert!(is_open("SELECT ';\n") && !is_open("SELECT ';\n'; -- done\n") && !is_open(" "));
+    }
+
+    #[test]
+    fn only_the_first_word_makes_a_query() {
+        assert!(is_query("/* DROP */ (select 1)") && !is_query("-- SELECT\nCREATE VIEW v AS SELECT 1"));
     }
 
     proptest::proptest! {
