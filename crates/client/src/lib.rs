@@ -1,7 +1,8 @@
 //! A client of the HTTP interface that carries on when a peer does not.
 //!
 //! A request goes to one peer, and then to another if the first fails or shows no sign of life. That is safe
-//! for queries, which change nothing, and for appends, which always carry a producer and a sequence.
+//! for queries, which change nothing, and for appends, which always carry a producer and a sequence. It is not for DDL: a late
+//! copy of a `DROP TABLE` would drop the next table of that name. So whatever is not a query is sent once.
 //!
 //! It knows only the public interface. The commands and the benchmark both use it.
 
@@ -20,14 +21,17 @@ use bytes::Bytes;
 use hyper::Method;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
 
 pub use race::Attempts;
 use race::Race;
-pub use replies::{Ack, Answer, Bound, Column, Failure, Stats, TableColumn};
+pub use replies::{Ack, Answer, Bound, Column, Failure, Stats, Table, TableColumn};
 use retry::Budget;
 pub use retry::{Overload, Policy};
 use transport::{Request, Transport};
 pub use trust::Trust;
+
+const SQL: &str = "/v1/sql";
 
 /// One append, named so that sending it twice stores it once.
 pub struct Batch<'a> {
@@ -98,12 +102,11 @@ impl Client {
 
     /// For what must not be done twice: it is sent once, to the first peer that takes a connection.
     pub async fn post_once(&self, path: &str, body: &Value) -> Result<Value, Failure> {
-        let once = Policy { silence: self.policy.limit, retry_for: Duration::ZERO, ..self.policy };
-        let (path, body) = (path.to_owned(), body.to_string().into());
-        self.with(once)
-            .send(&Request { method: Method::POST, path, content_type: "application/json", body })
-            .await
-            .0
+        self.once().send(&Request::post(path, body)).await.0
+    }
+
+    fn once(&self) -> Client {
+        self.with(Policy { silence: self.policy.limit, retry_for: Duration::ZERO, ..self.policy })
     }
 
     pub async fn sql(&self, sql: &str) -> Result<Answer, Failure> {
@@ -112,8 +115,29 @@ impl Client {
 
     /// Posts `question` to `/v1/sql`.
     pub async fn ask<T: DeserializeOwned>(&self, question: &Value) -> (Result<T, Failure>, Attempts) {
-        let (path, body) = ("/v1/sql".to_owned(), question.to_string().into());
-        self.send(&Request { method: Method::POST, path, content_type: "application/json", body }).await
+        if question["sql"].as_str().is_none_or(script::is_query) {
+            return self.send(&Request::post(SQL, question)).await;
+        }
+        let began = Instant::now();
+        loop {
+            match self.change(question).await {
+                // Nothing was done.
+                (Err(failure), _) if failure.is_overload() && began.elapsed() < self.policy.retry_for => {
+                    sleep(retry::UNPAID_PAUSE).await
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// There is no second attempt, so a query first finds a peer that is awake and reaches the catalog.
+    async fn change<T: DeserializeOwned>(&self, question: &Value) -> (Result<T, Failure>, Attempts) {
+        let (probed, attempts) = self.send::<Value>(&Request::post(SQL, &json!({"sql": "SELECT 1"}))).await;
+        if let Err(failure) = probed {
+            return (Err(failure), attempts);
+        }
+        let (reply, attempts) = self.at(attempts.last_heard).once().send(&Request::post(SQL, question)).await;
+        (reply.map_err(Failure::of_change), attempts)
     }
 
     pub async fn append(&self, batch: Batch<'_>) -> (Result<Ack, Failure>, Attempts) {
@@ -123,8 +147,8 @@ impl Client {
         self.send(&Request { method: Method::POST, path, content_type, body }).await
     }
 
-    pub async fn columns(&self, table: &str) -> Result<Vec<TableColumn>, Failure> {
-        field(self.get(&format!("/v1/tables/{}", escape(table))).await?, "columns")
+    pub async fn table(&self, name: &str) -> Result<Table, Failure> {
+        self.send(&Request::get(&format!("/v1/tables/{}", escape(name)))).await.0
     }
 
     /// Returns how many were forgotten.

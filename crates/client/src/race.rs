@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::retry::Retries;
 use crate::transport::Request;
-use crate::{Client, Failure};
+use crate::{Client, Failure, SQL};
 
 /// How many attempts of one request may run at once.
 const RACING_ATTEMPTS: usize = 3;
@@ -23,6 +23,8 @@ pub struct Attempts {
     pub made: u32,
     /// Answered with 429 or a 5xx status.
     pub refused: u32,
+    /// The peer whose reply settled it.
+    pub(crate) last_heard: usize,
 }
 
 pub(crate) struct Race<'a> {
@@ -38,6 +40,8 @@ pub(crate) struct Race<'a> {
     next: Option<Instant>,
     /// Peers that are not asked again until all have been.
     tried: BTreeSet<usize>,
+    /// Peers whose connections broke while they had the request.
+    lost: BTreeSet<usize>,
     /// What the cluster last said. It tells a person more than that some other peer is dead.
     refusal: Option<Failure>,
     pub attempts: Attempts,
@@ -62,6 +66,7 @@ impl<'a> Race<'a> {
             newest: (client.home, began),
             next: None,
             tried: BTreeSet::new(),
+            lost: BTreeSet::new(),
             refusal: None,
             attempts: Attempts::default(),
         }
@@ -74,7 +79,10 @@ impl<'a> Race<'a> {
                 Event::Ended { index, reply: Err(failure) } if failure.may_pass() => {
                     self.fail(index, failure)?
                 }
-                Event::Ended { reply, .. } => return reply,
+                Event::Ended { index, reply } => {
+                    self.attempts.last_heard = self.running[index].0;
+                    return reply;
+                }
                 Event::NextIsDue => {
                     let peer = self.other_peer();
                     self.attempt(peer);
@@ -125,6 +133,12 @@ impl<'a> Race<'a> {
         if matches!(failure, Failure::Refused { .. }) {
             self.attempts.refused += 1;
             self.refusal = Some(failure.clone());
+        }
+        if self.request.path == SQL && matches!(failure, Failure::Unreachable { connected: true, .. }) {
+            self.lost.insert(peer);
+            if self.lost.len() >= self.client.policy.most_losses {
+                return Err(Failure::Suspect { losses: self.lost.len(), last: failure.into() });
+            }
         }
         if self.next.is_some() || (peer != self.newest.0 && !self.running.is_empty()) {
             return Ok(());

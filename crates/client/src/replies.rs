@@ -23,6 +23,9 @@ pub struct Answer<Cell = Value> {
     pub rows: Vec<Vec<Cell>>,
     #[serde(default)]
     pub stats: Stats,
+    /// For each table whose earlier rows have expired, the time from which it has them.
+    #[serde(default)]
+    pub retained_from: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -31,6 +34,13 @@ pub struct Column {
     #[serde(rename = "type")]
     pub ty: String,
     pub bound: Option<Bound>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Table {
+    /// A table that is dropped and made anew has another.
+    pub id: u64,
+    pub columns: Vec<TableColumn>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -78,6 +88,10 @@ pub enum Failure {
         /// If not, the peer cannot have seen the request.
         connected: bool,
     },
+    #[error("{0}; the statement may have taken effect or may yet, so look before you send it again")]
+    InDoubt(Box<Failure>),
+    #[error("{losses} peers went away while they ran the statement, so it is sent to no other: {last}")]
+    Suspect { losses: usize, last: Box<Failure> },
     #[error("no peer answered within {0:?}")]
     TimedOut(Duration),
     #[error("the address or the token cannot be sent over HTTP: {0}")]
@@ -96,6 +110,14 @@ impl Failure {
         let code = field("code").unwrap_or_else(|| format!("HTTP {status}"));
         let expired = error["ranges"][0]["expired"] == true;
         Failure::Refused { status, code, message, latest: error["latest"].as_u64(), expired }
+    }
+
+    /// For a statement that changes something.
+    pub(crate) fn of_change(self) -> Failure {
+        match self {
+            Failure::Refused { status: ..500, .. } | Failure::Unreachable { connected: false, .. } => self,
+            _ => Failure::InDoubt(self.into()),
+        }
     }
 
     /// The cluster's own word for what went wrong, if it gave one.

@@ -15,7 +15,7 @@ const REQUESTS_A_RETRY: u32 = 10;
 /// What a new client starts with, and the most that it can save up.
 pub(crate) const RESERVE: u32 = 100;
 /// The `Retry-After` that peers send.
-const UNPAID_PAUSE: Duration = Duration::from_secs(1);
+pub(crate) const UNPAID_PAUSE: Duration = Duration::from_secs(1);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// So many peers that take no connection are passed over at once, whatever the policy.
@@ -31,6 +31,8 @@ pub struct Policy {
     /// How long a request may take in all.
     pub limit: Duration,
     pub overload: Overload,
+    /// How many peers may go away while they run one statement, before it is taken for the cause and sent to no other.
+    pub most_losses: usize,
 }
 
 /// What a request does when it is told `overloaded`.
@@ -49,10 +51,12 @@ impl Policy {
         retry_for: Duration::from_secs(120),
         limit: Duration::from_secs(300),
         overload: Overload::Retry,
+        most_losses: 2,
     };
 
-    /// The benchmark's clients and producers.
-    pub const EAGER: Policy = Policy { silence: Duration::from_millis(50), ..Policy::RELAXED };
+    /// The benchmark's clients and producers. Its queries are harmless, and it kills peers itself.
+    pub const EAGER: Policy =
+        Policy { silence: Duration::from_millis(50), most_losses: usize::MAX, ..Policy::RELAXED };
 }
 
 /// Shared by all of a client's requests. It counts in requests, of which a retry costs several.

@@ -1,3 +1,5 @@
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 
@@ -96,4 +98,46 @@ async fn once_the_reserve_is_spent_an_overloaded_cluster_gets_a_tenth_more_attem
         retries.push(attempts.made - 1);
     }
     assert_eq!((retries[0], retries.iter().rev().take(100).sum()), (1, 10));
+}
+
+/// Peers that hang up on a request with this word in it, as if it had ended them, and how often they have.
+async fn peers_that_end_at(word: &'static str) -> (Client, Arc<AtomicUsize>) {
+    let (mut addresses, ended) = (Vec::new(), Arc::new(AtomicUsize::new(0)));
+    for _ in 0..14 {
+        let (listener, ended) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), ended.clone());
+        addresses.push(listener.local_addr().unwrap().to_string());
+        tokio::spawn(async move {
+            while let Ok((mut socket, _)) = listener.accept().await {
+                let mut request = Vec::new();
+                while !request.ends_with(b"}") && socket.read_buf(&mut request).await.is_ok_and(|n| n > 0) {}
+                if String::from_utf8_lossy(&request).contains(word) {
+                    ended.fetch_add(1, Ordering::Relaxed);
+                } else {
+                    let _ = socket.write_all(format!("HTTP/1.1 200 X\r\n\r\n{}", ANSWER.1).as_bytes()).await;
+                }
+            }
+        });
+    }
+    let patient = Policy { silence: Policy::RELAXED.limit, ..Policy::RELAXED };
+    (Client::new(addresses, "token").with(patient), ended)
+}
+
+#[tokio::test]
+async fn a_query_under_which_two_peers_have_gone_is_sent_to_no_third() {
+    let (client, ended) = peers_that_end_at("deadly").await;
+    assert!(matches!(client.sql("SELECT deadly").await, Err(Failure::Suspect { .. })));
+    assert_eq!(ended.load(Ordering::Relaxed), 2);
+}
+
+#[tokio::test]
+async fn ddl_whose_reply_is_lost_is_not_sent_again() {
+    let (client, ended) = peers_that_end_at("DROP").await;
+    assert!(matches!(client.sql("DROP TABLE t").await, Err(Failure::InDoubt(_))));
+    assert_eq!(ended.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test]
+async fn ddl_goes_to_a_peer_that_is_awake() {
+    let client = Client::new(vec![peer(None).await, peer(Some(ANSWER)).await], "token").with(Policy::EAGER);
+    assert_eq!(client.sql("DROP TABLE t").await.unwrap().snapshot, 7);
 }

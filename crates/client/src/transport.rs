@@ -13,6 +13,7 @@ use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::Client as Pool;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use serde_json::Value;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -37,6 +38,11 @@ pub struct Request {
 impl Request {
     pub fn get(path: &str) -> Request {
         Request { method: Method::GET, path: path.into(), content_type: "text/plain", body: Bytes::new() }
+    }
+
+    pub fn post(path: &str, body: &Value) -> Request {
+        let (path, body) = (path.into(), body.to_string().into());
+        Request { method: Method::POST, path, content_type: "application/json", body }
     }
 }
 

@@ -27,6 +27,9 @@ mod shell;
 mod status;
 mod supervisor;
 
+use std::io::Write;
+use std::process::ExitCode;
+
 use clap::{Parser, Subcommand};
 
 /// Exact SQL aggregates over erasure-coded logs, computed where the fragments sit.
@@ -83,8 +86,15 @@ enum Command {
     ParquetToArrow,
 }
 
-fn main() -> anyhow::Result<()> {
-    match Cli::parse().command {
+fn main() -> ExitCode {
+    let Err(error) = run(Cli::parse().command) else { return ExitCode::SUCCESS };
+    // An error may quote a stored value. And standard error may be closed, which is no reason to panic.
+    _ = writeln!(std::io::stderr(), "Error: {}", shell::render::printable_lines(&format!("{error:?}")));
+    ExitCode::FAILURE
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {
         Command::Dev(args) => dev::run(args),
         Command::Host(args) => machine::run(args),
         Command::Init(args) => init::run(args),

@@ -46,17 +46,68 @@ pub fn sift(chunk: &Chunk, schema: &SchemaRef) -> anyhow::Result<(Bytes, BadRows
     Ok((good.into(), BadRows { header, rows }))
 }
 
-pub struct BadRowsFile {
-    pub path: PathBuf,
+/// A file for each header, since a second header in one would be loaded as a row.
+pub struct BadRowsFiles {
+    /// The first has the name that was given. `bad.csv` is followed by `bad-2.csv`.
+    files: Vec<BadRowsFile>,
+    resuming: bool,
+    /// Whether files take their places as soon as they are made.
+    is_settled: bool,
+}
+
+impl BadRowsFiles {
+    pub fn create(path: &Path, resuming: bool) -> anyhow::Result<Self> {
+        Ok(Self { files: vec![BadRowsFile::create(path, resuming)?], resuming, is_settled: !resuming })
+    }
+
+    pub fn replace_earlier(&mut self) -> anyhow::Result<()> {
+        self.is_settled = true;
+        for file in &mut self.files {
+            file.draft.take().map_or(Ok(()), |draft| draft.persist(&file.path))?;
+        }
+        Ok(())
+    }
+
+    /// Of the files that have rows.
+    pub fn counts(&self) -> impl Iterator<Item = (&Path, u64)> {
+        self.files.iter().filter(|file| file.rows > 0).map(|file| (&*file.path, file.rows))
+    }
+
+    /// They are on the disk before the rest of their chunk is sent.
+    pub fn write(&mut self, bad: BadRows, tell: impl Fn(&str)) -> anyhow::Result<()> {
+        let untold = EXPLAINED.saturating_sub(self.counts().map(|(_, rows)| rows).sum());
+        bad.rows.iter().take(untold as usize).for_each(|(_, flaw)| tell(flaw));
+        let place = match self.files.iter().position(|file| file.rows == 0 || file.header == bad.header) {
+            Some(place) => place,
+            None => self.add_file()?,
+        };
+        self.files[place].write(bad)
+    }
+
+    fn add_file(&mut self) -> anyhow::Result<usize> {
+        let (first, place) = (&self.files[0].path, self.files.len());
+        let mut name = first.file_stem().unwrap_or_default().to_owned();
+        name.push(format!("-{}", place + 1));
+        let path = first.with_file_name(name).with_added_extension(first.extension().unwrap_or_default());
+        self.files.push(BadRowsFile::create(&path, self.resuming)?);
+        if self.is_settled {
+            self.replace_earlier()?;
+        }
+        Ok(place)
+    }
+}
+
+struct BadRowsFile {
+    path: PathBuf,
     /// Where a resumed load writes until it knows that its input is the same. The earlier file may hold the only copy.
     draft: Option<tempfile::TempPath>,
     file: File,
     header: Vec<u8>,
-    pub rows: u64,
+    rows: u64,
 }
 
 impl BadRowsFile {
-    pub fn create(path: &Path, resuming: bool) -> anyhow::Result<Self> {
+    fn create(path: &Path, resuming: bool) -> anyhow::Result<Self> {
         let create = || {
             if !resuming {
                 return File::create_new(path).map(|file| (file, None));
@@ -69,23 +120,15 @@ impl BadRowsFile {
         Ok(Self { path: path.into(), draft, file, header: Vec::new(), rows: 0 })
     }
 
-    pub fn replace_earlier(&mut self) -> anyhow::Result<()> {
-        Ok(self.draft.take().map_or(Ok(()), |draft| draft.persist(&self.path))?)
-    }
-
-    /// They are on the disk before the rest of their chunk is sent.
-    pub fn write(&mut self, BadRows { header, rows }: BadRows, tell: impl Fn(&str)) -> anyhow::Result<()> {
+    fn write(&mut self, BadRows { header, rows }: BadRows) -> anyhow::Result<()> {
         let mut bytes = if header == self.header { Vec::new() } else { header.clone() };
         self.header = header;
-        for (row, flaw) in rows {
+        for (row, _) in rows {
             bytes.extend(row);
             if !bytes.ends_with(b"\n") {
                 bytes.push(b'\n');
             }
             self.rows += 1;
-            if self.rows <= EXPLAINED {
-                tell(&flaw);
-            }
         }
         let written = self.file.write_all(&bytes).and_then(|()| self.file.sync_data());
         written.with_context(|| format!("cannot write {}", self.path.display()))

@@ -11,9 +11,10 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
-use super::bad_rows::BadRowsFile;
+use super::bad_rows::BadRowsFiles;
 use super::check::{Checked, check};
 use super::cut::{self, Chunk, Format};
+use crate::shell::render::printable;
 
 /// Checking a chunk takes less time than storing it, so a few threads keep all appends busy.
 const CHECKED_AHEAD: usize = 4;
@@ -21,12 +22,14 @@ const CHECKED_AHEAD: usize = 4;
 /// Chunks as they were cut, before the table is known.
 pub struct Unchecked {
     chunks: Peekable<BoxStream<'static, anyhow::Result<Chunk>>>,
+    /// Of files without rows, which were passed over in the search for the first row.
+    headers: Vec<Chunk>,
     bar: ProgressBar,
 }
 
 pub struct Chunks {
     checked: BoxStream<'static, anyhow::Result<Checked>>,
-    pub bad_rows: Option<BadRowsFile>,
+    pub bad_rows: Option<BadRowsFiles>,
     pub bar: ProgressBar,
 }
 
@@ -46,22 +49,30 @@ impl Unchecked {
         });
         let failure = stream::once(async { reader.await? }).filter_map(async |end| end.err().map(Err));
         let chunks = stream::poll_fn(move |context| queued.poll_recv(context)).map(Ok).chain(failure);
-        Ok(Self { chunks: chunks.boxed().peekable(), bar })
+        Ok(Self { chunks: chunks.boxed().peekable(), headers: Vec::new(), bar })
     }
 
     pub async fn first(&mut self) -> anyhow::Result<&Chunk> {
+        let is_header = |next: &anyhow::Result<Chunk>| next.as_ref().is_ok_and(Chunk::is_only_header);
+        while let Some(header) = Pin::new(&mut self.chunks).next_if(is_header).await {
+            self.headers.push(header?);
+        }
         let first = Pin::new(&mut self.chunks).peek().await.context("there are no rows")?;
         first.as_ref().map_err(|error| anyhow!("{error:#}"))
     }
 
-    pub fn checked_against(self, schema: SchemaRef, bad_rows: Option<BadRowsFile>) -> Chunks {
+    pub fn checked_against(self, schema: SchemaRef, bad_rows: Option<BadRowsFiles>) -> Chunks {
         let set_aside = bad_rows.is_some();
-        let checks = self.chunks.map(move |chunk| {
+        let checks = stream::iter(self.headers).map(Ok).chain(self.chunks).map(move |chunk| {
             let schema = schema.clone();
-            let checking = spawn_blocking(move || check(chunk?, &schema, set_aside));
+            let checking = spawn_blocking(move || {
+                let has_rows = !chunk.as_ref().is_ok_and(Chunk::is_only_header);
+                check(chunk?, &schema, set_aside).map(|checked| has_rows.then_some(checked))
+            });
             async { checking.await? }
         });
-        Chunks { checked: checks.buffered(CHECKED_AHEAD).boxed(), bad_rows, bar: self.bar }
+        let checked = checks.buffered(CHECKED_AHEAD).filter_map(async |checked| checked.transpose());
+        Chunks { checked: checked.boxed(), bad_rows, bar: self.bar }
     }
 }
 
@@ -69,7 +80,7 @@ impl Chunks {
     pub async fn next(&mut self) -> anyhow::Result<Option<Checked>> {
         let Some(mut checked) = self.checked.next().await.transpose()? else { return Ok(None) };
         if let (Some(rows), Some(file)) = (checked.bad_rows.take(), &mut self.bad_rows) {
-            file.write(rows, |flaw| self.bar.suspend(|| eprintln!("Set aside: {flaw}")))?;
+            file.write(rows, |flaw| self.bar.suspend(|| eprintln!("Set aside: {}", printable(flaw))))?;
         }
         Ok(Some(checked))
     }

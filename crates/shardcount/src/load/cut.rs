@@ -6,7 +6,6 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use arrow::datatypes::Schema;
-use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use arrow::record_batch::RecordBatchReader;
 use bytes::Bytes;
@@ -14,14 +13,14 @@ use front::body::{self, Compression};
 use indicatif::ProgressBar;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
+use super::arrow_input::ArrowInput;
+
 /// A body ends once it has this many bytes, well short of the 64 MiB that a peer takes.
 const FULL_BODY: usize = 16 << 20;
 /// Without a limit, one stray quote would make the rest of a CSV file one record.
 const LONGEST_RECORD: usize = 32 << 20;
 /// Columnar rows are added to a body this many at a time.
 const ROWS_IN_A_STEP: usize = 4_096;
-/// An Arrow file is a stream with these bytes before it, and an index after it.
-const ARROW_FILE: &[u8] = b"ARROW1\0\0";
 /// As much as `zstd --long=31` asks for.
 const WINDOW_LOG: u32 = 31;
 /// They hold any format's magic number, and its padding.
@@ -75,6 +74,13 @@ impl Chunk {
         }
     }
 
+    pub fn is_only_header(&self) -> bool {
+        let mut rest = &self.body[..];
+        self.format == body::Format::Csv
+            && record(&mut rest, true, &mut Vec::new()).is_ok()
+            && rest.is_empty()
+    }
+
     /// Of a text format: the header, which is empty unless it is CSV, and the records.
     pub fn records(&self) -> Result<(Vec<u8>, Vec<Record>)> {
         let (mut rest, csv) = (&self.body[..], self.format == body::Format::Csv);
@@ -121,16 +127,11 @@ pub fn cut(path: &Path, format: Format, most_rows: usize, bar: &ProgressBar, sin
         });
     }
     let input: Box<dyn Read> = if piped { Box::new(std::io::stdin()) } else { Box::new(File::open(path)?) };
-    let mut input = BufReader::with_capacity(BUFFER_BYTES, decompressed(bar.wrap_read(input))?);
+    let input = BufReader::with_capacity(BUFFER_BYTES, decompressed(bar.wrap_read(input))?);
     if format != Format::Arrow {
         return lines(&name, input, format == Format::Csv, most_rows, sink);
     }
-    if input.fill_buf()?.starts_with(ARROW_FILE) {
-        // Writers pad the magic bytes with more or fewer zeros. A stream starts with 0xff.
-        let padding = input.buffer()[ARROW_FILE.len()..].iter().take_while(|&&byte| byte == 0).count();
-        input.consume(ARROW_FILE.len() + padding);
-    }
-    batches(&name, StreamReader::try_new(input, None)?, most_rows, sink)
+    batches(&name, ArrowInput::open(input)?, most_rows, sink)
 }
 
 /// Compression is known by the first bytes, so it is found in a pipe as well.
@@ -162,10 +163,13 @@ fn lines(name: &str, mut input: impl BufRead, csv: bool, most_rows: usize, sink:
             }
             (lines_read, rows) = (lines_read + lines, rows + 1);
         }
+        // A header without rows is checked too, since it may be rows that were taken for one.
+        if rows > 0 || skipped == 0 && header_lines > 0 {
+            sink(Chunk { format, body: body.into(), file: name.into(), header_lines, skipped })?;
+        }
         if rows == 0 {
             return Ok(());
         }
-        sink(Chunk { format, body: body.into(), file: name.into(), header_lines, skipped })?;
     }
 }
 

@@ -1,7 +1,7 @@
 //! Guesses a table from the first chunk of a load.
 //!
-//! A column gets the narrowest type that keeps each of its values as it is: `007` and a number of 20 digits stay text. Every
-//! column may be NULL, and numbers get the widest type of their kind, since later rows have not been seen.
+//! A column gets the narrowest type that keeps each of its values as it is: `007` and a number of 20 digits stay text, and so do
+//! `1.1` and `1.10` in one column of CSV, which may be versions. Every column may be NULL, and numbers get the widest type of their kind, since later rows have not been seen.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +13,9 @@ use itertools::Itertools;
 use serde_json::value::RawValue;
 
 use super::cut::Chunk;
+
+/// More than any program prints of a double, unless it is asked to.
+const MOST_DIGITS: usize = 40;
 
 /// Each column's name and type, in the file's order.
 type Columns = Vec<(String, String)>;
@@ -41,6 +44,8 @@ enum Guess {
     Nothing,
     Boolean,
     Integer,
+    /// One that a double would round.
+    LongInteger,
     Double,
     Date,
     Timestamp,
@@ -57,8 +62,11 @@ impl Guess {
         match value {
             "" => Guess::Nothing,
             _ if ["true", "false"].iter().any(|word| word.eq_ignore_ascii_case(value)) => Guess::Boolean,
-            _ if is_number && value.parse::<i64>().is_ok() => Guess::Integer,
-            _ if is_number && value.contains(['.', 'e', 'E']) && text::double(value).is_ok() => Guess::Double,
+            _ if is_number && value.parse::<i64>().is_ok() => match fits_double(value) {
+                true => Guess::Integer,
+                false => Guess::LongInteger,
+            },
+            _ if is_number && value.contains(['.', 'e', 'E']) && fits_double(value) => Guess::Double,
             _ => Guess::of_string(value),
         }
     }
@@ -76,6 +84,7 @@ impl Guess {
             (Guess::Nothing, only) | (only, Guess::Nothing) => only,
             (one, other) if one == other => one,
             (Guess::Integer | Guess::Double, Guess::Integer | Guess::Double) => Guess::Double,
+            (Guess::Integer | Guess::LongInteger, Guess::Integer | Guess::LongInteger) => Guess::LongInteger,
             (Guess::Date | Guess::Timestamp, Guess::Date | Guess::Timestamp) => Guess::Timestamp,
             _ => Guess::Text,
         }
@@ -84,13 +93,32 @@ impl Guess {
     fn name(self) -> &'static str {
         match self {
             Guess::Boolean => "BOOLEAN",
-            Guess::Integer => "BIGINT",
+            Guess::Integer | Guess::LongInteger => "BIGINT",
             Guess::Double => "DOUBLE",
             Guess::Date => "DATE",
             Guess::Timestamp => "TIMESTAMP",
             Guess::Nothing | Guess::Text => "VARCHAR",
         }
     }
+}
+
+/// Whether the nearest double has all the digits of this number.
+fn fits_double(number: &str) -> bool {
+    let digits = |number: &str| {
+        let before_exponent = number.split(['e', 'E']).next().unwrap_or_default();
+        before_exponent.replace(['-', '.'], "").trim_matches('0').to_owned()
+    };
+    let written = digits(number);
+    let places = written.len().clamp(1, MOST_DIGITS) - 1;
+    text::double(number).is_ok_and(|double| {
+        digits(&format!("{double:e}")) == written || digits(&format!("{double:.places$e}")) == written
+    })
+}
+
+/// Whether any number of this column is spelt in two ways.
+fn would_merge(records: &[csv::StringRecord], column: usize) -> bool {
+    let spellings = records.iter().filter_map(|record| record.get(column)).unique();
+    !spellings.flat_map(text::double).map(|double| (double + 0.0).to_bits()).all_unique()
 }
 
 fn named(guesses: Vec<(String, Guess)>) -> Columns {
@@ -101,8 +129,14 @@ fn named(guesses: Vec<(String, Guess)>) -> Columns {
 fn from_csv(body: &[u8]) -> Result<Columns> {
     let mut reader = csv::Reader::from_reader(body);
     let mut guesses = reader.headers()?.iter().map(|name| (name.to_owned(), Guess::Nothing)).collect_vec();
-    for record in reader.records().flatten() {
-        guesses.iter_mut().zip(&record).for_each(|((_, guess), value)| guess.widen(Guess::of_bare(value)));
+    let records = reader.records().flatten().collect_vec();
+    for record in &records {
+        guesses.iter_mut().zip(record).for_each(|((_, guess), value)| guess.widen(Guess::of_bare(value)));
+    }
+    for (column, (_, guess)) in guesses.iter_mut().enumerate() {
+        if *guess == Guess::Double && would_merge(&records, column) {
+            *guess = Guess::Text;
+        }
     }
     Ok(named(guesses))
 }

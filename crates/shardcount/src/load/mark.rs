@@ -15,7 +15,10 @@ const DIGEST_BITS: u32 = 40;
 pub struct Mark(u64);
 
 impl Mark {
-    pub const START: Mark = Mark(1);
+    /// Later marks derive from it, so those that another table of the same name has taken match no load into that one.
+    pub fn start(table: u64) -> Mark {
+        Mark(1 + table % ((1 << DIGEST_BITS) - 1))
+    }
 
     pub fn chunks(self) -> u64 {
         self.0 >> DIGEST_BITS

@@ -3,6 +3,7 @@
 //! The files are cut into chunks (`cut`), which are checked (`check`) and then appended (`send`, which says why resuming
 //! is safe). Each append is atomic; the load as a whole is not.
 
+mod arrow_input;
 mod bad_rows;
 mod check;
 mod chunks;
@@ -14,14 +15,15 @@ mod send;
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
-use client::{Client, TableColumn};
+use client::{Client, Table};
 use indicatif::HumanCount;
 
 use crate::connect::Connect;
-use bad_rows::BadRowsFile;
+use crate::shell::render::printable_lines;
+use bad_rows::BadRowsFiles;
 use chunks::{Chunks, Unchecked};
 use cut::Format;
-use send::{Sender, Tally};
+use send::{Dropped, Sender, Tally, is_unknown_table};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -73,11 +75,12 @@ async fn load(args: &Args) -> anyhow::Result<()> {
         (Ok(()), _) => {
             println!("{table} has all {rows} rows at snapshot {snapshot}, after {:.1?}", began.elapsed())
         }
+        (Err(error), _) if error.is::<Dropped>() => {}
         (Err(_), 0) => eprintln!("The first {rows} rows are stored, and no others."),
         (Err(_), _) => eprintln!("{rows} rows are stored, and {} more may be.", HumanCount(in_doubt)),
     }
-    if let Some(BadRowsFile { path, rows: rows @ 1.., .. }) = &chunks.bad_rows {
-        eprintln!("{} bad rows are set aside in {}.", HumanCount(*rows), path.display());
+    for (path, rows) in chunks.bad_rows.iter().flat_map(BadRowsFiles::counts) {
+        eprintln!("{} bad rows are set aside in {}.", HumanCount(rows), path.display());
     }
     outcome
 }
@@ -89,25 +92,26 @@ async fn open(args: &Args, client: Client, name: &str) -> anyhow::Result<(Sender
     });
     let files = files.collect::<anyhow::Result<_>>()?;
     let mut unchecked = Unchecked::read(files, args.batch_rows as usize)?;
-    let schema = check::schema(columns(args, &client, &mut unchecked).await?)?;
-    let bad_rows = args.bad_rows.as_ref().map(|path| BadRowsFile::create(path, args.resume.is_some()));
+    let Table { id, columns } = table(args, &client, &mut unchecked).await?;
+    let schema = check::schema(columns)?;
+    let bad_rows = args.bad_rows.as_ref().map(|path| BadRowsFiles::create(path, args.resume.is_some()));
     let mut chunks = unchecked.checked_against(schema, bad_rows.transpose()?);
-    let (table, name) = (args.table.clone(), name.to_owned());
+    let sender = Sender::new(client, args.table.clone(), id, name.to_owned());
     let sender = match args.resume {
-        Some(_) => Sender::resume(client, table, name, &mut chunks).await?,
-        None => Sender::start(client, table, name).await?,
+        Some(_) => sender.resume(&mut chunks).await?,
+        None => sender.start().await?,
     };
     Ok((sender, chunks))
 }
 
-async fn columns(args: &Args, client: &Client, chunks: &mut Unchecked) -> anyhow::Result<Vec<TableColumn>> {
-    match client.columns(&args.table).await {
-        Err(failure) if failure.code() == Some("unknown_table") && args.create && args.resume.is_none() => {
+async fn table(args: &Args, client: &Client, chunks: &mut Unchecked) -> anyhow::Result<Table> {
+    match client.table(&args.table).await {
+        Err(failure) if is_unknown_table(&failure) && args.create && args.resume.is_none() => {
             let create = infer::create_table(&args.table, chunks.first().await?)?;
-            eprintln!("{create};");
+            eprintln!("{};", printable_lines(&create));
             client.sql(&create).await?;
-            Ok(client.columns(&args.table).await?)
+            Ok(client.table(&args.table).await?)
         }
-        columns => Ok(columns?),
+        table => Ok(table?),
     }
 }

@@ -6,11 +6,13 @@
 //!    edited. What it covers must be the same bytes again, and nothing is sent until that is known.
 //! 2. A chunk is marked only once the chunk [`PRODUCERS`] before it is acknowledged. So only the last so many may be
 //!    missing. They are sent again under their first producers and sequences, which stores each once.
+//!
+//! Appends know their table only by its name. So a load looks, as it goes and at its end, whether that is still the same table.
 
 use std::collections::VecDeque;
 
 use anyhow::{Context, ensure};
-use client::{Ack, Batch, Client};
+use client::{Ack, Batch, Client, Failure};
 use tokio::task::JoinHandle;
 
 use super::check::Checked;
@@ -24,6 +26,7 @@ pub struct Sender {
     client: Client,
     first_peer: usize,
     table: String,
+    table_id: u64,
     name: String,
     /// Covers the chunks that have been read, and found fit to send.
     mark: Mark,
@@ -41,26 +44,29 @@ pub struct Tally {
     pub snapshot: u64,
 }
 
+/// The table is gone, with what the load had stored in it.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{0} was dropped during the load, and its rows with it; empty any new table of that name, and load again"
+)]
+pub struct Dropped(String);
+
 impl Sender {
-    pub async fn start(client: Client, table: String, name: String) -> anyhow::Result<Sender> {
-        Mark::START.save(&client, &table, &name).await?;
-        Ok(Sender::new(client, table, name))
+    pub async fn start(self) -> anyhow::Result<Sender> {
+        self.mark.save(&self.client, &self.table, &self.name).await?;
+        Ok(self)
     }
 
     /// Reads as many chunks as the load had got to, and refuses to go on if they have changed.
-    pub async fn resume(
-        client: Client,
-        table: String,
-        name: String,
-        chunks: &mut Chunks,
-    ) -> anyhow::Result<Sender> {
-        let saved = Mark::fetch(&client, &table, &name).await?;
+    pub async fn resume(self, chunks: &mut Chunks) -> anyhow::Result<Sender> {
+        let name = &self.name;
+        let saved = Mark::fetch(&self.client, &self.table, name).await?;
         let refusal = format!(
             "nothing was added, since the input has changed within the {} appends that load {name} has made; \
-             give the same files and --batch-rows as then, edited only after those rows",
+             give the same files and --batch-rows as then, edited only after those rows, and the same table",
             saved.chunks()
         );
-        let (mut sender, mut unsure) = (Sender::new(client, table, name), Vec::new());
+        let (mut sender, mut unsure) = (self, Vec::new());
         for number in 0..saved.chunks() {
             let Some(checked) = chunks.next().await.context(refusal.clone())? else { break };
             sender.mark = sender.mark.after(checked.digest)?;
@@ -76,14 +82,15 @@ impl Sender {
         Ok(sender)
     }
 
-    fn new(client: Client, table: String, name: String) -> Sender {
+    pub fn new(client: Client, table: String, table_id: u64, name: String) -> Sender {
         let first_peer = rand::random_range(0..client.peers());
         Sender {
             client,
             first_peer,
             table,
+            table_id,
             name,
-            mark: Mark::START,
+            mark: Mark::start(table_id),
             in_flight: VecDeque::new(),
             tally: Tally::default(),
         }
@@ -95,7 +102,20 @@ impl Sender {
         while !self.in_flight.is_empty() {
             outcome = outcome.and(self.await_oldest().await);
         }
-        outcome
+        let says_gone = |error: &anyhow::Error| error.downcast_ref().is_some_and(is_unknown_table);
+        match outcome {
+            Err(error) if says_gone(&error) => Err(Dropped(self.table.clone()).into()),
+            Err(error) => Err(error),
+            Ok(()) => self.check_table().await,
+        }
+    }
+
+    async fn check_table(&self) -> anyhow::Result<()> {
+        match self.client.anywhere().table(&self.table).await {
+            Ok(table) if table.id == self.table_id => Ok(()),
+            Err(failure) if !is_unknown_table(&failure) => Err(failure.into()),
+            _ => Err(Dropped(self.table.clone()).into()),
+        }
     }
 
     async fn send_until_failure(&mut self, chunks: &mut Chunks) -> anyhow::Result<()> {
@@ -104,6 +124,7 @@ impl Sender {
                 self.await_oldest().await?;
             }
             let number = self.mark.chunks();
+            self.check_table().await?;
             self.mark = self.mark.after(checked.digest)?;
             self.mark.save(&self.client, &self.table, &self.name).await?;
             self.send(number, checked);
@@ -138,4 +159,8 @@ impl Sender {
         self.tally.snapshot = self.tally.snapshot.max(ack.snapshot);
         Ok(())
     }
+}
+
+pub fn is_unknown_table(failure: &Failure) -> bool {
+    failure.code() == Some("unknown_table")
 }

@@ -89,6 +89,7 @@ async fn execute(client: &Client, args: &Args, sql: &str) -> anyhow::Result<()> 
         Format::Csv => render::csv(&answer),
         Format::Json => format!("{reply}\n"),
     };
+    let text = if std::io::stdout().is_terminal() { render::printable_lines(&text) } else { text };
     std::io::stdout().write_all(text.as_bytes())?;
     if !matches!(args.format, Format::Json) {
         eprintln!("{}", render::footer(&answer));

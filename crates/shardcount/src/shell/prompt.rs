@@ -9,6 +9,7 @@ use rustyline::{CompletionType, Config, Editor};
 use tokio::runtime::Runtime;
 
 use super::editor::{Sql, is_shell_command};
+use super::render::printable_lines;
 use super::{Args, execute};
 
 const HISTORY_FILE: &str = ".shardcount_history";
@@ -72,7 +73,7 @@ async fn execute_until_stopped(client: &Client, args: &Args, statements: &[Strin
             biased;
             // Dropping the request closes its connection, which stops the query on every peer.
             _ = tokio::signal::ctrl_c() => return eprintln!(" stopped"),
-            outcome = execute(client, args, sql) => outcome.unwrap_or_else(|error| eprintln!("{error}")),
+            outcome = execute(client, args, sql) => outcome.unwrap_or_else(|error| eprintln!("{}", printable_lines(&error.to_string()))),
         }
     }
 }

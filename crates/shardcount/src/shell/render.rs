@@ -14,7 +14,7 @@ fn text(cell: &RawValue) -> Option<String> {
 
 /// Nothing for a statement that has no columns.
 pub fn table(answer: &Exact) -> String {
-    let names = answer.columns.iter().map(|column| column.name.clone()).collect();
+    let names = answer.columns.iter().map(|column| printable(&column.name)).collect();
     let shown = |cell: &RawValue| text(cell).map_or("NULL".into(), |text| printable(&text));
     let rows = answer.rows.iter().map(|row| row.iter().map(|cell| shown(cell)).collect());
     let is_number = |ty: &str| ["INT", "DOUBLE", "DECIMAL"].iter().any(|number| ty.contains(number));
@@ -56,6 +56,10 @@ pub fn printable(text: &str) -> String {
     text.chars().map(|c| if c.is_control() { c.escape_default().to_string() } else { c.into() }).collect()
 }
 
+pub fn printable_lines(text: &str) -> String {
+    text.split('\n').map(printable).collect::<Vec<_>>().join("\n")
+}
+
 /// As appends are read: NULL is an empty field, and an empty string is quoted.
 pub fn csv(answer: &Exact) -> String {
     let field = |text: Option<String>| match text {
@@ -70,7 +74,7 @@ pub fn csv(answer: &Exact) -> String {
     lines.map(|fields| fields.join(",") + "\n").collect()
 }
 
-/// The snapshot, how the answer came about, and the bound of each approximate column.
+/// The snapshot, how the answer came about, the bound of each approximate column, and which rows have expired.
 pub fn footer(answer: &Exact) -> String {
     let (rows, stats) = (answer.rows.len(), &answer.stats);
     let what = match rows {
@@ -93,7 +97,10 @@ pub fn footer(answer: &Exact) -> String {
             footer += &format!(", with probability {}", bound.confidence);
         }
     }
-    footer
+    for (table, time) in &answer.retained_from {
+        footer += &format!("\nRows of {table} are retained from {time}; earlier ones have expired");
+    }
+    printable_lines(&footer)
 }
 
 #[cfg(test)]
