@@ -100,7 +100,8 @@ def test_a_prepared_statement_never_sends_rows_of_another_type_than_it_said(clus
         session = await asyncpg.connect(url(cluster))
         await session.execute("CREATE TABLE changing (a BIGINT, b INT)")
         statement = await session.prepare("SELECT max(a) FROM changing")
-        await session.execute("DROP TABLE changing; CREATE TABLE changing (a DOUBLE, b INT)")
+        await session.execute("DROP TABLE changing")
+        await session.execute("CREATE TABLE changing (a DOUBLE, b INT)")
         with pytest.raises(asyncpg.PostgresError, match="cached"):
             await statement.fetch()
         await session.execute("DROP TABLE changing")

@@ -196,3 +196,11 @@ def test_an_error_points_at_its_place(cluster, session):
             session.execute(sql)
         assert int(caught.value.diag.statement_position) == sql.index(place) + 1
     assert psql(cluster, "SELECT max(k) FROM t;") == "ERROR:  there is no column k\nLINE 1: SELECT max(k) FROM t;\n" + " " * 19 + "^\n"
+
+
+def test_a_revoked_token_gets_no_more_rows_from_its_cursor(cluster):
+    with log_in(cluster, token(cluster, "leaver", "read")) as leaver:
+        leaver.execute("BEGIN; DECLARE c CURSOR FOR SELECT n FROM many GROUP BY n ORDER BY n LIMIT 9")
+        assert one(leaver, "FETCH c") == 0
+        cluster.request("/v1/tokens/revoke", json.dumps({"name": "leaver"}))
+        assert sqlstate(leaver, "FETCH c") == "28P01"

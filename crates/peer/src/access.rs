@@ -105,6 +105,11 @@ impl Peer {
     /// Succeeds for one who is an administrator in a view that has every revocation answered so far.
     pub async fn administer(&self, permit: Permit) -> Result<(), Error> {
         permit.require(Role::Admin)?;
+        self.confirm_afresh(permit).await
+    }
+
+    /// Checks the token again, in a view that has every revocation answered so far.
+    pub async fn confirm_afresh(&self, permit: Permit) -> Result<(), Error> {
         self.catch_up().await?;
         self.confirm(permit)
     }

@@ -99,8 +99,9 @@ impl Peer {
         }
     }
 
-    pub fn running_queries(&self, permit: Permit) -> Result<Vec<RunningQuery>, Error> {
-        let (only, view, entries) = (confined_to(permit)?, self.0.catalog.view(), self.0.running.0.lock());
+    pub async fn running_queries(&self, permit: Permit) -> Result<Vec<RunningQuery>, Error> {
+        let only = self.confined_to(permit).await?;
+        let (view, entries) = (self.0.catalog.view(), self.0.running.0.lock());
         let describe = |(number, entry): (&u64, &Entry)| RunningQuery {
             id: format!("{}-{number:x}", self.id()),
             token: view.access().name_of(entry.token, self.0.config.root_token).unwrap_or("(revoked)").into(),
@@ -118,8 +119,8 @@ impl Peer {
         };
         let (root, number) =
             parse().ok_or_else(|| Error::BadRequest("give an id from /v1/queries".into()))?;
-        let reply =
-            timeout(WAIT_FOR_ROOT, self.0.net.call(root, Kill { number, only: confined_to(permit)? }));
+        let only = self.confined_to(permit).await?;
+        let reply = timeout(WAIT_FOR_ROOT, self.0.net.call(root, Kill { number, only }));
         reply.await.ok().and_then(Result::ok).ok_or(Error::Timeout)
     }
 
@@ -133,9 +134,10 @@ impl Peer {
             std::future::ready(killed)
         });
     }
-}
 
-fn confined_to(permit: Permit) -> Result<Option<Fingerprint>, Error> {
-    permit.require(Role::Read)?;
-    Ok(permit.require(Role::Admin).is_err().then_some(permit.token))
+    async fn confined_to(&self, permit: Permit) -> Result<Option<Fingerprint>, Error> {
+        permit.require(Role::Read)?;
+        self.confirm_afresh(permit).await?;
+        Ok(permit.require(Role::Admin).is_err().then_some(permit.token))
+    }
 }

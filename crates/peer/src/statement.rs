@@ -47,8 +47,8 @@ pub struct Answer {
     pub command: Option<&'static str>,
     pub output: Output,
     pub stats: Stats,
-    /// Whether it lists tables or columns, as drivers do between the statements of their users.
-    pub reads_catalog: bool,
+    /// Whether it only lists tables or columns, as drivers do between the statements of their users.
+    pub reads_only_catalog: bool,
 }
 
 #[derive(Debug, Default)]
@@ -69,7 +69,7 @@ impl Answer {
             command: Some(command),
             output: Output::default(),
             stats: Stats::default(),
-            reads_catalog: false,
+            reads_only_catalog: false,
         }
     }
 
@@ -86,7 +86,7 @@ impl Answer {
             network_bytes: report.network_bytes,
             report,
         };
-        Self { snapshot, command: None, output, stats, reads_catalog: false }
+        Self { snapshot, command: None, output, stats, reads_only_catalog: false }
     }
 }
 
@@ -203,8 +203,9 @@ impl Peer {
         }
         match statement {
             Statement::Query(query) => {
+                let reads_only_catalog = told.listed_tables && !query.reads_tables();
                 let (output, report) = self.0.engine.run(query, snapshot, routing).await?;
-                Ok(Answer { reads_catalog: told.listed_tables, ..Answer::rows(snapshot, output, report) })
+                Ok(Answer { reads_only_catalog, ..Answer::rows(snapshot, output, report) })
             }
             Statement::Explain { analyze, query } => {
                 let (mut text, mut report) = (self.explain(query.clone(), view).await, Report::default());

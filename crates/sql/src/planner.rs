@@ -212,7 +212,8 @@ impl Planner {
         unbound: Option<&'a Unbound>,
     ) -> Binder<'a> {
         let context = Context { state: &self.above.state, tables };
-        let now = now.duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64);
+        let now =
+            session.now.unwrap_or(now).duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64);
         Binder { context, now, budget, names, unbound, session, nesting: Nesting::default() }
     }
 }

@@ -50,6 +50,11 @@ impl Query {
         output::columns(self.written.schema(), vec![None; self.written.schema().fields().len()])
     }
 
+    /// Whether it reads any rows of a log or a look-up table.
+    pub fn reads_tables(&self) -> bool {
+        !Leaf::all_of(&self.written).is_empty()
+    }
+
     /// The job of a query that is one aggregate and nothing else.
     pub(crate) fn sole_job(&self) -> Result<Job, SqlError> {
         let mut plan = &*self.written;

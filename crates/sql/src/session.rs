@@ -1,6 +1,7 @@
 //! What a client sends beside a statement's text: the values of `$1`, `$2`, ..., and its settings.
 
 use std::collections::BTreeMap;
+use std::time::SystemTime;
 
 use crate::OutputColumn;
 
@@ -12,6 +13,8 @@ pub struct Session {
     pub parameters: Vec<Parameter>,
     /// For `current_setting`, by their names in lower case.
     pub settings: BTreeMap<String, String>,
+    /// When its transaction began, which is then the value of `now()`.
+    pub now: Option<SystemTime>,
 }
 
 #[derive(Clone, Debug)]

@@ -46,7 +46,8 @@ async fn map(State(front): State<Arc<Front>>, Bearer(permit): Bearer) -> Result<
 }
 
 async fn queries(State(front): State<Arc<Front>>, Bearer(permit): Bearer) -> Result<Json<Value>, Refusal> {
-    Ok(Json(json!({"peer": front.peer.id().to_string(), "queries": front.peer.running_queries(permit)?})))
+    let queries = front.peer.running_queries(permit).await?;
+    Ok(Json(json!({"peer": front.peer.id().to_string(), "queries": queries})))
 }
 
 async fn kill(

@@ -37,9 +37,10 @@ pub enum Command<'a> {
     },
     Discard,
     Unlisten,
-    /// `CREATE` or `ALTER`, for the peer.
+    /// DDL for the peer, by which nothing is deleted.
     Define,
-    Drop,
+    /// `DROP`, or setting a retention.
+    Delete,
     /// Anything else, for the peer.
     Query,
 }
@@ -66,8 +67,9 @@ impl<'a> Command<'a> {
             "fetch" => words.fetch()?,
             "discard" if words.take("all") => Self::Discard,
             "unlisten" if words.take("*") => Self::Unlisten,
+            "alter" if words.reaches("set (") => return Ok(Self::Delete),
             "create" | "alter" => return Ok(Self::Define),
-            "drop" => return Ok(Self::Drop),
+            "drop" => return Ok(Self::Delete),
             _ => return Ok(Self::Query),
         };
         if words.is_over() { Ok(command) } else { Err(words.unexpected()) }
@@ -95,6 +97,16 @@ impl<'a> Words<'a> {
             self.0 = ahead;
         }
         found
+    }
+
+    /// Whether these words come anywhere.
+    fn reaches(&mut self, words: &str) -> bool {
+        while !self.take(words) {
+            if self.0.next().is_none() {
+                return false;
+            }
+        }
+        true
     }
 
     fn skip(&mut self, words: &str) -> &mut Self {

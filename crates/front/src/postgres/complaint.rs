@@ -83,8 +83,10 @@ impl Complaint {
     }
 
     fn info(self, severity: &str) -> ErrorInfo {
-        // A NUL would end the message early, and the client would lose its place in the stream.
-        let message = self.message.chars().take(MAX_MESSAGE_CHARS).collect::<String>().replace('\0', " ");
+        // A NUL would end the message early, and the client would lose its place in the stream. And a message may quote a
+        // stored value, which must not get to steer psql's terminal.
+        let harmless = |it: char| if it.is_control() && it != '\n' { ' ' } else { it };
+        let message = self.message.chars().take(MAX_MESSAGE_CHARS).map(harmless).collect();
         let mut info = ErrorInfo::new(severity.into(), self.sqlstate.into(), message);
         (info.detail, info.severity_nonlocalized) = (self.detail, Some(severity.into()));
         info.position = self.place.map(|place| (place + 1).to_string());

@@ -4,8 +4,10 @@
 //! plan can outlive a table. A portal runs when it is first described or executed, and then holds its rows.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use pgwire::api::Type;
 use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::data::{NoData, ParameterDescription};
@@ -32,12 +34,15 @@ struct Prepared {
     parameter_types: Vec<u32>,
     /// The types of its columns, if the client was told them. It will read its rows by those.
     promised: Option<Arc<[Type]>>,
+    /// A digest of the types that its last portal to be described had. The client may read later portals by those.
+    announced: Arc<Mutex<Option<u64>>>,
 }
 
 struct Portal {
     progress: Progress,
     formats: Formats,
     bytes: usize,
+    has_sent_rows: bool,
 }
 
 enum Progress {
@@ -66,6 +71,20 @@ fn types_of(columns: &[OutputColumn]) -> Arc<[Type]> {
 }
 
 impl Prepared {
+    /// Whether the client will read a portal's rows by their true types.
+    fn may_send(&self, columns: &[OutputColumn], is_described: bool) -> bool {
+        let types = types_of(columns);
+        if let Some(promised) = &self.promised {
+            return *promised == types;
+        }
+        let digest = BuildHasherDefault::<DefaultHasher>::default().hash_one(&types);
+        let mut announced = self.announced.lock();
+        if is_described {
+            *announced = Some(digest);
+        }
+        announced.is_none_or(|announced| announced == digest)
+    }
+
     fn bytes(&self) -> usize {
         let promised = self.promised.as_deref().map_or(0, size_of_val);
         OVERHEAD_BYTES + self.text.len() + size_of_val(&self.parameter_types[..]) + promised
@@ -137,10 +156,8 @@ impl Kept {
 
     pub fn declare(&mut self, name: String, rows: Rows) -> Result<()> {
         let bytes = rows.columns.iter().map(|column| OVERHEAD_BYTES + column.name.len()).sum();
-        self.open(
-            name,
-            Portal { progress: Progress::Ran(Outcome::Rows(rows)), formats: Formats::default(), bytes },
-        )
+        let (progress, formats) = (Progress::Ran(Outcome::Rows(rows)), Formats::default());
+        self.open(name, Portal { progress, formats, bytes, has_sent_rows: false })
     }
 
     pub fn cursor(&mut self, name: &str) -> Result<&mut Rows> {
@@ -183,7 +200,9 @@ impl Session<'_> {
             return refuse(state::SYNTAX_ERROR, "prepare one statement at a time");
         };
         parameter_types.resize(parameter_types.len().max(script::parameter_count(text)), 0);
-        self.kept.prepare(name, Prepared { text: text.into(), parameter_types, promised: None })?;
+        let statement =
+            Prepared { text: text.into(), parameter_types, promised: None, announced: Arc::default() };
+        self.kept.prepare(name, statement)?;
         self.wire.put(Backend::ParseComplete(ParseComplete::new()));
         Ok(())
     }
@@ -202,8 +221,8 @@ impl Session<'_> {
         let parameter = |(place, bytes)| decoder.parameter(types[place], sent_as.is_binary(place), bytes);
         let parameters = sent.into_iter().enumerate().map(parameter).collect::<Result<Vec<_>>>()?;
         let bytes = statement.bytes() + parameters.iter().map(bytes_of).sum::<usize>();
-        self.kept
-            .open(name.into(), Portal { progress: Progress::Bound(statement, parameters), formats, bytes })?;
+        let progress = Progress::Bound(statement, parameters);
+        self.kept.open(name.into(), Portal { progress, formats, bytes, has_sent_rows: false })?;
         self.wire.put(Backend::BindComplete(BindComplete::new()));
         Ok(())
     }
@@ -248,7 +267,7 @@ impl Session<'_> {
                 return Ok(None);
             }
         }
-        let (outcome, portal) = self.take_outcome(name).await?;
+        let (outcome, portal) = self.take_outcome(name, true).await?;
         let rows = match &outcome {
             Outcome::Rows(rows) => Some(rows::describe(&rows.columns, &portal.formats)),
             Outcome::Done(_) => None,
@@ -260,7 +279,7 @@ impl Session<'_> {
     pub async fn execute(&mut self, mut fields: Fields<'_>) -> Result<()> {
         let (name, limit) = (fields.text()?, fields.u32()? as i32);
         fields.end()?;
-        let (mut rows, portal) = match self.take_outcome(name).await? {
+        let (mut rows, portal) = match self.take_outcome(name, false).await? {
             (Outcome::Rows(rows), portal) => (rows, portal),
             (Outcome::Done(tag), _) => {
                 self.complete(tag.map(String::from));
@@ -268,29 +287,35 @@ impl Session<'_> {
             }
         };
         self.check_transaction()?;
+        // Asking the catalog twice for every query would be a waste.
+        match portal.has_sent_rows {
+            true => self.confirm_token().await?,
+            false => self.port.peer.confirm(self.permit)?,
+        }
         let first = rows.take(if limit > 0 { limit as usize } else { usize::MAX });
         let tag = first.send(&mut self.wire, &portal.formats).await?;
         match rows.is_empty() {
             true => self.complete(Some(tag)),
             false => self.wire.put(Backend::PortalSuspended(PortalSuspended::new())),
         }
-        self.kept
-            .portals
-            .insert(name.into(), Portal { progress: Progress::Ran(Outcome::Rows(rows)), ..portal });
+        let progress = Progress::Ran(Outcome::Rows(rows));
+        self.kept.portals.insert(name.into(), Portal { progress, has_sent_rows: true, ..portal });
         Ok(())
     }
 
     /// Takes a portal out, and runs it unless it has run.
-    async fn take_outcome(&mut self, name: &str) -> Result<(Outcome, Portal)> {
+    async fn take_outcome(&mut self, name: &str, is_described: bool) -> Result<(Outcome, Portal)> {
         let mut portal = self.kept.portals.remove(name).ok_or_else(|| no_portal(name))?;
         let (statement, parameters) =
             match std::mem::replace(&mut portal.progress, Progress::Ran(Outcome::Done(None))) {
                 Progress::Ran(outcome) => return Ok((outcome, portal)),
                 Progress::Bound(statement, parameters) => (statement, parameters),
             };
-        let outcome = self.run(&statement.text, parameters).await?;
-        if let (Outcome::Rows(rows), Some(promised)) = (&outcome, statement.promised)
-            && types_of(&rows.columns) != promised
+        let is_last =
+            matches!(Command::read(&statement.text), Ok(Command::Delete)) && self.is_sync_next().await?;
+        let outcome = self.run(&statement.text, parameters, is_last).await?;
+        if let Outcome::Rows(rows) = &outcome
+            && !statement.may_send(&rows.columns, is_described)
         {
             // Drivers know these words, and prepare the statement again.
             return refuse(state::FEATURE_NOT_SUPPORTED, "cached plan must not change result type");

@@ -108,7 +108,7 @@ impl Rows {
             (self.columns.iter().enumerate().map(binary).collect(), 0);
         for batch in self.batches {
             for row in 0..batch.num_rows() {
-                wire.put(Backend::DataRow(data_row(&batch, row, &binary_types)));
+                wire.put(Backend::DataRow(data_row(&batch, row, &binary_types)?));
                 wire.make_room().await?;
             }
             sent += batch.num_rows();
@@ -153,12 +153,17 @@ fn digits(ty: &str) -> Option<(i32, i32)> {
     Some((precision.parse().ok()?, scale.parse().ok()?))
 }
 
-fn data_row(batch: &RecordBatch, row: usize, binary_types: &[Option<&Type>]) -> DataRow {
+fn data_row(batch: &RecordBatch, row: usize, binary_types: &[Option<&Type>]) -> Result<DataRow> {
     let (mut data, mut text) = (BytesMut::new(), String::new());
     for (array, binary_type) in batch.columns().iter().zip(binary_types) {
         // The length of a NULL, until there is another.
         data.put_i32(-1);
         let (Some(cell), start) = (Cell::at(array, row), data.len()) else { continue };
+        // Clients in C would stop at it, and show another string.
+        if matches!(cell, Cell::Text(text) if text.contains('\0')) {
+            let advice = r"a string holds a NUL, which this protocol cannot carry; ask over HTTP, or for regexp_replace(string, '\x00', '?', 'g')";
+            return refuse(state::CHARACTER_NOT_IN_REPERTOIRE, advice);
+        }
         match binary_type {
             Some(ty) => put_binary(cell, ty, &mut data),
             None => {
@@ -170,5 +175,5 @@ fn data_row(batch: &RecordBatch, row: usize, binary_types: &[Option<&Type>]) -> 
         let length = (data.len() - start) as u32;
         data[start - 4..start].copy_from_slice(&length.to_be_bytes());
     }
-    DataRow::new(data, batch.num_columns() as i16)
+    Ok(DataRow::new(data, batch.num_columns() as i16))
 }

@@ -104,13 +104,24 @@ impl<'a> Session<'a> {
         }
     }
 
+    /// Waits for the next message, and leaves it where it is.
+    pub async fn is_sync_next(&mut self) -> Result<bool> {
+        tokio::select! {
+            biased;
+            () = self.overdue() => Err(io::Error::other("rows lie unread, and memory is short").into()),
+            tag = self.wire.next_tag() => Ok(tag? == b'S'),
+        }
+    }
+
     fn overdue(&mut self) -> impl Future<Output = ()> + use<> {
         self.wire.overdue(self.kept.row_bytes() > FEW_ROWS_BYTES)
     }
 
     async fn ready(&mut self) -> io::Result<()> {
+        if let Some(warning) = self.state.end_implicit() {
+            self.wire.put(warning.notice("WARNING"));
+        }
         if !self.state.is_in_transaction() {
-            self.state.settings.end_transaction();
             self.kept.close_portals();
         }
         for name in settings::reported_names() {
@@ -141,9 +152,9 @@ impl<'a> Session<'a> {
         if statements.peek().is_none() {
             self.complete(None);
         }
-        for statement in statements {
+        while let Some(statement) = statements.next() {
             let tag = match self
-                .run(statement, Vec::new())
+                .run(statement, Vec::new(), statements.peek().is_none())
                 .await
                 .map_err(|failure| failure.located(statement, text))?
             {

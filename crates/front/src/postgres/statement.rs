@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use layout::Snapshot;
 use peer::{Answer, Options};
-use serde_json::{Map, Value};
+use serde_json::Value;
 use sql::{BoundKind, Description, OutputColumn, Parameter};
 
 use super::command::Command;
@@ -12,7 +12,7 @@ use super::complaint::{Complaint, Result, refuse, state};
 use super::rows::{Rows, check_width};
 use super::session::Session;
 use super::settings;
-use crate::cells::bound_in_json;
+use crate::cells::{Cell, Dialect, bound_in_json};
 
 pub enum Outcome {
     /// With its tag, unless the statement was empty.
@@ -21,18 +21,24 @@ pub enum Outcome {
 }
 
 impl Session<'_> {
-    pub async fn run(&mut self, text: &str, parameters: Vec<Parameter>) -> Result<Outcome> {
+    /// It `is_last` if it is known that no other statement follows before the client waits.
+    pub async fn run(&mut self, text: &str, parameters: Vec<Parameter>, is_last: bool) -> Result<Outcome> {
         if script::statements(text).next().is_none() {
             return Ok(Outcome::Done(None));
         }
+        self.state.begin_implicit(self.port.host.wall_clock());
         let tag = match self.command(text)? {
             Command::Query => return self.query(text, parameters).await.map(Outcome::Rows),
             Command::Show(name) => return self.shown(name).map(Outcome::Rows),
             Command::Fetch { cursor, rows } => {
+                self.confirm_token().await?;
                 return Ok(Outcome::Rows(self.kept.cursor(&cursor)?.take(rows).fetched()));
             }
-            command @ (Command::Define | Command::Drop) => {
-                self.state.allow_definition(command == Command::Drop)?;
+            command @ (Command::Define | Command::Delete) => {
+                self.state.allow_definition()?;
+                if command == Command::Delete {
+                    self.state.allow_deletion(is_last)?;
+                }
                 let answer = self.ask(text, parameters, None).await?;
                 self.state.note_definition();
                 self.note_answer(&answer);
@@ -153,7 +159,7 @@ impl Session<'_> {
         let answer = self.ask(text, parameters, self.state.snapshot()).await?;
         check_width(&answer.output.columns)?;
         self.state.note_read(answer.snapshot);
-        if !answer.reads_catalog {
+        if !answer.reads_only_catalog || answer.output.columns.iter().any(|column| column.bound.is_some()) {
             self.note_answer(&answer);
         }
         Ok(Rows::new(answer.output))
@@ -170,19 +176,44 @@ impl Session<'_> {
         self.attend(port.peer.sql(permit, text, options)).await.map_err(|failure| failure.located(text, text))
     }
 
+    /// For rows that have waited here, and so need no statement that would check it.
+    pub async fn confirm_token(&mut self) -> Result<()> {
+        let (port, permit) = (self.port, self.permit);
+        self.attend(port.peer.confirm_afresh(permit)).await
+    }
+
     fn options(&self, parameters: Vec<Parameter>, snapshot: Option<Snapshot>) -> Options {
         let settings = settings::names().map(|name| (name.to_ascii_lowercase(), self.show(name))).collect();
-        let session = Arc::new(sql::Session { parameters, settings });
+        let session = Arc::new(sql::Session { parameters, settings, now: self.state.began() });
         Options { snapshot, timeout: self.state.settings.timeout(), session, ..Options::default() }
     }
 
     fn note_answer(&mut self, answer: &Answer) {
         let columns = &answer.output.columns;
-        columns.iter().filter_map(notice_of_bound).for_each(|notice| self.wire.put(notice.notice("NOTICE")));
-        let bounds =
-            columns.iter().filter_map(|column| Some((column.name.clone(), bound_in_json(column.bound?))));
-        self.last_answer = Some((answer.snapshot, Value::Object(Map::from_iter(bounds)).to_string()));
+        let horizons =
+            answer.stats.report.horizons.iter().map(|(table, &time)| notice_of_horizon(table, time));
+        for notice in columns.iter().filter_map(notice_of_bound).chain(horizons) {
+            self.wire.put(notice.notice("NOTICE"));
+        }
+        self.last_answer = Some((answer.snapshot, bounds_by_name(columns).to_string()));
     }
+}
+
+/// If a name would not tell which column a bound is of, every name has its column's number after it.
+fn bounds_by_name(columns: &[OutputColumn]) -> Value {
+    let is_shared = |name: &str| columns.iter().filter(|other| other.name == name).count() > 1;
+    let is_numbered = columns.iter().any(|column| column.bound.is_some() && is_shared(&column.name));
+    let entry = |(number, column): (usize, &OutputColumn)| {
+        let name = if is_numbered { format!("{}#{number}", column.name) } else { column.name.clone() };
+        Some((name, bound_in_json(column.bound?)))
+    };
+    Value::Object((1..).zip(columns).filter_map(entry).collect())
+}
+
+fn notice_of_horizon(table: &str, time: i64) -> Complaint {
+    let time = Cell::Timestamp(time).text(Dialect::Postgres);
+    let message = format!("rows of {table} are retained from {time}; earlier ones have expired");
+    Complaint::new(state::SUCCESSFUL_COMPLETION, message)
 }
 
 fn notice_of_bound(column: &OutputColumn) -> Option<Complaint> {

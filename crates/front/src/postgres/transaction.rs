@@ -3,6 +3,10 @@
 //! Nothing is written through this port but DDL, which takes effect at once. So a transaction holds no lock and nothing in
 //! the cluster: it is the settings to go back to and, under `REPEATABLE READ`, the snapshot of its first query. A
 //! transaction that only reads one snapshot is also serializable.
+//!
+//! Without `BEGIN`, the statements of one message, or those before one `Sync`, are an *implicit* transaction.
+
+use std::time::SystemTime;
 
 use layout::Snapshot;
 use pgwire::messages::response::TransactionStatus;
@@ -19,6 +23,9 @@ pub struct State {
 }
 
 struct Transaction {
+    is_implicit: bool,
+    /// The value of `now()`.
+    began: SystemTime,
     settings_before: Settings,
     savepoints: Vec<(String, Settings)>,
     has_queried: bool,
@@ -35,14 +42,15 @@ impl State {
 
     pub fn status(&self) -> TransactionStatus {
         match &self.transaction {
-            None => TransactionStatus::Idle,
+            None | Some(Transaction { is_implicit: true, .. }) => TransactionStatus::Idle,
             Some(Transaction { has_failed: false, .. }) => TransactionStatus::Transaction,
             Some(_) => TransactionStatus::Error,
         }
     }
 
+    /// In one that has had its `BEGIN`.
     pub fn is_in_transaction(&self) -> bool {
-        self.transaction.is_some()
+        self.status() != TransactionStatus::Idle
     }
 
     pub fn has_failed(&self) -> bool {
@@ -55,15 +63,11 @@ impl State {
         }
     }
 
-    /// Gives a warning, if there is cause. So does [`Self::end`].
-    pub fn begin(&mut self) -> Option<Complaint> {
-        if self.is_in_transaction() {
-            return Some(Complaint::new(
-                state::ACTIVE_SQL_TRANSACTION,
-                "a transaction is already in progress",
-            ));
-        }
-        self.transaction = Some(Transaction {
+    /// Before each statement.
+    pub fn begin_implicit(&mut self, now: SystemTime) {
+        self.transaction.get_or_insert_with(|| Transaction {
+            is_implicit: true,
+            began: now,
             settings_before: self.settings.clone(),
             savepoints: Vec::new(),
             has_queried: false,
@@ -71,20 +75,39 @@ impl State {
             has_defined: false,
             has_failed: false,
         });
+    }
+
+    /// Makes the implicit transaction last. Gives a warning, if there is cause. So do the two that end one.
+    pub fn begin(&mut self) -> Option<Complaint> {
         self.settings.begin_transaction();
-        None
+        let was_implicit = std::mem::take(&mut self.transaction.as_mut()?.is_implicit);
+        (!was_implicit)
+            .then(|| Complaint::new(state::ACTIVE_SQL_TRANSACTION, "a transaction is already in progress"))
     }
 
     pub fn end(&mut self, commit: bool) -> Option<Complaint> {
-        let Some(transaction) = self.transaction.take() else {
-            return Some(Complaint::new(state::NO_ACTIVE_SQL_TRANSACTION, "no transaction is in progress"));
-        };
+        let needless = (!self.is_in_transaction())
+            .then(|| Complaint::new(state::NO_ACTIVE_SQL_TRANSACTION, "no transaction is in progress"));
+        self.close(commit).or(needless)
+    }
+
+    pub fn end_implicit(&mut self) -> Option<Complaint> {
+        let commit = !self.transaction.as_ref().filter(|it| it.is_implicit)?.has_failed;
+        self.close(commit)
+    }
+
+    fn close(&mut self, commit: bool) -> Option<Complaint> {
+        let transaction = self.transaction.take()?;
         let warning = if commit { None } else { transaction.warning_of_rollback() };
         if !commit {
             self.settings = transaction.settings_before;
         }
         self.settings.end_transaction();
         warning
+    }
+
+    pub fn began(&self) -> Option<SystemTime> {
+        self.transaction.as_ref().map(|transaction| transaction.began)
     }
 
     pub fn save(&mut self, name: String) -> Result<()> {
@@ -119,7 +142,10 @@ impl State {
 
     fn open(&mut self) -> Result<&mut Transaction> {
         let advice = "this works only in a transaction; BEGIN one";
-        self.transaction.as_mut().ok_or_else(|| refusal(state::NO_ACTIVE_SQL_TRANSACTION, advice))
+        self.transaction
+            .as_mut()
+            .filter(|it| !it.is_implicit)
+            .ok_or_else(|| refusal(state::NO_ACTIVE_SQL_TRANSACTION, advice))
     }
 
     pub fn set(&mut self, changes: &Changes, local: bool) -> Result<()> {
@@ -144,6 +170,7 @@ impl State {
     }
 
     pub fn note_query(&mut self) {
+        self.settings.begin_transaction();
         if let Some(transaction) = &mut self.transaction {
             transaction.has_queried = true;
         }
@@ -156,17 +183,25 @@ impl State {
         }
     }
 
-    /// Whoever drops a table in a transaction may count on `ROLLBACK`, and would lose its rows for good.
-    pub fn allow_definition(&self, is_drop: bool) -> Result<()> {
+    pub fn allow_definition(&self) -> Result<()> {
         if self.settings.get(READ_ONLY) == "on" {
             return refuse(state::READ_ONLY_SQL_TRANSACTION, "a read-only transaction can only query");
         }
-        if is_drop && self.is_in_transaction() {
-            let advice =
-                "DROP cannot be rolled back, so it cannot run inside a transaction; turn on autocommit";
-            return refuse(state::ACTIVE_SQL_TRANSACTION, advice);
-        }
         Ok(())
+    }
+
+    /// Whoever deletes in a transaction may count on a rollback, and would lose rows for good. None can come after the
+    /// last statement of an implicit one.
+    pub fn allow_deletion(&self, is_last: bool) -> Result<()> {
+        let advice = match (self.is_in_transaction(), is_last) {
+            (true, _) => "they cannot run inside a transaction; turn on autocommit",
+            (false, false) => "nothing may follow them in a message or a pipeline; send each by itself",
+            (false, true) => return Ok(()),
+        };
+        refuse(
+            state::ACTIVE_SQL_TRANSACTION,
+            format!("DROP and a retention cannot be rolled back, so {advice}"),
+        )
     }
 
     pub fn note_definition(&mut self) {

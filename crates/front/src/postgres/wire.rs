@@ -53,8 +53,11 @@ impl Wire {
 
     /// The next message's tag and body.
     pub async fn receive(&mut self, limit: usize) -> Result<(u8, Vec<u8>)> {
-        self.fill(1).await?;
-        Ok((self.input[0], self.body(1, limit).await?))
+        Ok((self.next_tag().await?, self.body(1, limit).await?))
+    }
+
+    pub async fn next_tag(&mut self) -> io::Result<u8> {
+        self.fill(1).await.map(|()| self.input[0])
     }
 
     async fn body(&mut self, tag_bytes: usize, limit: usize) -> Result<Vec<u8>> {

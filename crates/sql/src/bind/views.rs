@@ -78,7 +78,11 @@ impl Binder<'_> {
 
     fn text(&self, query: &str) -> Result<LogicalPlan> {
         self.budget.spend_on_text(query)?;
-        let session = Session { parameters: Vec::new(), settings: self.session.settings.clone() };
+        let session = Session {
+            parameters: Vec::new(),
+            settings: self.session.settings.clone(),
+            now: self.session.now,
+        };
         match parse(query, self.context.tables, &session)?.0 {
             Parsed::Query(query) => self.statement(*query),
             _ => wrong("a view must be a query"),
