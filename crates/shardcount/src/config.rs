@@ -28,6 +28,8 @@ const ROOT_TOKEN: &str = "root-token.json";
 const ISSUED: &str = "issued.json";
 /// When each join token of `host` ends, by its fingerprint.
 const JOIN_TOKENS: &str = "join-tokens.json";
+/// Under which directory the peers' own were last put.
+const DATA: &str = "data.json";
 const VERSION: u32 = 3;
 /// While one seed keeps its disk, no second cluster can be founded.
 const SEEDS: usize = 28;
@@ -363,7 +365,7 @@ impl ConfigDir {
             write_secret(&draft.0.join(ISSUED), &charter.files.len())?;
             fs::write(draft.0.join("authority.pem"), &charter.authority.certificate)?;
             let files = charter.files.iter().filter(|file| kept(file));
-            draft.tune(files.cloned().collect(), data, &Tuning::default())
+            draft.tune(stored_under(data, files.cloned().collect()), data, &Tuning::default())
         })
     }
 
@@ -385,7 +387,7 @@ impl ConfigDir {
         data: &Path,
         tuning: &Tuning,
     ) -> anyhow::Result<Vec<PeerFile>> {
-        self.create(|draft| draft.tune(files, data, tuning))
+        self.create(|draft| draft.tune(stored_under(data, files), data, tuning))
     }
 
     fn create<T>(&self, fill: impl FnOnce(&Self) -> anyhow::Result<T>) -> anyhow::Result<T> {
@@ -426,18 +428,29 @@ impl ConfigDir {
         write_secret(&path, &known).map(|()| expires)
     }
 
-    /// Writes the files with these settings.
+    /// Writes the files with these settings. If `data` has been moved, the directories in it go along. A `dir` that the
+    /// operator has chosen stays.
     pub fn tune(
         &self,
         mut files: Vec<PeerFile>,
         data: &Path,
         tuning: &Tuning,
     ) -> anyhow::Result<Vec<PeerFile>> {
+        let earlier: Option<PathBuf> = self.0.join(DATA).exists().then(|| self.secret(DATA)).transpose()?;
         for file in &mut files {
             tuning.apply(file);
-            file.dir = data.join(file.name());
+            let usual = data.join(file.name());
+            let has_moved = match &earlier {
+                Some(earlier) => file.dir == earlier.join(file.name()),
+                None => !file.dir.exists() && usual.exists(),
+            };
+            if has_moved {
+                file.dir = usual;
+            }
             write_secret(&self.path(file.peer.id), file)?;
         }
+        File::open(&self.0)?.sync_all()?;
+        write_secret(&self.0.join(DATA), &data)?;
         File::open(&self.0)?.sync_all()?;
         Ok(files)
     }
@@ -457,6 +470,11 @@ impl ConfigDir {
     pub fn argv(&self, file: &PeerFile, program: &Path) -> Vec<PathBuf> {
         vec![program.into(), "peer".into(), "--config".into(), self.path(file.peer.id)]
     }
+}
+
+fn stored_under(data: &Path, mut files: Vec<PeerFile>) -> Vec<PeerFile> {
+    files.iter_mut().for_each(|file| file.dir = data.join(file.name()));
+    files
 }
 
 fn write_secret(path: &Path, content: &impl Serialize) -> anyhow::Result<()> {

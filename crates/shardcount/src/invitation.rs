@@ -124,7 +124,7 @@ pub fn join(args: JoinArgs) -> anyhow::Result<()> {
                 redeem(&args.token.context("give the token that `shardcount invite` printed")?).await?;
             supervisor.dir.install(files, &supervisor.home, &Tuning::default())?
         } else {
-            supervisor.dir.read()?
+            supervisor.dir.tune(supervisor.dir.read()?, &supervisor.home, &Tuning::default())?
         };
         supervisor.keep(&files, ("", false), placed).await
     })
