@@ -48,6 +48,14 @@ impl Error {
         if self == Self::Overflow && is_widest { Self::TooManyDigits } else { self }
     }
 
+    /// For logs and status, whose readers may not be allowed to read rows.
+    pub fn without_values(&self) -> String {
+        match self {
+            Self::Invalid(_) => "a function or a cast refused a value: run it as a query to see which".into(),
+            other => other.to_string(),
+        }
+    }
+
     pub(crate) fn misspelled(text: &str, what: &str) -> Self {
         Self::Invalid(format!("'{text:.60}' is not {what}"))
     }

@@ -3,8 +3,10 @@
 //! There is no orderly shutdown. Whatever was acknowledged is on disk already, so every stop is a crash,
 //! and recovery is exercised by every start.
 
+use std::fs::Permissions;
 use std::io::IsTerminal;
-use std::path::PathBuf;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -79,6 +81,7 @@ fn live(args: Args) -> anyhow::Result<()> {
         args.drag.is_none() || file.is_on_loopback() || file.may_drag,
         "--drag is only for a cluster on loopback addresses, or for the peers of `host --drag`"
     );
+    keep_private(&file.dir);
     let drag = args.drag.map(Drag::following);
     let io_thread = std::thread::Builder::new().name("io".into()).stack_size(STACK_BYTES).spawn(|| {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
@@ -135,6 +138,18 @@ async fn go_first_on_duty(peer: Peer, host: Host, niceness: i32) {
                 return tracing::warn!(%error, "--duty-niceness has no effect");
             }
         }
+    }
+}
+
+/// Whoever can read the files of many peers on one machine has complete records.
+fn keep_private(dir: &Path) {
+    const OTHERS: u32 = 0o077;
+    rustix::process::umask(rustix::fs::Mode::RWXG | rustix::fs::Mode::RWXO);
+    if let Ok(mode) = dir.metadata().map(|dir| dir.permissions().mode())
+        && mode & OTHERS != 0
+        && let Err(error) = std::fs::set_permissions(dir, Permissions::from_mode(mode & !OTHERS))
+    {
+        tracing::warn!(%error, "cannot close `dir` to other users");
     }
 }
 

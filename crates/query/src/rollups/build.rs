@@ -98,8 +98,9 @@ impl Chain<'_> {
                     return self.start_afresh().await;
                 }
                 Err(Failure::Data(why)) => {
+                    let why = why.without_values();
                     tracing::info!(rollup = self.rollup.name, %why, "abandoning a rollup");
-                    let abandon = Command::AbandonRollup { rollup: self.rollup.id, why: why.to_string() };
+                    let abandon = Command::AbandonRollup { rollup: self.rollup.id, why };
                     return self.propose(abandon).await;
                 }
                 Err(failure) => return Err(failure),
