@@ -81,7 +81,7 @@ impl Node {
     pub fn feeders(&self) -> Vec<PeerId> {
         let view = self.feed.view();
         let feeders: Vec<PeerId> = match &*self.feed.place.borrow() {
-            _ if view.snapshot.0 > 0 => view.feeders(view.cell),
+            _ if view.snapshot.0 > 0 => view.feeders(view.peer(self.me()).map_or(view.cell, |me| me.cell)),
             // Its feeders may be waiting for it to tell them their cell.
             _ if self.is_seed() => Vec::new(),
             Some(place) => place.feeders.iter().map(|&(feeder, _)| feeder).collect(),

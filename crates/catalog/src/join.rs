@@ -39,7 +39,7 @@ impl Request for Locate {
     const NAME: &'static str = "catalog.locate";
 }
 
-fn place_in(common: &Common, peer: PeerId) -> Option<Place> {
+pub(crate) fn place_in(common: &Common, peer: PeerId) -> Option<Place> {
     let cell = common.peers.get(&peer)?.cell;
     let feeders = common.feeders(cell).iter().map(|feeder| (feeder.id, feeder.address.clone())).collect();
     Some(Place { cell, feeders })
@@ -90,7 +90,7 @@ impl Node {
             }
             let _ = timeout(pause.next(), self.known_roster()).await;
         }
-        // A peer that has been here before learns its cell without a leader.
+        // A peer that has been here before learns its cell without a leader. If the answer is out of date, the feed corrects it.
         tokio::join!(self.announce(), self.locate());
     }
 

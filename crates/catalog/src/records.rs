@@ -38,7 +38,7 @@ impl fmt::Display for CellId {
 pub struct PeerInfo {
     pub id: PeerId,
     pub address: String,
-    /// Never changes.
+    /// Never changes while it is listed. One that is removed and joins again may get another.
     pub cell: CellId,
     /// Peers that may fail together have the same domain.
     pub domain: String,

@@ -104,7 +104,8 @@ impl View {
         self.peer(id).is_some_and(|peer| peer.up)
     }
 
-    /// The cell whose groups and stripes this view has.
+    /// The cell whose groups and stripes this view has. It says nothing of any other's, and for a moment it need not be
+    /// the cell that the view lists this peer in.
     pub fn cell(&self) -> CellId {
         self.cell
     }

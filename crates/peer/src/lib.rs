@@ -122,7 +122,8 @@ impl Peer {
 
     /// Whether it has reached the cluster since it started, knows its cell and, if it is a voter, votes again.
     pub fn is_ready(&self) -> bool {
-        self.0.catalog.view().peer(self.0.config.id).is_some() && self.0.catalog.is_caught_up()
+        let view = self.0.catalog.view();
+        view.peer(self.0.config.id).is_some_and(|me| me.cell == view.cell()) && self.0.catalog.is_caught_up()
     }
 
     /// The table as this peer last heard of it, without waiting if it has. It may since have been altered, or

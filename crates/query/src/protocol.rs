@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use aggregate::{Ask, Expr, Job, Keys, Measure, States};
+use catalog::CellId;
 use flow::Claim;
 use layout::{Digest, GroupId, Lane, Slice, Slot, SlotSet, Snapshot, StripeId, TableId};
 use net::Request;
@@ -56,6 +57,8 @@ pub(crate) struct Origin {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Round {
     pub origin: Origin,
+    /// The relay may follow another than the root thinks.
+    pub cell: CellId,
     pub snapshot: Snapshot,
     /// See [`layout::Schema::altered`]. The job may name columns that are newer than the snapshot.
     pub altered: Snapshot,

@@ -7,6 +7,9 @@
 //!
 //! Only committed changes travel, in order and without gaps, so it does not matter who passes them on.
 //! Whoever needs a snapshot that has not come yet does not wait for its upstream, but pulls from anyone.
+//!
+//! A peer follows the cell that its newest view lists it in. That changes if it is removed and joins again, or if `recover`
+//! undoes as much. Its next view is then a whole one, of the other cell.
 
 mod history;
 mod pull;
@@ -24,7 +27,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 pub(crate) use self::history::{History, Update};
 use self::pull::Pull;
 use crate::change::{Change, CommonChange};
-use crate::join::Place;
+use crate::join::{Place, place_in};
 use crate::node::{Backoff, Node};
 use crate::{CellId, View};
 
@@ -74,11 +77,20 @@ impl Feed {
         place.ok().and_then(|place| Some(place.as_ref()?.cell)).expect("the feed owns the sender")
     }
 
-    /// Updates may overlap, since several can be on their way at once.
-    fn absorb(&self, update: Update, net: &Net) {
+    /// Updates may overlap, since several can be on their way at once. `cell` is the one that was asked about.
+    fn absorb(&self, cell: CellId, update: Update, net: &Net) {
         let mut history = self.history.lock();
         let old = self.view();
+        if self.place.borrow().as_ref().is_none_or(|place| place.cell != cell) {
+            return;
+        }
         let view = match update {
+            Update::Whole(view) if old.cell != cell && view.snapshot >= old.snapshot => {
+                view.peers().for_each(|peer| net.learn(peer.id, &peer.address));
+                *history = History::after(view.snapshot);
+                view
+            }
+            _ if old.cell != cell => return,
             Update::Whole(view) if view.snapshot > old.snapshot => {
                 view.peers().for_each(|peer| net.learn(peer.id, &peer.address));
                 *history = History::after(view.snapshot);
@@ -98,6 +110,9 @@ impl Feed {
             }
             _ => return,
         };
+        if view.peer(net.me()).is_some_and(|me| me.cell != cell) {
+            self.place.send_replace(place_in(&view.common, net.me()));
+        }
         self.view.send_replace(view);
     }
 }
@@ -118,10 +133,10 @@ impl Node {
     }
 
     async fn follow(self: Arc<Self>) {
-        let cell = self.feed.cell().await;
         let (mut pause, mut confirmed) = (Backoff::up_to(LONG_POLL), Instant::now());
         let mut failed: Vec<(PeerId, Instant)> = Vec::new();
         loop {
+            let cell = self.feed.cell().await;
             failed.retain(|(_, when)| when.elapsed() < 4 * LONG_POLL);
             let untried = |peer: &PeerId| failed.iter().all(|(other, _)| other != peer);
             let Some(upstream) = self.upstreams(confirmed).into_iter().find(untried) else {
@@ -139,7 +154,7 @@ impl Node {
                     let feeders = self.feeders();
                     self.feed.bypassed.store(!feeders.is_empty() && !feeders.contains(&upstream), Relaxed);
                     let is_news = !matches!(update, Update::Changes { since, to, .. } if since == to);
-                    self.feed.absorb(update, &self.net);
+                    self.feed.absorb(cell, update, &self.net);
                     if is_news {
                         self.rest(!feeders.is_empty()).await;
                     }
@@ -160,8 +175,7 @@ impl Node {
     }
 
     async fn poll(&self, upstream: PeerId, cell: CellId) -> Option<Update> {
-        let View { snapshot: since, leader, .. } = *self.feed.view();
-        let pull = Pull { cell, since, leader, until: Snapshot(since.0 + 1), urgent: false };
+        let pull = Pull::next(&self.feed.view(), cell);
         // Watching for a stall all the time would keep an idle cluster pinging.
         let stalled = async {
             if self.is_healthy(upstream) {

@@ -34,6 +34,23 @@ pub(crate) struct Pull {
     pub urgent: bool,
 }
 
+impl Pull {
+    /// Asks for what comes after `view`. Another cell's changes cannot be laid on it, so that takes a whole view.
+    pub(super) fn next(view: &View, cell: CellId) -> Pull {
+        let View { snapshot, leader, .. } = *view;
+        match view.cell == cell {
+            true => Pull { cell, since: snapshot, leader, until: Snapshot(snapshot.0 + 1), urgent: false },
+            false => Pull {
+                cell,
+                since: Snapshot(0),
+                leader: None,
+                until: snapshot.max(Snapshot(1)),
+                urgent: false,
+            },
+        }
+    }
+}
+
 impl Request for Pull {
     type Reply = Update;
     const NAME: &'static str = "catalog.pull";
@@ -44,11 +61,10 @@ impl Node {
     pub async fn catch_up(&self, until: Snapshot, hint: Option<PeerId>) -> Arc<View> {
         self.feed.doubted.notify_waiters();
         let pull = async {
-            let cell = self.feed.cell().await;
             loop {
                 // Every request that reaches a peer which has just started or thawed comes here, and each reply is large.
                 let _turn = self.feed.pulling.lock().await;
-                let view = self.feed.view();
+                let (cell, view) = (self.feed.cell().await, self.feed.view());
                 let hint =
                     hint.filter(|&id| id != self.me() && view.peer(id).is_some_and(|it| it.cell == cell));
                 let sources = || {
@@ -63,9 +79,9 @@ impl Node {
                     own.into_iter().for_each(|own| sources.insert(sources.len().min(1), own));
                     sources
                 };
-                let pull = Pull { cell, since: view.snapshot, leader: view.leader, until, urgent: true };
-                let hedge = self.hedge_after(if view.snapshot.0 == 0 { WHOLE_HEDGE } else { HEDGE });
-                self.feed.absorb(self.hedged(sources, hedge, pull).await, &self.net);
+                let pull = Pull { until, urgent: true, ..Pull::next(&view, cell) };
+                let hedge = self.hedge_after(if pull.since.0 == 0 { WHOLE_HEDGE } else { HEDGE });
+                self.feed.absorb(cell, self.hedged(sources, hedge, pull).await, &self.net);
                 tokio::task::yield_now().await;
             }
         };
@@ -136,7 +152,7 @@ impl Node {
         }
         self.feed.reaches(until).await;
         let history = self.feed.history.lock();
-        let view = self.feed.view();
+        let view = Some(self.feed.view()).filter(|view| view.cell == cell)?;
         Some(history.update(cell, since, view.snapshot, view.leader).unwrap_or(Update::Whole(view)))
     }
 }

@@ -96,7 +96,9 @@ impl Peer {
         let mut expiry = Expiry::new(Duration::from_millis(settings.expiry_delay_ms));
         let (mut heartbeats, mut unheard, me) = (Heartbeats::default(), 0, self.0.config.id);
         let mut proposing: Option<tokio::task::JoinHandle<bool>> = None;
-        while called.borrow().by_senior <= began && self.0.catalog.view().peer(self.0.config.id).is_some() {
+        let watched = self.0.catalog.view().cell();
+        let belongs = || self.0.catalog.view().peer(me).is_some_and(|me| me.cell == watched);
+        while called.borrow().by_senior <= began && belongs() {
             let next = Instant::now() + ROUND;
             let view = self.0.catalog.view();
             let cell: Vec<_> = view.peers_of(view.cell()).map(|peer| peer.id).collect();

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use catalog::{Stripe, View};
+use catalog::{CellId, Stripe, View};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use layout::{PARITY, Snapshot, StripeId};
@@ -21,7 +21,7 @@ use crate::Peer;
 pub(super) const LONG_PATIENCE: Duration = Duration::from_secs(6);
 
 #[derive(Serialize, Deserialize)]
-struct WhatIsLacking(Snapshot);
+struct WhatIsLacking(CellId, Snapshot);
 
 impl Request for WhatIsLacking {
     /// `None` from a peer that cannot see the snapshot yet, and so cannot tell.
@@ -75,13 +75,15 @@ impl Holders {
 impl Peer {
     pub(super) fn serve_what_is_lacking(&self) {
         let peer = self.clone();
-        self.0.net.serve(move |asker, WhatIsLacking(snapshot)| peer.clone().lacking(snapshot, asker));
+        self.0
+            .net
+            .serve(move |asker, WhatIsLacking(cell, snapshot)| peer.clone().lacking(cell, snapshot, asker));
     }
 
-    async fn lacking(self, snapshot: Snapshot, asker: PeerId) -> Option<BTreeSet<StripeId>> {
+    async fn lacking(self, cell: CellId, snapshot: Snapshot, asker: PeerId) -> Option<BTreeSet<StripeId>> {
         // If the disk is too slow for this, the next status shows what it found.
         let look = timeout(PATIENCE / 4, self.0.store.notice_missing());
-        let view = tokio::join!(self.view_soon(snapshot, asker), look).0?;
+        let view = tokio::join!(self.view_soon(cell, snapshot, asker), look).0?;
         let lacks = |stripe: &&Stripe| {
             self.slot_in(&view, stripe.group).is_some_and(|slot| !self.holds(stripe, slot))
         };
@@ -93,7 +95,7 @@ impl Peer {
             if let Some(pause) = pause {
                 sleep(pause).await;
             }
-            match self.0.net.call(peer, WhatIsLacking(view.snapshot())).await {
+            match self.0.net.call(peer, WhatIsLacking(view.cell(), view.snapshot())).await {
                 Ok(Some(stripes)) => (peer, Reply::Lacks(stripes)),
                 Ok(None) | Err(NetError::Overloaded(_)) => (peer, Reply::CannotTell),
                 Err(_) => (peer, Reply::Gone),

@@ -90,7 +90,7 @@ pub struct CatalogStatus {
 }
 
 #[derive(Serialize, Deserialize)]
-struct SurveyCell(Snapshot);
+struct SurveyCell(CellId, Snapshot);
 
 #[derive(Default, Serialize, Deserialize)]
 struct Survey {
@@ -110,14 +110,16 @@ impl Peer {
     pub(crate) fn serve_status(&self) {
         self.serve_what_is_lacking();
         let peer = self.clone();
-        self.0.net.serve(move |asker, SurveyCell(snapshot)| {
+        self.0.net.serve(move |asker, SurveyCell(cell, snapshot)| {
             let peer = peer.clone();
-            async move { Some(peer.survey(&*peer.view_soon(snapshot, asker).await?).await) }
+            async move { Some(peer.survey(&*peer.view_soon(cell, snapshot, asker).await?).await) }
         });
     }
 
-    async fn view_soon(&self, snapshot: Snapshot, hint: PeerId) -> Option<Arc<View>> {
-        timeout(PATIENCE / 2, self.0.catalog.view_at(snapshot, Some(hint))).await.ok()?.ok()
+    /// `None` if this peer is behind, or follows another cell.
+    async fn view_soon(&self, cell: CellId, snapshot: Snapshot, hint: PeerId) -> Option<Arc<View>> {
+        let view = timeout(PATIENCE / 2, self.0.catalog.view_at(snapshot, Some(hint))).await.ok()?.ok();
+        view.filter(|view| view.cell() == cell)
     }
 
     async fn survey(&self, view: &View) -> Survey {
@@ -151,7 +153,7 @@ impl Peer {
         let mut relays: Vec<_> = view.peers_of(cell).collect();
         relays.sort_by_cached_key(|peer| (!peer.up, self.0.net.health(peer.id), seniority(peer.id)));
         for relay in relays.iter().take(RELAYS_TRIED) {
-            let call = self.0.net.call(relay.id, SurveyCell(view.snapshot()));
+            let call = self.0.net.call(relay.id, SurveyCell(cell, view.snapshot()));
             tokio::select! {
                 biased;
                 reply = timeout(holders::LONG_PATIENCE + RELAY_PATIENCE, call) => if let Ok(Ok(Some(survey))) = reply {

@@ -104,7 +104,7 @@ impl Member {
             self.peer.0.forgotten_slots.lock().extend(self.view.forgotten_since(&earlier, self.peer.id()));
         }
         self.view.stripes_changed_since(&earlier).into_iter().for_each(|stripe| self.review(stripe));
-        if earlier.snapshot().0 == 0 {
+        if earlier.snapshot().0 == 0 || earlier.cell() != self.view.cell() {
             self.review_store();
         }
     }

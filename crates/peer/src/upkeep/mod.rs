@@ -10,6 +10,7 @@ mod member;
 mod model;
 mod perform;
 mod staged;
+mod strays;
 
 use std::time::Duration;
 
@@ -24,6 +25,7 @@ impl Peer {
     pub(crate) fn start_upkeep(&self) {
         self.serve_offers();
         tokio::spawn(vital(member::Member::new(self.clone()).run()));
+        tokio::spawn(vital(self.clone().return_strays()));
         tokio::spawn(vital(self.clone().scrub()));
         tokio::spawn(vital(self.clone().shed_when_idle()));
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::{CatalogError, Command, Stripe, View};
+use catalog::{CatalogError, CellId, Command, Stripe, View};
 use layout::{GroupId, Slot, SlotSet, StripeId};
 use rebuild::Scan;
 use tokio::time::error::Elapsed;
@@ -64,6 +64,10 @@ impl Peer {
     }
 
     pub(super) fn chore(&self, view: &View, id: StripeId) -> Option<Chore> {
+        // A view lacks all other cells' stripes. Those are left to `strays`.
+        if CellId::of_stripe(id) != view.cell() {
+            return None;
+        }
         let store = &self.0.store;
         let Some(stripe) = view.stripe(id) else { return store.has_any_of(id).then_some(Chore::Discard) };
         if let Some(slot) = self.forgotten_slot(view, stripe) {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use catalog::{Command, Group, View};
+use catalog::{CellId, Command, Group, View};
 use layout::{GroupId, Snapshot};
 use store::Store;
 use tokio::time::Instant;
@@ -17,6 +17,13 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// Whether a piece that has not committed by the snapshot `seen`, at which its group was as given, never will.
 pub(super) fn is_doomed(born: Snapshot, seen: Snapshot, group: Option<&Group>) -> bool {
     born <= seen && group.is_none_or(|group| !group.open || born < group.floor)
+}
+
+/// A view lacks all other cells' groups, so it dooms only its own cell's pieces.
+pub(super) fn drop_doomed(store: &Store, view: &View) {
+    store.drop_staged(|_, group, born| {
+        CellId::of_group(group) == view.cell() && is_doomed(born, view.snapshot(), view.group(group))
+    });
 }
 
 /// What was staged at the last look, and the snapshot then.
@@ -30,7 +37,7 @@ pub(super) struct Abandoned {
 impl Abandoned {
     /// Every stripe must have been extended by `view`. Returns the floors to raise.
     pub fn sweep(&mut self, store: &Store, view: &View, now: Instant) -> Vec<Command> {
-        store.drop_staged(|_, group, born| is_doomed(born, view.snapshot(), view.group(group)));
+        drop_doomed(store, view);
         if self.looked.is_some_and(|looked| now - looked < PATIENCE) {
             return Vec::new();
         }

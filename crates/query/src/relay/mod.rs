@@ -95,6 +95,9 @@ impl Round {
 
     pub async fn relay(&self, node: &Node, view: &Arc<View>) -> Result<Gathered, Failure> {
         assert!(view.snapshot() >= self.needed_view(), "a relay's view must not be behind the query");
+        if view.cell() != self.cell {
+            return Err(unable("the relay follows another cell"));
+        }
         let table = view.table_by_id(self.job.table).ok_or(Failure::Dropped)?;
         if view.has_lost(self.altered) || !fits(table, self.job.expressions(), &self.job.ranges) {
             return Err(unable("a job does not fit its table"));

@@ -115,6 +115,7 @@ impl Chain<'_> {
         let options = Options { no_rollups: true, background: true, ..Options::default() };
         let round = Round {
             origin: Origin { claim, round: 0, options },
+            cell: self.view.cell(),
             snapshot: self.view.snapshot(),
             altered: table.schema.altered(),
             job: Arc::new(definition.job(table)),

@@ -100,17 +100,18 @@ impl Root {
         let origin =
             Origin { claim, round: self.rounds.fetch_add(1, Ordering::Relaxed), options: self.options };
         let altered = self.tables.table_by_id(job.table).map(|it| it.schema.altered()).unwrap_or_default();
-        let round = &Round { origin, snapshot: self.snapshot, altered, job, ask, earlier: None };
         let ask_cell = async |(cell, relays)| {
             let earlier = self.answered.lock().get(&(name, cell)).cloned();
-            let mut gathered = self.ask_cell(view, cell, relays, &Round { earlier, ..round.clone() }).await?;
+            let (job, ask) = (job.clone(), ask.clone());
+            let round = Round { origin, cell, snapshot: self.snapshot, altered, job, ask, earlier };
+            let mut gathered = self.ask_cell(view, relays, &round).await?;
             if gathered.lost.is_empty() {
                 let avoided = Arc::new(std::mem::take(&mut gathered.avoided));
                 self.answered.lock().entry((name, cell)).or_insert(avoided);
             }
             Ok(gathered)
         };
-        let cells = relays::of_all_cells(view, self.node.net.me(), round.ask.page());
+        let cells = relays::of_all_cells(view, self.node.net.me(), ask.page());
         let mut gathered = Gathered::all(cells.into_iter().map(ask_cell).collect(), &self.node).await?;
         gathered.merge(&self.node).await?;
         Ok(gathered)
@@ -119,14 +120,13 @@ impl Root {
     async fn ask_cell(
         &self,
         view: &Arc<View>,
-        cell: CellId,
         mut relays: Vec<PeerId>,
         round: &Round,
     ) -> Result<Gathered, Failure> {
         let node = &*self.node;
         let is_fit = node.net.timeout() < MOST_TIMEOUT && node.net.health(node.net.me()) == Health::Up;
         // Where there is one cell, each root is its own relay, and saves a hop.
-        if view.cells().len() == 1 && round.ask.page() == 0 && is_fit {
+        if view.cells().len() == 1 && view.cell() == round.cell && round.ask.page() == 0 && is_fit {
             return round.relay(node, view).await;
         }
         relays.retain(|&relay| is_fit || relay != node.net.me());
@@ -136,7 +136,7 @@ impl Root {
 
         let meter = Meter::default();
         let ask = async |relay| match relay == node.net.me() {
-            true => round.relay(node, &node.catalog.cell_view(cell, round.needed_view()).await?).await,
+            true => round.relay(node, &node.catalog.cell_view(round.cell, round.needed_view()).await?).await,
             false => node.net.call_metered(relay, round.clone(), &meter).await?,
         };
         let mut gathered = first_of(&relays, |relay, _| ask(relay), |relay| node.net.stalled(relay)).await?;
