@@ -89,6 +89,8 @@ pub enum Command {
         peer: PeerId,
         address: String,
         domain: String,
+        /// The cell that it has fragments of. If it is not listed, it goes there.
+        cell: Option<CellId>,
     },
     /// Puts each of these peers, if it is still waiting, into its cell. The leader sends this by itself.
     Admit(Vec<(PeerId, CellId)>),

@@ -97,7 +97,11 @@ impl Node {
     /// Says where this peer is, and that it is up.
     async fn announce(&self) {
         let (address, domain) = (self.net.address().to_owned(), self.config.domain.clone());
-        let join = Proposal::new(0, Snapshot(0), Command::Join { peer: self.me(), address, domain });
+        let join = Proposal::new(
+            0,
+            Snapshot(0),
+            Command::Join { peer: self.me(), address, domain, cell: self.config.cell },
+        );
         while OptionFuture::from(self.outbox.send(join.clone()).ok()).await.is_none_or(|it| it.is_err()) {
             sleep(RETRY).await;
         }

@@ -3,9 +3,13 @@
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
+use crate::CellId;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Config {
     pub domain: String,
+    /// The cell that this peer's disk has fragments of.
+    pub cell: Option<CellId>,
     /// Peers to ask for the cluster. The first of them founds it, once every one of them has said that it
     /// knows of none. So the first must list at least 9, and should list 14 or more: while one of them keeps
     /// its disk, no second cluster can be founded. Any other peer needs only one that is alive.

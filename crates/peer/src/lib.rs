@@ -76,7 +76,8 @@ impl Peer {
         let net = Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await?;
         revoked.into_iter().for_each(|peer| net.revoke(peer));
         let writer = append::Writer::new(net.clone(), &store);
-        let catalog = catalog::Config { domain, seeds, settings: settings.catalog };
+        let cell = upkeep::cell_of_most(&store.stripes());
+        let catalog = catalog::Config { domain, cell, seeds, settings: settings.catalog };
         let catalog = Catalog::start(catalog, host.clone(), net.clone()).await?;
         let stash_bytes = u64::from(settings.stash_mib) << 20;
         let reader = Reader::start(host.clone(), net.clone(), catalog.clone(), store.clone(), stash_bytes);

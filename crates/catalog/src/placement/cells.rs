@@ -1,6 +1,6 @@
 //! Dealing newcomers into cells.
 //!
-//! A peer never changes its cell. So newcomers wait and are dealt together: placed one by one as they came,
+//! A peer keeps its cell. So newcomers wait and are dealt together: placed one by one as they came,
 //! a cell would be the peers of a few machines, and its groups could not span 14 failure domains.
 
 use std::collections::BTreeSet;
@@ -18,13 +18,24 @@ impl State {
             draft.apply(self.snapshot, vec![proposal.clone()]);
             entry.push(proposal);
         };
-        add(&mut draft, self.deal());
+        if let Some(command) = self.take_back() {
+            add(&mut draft, command);
+        }
+        let deal = draft.deal();
+        add(&mut draft, deal);
         for cell in draft.view(CellId(0)).cells() {
             while let Some(command) = draft.view(cell).add_home(&self.settings) {
                 add(&mut draft, command);
             }
         }
         entry
+    }
+
+    /// Those who bring fragments go to the fragments' cell. If `recover` gave up their joining, theirs may be the only copies.
+    fn take_back(&self) -> Option<Command> {
+        let wishes = self.waiting.iter().filter_map(|(&peer, applicant)| Some((peer, applicant.cell?)));
+        let peers: Vec<_> = wishes.filter(|(_, cell)| self.common.cells.contains_key(cell)).collect();
+        (!peers.is_empty()).then_some(Command::Admit(peers))
     }
 
     fn deal(&self) -> Command {

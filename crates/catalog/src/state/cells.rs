@@ -13,6 +13,7 @@ use crate::{CellId, Condition, Outcome, PeerInfo, Refusal};
 pub(crate) struct Applicant {
     pub address: String,
     pub domain: String,
+    pub cell: Option<CellId>,
 }
 
 impl State {
@@ -56,7 +57,7 @@ impl State {
 
     pub(super) fn admit(&mut self, peers: Vec<(PeerId, CellId)>) -> Decision {
         for (id, cell) in peers {
-            if let Some(Applicant { address, domain }) = self.waiting.remove(&id) {
+            if let Some(Applicant { address, domain, .. }) = self.waiting.remove(&id) {
                 let condition = Condition::Sound;
                 let peer = PeerInfo { id, address, cell, domain, up: true, draining: false, condition };
                 self.change_common(CommonChange::Peer(Arc::new(peer)));

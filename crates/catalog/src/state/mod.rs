@@ -142,7 +142,9 @@ impl State {
             Command::SetRetention { table, period } => self.set_retention(table, period),
             Command::Expire { table, period, horizon } => self.expire(table, period, horizon),
             Command::DeleteExpired { table, floor, stripes } => self.delete_expired(table, floor, stripes),
-            Command::Join { peer, address, domain } => self.join(peer, Applicant { address, domain }),
+            Command::Join { peer, address, domain, cell } => {
+                self.join(peer, Applicant { address, domain, cell })
+            }
             Command::Access(change) => self.change_access(change),
             Command::Admit(peers) => self.admit(peers),
             Command::SetUp { peer, up } => self.update_peer(peer, |peer| peer.up = up),

@@ -61,6 +61,7 @@ impl Script {
                 peer: PeerId(peer),
                 address: String::new(),
                 domain: domain(peer).to_string(),
+                cell: None,
             });
         }
         self.write(self.state.welcome());

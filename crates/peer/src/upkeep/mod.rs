@@ -17,6 +17,7 @@ use std::time::Duration;
 use host::vital;
 use tokio::time::sleep;
 
+pub(crate) use self::strays::cell_of_most;
 use crate::Peer;
 
 const IDLE: Duration = Duration::from_secs(20);

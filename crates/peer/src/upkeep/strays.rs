@@ -20,6 +20,12 @@ use crate::Peer;
 /// Each look at a cell costs a voter a whole view.
 const PAUSE: Duration = Duration::from_secs(5);
 
+/// `stripes` are in order, and so by cell.
+pub(crate) fn cell_of_most(stripes: &[StripeId]) -> Option<CellId> {
+    let cells = stripes.chunk_by(|&a, &b| CellId::of_stripe(a) == CellId::of_stripe(b));
+    cells.max_by_key(|stripes| stripes.len()).map(|stripes| CellId::of_stripe(stripes[0]))
+}
+
 impl Peer {
     pub(super) async fn return_strays(self) {
         loop {
