@@ -35,9 +35,14 @@ impl Peer {
     pub(super) async fn with_labels_for(&self, table: &Arc<Table>, rows: &RecordBatch) -> Arc<Table> {
         let admitter = &self.0.writer.labels;
         // The rows lack any column that has been added since they were read, and are stored without it.
-        let has_same_columns = |newest: &&Arc<Table>| newest.schema.altered() == table.schema.altered();
-        let newest =
-            || self.0.catalog.view().table_by_id(table.id).filter(has_same_columns).unwrap_or(table).clone();
+        // But the labels that they were read with are never used: `recover` may have given those up meanwhile.
+        let newest = || match self.0.catalog.view().table_by_id(table.id) {
+            Some(newest) if newest.schema.altered() == table.schema.altered() => newest.clone(),
+            newest => {
+                let labels = newest.map(|newest| newest.labels.clone()).unwrap_or_default();
+                Arc::new(Table { labels, ..Table::clone(table) })
+            }
+        };
         let (known, mut counter) = (newest(), admitter.counter.lock().take().unwrap_or_default());
         let (common, counter) =
             self.work_on(rows.clone(), move |rows| (counter.observe(&known, &rows), counter)).await;
