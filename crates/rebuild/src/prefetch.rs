@@ -116,10 +116,11 @@ impl Reader {
             let mut by_family: BTreeMap<(TableId, Family), Vec<_>> = BTreeMap::new();
             let view = self.catalog.view();
             for ((table, column), since) in wanted {
-                let Some(family) = view.table_by_id(table).map(|it| it.schema.column(column).family) else {
-                    continue;
-                };
-                by_family.entry((table, family)).or_default().push((column, since));
+                // The table may have been dropped since, or the column given up by `recover`.
+                let known =
+                    view.table_by_id(table).and_then(|it| it.schema.columns().get(usize::from(column.0)));
+                let Some(known) = known else { continue };
+                by_family.entry((table, known.family)).or_default().push((column, since));
             }
             for ((table, family), columns) in by_family {
                 let mut stripes: Vec<_> = view.stripes(table).filter(|stripe| stripe.closed).collect();

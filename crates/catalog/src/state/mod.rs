@@ -222,6 +222,12 @@ impl State {
         let schema =
             known.schema.with_column(name, ty, family, self.snapshot).map_err(|_| Refusal::Outdated)?;
         self.change_common(CommonChange::Table(Arc::new(Table { schema, ..Table::clone(known) })));
+        // If `recover` gives this entry up, no stripe that it keeps may have been sealed with the column. Nobody could
+        // rebuild those lanes, and the next column would get their number.
+        let open = self.filling.iter().filter(|((_, of, _), _)| *of == table);
+        for stripe in Vec::from_iter(open.map(|(_, &stripe)| stripe)) {
+            self.close_stripe(stripe)?;
+        }
         Ok(Outcome::Done)
     }
 

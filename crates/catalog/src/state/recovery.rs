@@ -3,6 +3,7 @@
 //! It is safe because nothing that the lost entries may have named gets a second meaning. Snapshots and ids leap
 //! ahead, no stripe that they may have extended is extended again, and no work that was begun under them can commit.
 //! What a member has of a stripe is then the kept appends, perhaps with lost ones after them that no query names.
+//! Columns are numbered in order and do not leap, but a stripe has no column that was added after it began.
 
 use layout::{Slot, SlotSet, Snapshot, StripeId};
 use net::PeerId;

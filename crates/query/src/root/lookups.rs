@@ -14,7 +14,8 @@ const BUDGET: usize = 2 * catalog::MAX_LOOKUP_BYTES as usize;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Version {
     pub table: TableId,
-    pub columns: usize,
+    /// Names the columns. Their count would not, since `recover` can give one up.
+    pub altered: Snapshot,
     pub snapshot: Snapshot,
 }
 

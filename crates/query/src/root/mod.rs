@@ -150,7 +150,7 @@ impl Root {
 
     fn version_of(&self, lookup: &Table) -> Version {
         let snapshot = self.tables.lookup_unchanged_since(lookup.id, self.snapshot);
-        Version { table: lookup.id, columns: lookup.schema.columns().len(), snapshot }
+        Version { table: lookup.id, altered: lookup.schema.altered(), snapshot }
     }
 
     fn abort(&self, why: QueryError) -> aggregate::Error {
