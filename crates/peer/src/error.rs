@@ -121,6 +121,7 @@ impl From<QueryError> for Error {
             QueryError::Sql(error) => error.into(),
             QueryError::Unavailable(ranges) => Self::RangeUnavailable(ranges),
             QueryError::Expired(range) => Self::Expired(range),
+            QueryError::LostSnapshot(snapshot) => Self::LostSnapshot(snapshot.0),
             QueryError::Catalog(error) => error.into(),
             QueryError::NoMeetingPlace => Self::NoMeetingPlace,
             QueryError::Overloaded => Self::Overloaded,

@@ -2,7 +2,7 @@
 
 use catalog::CatalogError;
 use host::NoRoom;
-use layout::StripeId;
+use layout::{Snapshot, StripeId};
 use net::NetError;
 use rebuild::ReadError;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,9 @@ pub enum QueryError {
     /// Rows that the query would see at its snapshot have since expired.
     #[error("rows that the snapshot had have expired")]
     Expired(LostRange),
+    /// `recover` has given up the snapshot while the query ran.
+    #[error("the snapshot has been given up")]
+    LostSnapshot(Snapshot),
     /// Every peer that may see an expression's families together is out (invariant 1).
     #[error("no live peer may see these columns together")]
     NoMeetingPlace,
@@ -63,7 +66,7 @@ impl LostRange {
 pub(crate) enum Failure {
     /// Give up: every peer would find the same overflow, or the same excess of keys.
     Data(aggregate::Error),
-    /// Give up: the table has been dropped meanwhile, or rows that the round needs have been deleted.
+    /// Give up: the table has been dropped meanwhile, or rows that the round needs have been deleted or given up.
     Dropped,
     /// Give up: see [`QueryError::NoMeetingPlace`].
     NoMeetingPlace,

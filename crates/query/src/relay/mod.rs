@@ -17,7 +17,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::{CellId, Stripe, View};
+use catalog::{Stripe, View};
 use futures::future::{Either, ready, select};
 use layout::{GroupId, Snapshot, StripeName, Summary, Table};
 use net::{PeerId, Request};
@@ -93,11 +93,17 @@ impl Round {
         self.snapshot.max(self.altered)
     }
 
-    pub async fn relay(&self, node: &Node, view: &Arc<View>) -> Result<Gathered, Failure> {
-        assert!(view.snapshot() >= self.needed_view(), "a relay's view must not be behind the query");
+    /// A view of another cell, or of another history than the snapshot's, would simply lack the round's stripes.
+    fn check(&self, view: &View) -> Result<(), Failure> {
         if view.cell() != self.cell {
             return Err(unable("the relay follows another cell"));
         }
+        if view.has_lost(self.snapshot) { Err(Failure::Dropped) } else { Ok(()) }
+    }
+
+    pub async fn relay(&self, node: &Node, view: &Arc<View>) -> Result<Gathered, Failure> {
+        assert!(view.snapshot() >= self.needed_view(), "a relay's view must not be behind the query");
+        self.check(view)?;
         let table = view.table_by_id(self.job.table).ok_or(Failure::Dropped)?;
         if view.has_lost(self.altered) || !fits(table, self.job.expressions(), &self.job.ranges) {
             return Err(unable("a job does not fit its table"));
@@ -150,7 +156,6 @@ pub(crate) struct Relay<'a> {
     pub bounds: Bounds,
     /// The rollups that could serve the job.
     pub rollups: Vec<Candidate>,
-    cell: CellId,
     /// Without and with [`Needs::hourly`].
     steps: [Vec<Steps>; 2],
     began: Instant,
@@ -165,7 +170,6 @@ impl<'a> Relay<'a> {
             table,
             bounds: round.bounds(table),
             rollups: Candidate::all(view, table, round),
-            cell: view.cell(),
             steps: [false, true]
                 .map(|hourly| Steps::of_parts(&round.job, Needs { schema: &table.schema, hourly })),
             began: Instant::now(),
@@ -188,13 +192,18 @@ impl<'a> Relay<'a> {
     }
 
     async fn present_view(&self) -> Result<Arc<View>, Failure> {
-        Ok(self.node.catalog.cell_view(self.cell, self.round.snapshot).await?)
+        self.view_at(self.round.snapshot).await
     }
 
     /// With no quorum nothing can move, and lost ranges should be named all the same.
     async fn latest_view(&self) -> Result<Arc<View>, Failure> {
         let catalog = &self.node.catalog;
         let now = catalog.latest().await.unwrap_or(self.round.snapshot).max(self.round.snapshot);
-        Ok(catalog.cell_view(self.cell, now).await?)
+        self.view_at(now).await
+    }
+
+    async fn view_at(&self, snapshot: Snapshot) -> Result<Arc<View>, Failure> {
+        let view = self.node.catalog.cell_view(self.round.cell, snapshot).await?;
+        self.round.check(&view).map(|()| view)
     }
 }

@@ -72,7 +72,7 @@ impl Root {
     /// If stripes are deleted from under a round, the catalog tells whether it needed any of their rows.
     async fn round_of_retained(&self, job: &Job, ask: &Ask) -> Result<Gathered, Failure> {
         let catalog = &self.node.catalog;
-        let mut view = catalog.view_at(self.snapshot, None).await?;
+        let mut view = self.view_at(self.snapshot).await?;
         loop {
             match crate::relay::horizon(&view, job, self.snapshot) {
                 Ok(None) => {}
@@ -87,11 +87,20 @@ impl Root {
                 }
             }
             match self.round(&view, job, ask).await {
-                Err(Failure::Dropped) => view = catalog.view_at(catalog.latest().await?, None).await?,
+                Err(Failure::Dropped) => view = self.view_at(catalog.latest().await?).await?,
                 outcome => return outcome,
             }
             view.retention(job.table).ok_or(Failure::Dropped)?;
         }
+    }
+
+    /// A view that is at least so new, and still has the query's snapshot in its history.
+    async fn view_at(&self, snapshot: Snapshot) -> Result<Arc<View>, Failure> {
+        let view = self.node.catalog.view_at(snapshot, None).await?;
+        if view.has_lost(self.snapshot) {
+            return Err(Failure::Data(self.abort(QueryError::LostSnapshot(self.snapshot))));
+        }
+        Ok(view)
     }
 
     async fn round(&self, view: &Arc<View>, job: &Job, ask: &Ask) -> Result<Gathered, Failure> {
