@@ -5,14 +5,15 @@
 //! token for the catalog to check. Until a peer has a view it goes by the tokens on its disk, and with none there it
 //! lets nobody in.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::time::{Duration, UNIX_EPOCH};
 
-use catalog::{Access, AccessChange, Command, Fingerprint, Invitation, Outcome, Refusal, Role};
+use catalog::{Access, AccessChange, Command, Fingerprint, Invitation, Outcome, Refusal, Role, View};
 use host::{Disk, Host, Priority};
 use net::PeerId;
 use ring::digest::{SHA256, digest};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{Error, Peer, scram};
 
@@ -20,6 +21,7 @@ const TOKEN_PREFIX: &str = "sc_";
 const MAX_NAME_BYTES: usize = 64;
 /// How long an unknown secret may wait for a view that knows it.
 const CATCH_UP: Duration = Duration::from_secs(3);
+const REVOKE_AGAIN: Duration = Duration::from_secs(1);
 const REVOKED_FILE: &str = "revoked-v1";
 const MAX_REVOKED_BYTES: u64 = 4 << 20;
 
@@ -143,9 +145,19 @@ impl Peer {
     }
 
     /// Every peer hangs up on it for good, and its fragments are rebuilt elsewhere as if it had died.
-    pub async fn revoke_peer(&self, permit: Permit, peer: PeerId) -> Result<(), Error> {
+    ///
+    /// An id that the catalog does not list is most likely a slip, which would leave the stolen peer in. It is taken
+    /// only if the caller says that it is `unlisted`: removed already, or invited and yet to join.
+    pub async fn revoke_peer(&self, permit: Permit, peer: PeerId, unlisted: bool) -> Result<(), Error> {
         if peer == self.0.net.me() {
             return Err(Error::BadRequest("a peer cannot revoke itself; ask another".into()));
+        }
+        self.administer(permit).await?;
+        let view = self.0.catalog.view();
+        if !unlisted && view.peer(peer).is_none() && !view.access().is_revoked(peer) {
+            return Err(Error::BadRequest(format!(
+                "there is no peer {peer}; check the id, or revoke it as unlisted if it was removed or has yet to join"
+            )));
         }
         self.change_access(permit, AccessChange::RevokePeer(peer)).await
     }
@@ -192,19 +204,27 @@ impl Peer {
         }
     }
 
-    /// Hangs up on revoked peers, and notes them on disk so that a restart opens no door before the view is back.
-    pub(crate) async fn enforce_revocations(self) {
-        let (mut views, mut enforced) = (self.0.catalog.watch(), 0);
+    /// Notes revoked peers on disk, so that a restart opens no door before the view is back. `known` is what the disk has.
+    ///
+    /// A revocation is for good, so this peer tells the catalog again of any that `recover` has given up.
+    pub(crate) async fn keep_revocations(self, mut known: BTreeSet<PeerId>) {
+        let mut views = self.0.catalog.watch();
         loop {
-            let view = views
-                .wait_for(|view| view.access().revoked().len() > enforced)
-                .await
-                .map(|view| view.clone());
-            let Ok(view) = view else { return };
-            let revoked: Vec<_> = view.access().revoked().collect();
-            revoked.iter().for_each(|&peer| self.0.net.revoke(peer));
-            enforced = revoked.len();
-            let disk = self.0.host.disk().clone();
+            let forgotten = |view: &View| {
+                let forgotten = known.iter().filter(|&&peer| !view.access().is_revoked(peer));
+                Vec::from_iter(forgotten.filter(|_| view.recovered_at().is_some()).copied())
+            };
+            let is_news = |view: &View| view.access().revoked().any(|peer| !known.contains(&peer));
+            let differs = views.wait_for(|view| is_news(view) || !forgotten(view).is_empty());
+            let Ok(view) = differs.await.map(|view| view.clone()) else { return };
+            if !is_news(&view) {
+                let again = forgotten(&view).into_iter().map(AccessChange::RevokePeer).map(Command::Access);
+                self.propose_all(again.collect()).await;
+                sleep(REVOKE_AGAIN).await;
+                continue;
+            }
+            known.extend(view.access().revoked());
+            let (disk, revoked) = (self.0.host.disk().clone(), Vec::from_iter(known.iter().copied()));
             if let Err(error) = self.0.host.blocking(move || write_revoked(&*disk, &revoked)).await {
                 tracing::warn!(%error, "cannot note the revoked peers");
             }
@@ -223,7 +243,7 @@ fn write_revoked(disk: &dyn Disk, revoked: &[PeerId]) -> io::Result<()> {
     disk.sync_dir("")
 }
 
-pub(crate) async fn read_revoked(host: &Host) -> Vec<PeerId> {
+pub(crate) async fn read_revoked(host: &Host) -> BTreeSet<PeerId> {
     let disk = host.disk().clone();
     let read = move || {
         let file = disk.open(REVOKED_FILE)?;

@@ -74,7 +74,7 @@ impl Peer {
         let Config { id, listen, advertise, credentials, domain, seeds, settings, .. } = config.clone();
         let revoked = access::read_revoked(&host).await;
         let net = Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await?;
-        revoked.into_iter().for_each(|peer| net.revoke(peer));
+        revoked.iter().for_each(|&peer| net.revoke(peer));
         let writer = append::Writer::new(net.clone(), &store);
         let cell = upkeep::cell_of_most(&store.stripes());
         let catalog = catalog::Config { domain, cell, seeds, settings: settings.catalog };
@@ -102,7 +102,7 @@ impl Peer {
         peer.serve_kills();
         peer.start_upkeep();
         peer.start_detector();
-        tokio::spawn(host::vital(peer.clone().enforce_revocations()));
+        tokio::spawn(host::vital(peer.clone().keep_revocations(revoked)));
         Ok(peer)
     }
 

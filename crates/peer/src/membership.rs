@@ -28,7 +28,13 @@ impl Peer {
                     "{peer}'s cell would have under 14 peers; add one first"
                 )));
             }
-            self.0.catalog.propose(Command::SetDraining { peer, draining }).await?;
+            if let (_, Outcome::Refused(_)) =
+                self.0.catalog.propose(Command::SetDraining { peer, draining }).await?
+            {
+                return Err(Error::BadRequest(format!(
+                    "{peer} has been revoked or removed, and takes no fragments again"
+                )));
+            }
         }
         let cell = self.0.catalog.cell_view(info.cell, view.snapshot()).await?;
         let groups: Vec<_> =

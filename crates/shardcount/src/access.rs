@@ -66,6 +66,9 @@ pub struct RevokeArgs {
     /// The stolen peer, such as p7
     #[arg(value_name = "PEER")]
     stolen: String,
+    /// Take an id that status does not list: of a peer that was removed, or was invited and has yet to join
+    #[arg(long)]
+    unlisted: bool,
     #[command(flatten)]
     connect: Connect,
 }
@@ -74,7 +77,8 @@ pub fn revoke(args: RevokeArgs) -> anyhow::Result<()> {
     block_on(async {
         // The thief holds that peer's certificate, and must not be handed an administrator's token.
         let client = args.connect.client_without(Some(&args.stolen))?;
-        client.post_once(&format!("/v1/peers/{}/revoke", args.stolen), &json!({})).await?;
+        let action = if args.unlisted { "revoke-unlisted" } else { "revoke" };
+        client.post_once(&format!("/v1/peers/{}/{action}", args.stolen), &json!({})).await?;
         println!("{} is cut off for good, and its fragments will be rebuilt on other peers.", args.stolen);
         Ok(())
     })

@@ -113,6 +113,10 @@ impl Feed {
         if view.peer(net.me()).is_some_and(|me| me.cell != cell) {
             self.place.send_replace(place_in(&view.common, net.me()));
         }
+        // Before the view is shown, or a request that waits for it could still be answered.
+        if !view.access().revoked().eq(old.access().revoked()) {
+            view.access().revoked().filter(|&peer| peer != net.me()).for_each(|peer| net.revoke(peer));
+        }
         self.view.send_replace(view);
     }
 }

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use super::error::Refusal;
 use super::{Bearer, Front, token_in};
 
-/// `POST /v1/peers/PEER/drain`, `undrain`, `remove` and `revoke`. Each may be sent again.
+/// `POST /v1/peers/PEER/drain`, `undrain`, `remove`, `revoke` and `revoke-unlisted`. Each may be sent again.
 pub async fn change(
     State(front): State<Arc<Front>>,
     Bearer(permit): Bearer,
@@ -23,7 +23,9 @@ pub async fn change(
         "drain" => front.peer.drain(permit, id, true).await?,
         "undrain" => front.peer.drain(permit, id, false).await?,
         "remove" => front.peer.remove(permit, id).await.map(|()| Seats::default())?,
-        "revoke" => front.peer.revoke_peer(permit, id).await.map(|()| Seats::default())?,
+        "revoke" | "revoke-unlisted" => {
+            front.peer.revoke_peer(permit, id, action != "revoke").await.map(|()| Seats::default())?
+        }
         _ => {
             return Err(Refusal::bad_request(format!(
                 "cannot {action} a peer; use drain, undrain, remove or revoke"
