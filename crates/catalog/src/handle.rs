@@ -75,6 +75,13 @@ impl Catalog {
         Ok(Catalog(node))
     }
 
+    /// Tells it of a peer that has called. If this one knows of no cluster, that peer does, and its seeds may all be gone.
+    pub fn was_called_by(&self, peer: PeerId) {
+        if self.0.roster().is_none() {
+            self.0.informant.send_replace(Some(peer));
+        }
+    }
+
     /// Ends its tasks, as the death of the process would.
     pub fn shutdown(&self) {
         self.0.stop.cancel();

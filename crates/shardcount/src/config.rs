@@ -30,7 +30,7 @@ const ISSUED: &str = "issued.json";
 const JOIN_TOKENS: &str = "join-tokens.json";
 const VERSION: u32 = 3;
 /// While one seed keeps its disk, no second cluster can be founded.
-const SEEDS: usize = 28;
+pub const SEEDS: usize = 28;
 const MEMORY_MIB: u32 = 256;
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -13,11 +13,12 @@ use anyhow::{Context, anyhow, ensure};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use client::{Client, Failure};
 use itertools::Itertools;
-use rand::seq::IndexedRandom;
+use net::PeerId;
+use rand::seq::{IndexedRandom, SliceRandom};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::config::{ConfigDir, DESCRIPTION, PeerFile, Site, Tuning};
+use crate::config::{ConfigDir, DESCRIPTION, PeerFile, SEEDS, Site, Tuning};
 use crate::connect::block_on;
 use crate::supervisor::{Supervisor, placed};
 
@@ -88,7 +89,12 @@ pub fn invite(args: InviteArgs) -> anyhow::Result<()> {
     cluster.token = args.token.unwrap_or(cluster.token);
     let domain = args.domain.unwrap_or_else(|| args.machine.to_string());
     let sites = Site::several(args.machine, args.first_port, args.peers, &domain)?;
-    let files = ConfigDir(args.dir.join("config")).enrol(sites)?;
+    let living = block_on(async { living_peers(&cluster.client().anywhere()).await })?;
+    let mut files = ConfigDir(args.dir.join("config")).enrol(sites)?;
+    // The founders may all have been retired, and nobody calls a peer that has yet to join.
+    for file in &mut files {
+        file.peer.seeds = living.sample(&mut rand::rng(), SEEDS).cloned().collect();
+    }
 
     let secret = Secret(BASE64.encode(rand::random::<[u8; 24]>()));
     let ticket = peer::fingerprint(&secret.ticket());
@@ -97,7 +103,9 @@ pub fn invite(args: InviteArgs) -> anyhow::Result<()> {
         let client = cluster.client().at(rand::random_range(0..cluster.peers.len()));
         Ok(client.post_once("/v1/invitations", &offer).await?)
     })?;
-    let contacts = cluster.peers.sample(&mut rand::rng(), CONTACTS).map(|peer| &peer.http).join(",");
+    cluster.peers.shuffle(&mut rand::rng());
+    cluster.peers.sort_by_cached_key(|peer| living.iter().all(|(id, _)| id.to_string() != peer.id));
+    let contacts = cluster.peers.iter().take(CONTACTS).map(|peer| &peer.http).join(",");
     eprintln!(
         "For {}. On {}, run `shardcount join --dir DIR` with:",
         files.iter().map(PeerFile::name).join(", "),
@@ -105,6 +113,21 @@ pub fn invite(args: InviteArgs) -> anyhow::Result<()> {
     );
     println!("{PREFIX}@{}@{contacts}", secret.0);
     Ok(())
+}
+
+/// The peers that are up and staying, with the addresses at which other peers reach them.
+async fn living_peers(client: &Client) -> anyhow::Result<Vec<(PeerId, String)>> {
+    let map = client.get("/v1/map").await?;
+    let cells = map["cells"].as_array().into_iter().flatten();
+    let peers = cells.flat_map(|cell| cell["peers"].as_array().into_iter().flatten());
+    let seed = |peer: &Value| {
+        let id = peer["id"].as_str()?.strip_prefix('p')?.parse().ok()?;
+        Some((PeerId(id), peer["address"].as_str()?.to_owned()))
+    };
+    let staying = peers.filter(|peer| peer["state"] != "down" && peer["state"] != "draining");
+    let living: Vec<_> = staying.filter_map(seed).collect();
+    ensure!(!living.is_empty(), "no peer is up; see `shardcount status`");
+    Ok(living)
 }
 
 #[derive(clap::Args)]

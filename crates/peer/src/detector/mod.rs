@@ -53,8 +53,9 @@ impl Peer {
         let (me, now) = (self.0.config.id, Instant::now());
         let (sender, called) = watch::channel(Called { by_any: now, by_senior: now });
         let readings = self.start_probing();
-        let (told, host) = (readings.clone(), self.0.host.clone());
+        let (told, host, catalog) = (readings.clone(), self.0.host.clone(), self.0.catalog.clone());
         self.0.net.serve(move |detector: PeerId, Heartbeat| {
+            catalog.was_called_by(detector);
             sender.send_modify(|called| {
                 called.by_any = Instant::now();
                 called.by_senior =
