@@ -91,18 +91,45 @@ impl Node {
             let _ = timeout(pause.next(), self.known_roster()).await;
         }
         // A peer that has been here before learns its cell without a leader. If the answer is out of date, the feed corrects it.
-        tokio::join!(self.announce(), self.locate());
+        tokio::join!(self.keep_address(), self.locate());
     }
 
-    /// Says where this peer is, and that it is up.
-    async fn announce(&self) {
+    /// Of two processes with one id, the catalog lists the one that joined last. The other gives way once it has seen
+    /// that one alive. Otherwise the listed address is a dead process's, or one that `recover` has brought back.
+    async fn keep_address(&self) {
+        let mut views = self.feed.watch();
+        loop {
+            let joined = self.announce().await;
+            let address = loop {
+                let view = views.borrow_and_update().clone();
+                match view.peer(self.me()) {
+                    Some(me) if view.snapshot >= joined && me.address != self.net.address() => {
+                        break me.address.clone();
+                    }
+                    _ => drop(view),
+                }
+                let _ = views.changed().await;
+            };
+            if self.net.has_twin_at(&address).await {
+                self.twin.send_replace(Some(address));
+                return;
+            }
+            sleep(LONGEST_PATIENCE).await;
+        }
+    }
+
+    /// Says where this peer is, and that it is up. Returns the snapshot from which that is known.
+    async fn announce(&self) -> Snapshot {
         let (address, domain) = (self.net.address().to_owned(), self.config.domain.clone());
         let join = Proposal::new(
             0,
             Snapshot(0),
             Command::Join { peer: self.me(), address, domain, cell: self.config.cell },
         );
-        while OptionFuture::from(self.outbox.send(join.clone()).ok()).await.is_none_or(|it| it.is_err()) {
+        loop {
+            if let Some(Ok((joined, _))) = OptionFuture::from(self.outbox.send(join.clone()).ok()).await {
+                return joined;
+            }
             sleep(RETRY).await;
         }
     }

@@ -39,6 +39,8 @@ pub(crate) struct State {
     /// Those that have a socket. `current` is not among them while it is being dialled.
     open: Vec<Arc<Connection>>,
     address: Option<String>,
+    /// The address that a caller's own replaced. That caller may have been a second process with this id, which has ended.
+    former: Option<String>,
     incarnation: Option<u64>,
     dialled: Option<Instant>,
     wanted: Instant,
@@ -53,6 +55,13 @@ impl State {
 
     fn is_connected(&self) -> bool {
         self.open.iter().any(|open| self.uses(open))
+    }
+
+    /// If there are two addresses, they are tried in turn.
+    fn give_up_on(&mut self, address: &str) {
+        if self.former.is_some() && self.address.as_deref() == Some(address) {
+            std::mem::swap(&mut self.address, &mut self.former);
+        }
     }
 
     fn is_of_interest(&self) -> bool {
@@ -74,6 +83,7 @@ impl Net {
         };
         drop(links);
         let (mut state, address) = (link.state.lock(), Some(address));
+        state.former = None;
         if state.address != address {
             (state.address, state.dialled) = (address, None);
         }
@@ -106,6 +116,7 @@ impl Link {
             current: None,
             open: Vec::new(),
             address,
+            former: None,
             incarnation: None,
             dialled: None,
             wanted: Instant::now(),
@@ -159,7 +170,10 @@ impl Link {
             net.until_stopped(async {
                 match net.dial(attempt.link.peer, &address, was_down).await {
                     Ok(greeted) => attempt.drive(greeted, true).await,
-                    Err(error) => tracing::debug!(peer = %attempt.link.peer, %error, "cannot connect"),
+                    Err(error) => {
+                        tracing::debug!(peer = %attempt.link.peer, %error, "cannot connect");
+                        attempt.link.state.lock().give_up_on(&address);
+                    }
                 }
             })
             .await;
@@ -215,8 +229,8 @@ impl Attempt {
             if state.incarnation.replace(hello.incarnation) != Some(hello.incarnation) {
                 state.open.drain(..).for_each(|dead| dead.close(NetError::Lost(link.peer)));
             }
-            if !dialled_here {
-                state.address = Some(hello.address);
+            if !dialled_here && state.address.as_ref() != Some(&hello.address) {
+                state.former = state.address.replace(hello.address);
             }
             let preferred = dialled_here == (net.me() < link.peer);
             if preferred || !state.is_connected() {

@@ -110,6 +110,11 @@ impl Peer {
         self.0.config.id
     }
 
+    /// See [`Catalog::superseded`].
+    pub async fn superseded(&self) -> String {
+        self.0.catalog.superseded().await
+    }
+
     /// For tests that watch what this peer receives.
     pub fn net(&self) -> &Net {
         &self.0.net
