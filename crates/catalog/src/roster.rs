@@ -41,6 +41,11 @@ impl Node {
         self.roster.borrow().clone()
     }
 
+    /// Whether `roster` has this process's address. Of two with one id, only one can be the member that it means.
+    pub fn is_at_home_in(&self, roster: &Roster) -> bool {
+        roster.members.get(&self.me()).is_some_and(|address| address == self.net.address())
+    }
+
     pub async fn known_roster(&self) -> Arc<Roster> {
         let mut roster = self.roster.subscribe();
         let known = roster.wait_for(Option::is_some).await.ok().and_then(|known| known.clone());

@@ -5,7 +5,9 @@
 //! (this is the register of Attiya, Bar-Noy and Dolev). Any later majority then has a voter who knows.
 //!
 //! A voter answers only if it cannot have forgotten a mark, and only for the reader's own roster: not until
-//! it has seen a commit made after its restart, and not while its log holds a change of voters.
+//! it has seen a commit made after its restart, and not while its log holds a change of voters. Nor does
+//! it if the roster has another address for it, since two processes with one id would each know only some marks, or if
+//! `recover` may have replaced the roster (see `voter::lease`).
 
 #[cfg(test)]
 mod model;
@@ -93,6 +95,7 @@ impl<M: Copy + Ord> Tally<M> {
 
 impl Node {
     pub async fn exchange(self: Arc<Self>, _: PeerId, request: Exchange) -> Option<LogId> {
+        self.roster().filter(|roster| roster.index == request.roster && self.is_at_home_in(roster))?;
         self.voter()?.raise_mark(request.roster, request.at_least)
     }
 

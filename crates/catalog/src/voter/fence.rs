@@ -90,6 +90,16 @@ impl Voter {
         Some(reply)
     }
 
+    /// Raft's vote, except that it is not given twice. A candidate asks once in each term, so a second request is from
+    /// another process with its id, and both would lead that term.
+    pub(super) async fn vote_once(&self, request: VoteRequest<Types>) -> Option<VoteResponse<Types>> {
+        let _alone = self.voting.lock().await;
+        if self.log.position().0.leader_id == request.vote.leader_id {
+            return None;
+        }
+        self.raft.vote(request).await.ok()
+    }
+
     /// Succeeds once Raft has stored `term` or a higher one. A leader of a lower term steps down.
     async fn enter_term(&self, term: u64) -> Option<()> {
         if self.raft.server_metrics().borrow_watched().vote.leader_id.term >= term {

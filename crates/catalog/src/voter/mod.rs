@@ -6,6 +6,7 @@ mod choice;
 mod claim;
 mod fence;
 mod image;
+mod lease;
 mod log;
 #[cfg(test)]
 mod model;
@@ -38,6 +39,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 
 use self::image::Image;
+use self::lease::Lease;
 use self::log::Log;
 pub use self::overrule::{OverruleError, Overruled};
 use self::replica::{Machine, Replica};
@@ -96,6 +98,9 @@ pub(crate) struct Voter {
     machine: Machine,
     /// The highest mark that it has been told (see `latest`). `None` until it knows that it has missed none.
     told: Mutex<Option<LogId>>,
+    lease: Lease,
+    /// Held while it answers a request for its vote.
+    voting: tokio::sync::Mutex<()>,
     stop: CancellationToken,
 }
 
@@ -139,12 +144,15 @@ impl Voter {
             log,
             machine,
             told: Mutex::default(),
+            lease: Lease::default(),
+            voting: tokio::sync::Mutex::default(),
             stop,
         });
         voter.spawn(voter.clone().batch(node.clone(), waiting));
         voter.spawn(voter.clone().tend(node.clone()));
         voter.spawn(voter.clone().oust_stalled_leaders(node.clone()));
         voter.spawn(voter.clone().keep_files_fresh());
+        voter.spawn(voter.clone().keep_lease(node.clone()));
         let ending = voter.clone();
         tokio::spawn(async move {
             ending.stop.cancelled().await;
@@ -187,7 +195,8 @@ impl Voter {
         let (applied, settled) = self.replica.progress();
         let mark = told.as_mut()?;
         *mark = (*mark).max(applied).max(at_least.unwrap_or(applied));
-        (settled == Some(roster) && self.log.last_membership_index() <= Some(roster)).then_some(*mark)
+        (self.lease.holds() && settled == Some(roster) && self.log.last_membership_index() <= Some(roster))
+            .then_some(*mark)
     }
 
     /// Passes on the leader's notice that `mark` is committed, for a leader that froze before it could.

@@ -10,11 +10,12 @@ use layout::Snapshot;
 use net::PeerId;
 use openraft::impls::leader_id_adv::LeaderId;
 use serde::Serialize;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::LogId;
 use super::claim::Claim;
 use super::image::{Checkpoint, Image};
+use super::lease::LEASE;
 use super::survey::{Heard, best, surely_best};
 use crate::Access;
 use crate::node::Node;
@@ -84,6 +85,8 @@ impl Node {
         let checkpoint = Checkpoint::first(last, alone, state);
         self.claim(Claim { replaces, roster: checkpoint.roster() }, &arbiters, &heard).await?;
         tracing::warn!(%source, %kept, ?silent, "restarting the catalog on the operator's word");
+        // No voter that was given up may still be answering when the new catalog begins to.
+        sleep(LEASE).await;
         self.start_from(checkpoint).await?;
         Ok(Overruled { source, kept, resumed: Snapshot(index), silent })
     }

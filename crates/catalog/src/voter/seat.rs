@@ -76,6 +76,7 @@ impl Node {
         self.serve(Node::answer_claim);
         self.serve(Node::answer_fence);
         self.serve(Node::answer_check);
+        self.serve(Node::answer_has_quorum);
         transport::serve(self);
         self.spawn(self.clone().keep_seat(orders));
         Ok(())
@@ -88,7 +89,9 @@ impl Node {
     /// False for a returning voter until it votes again. Whoever sees it ready may take another peer down. One
     /// that stays out, say for a failing disk, is replaced and is then ready.
     pub fn is_caught_up(&self) -> bool {
-        self.roster().is_some_and(|roster| !roster.voters.contains(&self.me()) || *self.seat.ready.borrow())
+        self.roster().is_some_and(|roster| {
+            !roster.voters.contains(&self.me()) || *self.seat.ready.borrow() && self.is_at_home_in(&roster)
+        })
     }
 
     pub async fn caught_up(&self) {
@@ -203,6 +206,7 @@ impl Node {
                 Some(barrier) => barrier,
                 None => self.await_barrier(voter).await,
             });
+            voter.lease.first_held().await;
             self.seat.ready.send_replace(true);
             std::future::pending().await
         };

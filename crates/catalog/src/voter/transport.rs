@@ -59,7 +59,7 @@ pub(super) fn serve(node: &Arc<Node>) {
         voter.release(&node).await;
         voter.pre_vote(it).await
     });
-    node.serve(|node, _, Elect(it)| async move { node.voter()?.raft.vote(it).await.ok() });
+    node.serve(|node, _, Elect(it)| async move { node.voter()?.vote_once(it).await });
     node.serve(
         |node, _, HandOver(it)| async move { node.voter()?.raft.handle_transfer_leader(it).await.ok() },
     );
