@@ -14,7 +14,7 @@ NULL lane means "has a value". Left alone, the older rows would have read as 0 a
 | **in an added column, let that lane mark the values** | chosen |
 
 Zeros then mean NULL, at data and parity slots alike. Sealing, repair, digests and the stored format do not change at all, and one stripe may mix appends
-from before and after. Four places know of it: the encoder, two in the reader, and the coded route's count. It costs a lane of ones where the column has no NULLs.
+with and without the column. Four places know of it: the encoder, two in the reader, and the coded route's count. It costs a lane of ones where the column has no NULLs.
 
 ## Views that lag
 
@@ -30,7 +30,7 @@ A table of two columns thus keeps two families, whose parity tells more ([privac
 Two rules count columns and not families: the refusal of a `GROUP BY` on every column, and what a rollup with short buckets must leave out.
 Adding a column would have opened both for the older rows. They now go by the columns that the table was made with.
 
-## What is left
+## `recover`
 
-If `recover` gives up an `ADD COLUMN`, and members had sealed a stripe with given-up appends that have values in it, that stripe can be read but not
-repaired: its digests cover a lane that the catalog no longer knows.
+If `recover` gives up an `ADD COLUMN`, no stripe that it keeps may have that column's lanes. So the `ALTER` closes the table's open stripes
+([bug 23](bugs/23-column-numbers-reused.md), [bug 60](bugs/60-no-repair-after-lost-column.md)).

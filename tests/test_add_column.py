@@ -60,7 +60,7 @@ def test_older_rows_are_null_on_every_route_at_every_snapshot_and_after_repair(c
             reply = cluster.request("/v1/sql", json.dumps({"sql": sql, "snapshot": snapshot} | route))
             assert reply["rows"] == answers[snapshot][sql], (sql, snapshot, route)
 
-    # A sealed stripe, and an open one that goes on to mix appends of every shape.
+    # A sealed stripe, then a short one for each shape of the table. The last mixes appends with and without the new columns.
     append(invent(rng, 1000, []))
     append(invent(rng, 33, []))
     for number, (name, ty) in enumerate(ADDED.items()):

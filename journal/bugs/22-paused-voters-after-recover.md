@@ -1,0 +1,19 @@
+# 22. After `recover`, voters that were only paused answer from the old catalog
+
+**Fixed.**
+
+Paused voters were given up by `recover`, woke, and were a majority of their old roster. Queries at them missed acknowledged appends.
+
+A voter answered for its roster however long it had been away.
+
+It now gives marks only under a lease of 5 s, and a recovery waits that long after its claim (`catalog/src/voter/lease.rs`). A leader with a quorum renews a lease
+that has not run out. Otherwise the voter first asks the arbiters, over half of which have taken any claim. Acknowledgements need marks too.
+
+`recover` takes 5 s longer. Each voter calls the leader once a second. With no leader that can commit, queries need half of the peers to answer, and get `no_quorum`
+otherwise.
+
+One case is beyond any fix: nine old voters that reach each other, and not one of the peers that took part in the recovery. To them that is the same as over half of the
+peers being off, which must not stop the catalog. Telling `recover` that they are gone is then the operator's mistake. The lease also trusts the monotonic
+clock to go on during a pause, which it does not on a machine that is suspended.
+
+Test: `test_voters_that_were_only_paused_give_no_answer_from_the_old_catalog` in `test_after_recover.py`, with seven paused and with nine.
