@@ -32,7 +32,7 @@ const JOIN_TOKENS: &str = "join-tokens.json";
 const DATA: &str = "data.json";
 const VERSION: u32 = 3;
 /// While one seed keeps its disk, no second cluster can be founded.
-const SEEDS: usize = 28;
+pub const SEEDS: usize = 28;
 const MEMORY_MIB: u32 = 256;
 
 #[derive(Clone, Serialize, Deserialize)]

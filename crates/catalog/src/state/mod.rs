@@ -144,7 +144,9 @@ impl State {
             Command::SetRetention { table, period } => self.set_retention(table, period),
             Command::Expire { table, period, horizon } => self.expire(table, period, horizon),
             Command::DeleteExpired { table, floor, stripes } => self.delete_expired(table, floor, stripes),
-            Command::Join { peer, address, domain } => self.join(peer, Applicant { address, domain }),
+            Command::Join { peer, address, domain, cell } => {
+                self.join(peer, Applicant { address, domain, cell })
+            }
             Command::Access(change) => self.change_access(change),
             Command::Admit(peers) => self.admit(peers),
             Command::SetUp { peer, up } => self.update_peer(peer, |peer| peer.up = up),
@@ -222,6 +224,12 @@ impl State {
         let schema =
             known.schema.with_column(name, ty, family, self.snapshot).map_err(|_| Refusal::Outdated)?;
         self.change_common(CommonChange::Table(Arc::new(Table { schema, ..Table::clone(known) })));
+        // If `recover` gives this entry up, no stripe that it keeps may have been sealed with the column. Nobody could
+        // rebuild those lanes, and the next column would get their number.
+        let open = self.filling.iter().filter(|((_, of, _), _)| *of == table);
+        for stripe in Vec::from_iter(open.map(|(_, &stripe)| stripe)) {
+            self.close_stripe(stripe)?;
+        }
         Ok(Outcome::Done)
     }
 

@@ -10,12 +10,14 @@ mod member;
 mod model;
 mod perform;
 mod staged;
+mod strays;
 
 use std::time::Duration;
 
 use host::vital;
 use tokio::time::sleep;
 
+pub(crate) use self::strays::cell_of_most;
 use crate::Peer;
 
 const IDLE: Duration = Duration::from_secs(20);
@@ -24,6 +26,7 @@ impl Peer {
     pub(crate) fn start_upkeep(&self) {
         self.serve_offers();
         tokio::spawn(vital(member::Member::new(self.clone()).run()));
+        tokio::spawn(vital(self.clone().return_strays()));
         tokio::spawn(vital(self.clone().scrub()));
         tokio::spawn(vital(self.clone().shed_when_idle()));
     }

@@ -72,7 +72,7 @@ impl Root {
     /// If stripes are deleted from under a round, the catalog tells whether it needed any of their rows.
     async fn round_of_retained(&self, job: &Job, ask: &Ask) -> Result<Gathered, Failure> {
         let catalog = &self.node.catalog;
-        let mut view = catalog.view_at(self.snapshot, None).await?;
+        let mut view = self.view_at(self.snapshot).await?;
         loop {
             match crate::relay::horizon(&view, job, self.snapshot) {
                 Ok(None) => {}
@@ -87,11 +87,20 @@ impl Root {
                 }
             }
             match self.round(&view, job, ask).await {
-                Err(Failure::Dropped) => view = catalog.view_at(catalog.latest().await?, None).await?,
+                Err(Failure::Dropped) => view = self.view_at(catalog.latest().await?).await?,
                 outcome => return outcome,
             }
             view.retention(job.table).ok_or(Failure::Dropped)?;
         }
+    }
+
+    /// A view that is at least so new, and still has the query's snapshot in its history.
+    async fn view_at(&self, snapshot: Snapshot) -> Result<Arc<View>, Failure> {
+        let view = self.node.catalog.view_at(snapshot, None).await?;
+        if view.has_lost(self.snapshot) {
+            return Err(Failure::Data(self.abort(QueryError::LostSnapshot(self.snapshot))));
+        }
+        Ok(view)
     }
 
     async fn round(&self, view: &Arc<View>, job: &Job, ask: &Ask) -> Result<Gathered, Failure> {
@@ -100,17 +109,18 @@ impl Root {
         let origin =
             Origin { claim, round: self.rounds.fetch_add(1, Ordering::Relaxed), options: self.options };
         let altered = self.tables.table_by_id(job.table).map(|it| it.schema.altered()).unwrap_or_default();
-        let round = &Round { origin, snapshot: self.snapshot, altered, job, ask, earlier: None };
         let ask_cell = async |(cell, relays)| {
             let earlier = self.answered.lock().get(&(name, cell)).cloned();
-            let mut gathered = self.ask_cell(view, cell, relays, &Round { earlier, ..round.clone() }).await?;
+            let (job, ask) = (job.clone(), ask.clone());
+            let round = Round { origin, cell, snapshot: self.snapshot, altered, job, ask, earlier };
+            let mut gathered = self.ask_cell(view, relays, &round).await?;
             if gathered.lost.is_empty() {
                 let avoided = Arc::new(std::mem::take(&mut gathered.avoided));
                 self.answered.lock().entry((name, cell)).or_insert(avoided);
             }
             Ok(gathered)
         };
-        let cells = relays::of_all_cells(view, self.node.net.me(), round.ask.page());
+        let cells = relays::of_all_cells(view, self.node.net.me(), ask.page());
         let mut gathered = Gathered::all(cells.into_iter().map(ask_cell).collect(), &self.node).await?;
         gathered.merge(&self.node).await?;
         Ok(gathered)
@@ -119,14 +129,13 @@ impl Root {
     async fn ask_cell(
         &self,
         view: &Arc<View>,
-        cell: CellId,
         mut relays: Vec<PeerId>,
         round: &Round,
     ) -> Result<Gathered, Failure> {
         let node = &*self.node;
         let is_fit = node.net.timeout() < MOST_TIMEOUT && node.net.health(node.net.me()) == Health::Up;
         // Where there is one cell, each root is its own relay, and saves a hop.
-        if view.cells().len() == 1 && round.ask.page() == 0 && is_fit {
+        if view.cells().len() == 1 && view.cell() == round.cell && round.ask.page() == 0 && is_fit {
             return round.relay(node, view).await;
         }
         relays.retain(|&relay| is_fit || relay != node.net.me());
@@ -136,7 +145,7 @@ impl Root {
 
         let meter = Meter::default();
         let ask = async |relay| match relay == node.net.me() {
-            true => round.relay(node, &node.catalog.cell_view(cell, round.needed_view()).await?).await,
+            true => round.relay(node, &node.catalog.cell_view(round.cell, round.needed_view()).await?).await,
             false => node.net.call_metered(relay, round.clone(), &meter).await?,
         };
         let mut gathered = first_of(&relays, |relay, _| ask(relay), |relay| node.net.stalled(relay)).await?;
@@ -150,7 +159,7 @@ impl Root {
 
     fn version_of(&self, lookup: &Table) -> Version {
         let snapshot = self.tables.lookup_unchanged_since(lookup.id, self.snapshot);
-        Version { table: lookup.id, columns: lookup.schema.columns().len(), snapshot }
+        Version { table: lookup.id, altered: lookup.schema.altered(), snapshot }
     }
 
     fn abort(&self, why: QueryError) -> aggregate::Error {
