@@ -36,14 +36,36 @@ fn next_payload<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     (xxh3_64(payload) == u64::from_le_bytes(*checksum)).then_some(payload)
 }
 
-/// The sound records at the start of a file. A missing file has none.
-pub(crate) fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Vec<T>> {
-    let file = match disk.open(&format!("{DIRECTORY}/{name}")) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-        opened => opened?,
+/// A file is given up only if it fails on a disk that works. Otherwise a passing fault could cost every voter its log.
+fn read_bytes(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
+    let read = || match disk.open(&format!("{DIRECTORY}/{name}")) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        opened => opened.and_then(|file| file.read(file.len()?.min(MOST_BYTES) as usize, 0)),
     };
-    let mut bytes = vec![0; file.len()?.min(MOST_BYTES) as usize];
-    file.read_at(&mut bytes, 0)?;
+    let try_disk = || {
+        let (trial, block) = (format!("{DIRECTORY}/{name}.trial"), [1; 512]);
+        let file = disk.create(&trial)?;
+        disk.remove(&trial)?;
+        file.write_at(&block, 0).and_then(|()| file.sync())?;
+        file.forget_cached();
+        file.read(block.len(), 0)
+    };
+    read().or_else(|_| {
+        try_disk()?;
+        read().or_else(|error| {
+            if error.kind() == ErrorKind::PermissionDenied || host::is_shortage(&error) {
+                return Err(error);
+            }
+            try_disk()?;
+            tracing::warn!(%error, "{DIRECTORY}/{name} cannot be read, and counts as lost");
+            Ok(Vec::new())
+        })
+    })
+}
+
+/// The sound records at the start of a file. One that is missing, or for ever unreadable, has none.
+pub(crate) fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Vec<T>> {
+    let bytes = read_bytes(disk, name)?;
     let mut rest = bytes.as_slice();
     // Another file's records might decode to something that never was. So might those of a file that was emptied
     // while it was being written, and has no header. Early versions have no name.
@@ -91,6 +113,19 @@ mod tests {
         assert_eq!(read::<u32>(&disk, "tokens").unwrap(), [7]);
         disk.rename("catalog/tokens", "catalog/roster").unwrap();
         assert!(read::<u32>(&disk, "roster").unwrap().is_empty());
+    }
+
+    /// A link to itself cannot be opened, and a directory in the trial's place stands for a disk that fails.
+    #[test]
+    fn an_unreadable_file_counts_as_lost_only_on_a_disk_that_works() -> io::Result<()> {
+        let dir = tempfile::tempdir()?;
+        let disk = LocalDisk::new(dir.path());
+        disk.sync_dir(DIRECTORY)?;
+        std::os::unix::fs::symlink("log", dir.path().join("catalog/log"))?;
+        assert!(read::<u32>(&disk, "log")?.is_empty());
+        disk.sync_dir("catalog/log.trial")?;
+        assert!(read::<u32>(&disk, "log").is_err());
+        Ok(())
     }
 
     #[test]

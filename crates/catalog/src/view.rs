@@ -163,12 +163,13 @@ impl View {
         self.holdings.groups[&stripe.group].slot_of(peer).is_none() && !stripe.past.contains(&(peer, slot))
     }
 
-    /// Whether its move waits for nobody. It does not wait for a member that is down and keeps its slot, since that one
-    /// owes the stripe the same fragment in either group.
+    /// Whether its move waits for nobody. It does not wait for a member that keeps its slot and is down, or whose disk is
+    /// full or failing, since that one owes the stripe the same fragment in either group.
     pub(crate) fn has_arrived(&self, stripe: &Stripe) -> bool {
         stripe.moving_to.is_some_and(|target| {
             let [from, to] = [stripe.group, target].map(|id| &self.holdings.groups[&id].members);
-            let excused = |old, new| old == new && !self.is_up(old);
+            let works = |peer| self.peer(peer).is_some_and(|peer| peer.up && !peer.is_full());
+            let excused = |old, new| old == new && !works(old);
             seats(from).zip(to).all(|((old, slot), &new)| stripe.arrived.contains(slot) || excused(old, new))
         })
     }

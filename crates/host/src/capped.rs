@@ -71,15 +71,13 @@ impl CappedDisk {
         let (disk, quota) = (LocalDisk::new(root), Arc::new(Quota { cap, used: 0.into() }));
         let (mut files, mut dirs) = (BTreeMap::new(), vec![String::new()]);
         while let Some(dir) = dirs.pop() {
-            // `lost+found` is not a peer's to read.
-            let names = disk.list(&dir).or_else(|error| match error.kind() {
-                ErrorKind::PermissionDenied => Ok(Vec::new()),
-                _ => Err(error),
-            })?;
+            // `lost+found` is not a peer's to read, and one damaged name must not keep it from starting.
+            let names = if dir.is_empty() { disk.list(&dir)? } else { disk.list(&dir).unwrap_or_default() };
             for name in names.into_iter().map(|name| format!("{dir}{name}")) {
-                match root.join(&name).metadata()? {
-                    found if found.is_dir() => dirs.push(name + "/"),
-                    found => drop(files.insert(name, Charge::of(&quota, found.len()))),
+                match root.join(&name).metadata() {
+                    Ok(found) if found.is_dir() => dirs.push(name + "/"),
+                    Ok(found) => drop(files.insert(name, Charge::of(&quota, found.len()))),
+                    Err(_) => {}
                 }
             }
         }
@@ -163,6 +161,10 @@ impl File for CappedFile {
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync()
+    }
+
+    fn forget_cached(&self) {
+        self.file.forget_cached();
     }
 }
 

@@ -10,11 +10,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustix::buffer::spare_capacity;
-use rustix::io::{pread, retry_on_intr};
+use rustix::io::{Errno, pread, retry_on_intr};
 
 /// Names are relative to the peer's directory, with `/` between parts; `""` is the directory itself.
 pub trait Disk: Send + Sync + 'static {
-    /// Opens an existing file for reading and writing.
+    /// Opens an existing file for reading only, which a disk that is frozen or has turned read-only still allows.
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
     /// Makes an empty file, emptying any of that name. Missing directories are made, durably.
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
@@ -42,6 +42,13 @@ pub trait File: Send + Sync + 'static {
     fn len(&self) -> io::Result<u64>;
     fn set_len(&self, len: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// Makes the next reads of what has been synced come from the device, and not from the kernel's cache.
+    fn forget_cached(&self) {}
+}
+
+/// Whether the process lacked descriptors or memory, which says nothing about the disk.
+pub fn is_shortage(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
 }
 
 pub struct LocalDisk {
@@ -74,7 +81,7 @@ fn dir_of(name: &str) -> &str {
 
 impl Disk for LocalDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(LocalFile(fs::File::options().read(true).write(true).open(self.root.join(name))?)))
+        Ok(Arc::new(LocalFile(fs::File::open(self.root.join(name))?)))
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
@@ -150,6 +157,12 @@ impl File for LocalFile {
 
     fn sync(&self) -> io::Result<()> {
         self.0.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn forget_cached(&self) {
+        use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+        _ = posix_fadvise(&self.0, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
     }
 }
 

@@ -28,7 +28,7 @@ use tokio::time::Instant;
 
 pub use capped::CappedDisk;
 pub use checkpoint::{Stop, checkpoint};
-pub use disk::{Disk, File, LocalDisk};
+pub use disk::{Disk, File, LocalDisk, is_shortage};
 pub use flow::{Priority, Timetable};
 pub use machine::{Job, LocalMachine, Machine};
 pub use memory::{Cache, Memory, MemoryUsage, NoRoom, Reservation};

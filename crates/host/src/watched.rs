@@ -143,6 +143,10 @@ impl File for Watched<dyn File> {
     fn sync(&self) -> io::Result<()> {
         self.1.time_sync(|| self.0.sync())
     }
+
+    fn forget_cached(&self) {
+        self.0.forget_cached();
+    }
 }
 
 #[cfg(test)]

@@ -39,8 +39,14 @@ pub enum Error {
     TooLarge(String),
     #[error("the cluster is too busy and nothing was stored; try again in a moment")]
     Overloaded,
-    #[error("14 peers could not be reached and this attempt will never be visible; send it again")]
+    #[error(
+        "14 peers with working disks could not be reached and this attempt will never be visible; send it again"
+    )]
     TooFewPeers,
+    #[error(
+        "too many disks are full and this attempt will never be visible; drop a table, shorten a retention, or add room or peers, and then send it again"
+    )]
+    DisksFull,
     #[error(
         "every peer that may see the columns of this expression or GROUP BY together is out; bring one back, or name fewer families"
     )]
@@ -77,7 +83,7 @@ impl Error {
             Self::TooManyProducers => "too_many_producers",
             Self::TooLarge(_) => "too_large",
             Self::Overloaded => "overloaded",
-            Self::TooFewPeers | Self::NoMeetingPlace => "too_few_peers",
+            Self::TooFewPeers | Self::DisksFull | Self::NoMeetingPlace => "too_few_peers",
             Self::RangeUnavailable(_) | Self::Expired(_) => "range_unavailable",
             Self::NoQuorum => "no_quorum",
             Self::Timeout => "timeout",

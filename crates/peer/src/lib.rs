@@ -54,6 +54,8 @@ struct Parts {
     reader: Reader,
     engine: Engine,
     writer: append::Writer,
+    intake: upkeep::Intake,
+    looks: status::Looks,
     statements: Semaphore,
     running: running::Running,
     /// Held while a whole fragment is sent to another peer.
@@ -90,6 +92,8 @@ impl Peer {
             reader,
             engine,
             writer,
+            intake: Default::default(),
+            looks: Default::default(),
             statements: Semaphore::new(statement::MAX_RUNNING),
             running: Default::default(),
             handing_over: Default::default(),

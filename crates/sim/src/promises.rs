@@ -227,7 +227,10 @@ fn expired_ranges(history: &History) -> Option<String> {
 fn errors(history: &History) -> Option<String> {
     let of_append = history.appends.iter().find(|append| {
         use Error::*;
-        !matches!(append.error(), None | Some(NoQuorum | Overloaded | TooFewPeers | StaleSequence { .. }))
+        !matches!(
+            append.error(),
+            None | Some(NoQuorum | Overloaded | TooFewPeers | DisksFull | StaleSequence { .. })
+        )
     });
     let of_query = history.queries.iter().find(|query| {
         use Error::*;

@@ -2,6 +2,8 @@
 //!
 //! The version is under the checksum, so that a flipped bit is damage, and only a newer writer is a newer format.
 
+use std::io::{self, ErrorKind};
+
 use host::File;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -18,6 +20,17 @@ const MAX_BODY: usize = 128 << 20;
 pub enum Unreadable {
     Damaged,
     NewerFormat,
+    /// The disk gave an error instead of the bytes. They may be sound, so this is no reason to delete them.
+    Failed,
+}
+
+impl From<io::Error> for Unreadable {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            ErrorKind::UnexpectedEof | ErrorKind::NotFound => Unreadable::Damaged,
+            _ => Unreadable::Failed,
+        }
+    }
 }
 
 pub fn wrap(content: &impl Serialize) -> Vec<u8> {
@@ -38,11 +51,12 @@ pub fn wrap_with(content: &impl Serialize, rest: &[u8]) -> Vec<u8> {
 }
 
 /// The whole length of the envelope that seems to start at `offset`, if it ends within the file's `len`.
-pub fn measure(file: &dyn File, offset: u64, len: u64) -> Option<usize> {
+pub fn measure(file: &dyn File, offset: u64, len: u64) -> Result<usize, Unreadable> {
     let mut length = [0; 4];
-    file.read_at(&mut length, offset).ok()?;
+    file.read_at(&mut length, offset)?;
     let body = u32::from_le_bytes(length) as usize;
-    ((1..=MAX_BODY).contains(&body) && offset + (HEAD + body) as u64 <= len).then_some(HEAD + body)
+    let fits = (1..=MAX_BODY).contains(&body) && offset + (HEAD + body) as u64 <= len;
+    if fits { Ok(HEAD + body) } else { Err(Unreadable::Damaged) }
 }
 
 /// Whether a whole envelope is what was written.
@@ -71,5 +85,5 @@ pub fn open_with_version<T: DeserializeOwned>(
     offset: u64,
     len: usize,
 ) -> Result<(u8, T), Unreadable> {
-    unwrap(&file.read(len, offset).map_err(|_| Unreadable::Damaged)?)
+    unwrap(&file.read(len, offset)?)
 }

@@ -1,6 +1,5 @@
-//! Reading a named fragment, open or sealed. A read that finds damage condemns the fragment, so repair hears of it.
+//! Reading a named fragment, open or sealed. A read that fails condemns the fragment, so repair hears of it.
 
-use std::io::ErrorKind;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
@@ -13,7 +12,7 @@ use crate::index::{Generation, Held};
 use crate::open::{Extent, Joined, Open};
 use crate::sealed::{Sealed, SealedFile};
 use crate::whole::check_of;
-use crate::{FragmentError, Manifest, Shared, Store, Whole, publish};
+use crate::{FragmentError, Manifest, Shared, Store, Whole};
 
 type Result<T> = std::result::Result<T, FragmentError>;
 
@@ -44,7 +43,7 @@ impl Fragment {
                 sealed.wanted.store(true, Ordering::Relaxed);
                 (shared.prefix(&sealed, name)?, Source::Sealed(sealed))
             }
-            Held::Damaged => return Err(FragmentError::Missing),
+            Held::Condemned(..) => return Err(FragmentError::Missing),
         };
         Ok(Fragment { shared: shared.clone(), name: *name, extent, source })
     }
@@ -187,10 +186,10 @@ impl Fragment {
         Ok(Whole { manifest, slot: self.slot(), directory: Arc::unwrap_or_clone(self.directory()?), lanes })
     }
 
-    pub(crate) fn condemn(&self) {
+    pub(crate) fn condemn(&self, why: FragmentError) {
         match &self.source {
-            Source::Open(open, _) => self.shared.condemn(open.id, open.generation),
-            Source::Sealed(sealed) => self.shared.condemn(sealed.name.id, sealed.generation),
+            Source::Open(open, _) => self.shared.condemn(open.id, open.generation, why),
+            Source::Sealed(sealed) => self.shared.condemn(sealed.name.id, sealed.generation, why),
         }
     }
 
@@ -204,7 +203,7 @@ impl Fragment {
         let shared = kept.get_or_init(|| cache.get(open.generation).unwrap_or_default());
         let mut joined = shared.lock();
         let before = joined.byte_len();
-        open.join(&mut joined, self.name.appends as usize).inspect_err(|_| self.condemn())?;
+        open.join(&mut joined, self.name.appends as usize).inspect_err(|&why| self.condemn(why))?;
         if joined.byte_len() != before {
             // Under the index's lock, so that a stripe that was sealed meanwhile does not linger in the cache.
             let index = self.shared.index.lock();
@@ -241,32 +240,30 @@ impl Store {
 }
 
 impl Shared {
-    pub(crate) fn condemn(&self, stripe: StripeId, generation: Generation) {
-        self.index.lock().condemn(stripe, generation);
-        self.caches.forget(generation);
+    /// Unless the error says nothing against the copy.
+    pub(crate) fn condemn(&self, stripe: StripeId, generation: Generation, why: FragmentError) {
+        if matches!(why, FragmentError::Corrupt | FragmentError::Unreadable) {
+            self.index.lock().condemn(stripe, generation, why);
+            self.caches.forget(generation);
+        }
     }
 
-    pub(crate) fn open_file(&self, sealed: &Sealed) -> Result<SealedFile> {
-        let file =
-            self.host.disk().open(&publish::path(sealed.name.id)).map_err(|error| match error.kind() {
-                ErrorKind::NotFound => FragmentError::Corrupt,
-                // Running out of descriptors says nothing against the file.
-                _ => FragmentError::Missing,
-            })?;
-        SealedFile::read(file).ok().filter(|file| file.is(sealed)).ok_or(FragmentError::Corrupt)
+    pub(crate) fn open_file(&self, sealed: &Sealed, from_device: bool) -> Result<SealedFile> {
+        let file = self.host.disk().open(&sealed.file_name.path(sealed.name.id))?;
+        if from_device {
+            file.forget_cached();
+        }
+        Some(SealedFile::read(file)?).filter(|file| file.is(sealed)).ok_or(FragmentError::Corrupt)
     }
 
     fn read<T>(&self, sealed: &Sealed, read: impl FnOnce(&SealedFile) -> Result<T>) -> Result<T> {
         let file = self.caches.files.get(sealed.generation).map(Ok).unwrap_or_else(|| {
-            let file = Arc::new(self.open_file(sealed)?);
+            let file = Arc::new(self.open_file(sealed, false)?);
             self.caches.files.keep(sealed.generation, &file, 1);
             Ok(file)
         });
         let outcome = file.and_then(|file| read(&file));
-        if let Err(FragmentError::Corrupt) = outcome {
-            self.condemn(sealed.name.id, sealed.generation);
-        }
-        outcome
+        outcome.inspect_err(|&why| self.condemn(sealed.name.id, sealed.generation, why))
     }
 
     fn directory(&self, sealed: &Sealed) -> Result<Arc<Directory>> {

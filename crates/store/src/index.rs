@@ -6,11 +6,11 @@ use std::sync::Arc;
 use layout::{AppendId, Entry, Slot, SlotSet, StripeId};
 use tokio::sync::watch;
 
-use crate::Usage;
 use crate::log::Record;
 use crate::open::Open;
 use crate::sealed::Sealed;
 use crate::segment::Segment;
+use crate::{FragmentError, Usage};
 
 /// Tells apart the successive copies of one stripe's fragment, so that none is cached or condemned for another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -20,25 +20,33 @@ pub struct Generation(u64);
 pub enum Held {
     Open(Arc<Open>),
     Sealed(Arc<Sealed>),
-    /// Its file, if it had one, stays until a sound one replaces it.
-    Damaged,
+    /// Out of service, but nothing of it is deleted until a sound fragment replaces it: its file stays, and so do its
+    /// pieces if it was open. If it was only unreadable it can come back.
+    Condemned(FragmentError, Option<Arc<Open>>),
 }
 
 impl Held {
+    pub fn pieces(&self) -> Option<&Arc<Open>> {
+        match self {
+            Held::Open(open) | Held::Condemned(_, Some(open)) => Some(open),
+            Held::Sealed(_) | Held::Condemned(_, None) => None,
+        }
+    }
+
     /// One of its records for each run of them in a segment of the log.
     pub fn records_by_segment(&self) -> Vec<(Segment, Arc<Record>)> {
-        let Held::Open(open) = self else { return Vec::new() };
+        let Some(open) = self.pieces() else { return Vec::new() };
         let mut records: Vec<_> =
             open.records().into_iter().map(|record| (record.segment(), record)).collect();
         records.dedup_by_key(|(segment, _)| *segment);
         records
     }
 
-    fn generation(&self) -> Option<Generation> {
+    pub fn generation(&self) -> Option<Generation> {
         match self {
             Held::Open(open) => Some(open.generation),
             Held::Sealed(sealed) => Some(sealed.generation),
-            Held::Damaged => None,
+            Held::Condemned(..) => None,
         }
     }
 }
@@ -50,6 +58,8 @@ pub struct Index {
     pub damaged: watch::Sender<u64>,
     /// Whether the log may hold records that have died since it was last tidied.
     pub untidy: bool,
+    /// Whether a part of the log could not be read at the start, and is still kept.
+    pub has_unread: bool,
     /// How often records may have died, and how often when the dead were last erased.
     pub deaths: u64,
     pub erased: u64,
@@ -64,10 +74,10 @@ impl Index {
         self.generation
     }
 
-    /// Of two copies the first stays: a kill may have left the log's later one written but not synced.
+    /// For a record that was found on the disk.
     pub fn stage(&mut self, record: Arc<Record>) {
         self.logged.insert(record.slot);
-        self.staged.entry(record.append).or_insert(record);
+        self.staged.entry(record.append).and_modify(|first| first.add_copy(&record)).or_insert(record);
     }
 
     /// A copy that has just been synced replaces any other, which may not have been.
@@ -79,24 +89,31 @@ impl Index {
     /// `entries` must follow those that the stripe has here.
     pub fn extend(&mut self, stripe: StripeId, entries: impl Iterator<Item = Entry>) {
         let mut entries = entries.peekable();
-        let open = match self.stripes.get(&stripe) {
-            Some(Held::Open(open)) => open.clone(),
-            Some(_) => return,
-            None => {
-                let first = entries.peek().and_then(|entry| self.staged.get(&entry.append));
-                let Some(slot) = first.map(|record| record.slot) else { return };
-                let open = Arc::new(Open::new(stripe, slot, self.next_generation()));
-                self.stripes.insert(stripe, Held::Open(open.clone()));
-                open
-            }
+        let Some(open) = entries.peek().and_then(|entry| self.pieces_for(stripe, entry.append)) else {
+            return;
         };
         for entry in entries {
-            let Some(record) = self.staged.remove(&entry.append).filter(|record| record.slot == open.slot)
-            else {
-                break;
-            };
+            let record =
+                self.staged.remove(&entry.append).or_else(|| open.waiting.lock().remove(&entry.append));
+            let Some(record) = record.filter(|record| record.slot == open.slot) else { break };
             open.push(entry, record);
         }
+    }
+
+    /// See [`crate::Store::keep_for`].
+    pub fn keep_for(&mut self, stripe: StripeId, append: AppendId) {
+        if let Some(open) = self.pieces_for(stripe, append) {
+            open.waiting.lock().extend(self.staged.remove_entry(&append));
+        }
+    }
+
+    /// The stripe's pieces, unless it has a file. If nothing is here of it yet, a staged piece of `append` begins it.
+    fn pieces_for(&mut self, stripe: StripeId, append: AppendId) -> Option<Arc<Open>> {
+        if !self.stripes.contains_key(&stripe) {
+            let open = Open::new(stripe, self.staged.get(&append)?.slot, self.next_generation());
+            self.stripes.insert(stripe, Held::Open(Arc::new(open)));
+        }
+        self.stripes[&stripe].pieces().cloned()
     }
 
     /// Replaces or removes what is held of a stripe, and returns what the caches should forget.
@@ -114,20 +131,21 @@ impl Index {
         self.deaths += 1;
     }
 
-    /// A damaged fragment may be of any.
+    /// A condemned file may be of any.
     pub fn slots(&self) -> SlotSet {
         let slots = self.stripes.values().map(|held| match held {
-            Held::Open(open) => SlotSet::from_iter([open.slot]),
+            Held::Open(open) | Held::Condemned(_, Some(open)) => SlotSet::from_iter([open.slot]),
             Held::Sealed(sealed) => SlotSet::from_iter([sealed.slot]),
-            Held::Damaged => Slot::all().collect(),
+            Held::Condemned(_, None) => Slot::all().collect(),
         });
         slots.fold(self.logged, SlotSet::union)
     }
 
-    pub fn condemn(&mut self, stripe: StripeId, generation: Generation) {
-        if self.stripes.get(&stripe).and_then(Held::generation) == Some(generation) {
-            tracing::warn!(%stripe, "a fragment is damaged, and will be rebuilt");
-            self.set(stripe, Some(Held::Damaged));
+    pub fn condemn(&mut self, stripe: StripeId, generation: Generation, why: FragmentError) {
+        if let Some(held) = self.stripes.get_mut(&stripe).filter(|held| held.generation() == Some(generation))
+        {
+            tracing::warn!(%stripe, "a fragment is damaged, and will be rebuilt: {why}");
+            *held = Held::Condemned(why, held.pieces().cloned());
             self.damaged.send_modify(|count| *count += 1);
         }
     }
@@ -138,7 +156,12 @@ impl Index {
 
     /// Every record that the log must keep.
     pub fn records(&self) -> Vec<Arc<Record>> {
-        self.staged.values().cloned().chain(self.open().flat_map(|open| open.records())).collect()
+        let mut records: Vec<_> = self.staged.values().cloned().collect();
+        for open in self.stripes.values().filter_map(Held::pieces) {
+            records.extend(open.records());
+            records.extend(open.waiting.lock().values().cloned());
+        }
+        records
     }
 
     pub fn usage(&self) -> Usage {
@@ -151,7 +174,7 @@ impl Index {
                     usage.sealed_fragments += 1;
                     usage.sealed_bytes += sealed.bytes;
                 }
-                Held::Damaged => {}
+                Held::Condemned(..) => {}
             }
         }
         usage

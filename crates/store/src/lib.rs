@@ -15,9 +15,11 @@ mod log;
 mod open;
 mod owned;
 mod publish;
+mod room;
 mod sealed;
 mod segment;
 mod staging;
+mod verify;
 mod whole;
 
 use std::collections::BTreeMap;
@@ -30,12 +32,13 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub use fragment::Fragment;
-pub use log::{check_room_for_derived, spare_bytes};
 pub use owned::{OwnedDisk, Owner};
+pub use room::{check_room_for_derived, spare_bytes};
 pub use staging::Parcel;
 pub use whole::{Manifest, Whole};
 
 use crate::caches::Caches;
+use crate::envelope::Unreadable;
 use crate::index::{Held, Index};
 use crate::log::Log;
 use crate::staging::Queue;
@@ -60,6 +63,20 @@ pub enum FragmentError {
     Stale,
     #[error("the fragment does not match its checksum")]
     Corrupt,
+    #[error("the disk gave an error instead of the fragment")]
+    Unreadable,
+}
+
+impl From<Unreadable> for FragmentError {
+    fn from(why: Unreadable) -> Self {
+        if why == Unreadable::Failed { FragmentError::Unreadable } else { FragmentError::Corrupt }
+    }
+}
+
+impl From<io::Error> for FragmentError {
+    fn from(error: io::Error) -> Self {
+        if host::is_shortage(&error) { FragmentError::Missing } else { Unreadable::from(error).into() }
+    }
 }
 
 /// Why something was not stored. What was stored before is unharmed.
@@ -95,7 +112,7 @@ pub struct Usage {
     pub open_fragments: u64,
     pub sealed_fragments: u64,
     pub sealed_bytes: u64,
-    /// Fragments found damaged since the store was opened.
+    /// Fragments found damaged or unreadable since the store was opened.
     pub damaged: u64,
 }
 
@@ -122,6 +139,8 @@ impl Store {
                 index.note_deaths();
                 publish::recover(&**host.disk(), &mut index)?;
                 let log = Log::recover(host.clone(), |record| index.stage(record))?;
+                index.has_unread = log.has_unread();
+                queue.lock().trouble = room::check_room(&**host.disk()).err();
                 Ok(Store(Arc::new(Shared {
                     caches: Caches::new(host.memory()),
                     host,
@@ -142,14 +161,17 @@ impl Store {
         entries_from: impl FnOnce(usize) -> E,
     ) {
         let mut index = self.0.index.lock();
-        let joined = match index.stripes.get(&stripe) {
-            Some(Held::Open(open)) => open.appends(),
-            _ => 0,
-        };
+        let joined = index.stripes.get(&stripe).and_then(Held::pieces).map_or(0, |open| open.appends());
         index.extend(stripe, entries_from(joined).into_iter());
     }
 
-    /// Forgets the staged pieces that can never commit. Extend every stripe first, or committed ones will go too.
+    /// Keeps a staged piece that is committed to the stripe, and cannot be joined since an earlier one is not here, until
+    /// the stripe has a file.
+    pub fn keep_for(&self, stripe: StripeId, append: AppendId) {
+        self.0.index.lock().keep_for(stripe, append);
+    }
+
+    /// Forgets the staged pieces that can never commit. Join or keep those that have first, or they will go too.
     pub fn drop_staged(&self, mut doomed: impl FnMut(AppendId, GroupId, Snapshot) -> bool) {
         let mut index = self.0.index.lock();
         let before = index.staged.len();
@@ -187,7 +209,7 @@ impl Store {
     /// Reads the sound pieces that are in no stripe. Right after opening, that is all of the log. It blocks.
     pub fn staged(&self) -> impl Iterator<Item = Staged> + use<> {
         let records: Vec<_> = self.0.index.lock().staged.values().cloned().collect();
-        records.into_iter().filter_map(|record| record.read())
+        records.into_iter().filter_map(|record| record.read().ok())
     }
 
     /// Every stripe of which something is here, damaged or not.
@@ -205,7 +227,7 @@ impl Store {
         match held {
             Some(Held::Open(open)) => open.slot == slot && open.prefix(name).is_ok(),
             Some(Held::Sealed(sealed)) => sealed.slot == slot && self.0.prefix(&sealed, name).is_ok(),
-            Some(Held::Damaged) | None => false,
+            Some(Held::Condemned(..)) | None => false,
         }
     }
 
@@ -216,7 +238,7 @@ impl Store {
     pub fn sealed_slot(&self, stripe: StripeId) -> Option<Slot> {
         match self.0.index.lock().stripes.get(&stripe)? {
             Held::Sealed(sealed) => Some(sealed.slot),
-            Held::Open(_) | Held::Damaged => None,
+            Held::Open(_) | Held::Condemned(..) => None,
         }
     }
 

@@ -3,21 +3,24 @@
 //! A segment is never written again after a restart or a failed write, so a torn tail has nothing after it, and a
 //! sync that failed is never retried on the same pages. Records have no order and no meaning but their own: losing
 //! one loses only that piece.
+//!
+//! An error of reading proves nothing. A segment stays for as long as something that is needed may be in the part of it
+//! that could not be read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use host::{Disk, File, Host};
-use layout::{AppendId, Directory, GroupId, Slot, Snapshot};
+use host::{File, Host};
+use layout::{AppendId, Directory, GroupId, Slot, SlotSet, Snapshot};
 use parking_lot::Mutex;
 
+use crate::envelope::Unreadable;
+use crate::room::{Purpose, check_room};
 use crate::segment::{DIR, Place, Segment};
-use crate::{Staged, StoreError};
+use crate::{FragmentError, Staged, StoreError};
 
 const SEGMENT_BYTES: u64 = 8 << 20;
-/// Below this no segment is begun and no fragment is taken in, so that sealing and the catalog still have room.
-const RESERVE_BYTES: u64 = 64 << 20;
 
 /// A piece in the log, and what must be known of it without reading it.
 pub struct Record {
@@ -27,7 +30,9 @@ pub struct Record {
     pub slot: Slot,
     pub lines: usize,
     pub zones: usize,
-    place: Mutex<Option<Place>>,
+    /// A restart may find several copies, and cannot tell which was synced: one whose sync failed, or was cut short by
+    /// a kill, reads just as well from the kernel's cache. So all are kept until the record is written again.
+    places: Mutex<Vec<Place>>,
 }
 
 impl Record {
@@ -40,162 +45,247 @@ impl Record {
         directory: &Directory,
     ) -> Arc<Record> {
         let (lines, zones) = (directory.lines(), directory.len());
-        Arc::new(Record { append, group, born, slot, lines, zones, place: Mutex::new(None) })
+        Arc::new(Record { append, group, born, slot, lines, zones, places: Mutex::default() })
     }
 
-    fn place(&self) -> Place {
-        self.place.lock().clone().expect("a record is written before it is staged")
+    pub fn add_copy(&self, copy: &Record) {
+        self.places.lock().extend(copy.places());
+    }
+
+    pub fn places(&self) -> Vec<Place> {
+        self.places.lock().clone()
     }
 
     pub fn segment(&self) -> Segment {
-        self.place().segment
+        self.places.lock().first().expect("a record is written before it is staged").segment
     }
 
-    pub fn read(&self) -> Option<Staged> {
-        self.place().open().ok().filter(|staged| staged.append == self.append)
+    pub fn read(&self) -> Result<Staged, Unreadable> {
+        let staged = self.read_any(Place::open)?;
+        if staged.append == self.append { Ok(staged) } else { Err(Unreadable::Damaged) }
     }
 
     /// The record's envelope, if it is sound.
-    pub fn bytes(&self) -> Option<Vec<u8>> {
-        self.place().envelope()
+    pub fn bytes(&self) -> Result<Vec<u8>, Unreadable> {
+        self.read_any(Place::envelope)
+    }
+
+    /// It is damaged only if every copy is.
+    fn read_any<T>(&self, read: impl Fn(&Place) -> Result<T, Unreadable>) -> Result<T, Unreadable> {
+        let mut why = Unreadable::Damaged;
+        for place in self.places() {
+            match read(&place) {
+                Ok(read) => return Ok(read),
+                Err(Unreadable::Failed) => why = Unreadable::Failed,
+                Err(_) => {}
+            }
+        }
+        Err(why)
     }
 }
 
 pub struct Log {
     host: Host,
-    /// Each segment's length.
-    segments: BTreeMap<Segment, u64>,
+    segments: BTreeMap<Segment, Contents>,
+    /// The segments that could not be read to the end, each with the pieces that have been found in it.
+    unread: BTreeMap<Segment, BTreeSet<AppendId>>,
     next: u64,
     head: Option<(Segment, Arc<dyn File>)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Contents {
+    len: u64,
+    /// Of its records, dead or alive.
+    slots: SlotSet,
 }
 
 /// Each segment's records, with their bytes in all.
 fn by_segment(records: Vec<Arc<Record>>) -> BTreeMap<Segment, (u64, Vec<Arc<Record>>)> {
     let mut by_segment: BTreeMap<Segment, (u64, Vec<Arc<Record>>)> = BTreeMap::new();
     for record in records {
-        let place = record.place();
-        let (bytes, records) = by_segment.entry(place.segment).or_default();
-        *bytes += place.len as u64;
-        records.push(record);
+        for place in record.places() {
+            let (bytes, records) = by_segment.entry(place.segment).or_default();
+            *bytes += place.len as u64;
+            records.push(record.clone());
+        }
     }
     by_segment
 }
 
-pub fn check_room(disk: &dyn Disk) -> Result<(), StoreError> {
-    if disk.free_bytes()? < RESERVE_BYTES { Err(StoreError::Full) } else { Ok(()) }
-}
-
-/// What may be written before appends are refused.
-pub fn spare_bytes(disk: &dyn Disk) -> u64 {
-    disk.free_bytes().unwrap_or(0).saturating_sub(RESERVE_BYTES)
-}
-
-/// Whether `bytes` that could be computed again may be stored. They may take half of the reserve, so that the last rows
-/// which a disk took can still be rolled up.
-pub fn check_room_for_derived(disk: &dyn Disk, bytes: usize) -> Result<(), StoreError> {
-    if disk.free_bytes()? < RESERVE_BYTES / 2 + bytes as u64 { Err(StoreError::Full) } else { Ok(()) }
-}
-
 impl Log {
-    pub fn recover(host: Host, mut found: impl FnMut(Arc<Record>)) -> Result<Log, StoreError> {
-        let mut segments = BTreeMap::new();
-        for segment in Segment::list(&**host.disk())? {
-            let file = host.disk().open(&segment.path())?;
-            let end = file.len()?;
-            let found = |place, Staged { append, group, born, piece, .. }: Staged| {
-                let record = Record::new(append, group, born, piece.slot, &piece.directory);
-                *record.place.lock() = Some(place);
-                found(record);
-            };
-            segment.scan(&file, end, found).map_err(|_| StoreError::NewerFormat(segment.path()))?;
-            segments.insert(segment, end);
+    pub fn recover(host: Host, found: impl FnMut(Arc<Record>)) -> Result<Log, StoreError> {
+        let listed = Segment::list(&**host.disk())?;
+        let mut log = Log {
+            host,
+            segments: listed.iter().map(|&segment| (segment, Contents::default())).collect(),
+            unread: listed.iter().map(|&segment| (segment, BTreeSet::new())).collect(),
+            next: listed.last().map_or(0, |last| last.number + 1),
+            head: None,
+        };
+        log.read_on(found)?;
+        for segment in log.unread.keys() {
+            tracing::warn!("{} cannot be read, and is kept until it can or is not needed", segment.path());
         }
-        let next = segments.last_key_value().map_or(0, |(last, _)| last.number + 1);
-        Ok(Log { host, segments, next, head: None })
+        Ok(log)
     }
 
-    /// Writes and syncs the records, and only then tells each where it now is.
+    /// Finds the records that have not been found yet.
+    pub fn read_on(&mut self, mut found: impl FnMut(Arc<Record>)) -> Result<(), StoreError> {
+        for segment in Vec::from_iter(self.unread.keys().copied()) {
+            let (contents, known) =
+                (self.segments.entry(segment).or_default(), self.unread.entry(segment).or_default());
+            let mut scan = || {
+                let file = self.host.disk().open(&segment.path())?;
+                contents.len = file.len()?;
+                segment.scan(&file, contents.len, |place, Staged { append, group, born, piece, .. }| {
+                    if known.insert(append) {
+                        let record = Record::new(append, group, born, piece.slot, &piece.directory);
+                        contents.slots.insert(record.slot);
+                        record.places.lock().push(place);
+                        found(record);
+                    }
+                })
+            };
+            match scan() {
+                Ok(()) | Err(Unreadable::Damaged) => drop(self.unread.remove(&segment)),
+                Err(Unreadable::Failed) => {}
+                Err(Unreadable::NewerFormat) => return Err(StoreError::NewerFormat(segment.path())),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn has_unread(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// From now on, what has not been found counts as dead.
+    pub fn give_up_unread(&mut self) {
+        self.unread.clear();
+    }
+
+    /// Writes and syncs new records, and only then tells each where it is.
     pub fn append(&mut self, records: &[(Arc<Record>, Vec<u8>)]) -> Result<(), StoreError> {
+        check_room(&**self.host.disk())?;
+        self.write(records, Purpose::Rows)
+    }
+
+    fn write(&mut self, records: &[(Arc<Record>, Vec<u8>)], purpose: Purpose) -> Result<(), StoreError> {
+        purpose.check(&**self.host.disk(), records.iter().map(|(_, envelope)| envelope.len()).sum())?;
         // A head that was deleted would lose new records, and one that was cut short is on a disk that loses things.
         // An open file does not show the first, so it is looked up by name.
         let intact = |(segment, _): &(Segment, Arc<dyn File>)| {
             self.host.disk().open(&segment.path()).and_then(|file| file.len()).ok()
-                == Some(self.segments[segment])
+                == Some(self.segments[segment].len)
         };
         let (segment, file) = match self.head.take().filter(intact) {
             Some(head) => head,
             None => self.begin_segment()?,
         };
-        let mut offset = self.segments[&segment];
+        let Contents { len, slots } = self.segments.entry(segment).or_default();
         let parts = records.iter().flat_map(|(_, envelope)| [&segment.marker[..], envelope]);
-        file.write_at(&parts.collect::<Vec<_>>().concat(), offset)?;
-        file.sync()?;
+        let write = || {
+            purpose.write(&**self.host.disk(), &*file, &parts.collect::<Vec<_>>().concat(), *len)?;
+            file.sync()?;
+            Ok::<_, StoreError>(())
+        };
+        write().inspect_err(|_| _ = file.set_len(*len))?;
         for (record, envelope) in records {
-            let place = Place::new(segment, &file, offset, envelope.len());
-            offset += place.len as u64;
-            *record.place.lock() = Some(place);
+            let place = Place::new(segment, &file, *len, envelope.len());
+            *len += place.len as u64;
+            slots.insert(record.slot);
+            *record.places.lock() = vec![place];
         }
-        self.segments.insert(segment, offset);
-        self.head = (offset < SEGMENT_BYTES).then_some((segment, file));
+        self.head = (*len < SEGMENT_BYTES).then_some((segment, file));
         Ok(())
     }
 
     fn begin_segment(&mut self) -> Result<(Segment, Arc<dyn File>), StoreError> {
-        check_room(&**self.host.disk())?;
+        let disk = self.host.disk();
         let segment = Segment { number: self.next, marker: self.host.random().to_le_bytes() };
         self.next += 1;
-        self.segments.insert(segment, 0);
-        let file = self.host.disk().create(&segment.path())?;
-        self.host.disk().sync_dir(DIR)?;
+        let file = disk.create(&segment.path()).inspect_err(|_| _ = disk.remove(&segment.path()))?;
+        self.segments.insert(segment, Contents::default());
+        disk.sync_dir(DIR)?;
         Ok((segment, file))
     }
 
-    /// Whether a new segment can be written now.
+    /// Whether a new segment can be written and read now.
     pub fn probe(&mut self) -> Result<(), StoreError> {
+        check_room(&**self.host.disk())?;
         let (_, file) = self.begin_segment()?;
-        file.write_at(&[0; 4096], 0)?;
-        Ok(file.sync()?)
+        file.write_at(&[0; 4096], 0).and_then(|()| file.sync())?;
+        file.forget_cached();
+        Ok(file.read_at(&mut [0; 4096], 0)?)
     }
 
     /// Deletes the segments that hold none of the `live` records. One that holds few has them written again first,
     /// so that stragglers pin nothing; only one such is done in a call, since new pieces wait meanwhile.
-    /// Says whether there may be more to do.
+    /// Says whether there may be more to do. A segment that fails keeps no other from being freed.
     pub fn reclaim(&mut self, live: Vec<Arc<Record>>) -> Result<bool, StoreError> {
-        let by_segment = by_segment(live);
+        let (by_segment, mut outcome) = (by_segment(live), Ok(false));
         self.head.take_if(|(segment, _)| !by_segment.contains_key(segment));
-        let dead: Vec<_> = self.segments.keys().copied().filter(|s| !by_segment.contains_key(s)).collect();
-        dead.into_iter().try_for_each(|segment| self.delete(segment))?;
+        let is_dead = |it: &Segment| !by_segment.contains_key(it) && !self.unread.contains_key(it);
+        for segment in Vec::from_iter(self.segments.keys().copied().filter(is_dead)) {
+            if let Err(error) = self.delete(segment) {
+                outcome = Err(error.into());
+            }
+        }
 
-        let head = self.head.as_ref().map(|(segment, _)| *segment);
-        let sparse = |(segment, (bytes, _)): &(Segment, (u64, _))| {
-            Some(*segment) != head && self.segments.get(segment).is_some_and(|len| bytes * 4 < *len)
-        };
-        let Some((segment, (_, records))) = by_segment.into_iter().find(sparse) else { return Ok(false) };
-        self.rewrite(segment, records)?;
-        Ok(true)
+        // On a full disk, sealing can go on only as fast as the log lets go of what has been sealed.
+        let is_full = check_room(&**self.host.disk()) == Err(StoreError::Full);
+        let live_eighths = if is_full { 7 } else { 2 };
+        for (segment, (bytes, records)) in by_segment {
+            let is_sparse = self.segments.get(&segment).is_some_and(|it| bytes * 8 < it.len * live_eighths);
+            let is_head = self.head.as_ref().is_some_and(|(head, _)| *head == segment);
+            if is_sparse && (is_full || !is_head) && !self.unread.contains_key(&segment) {
+                match self.rewrite(segment, records) {
+                    Ok(()) => return Ok(true),
+                    Err(error @ StoreError::Fragment(_)) => outcome = Err(error),
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        outcome
     }
 
-    /// Like [`Log::reclaim`], but it leaves no byte of any other record, however few there are.
-    pub fn keep_only(&mut self, live: Vec<Arc<Record>>) -> Result<(), StoreError> {
-        let (mut by_segment, mut lengths) = (by_segment(live), self.segments.clone());
-        lengths.retain(|segment, len| by_segment.get(segment).is_none_or(|(bytes, _)| bytes != len));
-        self.head.take_if(|(segment, _)| lengths.contains_key(segment));
-        for &segment in lengths.keys() {
-            self.rewrite(segment, by_segment.remove(&segment).unwrap_or_default().1)?;
+    /// Like [`Log::reclaim`], but it leaves no byte of any other record, however few there are. Gives the slots of
+    /// the segments that have to stay as they are, since not all that is needed of them can be read.
+    pub fn keep_only(&mut self, live: Vec<Arc<Record>>) -> Result<Option<SlotSet>, StoreError> {
+        let (mut by_segment, mut mixed, mut left) = (by_segment(live), self.segments.clone(), None);
+        mixed.retain(|segment, it| by_segment.get(segment).is_none_or(|(bytes, _)| *bytes != it.len));
+        self.head.take_if(|(segment, _)| mixed.contains_key(segment));
+        for (&segment, contents) in &mixed {
+            let rewritten = match self.unread.contains_key(&segment) {
+                true => Err(FragmentError::Unreadable.into()),
+                false => self.rewrite(segment, by_segment.remove(&segment).unwrap_or_default().1),
+            };
+            match rewritten {
+                Err(StoreError::Fragment(_)) => left = Some(contents.slots.union(left.unwrap_or_default())),
+                rewritten => rewritten?,
+            }
         }
-        if !lengths.is_empty() {
+        if !mixed.is_empty() {
             self.host.disk().sync_dir(DIR)?;
         }
-        Ok(())
+        Ok(left)
     }
 
     /// Deletes a segment, once these records of it have been written again.
     fn rewrite(&mut self, segment: Segment, records: Vec<Arc<Record>>) -> Result<(), StoreError> {
-        // A damaged record is left behind. Whoever reads it next finds that out.
-        let sound: Vec<_> =
-            records.into_iter().filter_map(|it| it.bytes().map(|bytes| (it, bytes))).collect();
+        let mut sound = Vec::new();
+        for record in records {
+            match record.bytes() {
+                Ok(bytes) => sound.push((record, bytes)),
+                Err(Unreadable::Failed) => return Err(FragmentError::Unreadable.into()),
+                // A damaged record is left behind. Whoever reads it next finds that out.
+                Err(_) => {}
+            }
+        }
+        self.head.take_if(|(head, _)| *head == segment);
         if !sound.is_empty() {
-            self.append(&sound)?;
+            self.write(&sound, Purpose::Compaction)?;
         }
         Ok(self.delete(segment)?)
     }

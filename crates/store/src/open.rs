@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
-use layout::{Digest, Directory, Entry, Lane, Part, Piece, Slot, Snapshot, StripeId, StripeName, WIDTH};
+use layout::{
+    AppendId, Digest, Directory, Entry, Lane, Part, Piece, Slot, Snapshot, StripeId, StripeName, WIDTH,
+};
 use pack::{Growing, Packed};
 use parking_lot::Mutex;
 
@@ -37,13 +39,15 @@ pub struct Open {
     pub slot: Slot,
     pub generation: Generation,
     members: Mutex<Vec<Member>>,
+    /// Its pieces that come after one that is not here. They can be joined if that one is found after all.
+    pub waiting: Mutex<BTreeMap<AppendId, Arc<Record>>>,
     /// How many appends it had when it was last joined ahead of its readers.
     pub warmed: AtomicUsize,
 }
 
 impl Open {
     pub fn new(id: StripeId, slot: Slot, generation: Generation) -> Open {
-        Open { id, slot, generation, members: Mutex::default(), warmed: 0.into() }
+        Open { id, slot, generation, members: Mutex::default(), waiting: Mutex::default(), warmed: 0.into() }
     }
 
     pub fn appends(&self) -> usize {
@@ -78,7 +82,7 @@ impl Open {
     pub fn join(&self, joined: &mut Joined, appends: usize) -> Result<(), FragmentError> {
         let members = self.members.lock().get(joined.digests.len()..appends).unwrap_or_default().to_vec();
         for member in members {
-            let staged = member.record.read().ok_or(FragmentError::Corrupt)?;
+            let staged = member.record.read()?;
             joined.add(&staged.piece, member.snapshot)?;
         }
         Ok(())

@@ -38,8 +38,14 @@ impl Owner {
         stamp
     }
 
-    fn of(file: &dyn File) -> Option<Owner> {
-        let stamp = file.read(STAMP_BYTES as usize, 0).ok()?;
+    fn of(file: &dyn File) -> io::Result<Option<Owner>> {
+        match file.read(STAMP_BYTES as usize, 0) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
+            stamp => Ok(Owner::named_by(&stamp?)),
+        }
+    }
+
+    fn named_by(stamp: &[u8]) -> Option<Owner> {
         let (peer, rest) = stamp[MAGIC.len()..].split_first_chunk()?;
         let owner =
             Owner { peer: u32::from_le_bytes(*peer), cluster: u64::from_le_bytes(*rest.first_chunk()?) };
@@ -58,7 +64,7 @@ impl OwnedDisk {
     pub fn claim(disk: Arc<dyn Disk>, owner: Owner) -> io::Result<OwnedDisk> {
         let (owned, mut moved) = (OwnedDisk { disk, owner }, BTreeMap::<Owner, usize>::new());
         for name in owned.names()? {
-            if let Some(other) = owned.disk.open(&name).ok().and_then(|file| owned.other_owner(&*file)) {
+            if let Ok(Some(other)) = owned.disk.open(&name).and_then(|file| owned.other_owner(&*file)) {
                 owned.disk.rename(&name, &format!("{SET_ASIDE}/{other}/{name}"))?;
                 *moved.entry(other).or_default() += 1;
             }
@@ -82,15 +88,15 @@ impl OwnedDisk {
         Ok(names)
     }
 
-    fn other_owner(&self, file: &dyn File) -> Option<Owner> {
-        Owner::of(file).filter(|&owner| owner != self.owner)
+    fn other_owner(&self, file: &dyn File) -> io::Result<Option<Owner>> {
+        Ok(Owner::of(file)?.filter(|&owner| owner != self.owner))
     }
 }
 
 impl Disk for OwnedDisk {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let file = self.disk.open(name)?;
-        match self.other_owner(&*file) {
+        match self.other_owner(&*file)? {
             Some(other) => Err(io::Error::new(ErrorKind::NotFound, format!("{name} belongs to {other}"))),
             None => Ok(Arc::new(Stamped(file))),
         }
@@ -150,6 +156,10 @@ impl File for Stamped {
     fn sync(&self) -> io::Result<()> {
         self.0.sync()
     }
+
+    fn forget_cached(&self) {
+        self.0.forget_cached();
+    }
 }
 
 #[cfg(test)]
@@ -167,7 +177,9 @@ mod tests {
         let write = |owner, name| OwnedDisk { disk: raw.clone(), owner }.create(name)?.write_at(b"data", 0);
         write(ME, "log/own")?;
         write(ME, "log/rotten")?;
-        raw.open("log/rotten")?.write_at(&[2], 4)?;
+        let mut rotten = std::fs::read(root.path().join("log/rotten"))?;
+        rotten[4] = 2;
+        std::fs::write(root.path().join("log/rotten"), rotten)?;
         write(Owner { peer: 2, ..ME }, "log/neighbour")?;
         write(Owner { cluster: 8, ..ME }, "stranger")?;
         raw.create("notes")?.write_at(b"the operator's", 0)?;

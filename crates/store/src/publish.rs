@@ -1,9 +1,10 @@
-//! Making, checking and removing sealed files.
+//! Making and removing sealed files.
 //!
 //! A file gets its name only once it is synced, and enters the index only once its name is. Only then do its pieces
 //! leave the log, so at every moment the disk has one or the other. Nothing is published unless it matches the digest
 //! that its encoder made: a fresh checksum over wrong symbols would hide them for ever.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -13,18 +14,31 @@ use layout::{StripeId, StripeName};
 use pack::Packed;
 
 use crate::envelope::Unreadable;
-use crate::index::{Held, Index};
-use crate::log::{Record, check_room};
-use crate::sealed::{self, SealedFile};
-use crate::segment::Segment;
+use crate::index::{Generation, Held, Index};
+use crate::room::{Purpose, check_room};
+use crate::sealed::{self, Sealed, SealedFile};
 use crate::{FragmentError, Shared, Store, StoreError, Whole};
 
-const DIR: &str = "fragments";
+pub const DIR: &str = "fragments";
 /// Files are published one at a time, so one name will do, and a crash leaves at most one behind.
 const UNFINISHED: &str = "fragments/unfinished";
+const SPARE_SUFFIX: &str = ".spare";
 
-pub fn path(stripe: StripeId) -> String {
-    format!("{DIR}/{stripe}")
+/// A file whose inode is damaged can be neither replaced nor removed, so its successor needs another name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum FileName {
+    Usual,
+    Spare,
+}
+
+impl FileName {
+    pub fn of(self, stripe: StripeId) -> String {
+        format!("{stripe}{}", if self == FileName::Spare { SPARE_SUFFIX } else { "" })
+    }
+
+    pub fn path(self, stripe: StripeId) -> String {
+        format!("{DIR}/{}", self.of(stripe))
+    }
 }
 
 pub fn remove_if_there(disk: &dyn Disk, name: &str) -> io::Result<()> {
@@ -34,20 +48,34 @@ pub fn remove_if_there(disk: &dyn Disk, name: &str) -> io::Result<()> {
 pub fn recover(disk: &dyn Disk, index: &mut Index) -> Result<(), StoreError> {
     let names = disk.list(DIR)?;
     if !names.is_empty() {
+        // It never was the only copy, and would outlive its table.
+        _ = disk.remove(UNFINISHED);
         // After a kill, a name may be visible and still not be durable.
         disk.sync_dir(DIR)?;
     }
-    for stripe in names.iter().filter_map(|name| name.parse().ok()).map(StripeId) {
-        let held = match SealedFile::read(disk.open(&path(stripe))?) {
-            Ok(file) => {
-                Some(file.describe(index.next_generation())).filter(|sealed| sealed.name.id == stripe)
+    let stripes = names.iter().filter_map(|name| name.trim_end_matches(SPARE_SUFFIX).parse().ok());
+    for stripe in BTreeSet::from_iter(stripes.map(StripeId)) {
+        let held = match find(disk, stripe, index.next_generation()) {
+            Ok(sealed) => Held::Sealed(Arc::new(sealed)),
+            Err(Unreadable::NewerFormat) => {
+                return Err(StoreError::NewerFormat(FileName::Usual.path(stripe)));
             }
-            Err(Unreadable::Damaged) => None,
-            Err(Unreadable::NewerFormat) => return Err(StoreError::NewerFormat(path(stripe))),
+            Err(why) => Held::Condemned(why.into(), None),
         };
-        index.set(stripe, Some(held.map_or(Held::Damaged, |sealed| Held::Sealed(Arc::new(sealed)))));
+        index.set(stripe, Some(held));
     }
     Ok(())
+}
+
+/// Reads the header of the stripe's file.
+pub fn find(disk: &dyn Disk, stripe: StripeId, generation: Generation) -> Result<Sealed, Unreadable> {
+    let read = |name: FileName| {
+        let sealed = SealedFile::read(disk.open(&name.path(stripe))?)?.describe(generation, name);
+        if sealed.name.id == stripe { Ok(sealed) } else { Err(Unreadable::Damaged) }
+    };
+    read(FileName::Spare).or_else(|spare| {
+        read(FileName::Usual).map_err(|usual| if usual == Unreadable::Damaged { spare } else { usual })
+    })
 }
 
 impl Store {
@@ -57,26 +85,33 @@ impl Store {
         if self.is_sealed(name.id) {
             return Ok(());
         }
+        self.check(|shared| Purpose::Upkeep.check(&**shared.host.disk(), 0)).await?;
         let encode = move || match fragment.whole()? {
             whole if whole.is_authentic() => Ok(sealed::encode(&whole)),
             _ => {
-                fragment.condemn();
+                fragment.condemn(FragmentError::Corrupt);
                 Err(StoreError::WrongDigest)
             }
         };
         // Not in the background: until it is done, the stripe costs log space, memory and catalog state.
         let bytes = self.0.host.compute(Priority::Normal, encode).await?;
-        self.publish(name.id, bytes).await
+        self.publish(name.id, bytes, Purpose::Upkeep).await
+    }
+
+    /// Whether a fragment is worth fetching. One that the peer should have already may go into the reserve, as the
+    /// one that it replaces did.
+    pub async fn check_room_to_install(&self, is_replacement: bool) -> Result<(), StoreError> {
+        self.check(move |shared| {
+            let disk = &**shared.host.disk();
+            if is_replacement { Purpose::Repair.check(disk, 0) } else { check_room(disk) }?;
+            shared.probe_publishing()
+        })
+        .await
     }
 
     /// Publishes a copied or rebuilt fragment in place of whatever is here of its stripe.
     pub async fn install(&self, mut whole: Whole) -> Result<(), StoreError> {
-        let (stripe, disk) = (whole.manifest.name.id, self.0.host.disk().clone());
-        self.0
-            .host
-            .blocking(move || check_room(&*disk))
-            .await
-            .inspect_err(|error| self.note_trouble(error))?;
+        let stripe = whole.manifest.name.id;
         let encode = move || {
             whole.is_authentic().then(|| {
                 // Rebuilt lanes were packed for speed.
@@ -88,30 +123,51 @@ impl Store {
             })
         };
         let bytes = self.0.host.compute(Priority::Background, encode).await.ok_or(StoreError::WrongDigest)?;
-        self.publish(stripe, bytes).await
+        self.publish(stripe, bytes, Purpose::Repair).await
     }
 
-    async fn publish(&self, stripe: StripeId, bytes: Vec<u8>) -> Result<(), StoreError> {
-        let shared = self.0.clone();
-        let publish = move || {
+    async fn publish(&self, stripe: StripeId, bytes: Vec<u8>, purpose: Purpose) -> Result<(), StoreError> {
+        self.check(move |shared| {
             let _alone = shared.publishing.lock();
-            let disk = shared.host.disk();
-            let file = disk.create(UNFINISHED)?;
-            file.write_at(&bytes, 0)
-                .and_then(|()| file.sync())
-                .inspect_err(|_| drop(disk.remove(UNFINISHED)))?;
-            let file = SealedFile::read(file).map_err(|_| FragmentError::Corrupt)?;
-            disk.rename(UNFINISHED, &path(stripe))?;
+            let disk = &**shared.host.disk();
+            let (name, other) = match disk.open(&FileName::Usual.path(stripe)).map_err(FragmentError::from) {
+                Err(FragmentError::Unreadable) => (FileName::Spare, FileName::Usual),
+                _ => (FileName::Usual, FileName::Spare),
+            };
+            let write = || {
+                let file = disk.create(UNFINISHED)?;
+                purpose.write(disk, &*file, &bytes, 0)?;
+                file.sync()?;
+                let file = SealedFile::read(file).map_err(FragmentError::from)?;
+                disk.rename(UNFINISHED, &name.path(stripe))?;
+                Ok::<_, StoreError>(file)
+            };
+            let file = write().inspect_err(|_| _ = disk.remove(UNFINISHED))?;
             disk.sync_dir(DIR)?;
             let generation = shared.index.lock().next_generation();
-            shared.set(stripe, Some(Held::Sealed(Arc::new(file.describe(generation)))));
+            shared.set(stripe, Some(Held::Sealed(Arc::new(file.describe(generation, name)))));
+            _ = disk.remove(&other.path(stripe));
             Ok(())
-        };
-        self.0.host.blocking(publish).await.inspect_err(|error| self.note_trouble(error))
+        })
+        .await
     }
 
-    fn note_trouble(&self, error: &StoreError) {
-        self.0.queue.lock().trouble = Some(error.clone());
+    /// Uses the disk, which is in trouble if that fails.
+    async fn check(
+        &self,
+        work: impl FnOnce(&Shared) -> Result<(), StoreError> + Send + 'static,
+    ) -> Result<(), StoreError> {
+        let shared = self.0.clone();
+        self.0
+            .host
+            .blocking(move || work(&shared))
+            .await
+            .inspect_err(|error| self.note_trouble(error.clone()))
+    }
+
+    /// Notes it as trouble if the disk is full, whoever has filled it.
+    pub async fn check_room(&self) -> Result<(), StoreError> {
+        self.check(|shared| check_room(&**shared.host.disk())).await
     }
 
     /// Whether a reader has named the stripe since this was last asked.
@@ -125,69 +181,26 @@ impl Store {
         let remove = move || {
             let _alone = shared.publishing.lock();
             shared.set(stripe, None);
-            Ok(remove_if_there(&**shared.host.disk(), &path(stripe))?)
+            let removed = [FileName::Spare, FileName::Usual]
+                .map(|name| remove_if_there(&**shared.host.disk(), &name.path(stripe)));
+            // A file that is forgotten would never be deleted.
+            let remember = |_: &_| shared.set(stripe, Some(Held::Condemned(FragmentError::Unreadable, None)));
+            Ok(removed.into_iter().collect::<io::Result<()>>().inspect_err(remember)?)
         };
         self.0.host.blocking(remove).await
     }
-
-    /// Condemns the fragments whose files have been deleted under the running peer. It only lists directories.
-    pub async fn notice_missing(&self) {
-        let shared = self.0.clone();
-        self.0.host.blocking(move || _ = shared.notice_missing()).await;
-    }
-
-    /// Reads all of a fragment from the disk, past every cache of ours, and condemns it if it is damaged or gone.
-    pub async fn verify(&self, stripe: StripeId) -> Result<(), FragmentError> {
-        let held = self.0.index.lock().stripes.get(&stripe).cloned();
-        let shared = self.0.clone();
-        let verify = move || {
-            let (generation, outcome) = match held {
-                Some(Held::Sealed(sealed)) => {
-                    (sealed.generation, shared.open_file(&sealed).and_then(|file| file.verify()))
-                }
-                Some(ref held @ Held::Open(ref open)) => {
-                    // A deleted segment is still read through its open file, but only until a restart.
-                    let (records, segments) =
-                        (held.records_by_segment(), Segment::list(&**shared.host.disk()));
-                    let sound = !segments.is_ok_and(|segments| is_any_gone(&records, &segments))
-                        && open.records().iter().all(|record| record.bytes().is_some());
-                    (open.generation, if sound { Ok(()) } else { Err(FragmentError::Corrupt) })
-                }
-                Some(Held::Damaged) | None => return Err(FragmentError::Missing),
-            };
-            if outcome == Err(FragmentError::Corrupt) {
-                shared.condemn(stripe, generation);
-            }
-            outcome
-        };
-        self.0.host.blocking(verify).await
-    }
-}
-
-/// `records` must be taken before `segments` are listed. One that has been moved to another segment since is not gone.
-fn is_any_gone(records: &[(Segment, Arc<Record>)], segments: &[Segment]) -> bool {
-    records.iter().any(|(segment, record)| !segments.contains(segment) && record.segment() == *segment)
 }
 
 impl Shared {
-    fn notice_missing(&self) -> io::Result<()> {
-        // Before the listing: a file has its name before it is in the index, and leaves the index first.
-        let held: Vec<_> = self.index.lock().stripes.iter().map(|(&id, held)| (id, held.clone())).collect();
-        let records: Vec<_> = held.iter().map(|(_, held)| held.records_by_segment()).collect();
-        let (files, segments) = (self.host.disk().list(DIR)?, Segment::list(&**self.host.disk())?);
-        for ((stripe, held), records) in held.into_iter().zip(records) {
-            match held {
-                Held::Sealed(sealed) if files.binary_search(&stripe.to_string()).is_err() => {
-                    self.condemn(stripe, sealed.generation);
-                }
-                Held::Open(open) if is_any_gone(&records, &segments) => self.condemn(stripe, open.generation),
-                _ => {}
-            }
-        }
-        Ok(())
+    /// Whether a file can be made among the fragments.
+    pub(crate) fn probe_publishing(&self) -> Result<(), StoreError> {
+        let _alone = self.publishing.lock();
+        let made = self.host.disk().create(UNFINISHED);
+        let removed = self.host.disk().remove(UNFINISHED);
+        Ok(made.and(removed)?)
     }
 
-    fn set(&self, stripe: StripeId, held: Option<Held>) {
+    pub(crate) fn set(&self, stripe: StripeId, held: Option<Held>) {
         if let Some(replaced) = self.index.lock().set(stripe, held) {
             self.caches.forget(replaced);
         }

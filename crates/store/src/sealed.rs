@@ -6,6 +6,7 @@
 //! A scan of a few lines reads only their blocks. Blocks have no checksums on disk: they are taken from the first
 //! read of the whole lane, once that has been checked, and kept with the descriptor. No byte is ever used unchecked.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
@@ -20,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::envelope::{self, FIRST_VERSION, Unreadable};
 use crate::index::Generation;
 use crate::open::Extent;
+use crate::publish::FileName;
 use crate::{FragmentError, Whole};
 
 /// One more read costs about as much as copying and checking this many bytes.
@@ -81,6 +83,7 @@ pub struct Sealed {
     pub extent: Extent,
     pub bytes: u64,
     pub generation: Generation,
+    pub file_name: FileName,
     /// Set by every reader, and cleared by whoever would like to remove it.
     pub wanted: AtomicBool,
 }
@@ -127,8 +130,8 @@ impl Guide {
 
 impl SealedFile {
     pub fn read(file: Arc<dyn File>) -> Result<SealedFile, Unreadable> {
-        let len = file.len().map_err(|_| Unreadable::Damaged)?;
-        let body = envelope::measure(&*file, 0, len).ok_or(Unreadable::Damaged)?;
+        let len = file.len()?;
+        let body = envelope::measure(&*file, 0, len)?;
         let (version, header) = envelope::open_with_version::<Header>(&*file, 0, body)?;
         let guides = header.lanes.iter().map(|_| OnceLock::new()).collect();
         let sealed = SealedFile { version, header, file, body: body as u64, len, guides };
@@ -140,7 +143,7 @@ impl SealedFile {
         if sound { Ok(sealed) } else { Err(Unreadable::Damaged) }
     }
 
-    pub fn describe(&self, generation: Generation) -> Sealed {
+    pub fn describe(&self, generation: Generation, file_name: FileName) -> Sealed {
         let Header { name, slot, lines, zones, .. } = self.header;
         Sealed {
             name,
@@ -148,6 +151,7 @@ impl SealedFile {
             extent: Extent { lines, zones },
             bytes: self.len,
             generation,
+            file_name,
             wanted: true.into(),
         }
     }
@@ -162,10 +166,8 @@ impl SealedFile {
     }
 
     fn section(&self, section: Section) -> Result<Bytes, FragmentError> {
-        match self.file.read(section.len as usize, self.body + section.offset) {
-            Ok(bytes) if xxh3_64(&bytes) == section.checksum => Ok(bytes.into()),
-            _ => Err(FragmentError::Corrupt),
-        }
+        let bytes = self.file.read(section.len as usize, self.body + section.offset)?;
+        if xxh3_64(&bytes) == section.checksum { Ok(bytes.into()) } else { Err(FragmentError::Corrupt) }
     }
 
     pub fn digests(&self) -> [Digest; WIDTH] {
@@ -197,12 +199,14 @@ impl SealedFile {
         if let Some((guide, lines)) = guide.get().and_then(Option::as_ref).zip(lines)
             && let Some(runs) = guide.runs(lines, section.len as usize)
         {
+            let why = Cell::new(FragmentError::Corrupt);
             let read = |run: Range<usize>, bytes: &mut [u8]| {
                 let offset = self.body + section.offset + guide.outline.bytes(run.clone()).start as u64;
-                let sound = self.file.read_at(bytes, offset).is_ok() && guide.vouches_for(run, bytes);
+                let read = self.file.read_at(bytes, offset).map_err(|error| why.set(error.into()));
+                let sound = read.is_ok() && guide.vouches_for(run, bytes);
                 if sound { Ok(()) } else { Err(pack::Malformed) }
             };
-            return guide.outline.excerpt(&runs, read).map(Some).map_err(|_| FragmentError::Corrupt);
+            return guide.outline.excerpt(&runs, read).map(Some).map_err(|_| why.get());
         }
         let whole = self.packed(section)?;
         if lines.is_some() {

@@ -40,7 +40,7 @@ impl Segment {
         format!("{DIR}/{:016x}-{:016x}", self.number, u64::from_be_bytes(self.marker))
     }
 
-    /// Finds every sound record among the file's first `end` bytes.
+    /// Finds every sound record among the file's first `end` bytes. With [`Unreadable::Failed`] there may be more.
     pub fn scan(
         self,
         file: &Arc<dyn File>,
@@ -48,31 +48,33 @@ impl Segment {
         mut found: impl FnMut(Place, Staged),
     ) -> Result<(), Unreadable> {
         let open_at = |offset| {
-            let len = envelope::measure(&**file, offset + MARKER_BYTES as u64, end);
-            let place = Place::new(self, file, offset, len.ok_or(Unreadable::Damaged)?);
+            let len = envelope::measure(&**file, offset + MARKER_BYTES as u64, end)?;
+            let place = Place::new(self, file, offset, len);
             place.open().map(|staged| (place, staged))
         };
-        let mut offset = 0;
+        let (mut offset, mut failed) = (0, false);
         while offset < end {
             match open_at(offset) {
                 Ok((place, staged)) => {
                     offset += place.len as u64;
                     found(place, staged);
                 }
-                Err(Unreadable::Damaged) => {
-                    offset = self.find_marker(&**file, offset + 1, end).unwrap_or(end)
+                Err(Unreadable::NewerFormat) => return Err(Unreadable::NewerFormat),
+                Err(why) => {
+                    failed |= why == Unreadable::Failed;
+                    offset = self.find_marker(&**file, offset + 1, end, &mut failed).unwrap_or(end);
                 }
-                Err(newer) => return Err(newer),
             }
         }
-        Ok(())
+        if failed { Err(Unreadable::Failed) } else { Ok(()) }
     }
 
-    fn find_marker(self, file: &dyn File, from: u64, end: u64) -> Option<u64> {
+    fn find_marker(self, file: &dyn File, from: u64, end: u64, failed: &mut bool) -> Option<u64> {
         // The reads overlap, so that no marker is split between two.
         (from..end).step_by(SEARCH_BYTES as usize - MARKER_BYTES).find_map(|offset| {
-            let bytes = file.read(SEARCH_BYTES.min(end - offset) as usize, offset).ok()?;
-            Some(offset + bytes.windows(MARKER_BYTES).position(|window| window == self.marker)? as u64)
+            let bytes = file.read(SEARCH_BYTES.min(end - offset) as usize, offset);
+            *failed |= bytes.is_err();
+            Some(offset + bytes.ok()?.windows(MARKER_BYTES).position(|window| window == self.marker)? as u64)
         })
     }
 }
@@ -97,15 +99,20 @@ impl Place {
     }
 
     /// The record's envelope, if it is sound.
-    pub fn envelope(&self) -> Option<Vec<u8>> {
-        let mut bytes = self.read().ok()?;
+    pub fn envelope(&self) -> Result<Vec<u8>, Unreadable> {
+        let mut bytes = self.read()?;
         bytes.drain(..MARKER_BYTES);
-        envelope::is_sound(&bytes).then_some(bytes)
+        if envelope::is_sound(&bytes) { Ok(bytes) } else { Err(Unreadable::Damaged) }
+    }
+
+    /// Of its whole segment.
+    pub fn forget_cached(&self) {
+        self.file.forget_cached();
     }
 
     /// A record without its marker is damaged, since a restart would not find it.
     fn read(&self) -> Result<Vec<u8>, Unreadable> {
-        let bytes = self.file.read(self.len, self.offset).ok();
-        bytes.filter(|bytes| bytes.starts_with(&self.segment.marker)).ok_or(Unreadable::Damaged)
+        let bytes = self.file.read(self.len, self.offset)?;
+        if bytes.starts_with(&self.segment.marker) { Ok(bytes) } else { Err(Unreadable::Damaged) }
     }
 }

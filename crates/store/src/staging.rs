@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
 use crate::log::Record;
+use crate::room::check_room;
 use crate::{FragmentError, Shared, Staged, Store, StoreError, envelope};
 
 /// Beyond this the disk is not keeping up, and the sender is better off with another group.
@@ -72,7 +73,7 @@ pub struct Queue {
     bytes: usize,
     writing: bool,
     timetable: Timetable,
-    /// Why the last write failed, if it did.
+    /// Why a use of the disk failed, until it has been tried again and works.
     pub trouble: Option<StoreError>,
 }
 
@@ -123,8 +124,14 @@ impl Store {
         self.0.queue.lock().trouble.clone()
     }
 
-    /// Returns once the log has no trace of any piece that was dropped or sealed before the call.
-    pub async fn erase_dead(&self) -> Result<(), StoreError> {
+    /// It lasts until [`Store::tidy`] finds that the disk works.
+    pub fn note_trouble(&self, error: StoreError) {
+        self.0.queue.lock().trouble = Some(error);
+    }
+
+    /// Returns once the log has no trace of any piece that was dropped or sealed before the call. Those of the slot
+    /// `harmless` may stay, beside pieces that are needed and cannot be read.
+    pub async fn erase_dead(&self, harmless: Slot) -> Result<(), StoreError> {
         let shared = self.0.clone();
         let erase = move || {
             let mut log = shared.log.lock();
@@ -133,7 +140,10 @@ impl Store {
                 index => (index.deaths, index.records()),
             };
             let logged = live.iter().map(|record| record.slot).collect();
-            log.keep_only(live)?;
+            if let Some(left) = log.keep_only(live)? {
+                let is_harmless = Slot::all().all(|slot| slot == harmless || !left.contains(slot));
+                return if is_harmless { Ok(()) } else { Err(FragmentError::Unreadable.into()) };
+            }
             let mut index = shared.index.lock();
             (index.erased, index.logged) = (deaths, logged);
             Ok(())
@@ -149,12 +159,17 @@ impl Store {
         }
         let shared = self.0.clone();
         let tidy = move || {
-            let mut log = shared.log.lock();
-            let live = shared.index.lock().records();
-            let reclaimed = log.reclaim(live);
+            let reclaimed = {
+                let mut log = shared.log.lock();
+                let live = shared.index.lock().records();
+                log.reclaim(live)
+            };
             if troubled {
-                let trouble = log.probe().err();
+                let probed = shared.log.lock().probe();
+                let trouble = probed.and_then(|()| shared.probe_publishing()).err();
                 shared.queue.lock().trouble = trouble;
+            } else if let Err(error) = check_room(&**shared.host.disk()) {
+                shared.queue.lock().trouble = Some(error);
             }
             shared.index.lock().untidy |= troubled || reclaimed != Ok(false);
             reclaimed.map(drop)
@@ -192,8 +207,9 @@ impl Shared {
             (std::mem::take(&mut queue.records), std::mem::take(&mut queue.waiters))
         };
         let outcome = log.append(&records);
-        self.queue.lock().trouble = outcome.clone().err();
-        if outcome.is_ok() {
+        if let Err(error) = &outcome {
+            self.queue.lock().trouble = Some(error.clone());
+        } else {
             let mut index = self.index.lock();
             records.into_iter().for_each(|(record, _)| index.stage_synced(record));
         }

@@ -80,6 +80,7 @@ fn status(error: &Error) -> StatusCode {
         Error::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
         Error::Overloaded => StatusCode::TOO_MANY_REQUESTS,
         Error::TooFewPeers
+        | Error::DisksFull
         | Error::NoMeetingPlace
         | Error::RangeUnavailable(_)
         | Error::Expired(_)

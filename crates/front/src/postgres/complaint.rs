@@ -152,7 +152,7 @@ fn sqlstate(error: &Error) -> &'static str {
         Error::Overloaded => "53000",
         Error::RangeUnavailable(_) => "58030",
         Error::Expired(_) => "72000",
-        Error::TooFewPeers | Error::NoMeetingPlace | Error::NoQuorum => "57P03",
+        Error::TooFewPeers | Error::DisksFull | Error::NoMeetingPlace | Error::NoQuorum => "57P03",
         Error::Timeout | Error::Killed => "57014",
     }
 }

@@ -141,13 +141,13 @@ impl Peer {
                 Err(refused_at) => _ = self.0.catalog.view_at(refused_at, None).await,
             }
         }
-        drop(delivery);
+        let refusal = delivery.into_refusal();
         if producer.is_none() {
-            return Err(Error::TooFewPeers);
+            return Err(refusal);
         }
         match timeout(RECALL, self.commit_nowhere(table, summary.rows, producer, author)).await {
             Ok(earlier @ (Ok(_) | Err(Error::StaleSequence { .. }))) => earlier,
-            _ => Err(Error::TooFewPeers),
+            _ => Err(refusal),
         }
     }
 }

@@ -4,11 +4,15 @@
 //! the times of real work, since a peer that has lost its fragments has none, and must be seen to recover.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
+use catalog::Command;
 use futures::future::join_all;
+use host::File;
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
+use store::StoreError;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -19,6 +23,8 @@ const PROBES: u64 = 20;
 /// The quickest of them counts, so that a peer is not blamed for another's link.
 const FELLOWS: usize = 3;
 const LONGEST_ECHO: Duration = Duration::from_secs(5);
+/// A disk that takes longer over one block counts as failing, since seals and moves would wait for it without end.
+const LONGEST_WRITE: Duration = Duration::from_secs(30);
 const PROBE_FILE: &str = "probe";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -64,24 +70,49 @@ impl Peer {
         let period = Duration::from_millis(self.0.config.settings.slow_ms / PROBES).max(super::ROUND);
         // The peers of a machine start together, and should not all sync together.
         sleep(period * (self.0.config.id.0.wrapping_mul(37) % 64) / 64).await;
+        let mut file = None;
         loop {
             sleep(period).await;
             let link = self.time_link().await;
             let began = Instant::now();
             readings.send_modify(|readings| readings.writing = Some(began));
-            // A disk that fails is the store's to report.
-            let disk = self.use_disk().await.map_or(Duration::ZERO, |()| began.elapsed());
+            file = self.check_disk(file).await;
+            // A disk that fails is not slow, but in trouble.
+            let disk = if file.is_some() { began.elapsed() } else { Duration::ZERO };
             readings.send_replace(Readings { latest: Timings { disk, link }, writing: None });
+            _ = self.0.store.check_room().await;
         }
     }
 
-    async fn use_disk(&self) -> io::Result<()> {
+    /// Tells the store of a failure, which nothing else would find on an idle peer. Otherwise it gives the probe's file.
+    async fn check_disk(&self, file: Option<Arc<dyn File>>) -> Option<Arc<dyn File>> {
+        let mut probe = std::pin::pin!(self.use_disk(file));
+        let outcome = match timeout(LONGEST_WRITE, &mut probe).await {
+            Ok(outcome) => outcome,
+            Err(_) => {
+                // Upkeep says this as a rule, but may be waiting for the disk itself.
+                self.0.store.note_trouble(StoreError::Busy);
+                while !self.propose_all(vec![Command::SetFull { peer: self.id(), full: true }]).await {
+                    sleep(super::ROUND).await;
+                }
+                probe.await
+            }
+        };
+        match outcome {
+            Ok(file) => return Some(file),
+            Err(error) => self.0.store.note_trouble(error.into()),
+        }
+        self.0.store.notice_missing().await;
+        None
+    }
+
+    async fn use_disk(&self, file: Option<Arc<dyn File>>) -> io::Result<Arc<dyn File>> {
         let disk = self.0.host.disk().clone();
         let probe = move || {
-            let (file, mut block) = (disk.open(PROBE_FILE).or_else(|_| disk.create(PROBE_FILE))?, [0; 512]);
+            let (file, mut block) = (file.map_or_else(|| disk.create(PROBE_FILE), Ok)?, [0; 512]);
             file.write_at(&block, 0)?;
             file.sync()?;
-            file.read_at(&mut block, 0)
+            file.read_at(&mut block, 0).map(|()| file)
         };
         self.0.host.blocking(probe).await
     }

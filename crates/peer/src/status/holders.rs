@@ -20,11 +20,22 @@ use crate::Peer;
 /// How long a peer has in all before its fragments count as out of reach.
 pub(super) const LONG_PATIENCE: Duration = Duration::from_secs(6);
 
+/// A disk that has not answered for this long vouches for nothing.
+const LATELY: Duration = Duration::from_secs(5);
+
+/// A peer's looks at its own disk.
+#[derive(Default)]
+pub(crate) struct Looks {
+    /// With when the last one began.
+    turn: tokio::sync::Mutex<Option<Instant>>,
+    answered: parking_lot::Mutex<Option<Instant>>,
+}
+
 #[derive(Serialize, Deserialize)]
 struct WhatIsLacking(Snapshot);
 
 impl Request for WhatIsLacking {
-    /// `None` from a peer that cannot see the snapshot yet, and so cannot tell.
+    /// `None` from a peer that cannot see the snapshot yet, or whose disk does not answer, and so cannot tell.
     type Reply = Option<BTreeSet<StripeId>>;
     const NAME: &'static str = "what is lacking";
 }
@@ -79,13 +90,31 @@ impl Peer {
     }
 
     async fn lacking(self, snapshot: Snapshot, asker: PeerId) -> Option<BTreeSet<StripeId>> {
-        // If the disk is too slow for this, the next status shows what it found.
-        let look = timeout(PATIENCE / 4, self.0.store.notice_missing());
-        let view = tokio::join!(self.view_soon(snapshot, asker), look).0?;
+        let (view, has_looked) = tokio::join!(self.view_soon(snapshot, asker), self.look_at_disk());
+        let view = view.filter(|_| has_looked)?;
         let lacks = |stripe: &&Stripe| {
             self.slot_in(&view, stripe.group).is_some_and(|slot| !self.holds(stripe, slot))
         };
         Some(view.all_stripes().filter(lacks).map(|stripe| stripe.id).collect())
+    }
+
+    /// Whether the disk has answered, now or lately. If it is slow, the next status shows what this look found.
+    async fn look_at_disk(&self) -> bool {
+        let (peer, asked) = (self.clone(), Instant::now());
+        let has_lately = || self.0.looks.answered.lock().is_some_and(|at| at.elapsed() < LATELY);
+        let patience = if has_lately() { PATIENCE / 4 } else { PATIENCE * 3 / 4 };
+        // It holds its turn for as long as the disk takes, so that one which hangs takes only one thread.
+        let look = tokio::spawn(async move {
+            let Looks { turn, answered } = &peer.0.looks;
+            let Ok(mut began) = timeout(patience, turn.lock()).await else { return };
+            if began.is_none_or(|began| began <= asked) {
+                *began = Some(Instant::now());
+                peer.0.store.notice_missing().await;
+                *answered.lock() = Some(Instant::now());
+            }
+        });
+        _ = timeout(patience, look).await;
+        has_lately()
     }
 
     pub(super) async fn ask_holders(&self, view: &View) -> Holders {

@@ -18,6 +18,7 @@ use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+pub(crate) use self::holders::Looks;
 pub use self::map::Map;
 use self::map::Repairs;
 use crate::{Error, Peer};

@@ -51,6 +51,7 @@ impl Peer {
             && (whole.manifest.name.id, whole.slot) == (stripe.id, offer.slot)
             && !self.holds(stripe, offer.slot)
         {
+            self.0.store.check_room_to_install(self.slot_in(&view, stripe.group).is_some()).await.ok()?;
             let _arrival = self.make_way_for_fragment(offer.slot).await.ok()?;
             self.0.store.install(whole).await.ok()?;
             self.0.metrics.fragments_repaired.inc();
@@ -61,28 +62,40 @@ impl Peer {
     /// Succeeds once nothing that this peer has of the stripe is needed.
     pub(super) async fn hand_over(&self, view: &View, id: StripeId) -> Result<(), ChoreError> {
         let Some(stripe) = view.stripe(id) else { return Ok(()) };
-        let Ok(fragment) = self.0.store.fragment(&stripe.name()).map(Fragment::as_stored) else {
-            return Ok(());
+        self.0.store.read_again(id).await;
+        let fragment = self.0.store.fragment(&stripe.name()).map(Fragment::as_stored).ok();
+        let slot = match &fragment {
+            Some(fragment) => fragment.slot(),
+            // It may be sound, so it too stays until its slot is known to be held.
+            None if self.0.store.is_unreadable(id) => {
+                stripe.past.iter().find(|(peer, _)| *peer == self.id()).ok_or(ChoreError::NotHandedOver)?.1
+            }
+            None => return Ok(()),
         };
-        for member in members_in(view, stripe, fragment.slot()).filter(|&member| view.is_up(member)) {
-            if timeout(LONGEST_HAND_OVER, self.offer(member, view.snapshot(), &fragment)).await
-                == Ok(Some(true))
-            {
+        for member in members_in(view, stripe, slot).filter(|&member| view.is_up(member)) {
+            let offer = self.offer(member, view.snapshot(), id, slot, fragment.as_ref());
+            if timeout(LONGEST_HAND_OVER, offer).await == Ok(Some(true)) {
                 return Ok(());
             }
         }
         Err(ChoreError::NotHandedOver)
     }
 
-    async fn offer(&self, member: PeerId, snapshot: Snapshot, fragment: &Fragment) -> Option<bool> {
-        let (stripe, slot) = (fragment.name().id, fragment.slot());
+    async fn offer(
+        &self,
+        member: PeerId,
+        snapshot: Snapshot,
+        stripe: StripeId,
+        slot: Slot,
+        fragment: Option<&Fragment>,
+    ) -> Option<bool> {
         let call = |whole| self.0.net.call(member, Offer { stripe, slot, snapshot, whole });
         if call(None).await.ok()?? {
             return Some(true);
         }
         // Dozens of offers may be under way, and each fragment takes megabytes.
+        let fragment = fragment?.clone();
         let _turn = self.0.handing_over.lock().await;
-        let fragment = fragment.clone();
         let whole = self.0.host.compute(Priority::Background, move || fragment.whole()).await.ok()?;
         call(Some(whole)).await.ok()?
     }

@@ -15,6 +15,7 @@ use layout::{PARITY, StripeId};
 use tokio::time::{Instant, sleep_until};
 
 use super::chore::Chore;
+use super::intake::Gaps;
 use super::perform::{ChoreError, REPAIRS_AT_ONCE};
 use super::staged::Abandoned;
 use crate::Peer;
@@ -64,7 +65,9 @@ impl Member {
         let store = self.peer.0.store.clone();
         let (mut views, mut damage) = (self.peer.0.catalog.watch(), store.damaged());
         let (mut tidying, mut warming) = (FuturesUnordered::new(), FuturesUnordered::new());
-        let mut abandoned = Abandoned::default();
+        let mut looking = FuturesUnordered::new();
+        let mut settling = std::pin::pin!(self.peer.clone().settle_earlier_pieces());
+        let (mut abandoned, mut is_settled) = (Abandoned::default(), false);
         let (mut looked, mut tick) = (Instant::now(), Instant::now());
         loop {
             let new_view = async {
@@ -78,13 +81,26 @@ impl Member {
                     self.follow();
                     let commands = abandoned.sweep(&store, &self.view, Instant::now());
                     if tidying.is_empty() {
-                        tidying.push(self.peer.clone().tidy(commands));
+                        let lacks = |task: &Task| matches!(task.chore, Chore::Close | Chore::Acquire);
+                        let has_all = is_settled && !self.tasks.values().any(lacks);
+                        tidying.push(self.peer.clone().tidy(commands, has_all));
                     }
                 }
+                () = &mut settling, if !is_settled => {
+                    self.follow();
+                    is_settled = true;
+                }
                 Some(()) = tidying.next() => {}
+                Some(()) = looking.next() => {}
                 Some(()) = warming.next() => {}
                 Some((stripe, outcome)) = self.running.next() => self.finished(stripe, outcome),
-                Ok(()) = damage.changed() => self.review_store(),
+                Ok(()) = damage.changed() => {
+                    self.review_store();
+                    // It may be the whole disk.
+                    if looking.is_empty() {
+                        looking.push(store.notice_missing());
+                    }
+                }
                 Ok(()) = new_view => {
                     looked = Instant::now();
                     self.follow();
@@ -93,8 +109,19 @@ impl Member {
                     }
                 }
             }
+            if is_settled {
+                self.peer.0.intake.set(self.gaps());
+            }
             self.start_due();
         }
+    }
+
+    fn gaps(&self) -> Gaps {
+        let to_close = self.tasks.iter().filter(|(_, task)| task.chore == Chore::Close);
+        to_close
+            .filter_map(|(&id, _)| self.view.stripe(id))
+            .map(|stripe| (stripe.group, stripe.table))
+            .collect()
     }
 
     /// Moves to the newest view. This joins every committed piece to its stripe.

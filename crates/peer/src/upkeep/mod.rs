@@ -5,10 +5,12 @@
 
 mod chore;
 mod hand_over;
+mod intake;
 mod member;
 #[cfg(test)]
 mod model;
 mod perform;
+mod scrub;
 mod staged;
 
 use std::time::Duration;
@@ -16,6 +18,7 @@ use std::time::Duration;
 use host::vital;
 use tokio::time::sleep;
 
+pub(crate) use self::intake::Intake;
 use crate::Peer;
 
 const IDLE: Duration = Duration::from_secs(20);
@@ -42,24 +45,6 @@ impl Peer {
             if activity() == before {
                 self.shed_caches();
             }
-        }
-    }
-
-    /// Reads every fragment once in each period, so that rot is repaired before four more fragments share it.
-    async fn scrub(self) {
-        let period = Duration::from_millis(self.0.config.settings.scrub_ms);
-        loop {
-            let mut stripes = self.0.store.stripes();
-            let count = stripes.len().max(1);
-            // A random start, or a peer that restarts often would never reach its last fragments.
-            stripes.rotate_left(self.0.host.random() as usize % count);
-            let pause = period / count.max(64) as u32;
-            for stripe in stripes {
-                sleep(pause).await;
-                // The store condemns what is damaged, and that wakes the member.
-                let _ = self.0.store.verify(stripe).await;
-            }
-            sleep(pause * 64usize.saturating_sub(count) as u32).await;
         }
     }
 }

@@ -121,10 +121,15 @@ impl Peer {
         Ok(())
     }
 
-    /// Copies the fragment from the slot's present holder, or else rebuilds it. Either way, the store publishes it
-    /// only if it matches the digest from when it was written.
+    /// Unless the peer's own copy can be read after all, this copies the fragment from the slot's present holder, or else
+    /// rebuilds it. Either way, the store publishes it only if it matches the digest from when it was written.
     async fn acquire(&self, view: &View, stripe: &Stripe) -> Result<(), ChoreError> {
         let slot = self.slot_for(view, stripe).expect("only a member acquires");
+        self.0.store.read_again(stripe.id).await;
+        if self.chore(view, stripe.id) != Some(Chore::Acquire) {
+            return Ok(());
+        }
+        self.0.store.check_room_to_install(self.slot_in(view, stripe.group).is_some()).await?;
         let members = view.group(stripe.group).expect("a group outlives its stripes").members;
         let (table, group, stripes) = (stripe.table, stripe.group, vec![stripe.name()]);
         let scan =
@@ -146,7 +151,11 @@ impl Peer {
     }
 
     /// Frees the log, tells the catalog whether the disk can take more, and proposes `commands`.
-    pub(super) async fn tidy(self, mut commands: Vec<Command>) {
+    /// With `has_all`, the peer is known to lack nothing that is or can yet be committed.
+    pub(super) async fn tidy(self, mut commands: Vec<Command>, has_all: bool) {
+        if has_all {
+            self.0.store.give_up_unread().await;
+        }
         if let Err(error) = self.0.store.tidy().await {
             tracing::debug!(%error, "the log could not be tidied");
         }

@@ -1,7 +1,7 @@
 //! Getting rid of the pieces of appends that were hedged, refused or cut short.
 //!
 //! Time only decides when to ask. A piece is dropped only once the catalog has made its commit impossible, and only
-//! by a view in which every piece that did commit has been joined to its stripe.
+//! by a view that does not have it in any stripe that is still to be sealed here.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +19,19 @@ pub(super) fn is_doomed(born: Snapshot, seen: Snapshot, group: Option<&Group>) -
     born <= seen && group.is_none_or(|group| !group.open || born < group.floor)
 }
 
+fn drop_doomed(store: &Store, view: &View) {
+    let mut doomed = store.staged_where(|_, _| true);
+    doomed.retain(|_, &mut (group, born)| is_doomed(born, view.snapshot(), view.group(group)));
+    let Some(oldest) = doomed.values().map(|&(_, born)| born).min() else { return };
+    // A piece that did commit is still staged if one before it is missing, perhaps only for an error of reading.
+    for stripe in view.all_stripes().filter(|stripe| stripe.last > oldest && !store.is_sealed(stripe.id)) {
+        for entry in stripe.entries(0).into_iter().flatten().filter(|it| doomed.contains_key(&it.append)) {
+            store.keep_for(stripe.id, entry.append);
+        }
+    }
+    store.drop_staged(|append, _, _| doomed.contains_key(&append));
+}
+
 /// What was staged at the last look, and the snapshot then.
 #[derive(Default)]
 pub(super) struct Abandoned {
@@ -30,7 +43,7 @@ pub(super) struct Abandoned {
 impl Abandoned {
     /// Every stripe must have been extended by `view`. Returns the floors to raise.
     pub fn sweep(&mut self, store: &Store, view: &View, now: Instant) -> Vec<Command> {
-        store.drop_staged(|_, group, born| is_doomed(born, view.snapshot(), view.group(group)));
+        drop_doomed(store, view);
         if self.looked.is_some_and(|looked| now - looked < PATIENCE) {
             return Vec::new();
         }

@@ -124,7 +124,7 @@ impl RollupStore {
     fn get(&self, build: BuildId) -> Option<Arc<Leaf>> {
         let read = || {
             let file = self.host.disk().open(&file_name(build)).ok()?;
-            let len = envelope::measure(&*file, 0, file.len().ok()?)?;
+            let len = envelope::measure(&*file, 0, file.len().ok()?).ok()?;
             let mut leaf = envelope::open::<Leaf>(&*file, 0, len).ok().filter(|leaf| leaf.build == build)?;
             leaf.sheets.iter_mut().for_each(Sheet::presum);
             Some(Arc::new(leaf))

@@ -125,4 +125,8 @@ impl File for SlowFile {
         self.drag.sync();
         self.file.sync()
     }
+
+    fn forget_cached(&self) {
+        self.file.forget_cached();
+    }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 
 use host::{Disk, File, Host, LocalMachine, Tcp};
 use parking_lot::Mutex;
@@ -20,6 +20,8 @@ impl Fuse {
 
 pub struct Inode {
     pub written: Mutex<Vec<u8>>,
+    /// While this is set, reads give an error.
+    pub fails: AtomicBool,
     synced: Mutex<Vec<u8>>,
     fuse: Fuse,
 }
@@ -42,6 +44,10 @@ impl MemoryDisk {
 
     pub fn fail_after(&self, changes: i64) {
         self.fuse.0.store(changes, Ordering::Relaxed);
+    }
+
+    pub fn fail_reads(&self, fail: bool) {
+        self.names.lock().values().for_each(|file| file.fails.store(fail, Ordering::Relaxed));
     }
 
     pub fn bytes_under(&self, dir: &str) -> usize {
@@ -74,8 +80,12 @@ impl Disk for MemoryDisk {
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         self.fuse.burn()?;
-        let inode =
-            Arc::new(Inode { written: Mutex::default(), synced: Mutex::default(), fuse: self.fuse.clone() });
+        let inode = Arc::new(Inode {
+            written: Mutex::default(),
+            fails: false.into(),
+            synced: Mutex::default(),
+            fuse: self.fuse.clone(),
+        });
         self.names.lock().insert(name.into(), inode.clone());
         Ok(inode)
     }
@@ -119,6 +129,9 @@ impl Disk for MemoryDisk {
 
 impl File for Inode {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        if self.fails.load(Ordering::Relaxed) {
+            return Err(io::Error::other("planted"));
+        }
         let written = self.written.lock();
         buffer.copy_from_slice(
             written.get(offset as usize..offset as usize + buffer.len()).ok_or(ErrorKind::UnexpectedEof)?,

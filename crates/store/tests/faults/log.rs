@@ -90,3 +90,17 @@ async fn a_piece_that_is_put_again_does_not_rest_on_a_copy_that_was_never_synced
         }
     }
 }
+
+/// A rewrite was cut short before its sync, in a segment that stays for other pieces. The next rewrite worked.
+#[tokio::test]
+async fn a_copy_that_was_never_synced_does_not_displace_a_later_one_that_was() {
+    let (disk, other, sample) = (MemoryDisk::new(), Sample::new(1, 0, &[300]), Sample::new(2, 0, &[30]));
+    other.commit(&open(&disk).await).await;
+    sample.commit(&open(&disk).await).await;
+    let [(earlier, file), (_, synced)] = Vec::from_iter(disk.names.lock().clone()).try_into().ok().unwrap();
+    let marker = u64::from_str_radix(earlier.split_once('-').unwrap().1, 16).unwrap().to_be_bytes();
+    file.written.lock().extend([&marker, &synced.written.lock()[marker.len()..]].concat());
+
+    open(&disk).await.tidy().await.unwrap();
+    assert_eq!(found_after_power_loss(&disk).await, [other.staged[0].append, sample.staged[0].append]);
+}

@@ -3,6 +3,7 @@
 mod disk;
 mod fuzz;
 mod log;
+mod read_errors;
 mod sample;
 
 use layout::{ColumnId, Digest, Lane, Slot, Snapshot, StripeName};

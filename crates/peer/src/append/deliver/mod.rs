@@ -33,7 +33,7 @@ pub(super) use self::send::Sender;
 pub(crate) use self::slots::Slots;
 use self::slots::Tag;
 use super::Producer;
-use crate::Peer;
+use crate::{Error, Peer};
 
 /// An older delivery looks round less often, so that a backlog does not burn the time it waits for.
 const TICK: Duration = Duration::from_millis(25);
@@ -85,6 +85,7 @@ pub(super) struct Delivery<'a> {
     /// Who has been sent which slot.
     held: Vec<(PeerId, Slot)>,
     failed: Vec<PeerId>,
+    met_full_disk: bool,
     started: Instant,
     /// When an attempt was last seen going well, and when last with all its members alive.
     untroubled: Instant,
@@ -113,6 +114,7 @@ impl<'a> Delivery<'a> {
             detours: FuturesUnordered::new(),
             held: Vec::new(),
             failed: Vec::new(),
+            met_full_disk: false,
             started: now,
             untroubled: now,
             hopeful: now,
@@ -153,7 +155,8 @@ impl<'a> Delivery<'a> {
                             return Some(*attempt);
                         }
                     }
-                    Receipt::Failed => {
+                    Receipt::Failed | Receipt::Full => {
+                        self.met_full_disk |= receipt == Receipt::Full;
                         attempt.over = true;
                         self.failed.push(attempt.members[usize::from(slot.0)]);
                         break;
@@ -162,6 +165,11 @@ impl<'a> Delivery<'a> {
                 }
             }
         }
+    }
+
+    /// Why it has given up.
+    pub(super) fn into_refusal(self) -> Error {
+        if self.met_full_disk { Error::DisksFull } else { Error::TooFewPeers }
     }
 
     /// Starts another attempt, or asks for a detour, unless an attempt is going well.

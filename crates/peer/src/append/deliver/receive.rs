@@ -1,13 +1,13 @@
 //! A member's part in an append: to sync its piece.
 //!
-//! It needs no view for that, so one that is behind delays nothing. The exception is a peer that stores several slots:
-//! see [`super::slots`].
+//! It needs no view for that, so one that is behind delays nothing. The exceptions are a peer that has just started or
+//! lacks a part of an open stripe (see `upkeep::intake`), and one that stores several slots (see [`super::slots`]).
 
 use bytes::Bytes;
 use futures::future::join_all;
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
-use store::{Parcel, Staged};
+use store::{Parcel, Staged, StoreError};
 
 use crate::Peer;
 use crate::append::Producer;
@@ -37,6 +37,7 @@ pub(in crate::append) enum Receipt {
     Failed,
     /// Not stored, since the producer has committed this sequence or a later one.
     Repeated,
+    Full,
 }
 
 impl Peer {
@@ -50,13 +51,17 @@ impl Peer {
     }
 
     async fn take(self, writer: PeerId, pieces: Vec<Piece>) -> Vec<Receipt> {
-        let arrivals = join_all(pieces.iter().map(|piece| self.make_way_for_piece(piece))).await;
+        let clear = async |piece: &Piece| match self.0.intake.can_use(&piece.staged).await {
+            true => self.make_way_for_piece(piece).await,
+            false => Err(Receipt::Failed),
+        };
+        let arrivals = join_all(pieces.iter().map(clear)).await;
         let cleared = pieces.into_iter().zip(&arrivals).filter(|(_, arrival)| arrival.is_ok());
         let stored = match self.0.store.put_all(cleared.map(|(piece, _)| piece.staged).collect()).await {
             Ok(()) => Receipt::Synced,
             Err(error) => {
                 tracing::warn!(%writer, %error, "cannot store pieces");
-                Receipt::Failed
+                if error == StoreError::Full { Receipt::Full } else { Receipt::Failed }
             }
         };
         arrivals.into_iter().map(|arrival| arrival.err().unwrap_or(stored)).collect()

@@ -162,6 +162,6 @@ impl Peer {
             sleep(LOOK_AGAIN).await;
             pieces = self.0.store.staged_where(|append, _| pieces.contains_key(&append));
         }
-        self.0.store.erase_dead().await
+        self.0.store.erase_dead(slot).await
     }
 }

@@ -1,0 +1,162 @@
+//! Finding out what the disk really has.
+//!
+//! An error of reading is neither damage nor health. The fragment does not count as held, so status says so and repair
+//! begins. But nothing of it is deleted, and it is taken back once all of it can be read again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use layout::StripeId;
+
+use crate::index::Held;
+use crate::log::Record;
+use crate::open::Open;
+use crate::publish::{self, DIR};
+use crate::sealed::Sealed;
+use crate::segment::Segment;
+use crate::{FragmentError, Shared, Store};
+
+type Result<T = ()> = std::result::Result<T, FragmentError>;
+
+impl Store {
+    /// Condemns the fragments whose files have been deleted under the running peer, and all if the disk has died. It
+    /// lists directories, and reads a little from the device.
+    pub async fn notice_missing(&self) {
+        let shared = self.0.clone();
+        self.0.host.blocking(move || shared.notice_missing()).await;
+    }
+
+    /// Reads all of a fragment from the device, past every cache, and condemns it unless it is sound.
+    pub async fn verify(&self, stripe: StripeId) -> Result {
+        let held = self.0.index.lock().stripes.get(&stripe).cloned();
+        let shared = self.0.clone();
+        let verify = move || {
+            let (generation, outcome) = match &held {
+                Some(Held::Sealed(sealed)) => (sealed.generation, shared.verify_file(sealed)),
+                Some(Held::Open(open)) => (open.generation, shared.verify_pieces(open)),
+                Some(Held::Condemned(..)) | None => return Err(FragmentError::Missing),
+            };
+            outcome.inspect_err(|&why| shared.condemn(stripe, generation, why))
+        };
+        self.0.host.blocking(verify).await
+    }
+
+    /// Takes back what could not be read of the stripe, if it can be now. Pieces that are found have yet to be joined.
+    pub async fn read_again(&self, stripe: StripeId) {
+        let (shared, has_unread) = (self.0.clone(), self.0.index.lock().has_unread);
+        if has_unread || self.is_unreadable(stripe) {
+            self.0.host.blocking(move || (shared.read_log_again(), shared.read_again(stripe))).await;
+        }
+    }
+
+    /// Whether a copy of the stripe is here that may be sound, and cannot be read.
+    pub fn is_unreadable(&self, stripe: StripeId) -> bool {
+        matches!(
+            self.0.index.lock().stripes.get(&stripe),
+            Some(Held::Condemned(FragmentError::Unreadable, _))
+        )
+    }
+
+    /// Lets go of the parts of the log that could not be read at the start. Call it only when the peer has every
+    /// fragment that it should have, and no piece from before the start can still be committed.
+    pub async fn give_up_unread(&self) {
+        if self.0.index.lock().has_unread {
+            let shared = self.0.clone();
+            let give_up = move || {
+                let mut log = shared.log.lock();
+                log.give_up_unread();
+                let mut index = shared.index.lock();
+                index.has_unread = false;
+                index.note_deaths();
+            };
+            self.0.host.blocking(give_up).await;
+        }
+    }
+}
+
+/// `records` must be taken before `segments` are listed. One that has been moved to another segment since is not gone.
+fn check_none_gone(records: &[(Segment, Arc<Record>)], segments: &[Segment]) -> Result {
+    let is_gone =
+        |(segment, record): &(_, Arc<Record>)| !segments.contains(segment) && record.segment() == *segment;
+    if records.iter().any(is_gone) { Err(FragmentError::Corrupt) } else { Ok(()) }
+}
+
+impl Shared {
+    fn verify_file(&self, sealed: &Sealed) -> Result {
+        self.open_file(sealed, true)?.verify()
+    }
+
+    fn verify_pieces(&self, open: &Arc<Open>) -> Result {
+        // A deleted segment is still read through its open file, but only until a restart.
+        let by_segment = Held::Open(open.clone()).records_by_segment();
+        check_none_gone(&by_segment, &Segment::list(&**self.host.disk())?)?;
+        let records = open.records();
+        let places = records.iter().flat_map(|record| record.places()).map(|place| (place.segment, place));
+        BTreeMap::from_iter(places).values().for_each(|place| place.forget_cached());
+        Ok(records.iter().try_for_each(|record| record.bytes().map(drop))?)
+    }
+
+    fn read_log_again(&self) {
+        let mut log = self.log.lock();
+        _ = log.read_on(|record| self.index.lock().stage(record));
+        let mut index = self.index.lock();
+        if std::mem::replace(&mut index.has_unread, log.has_unread()) != log.has_unread() {
+            index.note_deaths();
+        }
+    }
+
+    fn read_again(&self, stripe: StripeId) {
+        let _alone = self.publishing.lock();
+        let held = self.index.lock().stripes.get(&stripe).cloned();
+        let Some(Held::Condemned(FragmentError::Unreadable, pieces)) = held else { return };
+        let read = || match &pieces {
+            Some(open) => self.verify_pieces(open).map(|()| Held::Open(open.clone())),
+            None => {
+                let generation = self.index.lock().next_generation();
+                let sealed = publish::find(&**self.host.disk(), stripe, generation)?;
+                self.verify_file(&sealed)?;
+                // It may be a replacement whose name could not be synced.
+                self.host.disk().sync_dir(DIR)?;
+                Ok(Held::Sealed(Arc::new(sealed)))
+            }
+        };
+        match read() {
+            Ok(held) => self.set(stripe, Some(held)),
+            Err(why @ FragmentError::Corrupt) => self.set(stripe, Some(Held::Condemned(why, pieces))),
+            Err(_) => {}
+        }
+    }
+
+    fn notice_missing(&self) {
+        // Before the listing: a file has its name before it is in the index, and leaves the index first.
+        let held: Vec<_> = self.index.lock().stripes.iter().map(|(&id, held)| (id, held.clone())).collect();
+        let records: Vec<_> = held.iter().map(|(_, held)| held.records_by_segment()).collect();
+        let files = self.host.disk().list(DIR).map_err(FragmentError::from);
+        let segments = Segment::list(&**self.host.disk()).map_err(FragmentError::from);
+        // A dead disk is still listed from the kernel's cache. One read that works shows that it lives.
+        let mut lives = false;
+        for ((stripe, held), records) in held.into_iter().zip(records) {
+            let mut look = || {
+                match &held {
+                    Held::Sealed(sealed) => {
+                        let files = files.as_ref().map_err(|&why| why)?;
+                        files.binary_search(&sealed.file_name.of(stripe)).or(Err(FragmentError::Corrupt))?;
+                        lives = lives || self.open_file(sealed, true).map(|_| true)?;
+                    }
+                    Held::Open(_) => {
+                        check_none_gone(&records, segments.as_ref().map_err(|&why| why)?)?;
+                        if let Some((_, first)) = records.first().filter(|_| !lives) {
+                            first.places().iter().for_each(|place| place.forget_cached());
+                            lives = first.bytes().map(|_| true)?;
+                        }
+                    }
+                    Held::Condemned(..) => {}
+                }
+                Ok(())
+            };
+            if let (Err(why), Some(generation)) = (look(), held.generation()) {
+                self.condemn(stripe, generation, why);
+            }
+        }
+    }
+}
