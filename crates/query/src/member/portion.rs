@@ -15,7 +15,7 @@ use super::source::Source;
 use super::steps::count;
 use crate::error::{Failure, unable};
 use crate::plan::{Needs, Reach, SMALL_STEP, fits};
-use crate::protocol::{Done, Effort, Portion, Rows, Size};
+use crate::protocol::{Done, Effort, Origin, Portion, Rows, Size};
 use crate::quorum::digest_of;
 use crate::{Node, Route};
 
@@ -24,9 +24,13 @@ impl Portion {
         Needs { schema: &table.schema, hourly: self.hourly }
     }
 
-    /// Tells a task from all others, in whichever round it is asked.
+    /// Tells a task from all others, in whichever round it is asked. A kept result is found by it, so it must cover all
+    /// that the result depends on. The patterns name every field, so that a new one does not compile until it is judged.
     pub fn name(&self, job: &Job) -> Digest {
-        digest_of(&(self.origin.claim.query, job, &self.share, self.slice, self.part))
+        // What is left out says only who does the work, and when.
+        let Portion { origin, share, slice, hourly, part, avoid: _, size: _ } = self;
+        let Origin { claim, round: _, options: _ } = origin;
+        digest_of(&(claim.query, job, share, slice, hourly, part))
     }
 
     /// Shared by the tasks that are dealt to one lead, and hedged together.
