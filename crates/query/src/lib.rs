@@ -143,7 +143,7 @@ impl Engine {
         snapshot: Snapshot,
         options: Options,
     ) -> Result<(Output, Report), QueryError> {
-        let root = Arc::new(Root::new(self.0.clone(), snapshot, options));
+        let root = Root::new(self.0.clone(), snapshot, options);
         match query.run(root.clone()).await {
             Ok(output) => Ok((output, root.take_report())),
             Err(error) => Err(root.aborted.lock().take().unwrap_or(error.into())),

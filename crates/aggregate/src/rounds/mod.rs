@@ -28,6 +28,8 @@ use crate::{Error, Finished, Job, Keys, Kind, Measure, Partial, Result};
 #[async_trait]
 pub trait Scatter: Send + Sync {
     /// Cuts the job's rows into tasks, takes [`Partial::answer`] of each, and merges the replies.
+    ///
+    /// The future may go unpolled for as long as the query runs, so it must hold nothing that other rounds wait for.
     async fn scatter(&self, job: &Job, ask: &Ask) -> Result<Reply>;
 
     /// The asker is about to take so many more bytes of memory. An error ends the query.

@@ -4,8 +4,8 @@ mod lookups;
 mod relays;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use aggregate::{Ask, Finished, Job, Reply, Scatter};
@@ -16,11 +16,12 @@ use net::{Health, Meter, PeerId};
 use parking_lot::Mutex;
 use sql::SqlError;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) use self::lookups::Lookups;
 use self::lookups::Version;
 pub(crate) use self::relays::keep_connected;
-use crate::error::{Failure, LostRange, QueryError};
+use crate::error::{Failure, LostRange, QueryError, unable};
 use crate::failover::first_of;
 use crate::merge::Gathered;
 use crate::protocol::{Avoided, Origin, Round};
@@ -33,6 +34,7 @@ const RELAYS: usize = 4;
 const MOST_TIMEOUT: Duration = Duration::from_millis(400);
 
 pub(crate) struct Root {
+    me: Weak<Root>,
     node: Arc<Node>,
     query: u64,
     began: Instant,
@@ -49,9 +51,10 @@ pub(crate) struct Root {
 }
 
 impl Root {
-    pub fn new(node: Arc<Node>, snapshot: Snapshot, options: Options) -> Root {
+    pub fn new(node: Arc<Node>, snapshot: Snapshot, options: Options) -> Arc<Root> {
         let query = node.host.random();
-        Root {
+        Arc::new_cyclic(|me| Root {
+            me: me.clone(),
             tables: node.catalog.view(),
             node,
             query,
@@ -62,11 +65,24 @@ impl Root {
             answered: Mutex::default(),
             report: Mutex::default(),
             aborted: Mutex::default(),
-        }
+        })
     }
 
     pub fn take_report(&self) -> Report {
         std::mem::take(&mut *self.report.lock())
+    }
+
+    /// Runs a round as a task of its own, which ends when this future is dropped.
+    ///
+    /// Whoever asks for several pages at once leaves the others unpolled while it works on one. What a round does at this
+    /// peer holds permits, which that very work may need, so a round must end whether or not its asker polls it.
+    async fn spawn_round(&self, job: &Job, ask: &Ask) -> Result<Gathered, Failure> {
+        let (root, job, ask) = (self.me.upgrade().expect("it is borrowed"), job.clone(), ask.clone());
+        let round = tokio::spawn(async move { root.round_of_retained(&job, &ask).await });
+        AbortOnDropHandle::new(round).await.unwrap_or_else(|error| match error.try_into_panic() {
+            Ok(panic) => std::panic::resume_unwind(panic),
+            Err(shutting_down) => Err(unable(shutting_down)),
+        })
     }
 
     /// If stripes are deleted from under a round, the catalog tells whether it needed any of their rows.
@@ -163,7 +179,7 @@ impl Root {
 impl Scatter for Root {
     async fn scatter(&self, job: &Job, ask: &Ask) -> aggregate::Result<Reply> {
         let Gathered { mut replies, report, lost, .. } =
-            self.round_of_retained(job, ask).await.map_err(|failure| match failure {
+            self.spawn_round(job, ask).await.map_err(|failure| match failure {
                 Failure::Data(error) => error,
                 Failure::Dropped => self.abort(SqlError::UnknownTable(self.table_name(job)).into()),
                 Failure::NoMeetingPlace => self.abort(QueryError::NoMeetingPlace),
