@@ -7,6 +7,7 @@ use layout::{ColumnId, Digest, Entry, GroupId, Slot, SlotSet, SqlView, StripeId,
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
+use crate::dates::Dates;
 use crate::lookups::Contents;
 use crate::rollups::Chain;
 use crate::view::{Common, Holdings};
@@ -26,6 +27,7 @@ pub(crate) enum CommonChange {
     Lookup(TableId, Contents),
     SqlView(Arc<SqlView>),
     SqlViewDropped(TableId),
+    Dates(TableId, Dates),
     Rollup(Arc<Rollup>),
     RollupDropped(RollupId),
     Peer(Arc<PeerInfo>),
@@ -85,6 +87,7 @@ impl Common {
             CommonChange::Table(table) => drop(self.tables.insert(table.id, table.clone())),
             CommonChange::TableDropped(table) => {
                 self.tables.remove(table);
+                self.dates.remove(table);
                 self.lookups.remove(table);
                 self.retentions.remove(table);
             }
@@ -99,7 +102,11 @@ impl Common {
                 }
             }
             CommonChange::SqlView(view) => drop(self.sql_views.insert(view.id, view.clone())),
-            CommonChange::SqlViewDropped(view) => drop(self.sql_views.remove(view)),
+            CommonChange::SqlViewDropped(view) => {
+                self.sql_views.remove(view);
+                self.dates.remove(view);
+            }
+            CommonChange::Dates(id, dates) => drop(self.dates.insert(*id, dates.clone())),
             CommonChange::Rollup(rollup) => drop(self.rollups.insert(rollup.id, rollup.clone())),
             CommonChange::RollupDropped(rollup) => drop(self.rollups.remove(rollup)),
             CommonChange::Peer(peer) => {

@@ -12,6 +12,7 @@
 mod access;
 mod change;
 mod command;
+mod dates;
 mod feed;
 mod feeders;
 mod files;

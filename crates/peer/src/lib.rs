@@ -11,6 +11,7 @@ mod error;
 mod explain;
 mod membership;
 mod metrics;
+mod names;
 mod producers;
 mod running;
 pub mod scram;

@@ -3,19 +3,17 @@
 //! The snapshot is read from the catalog after the statement has arrived, so it covers everything that any
 //! client was told before. Planning overlaps that read, and is done again if it saw a table that has changed.
 
-use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::View;
 use futures::FutureExt;
-use host::Priority;
-use layout::{Snapshot, SqlView, Table};
+use layout::Snapshot;
 use query::Report;
-use sql::{Description, Output, Planner, Session, SqlError, Statement, Tables};
+use sql::{Description, Output, Planner, Session, Statement, Tables};
 use tokio::time::{Instant, timeout};
 
-use crate::{Error, Peer, Permit, Role};
+use crate::{Error, Peer, Permit, Role, names};
 
 /// Statements that one peer is the root of at a time.
 pub(crate) const MAX_RUNNING: usize = 256;
@@ -90,61 +88,6 @@ impl Answer {
     }
 }
 
-/// What the planner was told while it made a plan.
-#[derive(Default)]
-struct Told {
-    tables: Vec<(String, Option<Arc<Table>>)>,
-    views: Vec<(String, Option<Arc<SqlView>>)>,
-    listed_tables: bool,
-    asked_snapshot: bool,
-}
-
-impl Told {
-    fn holds_in(&self, view: &View) -> bool {
-        let id = |table: &Arc<Table>| (table.id, table.schema.altered());
-        let is_same =
-            |(name, table): &(String, Option<_>)| view.table(name).map(id) == table.as_ref().map(id);
-        let has_same_views = self.views.iter().all(|(name, told)| view.sql_view(name) == told.as_ref());
-        has_same_views && !self.listed_tables && !self.asked_snapshot && self.tables.iter().all(is_same)
-    }
-}
-
-/// A view as the planner sees it.
-struct Noting {
-    view: Arc<View>,
-    snapshot: Option<Snapshot>,
-    told: RefCell<Told>,
-}
-
-impl Tables for Noting {
-    fn table(&self, name: &str) -> Option<Arc<Table>> {
-        let table = self.view.table(name).cloned();
-        self.told.borrow_mut().tables.push((name.to_owned(), table.clone()));
-        table
-    }
-
-    fn all(&self) -> Vec<Arc<Table>> {
-        self.told.borrow_mut().listed_tables = true;
-        self.view.tables().cloned().collect()
-    }
-
-    fn view(&self, name: &str) -> Option<Arc<SqlView>> {
-        let view = self.view.sql_view(name).cloned();
-        self.told.borrow_mut().views.push((name.to_owned(), view.clone()));
-        view
-    }
-
-    fn all_views(&self) -> Vec<Arc<SqlView>> {
-        self.told.borrow_mut().listed_tables = true;
-        self.view.sql_views().cloned().collect()
-    }
-
-    fn snapshot(&self) -> Option<Snapshot> {
-        self.told.borrow_mut().asked_snapshot = true;
-        self.snapshot
-    }
-}
-
 impl Peer {
     /// Dropping the future stops the query on every peer.
     pub async fn sql(&self, permit: Permit, text: &str, options: Options) -> Result<Answer, Error> {
@@ -164,9 +107,10 @@ impl Peer {
         let describing = async {
             let view = self.fresh_view().await?;
             self.confirm(permit)?;
-            let tables = Noting { view, snapshot: None, told: RefCell::default() };
-            let describe = move || Planner::shared().describe(&session, &text, &tables, now);
-            Ok(self.0.host.compute(Priority::Urgent, describe).await?)
+            let snapshot = options.snapshot.unwrap_or(view.snapshot());
+            let describe =
+                move |tables: &dyn Tables| Planner::shared().describe(&session, &text, tables, now);
+            Ok(names::read_at(&self.0.host, &view, snapshot, describe).await.0?)
         };
         timeout(options.timeout, describing).await.unwrap_or(Err(Error::Timeout))
     }
@@ -185,14 +129,17 @@ impl Peer {
         let Options { snapshot: at, routing, ref session, .. } = *options;
         permit.require(Role::Read)?;
         let _running = self.0.statements.try_acquire().map_err(|_| Error::Overloaded)?;
-        let planning = self.plan(text.clone(), session.clone(), self.0.catalog.view(), None);
+        let (host, session, now) = (&self.0.host, session.clone(), self.0.host.wall_clock());
+        let plan = move |tables: &dyn Tables| Planner::shared().plan_in(&session, &text, tables, now);
+        let planning = names::read_ahead(host, self.0.catalog.view(), plan.clone());
         let latest = self.0.catalog.latest().await?;
         let view = self.0.catalog.view_at(latest, None).await?;
         self.confirm(permit)?;
+        let latest = self.with_all_definitions(&view, latest).await?;
         let snapshot = at.unwrap_or(latest);
         let (mut statement, mut told) = planning.await;
-        if !told.holds_in(&view) {
-            (statement, told) = self.plan(text, session.clone(), view.clone(), Some(snapshot)).await;
+        if !told.holds_in(&view, snapshot) {
+            (statement, told) = names::read_at(host, &view, snapshot, plan).await;
         }
         let statement = statement?;
         if snapshot > latest {
@@ -201,6 +148,7 @@ impl Peer {
         if view.has_lost(snapshot) {
             return Err(Error::LostSnapshot(snapshot.0));
         }
+        told.check_dates(&view, snapshot)?;
         match statement {
             Statement::Query(query) => {
                 let (output, report) = self.0.engine.run(query, snapshot, routing).await?;
@@ -242,18 +190,13 @@ impl Peer {
         }
     }
 
-    /// On the compute pool, whose stacks are large, and where a slow plan holds up no ping.
-    fn plan(
-        &self,
-        text: Arc<str>,
-        session: Arc<Session>,
-        view: Arc<View>,
-        snapshot: Option<Snapshot>,
-    ) -> impl Future<Output = (Result<Statement, SqlError>, Told)> + use<> {
-        let now = self.0.host.wall_clock();
-        self.0.host.compute(Priority::Urgent, move || {
-            let tables = Noting { view, snapshot, told: RefCell::default() };
-            (Planner::shared().plan_in(&session, &text, &tables, now), tables.told.take())
-        })
+    /// The view may have a table that was made after `latest` was read. The snapshot then moves on to have it too, once the
+    /// voters have confirmed that one: no later statement may get an earlier snapshot.
+    async fn with_all_definitions(&self, view: &View, latest: Snapshot) -> Result<Snapshot, Error> {
+        let (needed, mut confirmed) = (view.all_defined_since(), latest);
+        while confirmed < needed {
+            confirmed = self.0.catalog.latest().await?;
+        }
+        Ok(latest.max(needed))
     }
 }

@@ -20,6 +20,11 @@ use crate::{Description, Output, Query, Session, SqlError, cut, output};
 pub trait Tables {
     fn table(&self, name: &str) -> Option<Arc<Table>>;
 
+    /// How many of a table's last columns the statement's own text does not see.
+    fn hidden_columns(&self, _table: &Table) -> usize {
+        0
+    }
+
     /// What `pg_catalog` lists.
     fn all(&self) -> Vec<Arc<Table>> {
         Vec::new()

@@ -27,6 +27,7 @@ use self::producers::Producers;
 use self::recent::Recent;
 use crate::change::{CellChange, Change, CommonChange};
 use crate::command::{Proposal, Verdict};
+use crate::dates::{Dates, FreedNames};
 use crate::roster::ClusterId;
 use crate::view::{Common, Holdings};
 use crate::{AccessChange, CellId, Command, Condition, Outcome, Refusal, Settings, View};
@@ -46,6 +47,7 @@ pub(crate) struct State {
     filling: OrdMap<(GroupId, TableId, bool), StripeId>,
     producers: Producers,
     recent: Recent,
+    freed_names: FreedNames,
     /// The snapshot of the newest append that has expired and been forgotten.
     newest_deleted: Snapshot,
     /// The last serial number given to a table, group or stripe.
@@ -198,12 +200,18 @@ impl State {
         let id = TableId(self.next_serial());
         let table = Table { id, name, schema, labels: Labels::default() };
         self.change_common(CommonChange::Table(Arc::new(table)));
+        self.define_since(id, self.snapshot);
         Ok(Outcome::Table(id))
     }
 
+    fn define_since(&mut self, id: TableId, since: Snapshot) {
+        self.change_common(CommonChange::Dates(id, Dates { since, added: Vec::new() }));
+    }
+
     fn drop_table(&mut self, table: TableId, cascade: bool) -> Decision {
-        self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
+        let name = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?.name.clone();
         self.drop_dependents(table, cascade)?;
+        self.freed_names.note(name, self.snapshot);
         self.drop_rollups(|rollup| rollup.table == table)?;
         self.change_common(CommonChange::TableDropped(table));
         self.producers.drop_table(table);
@@ -220,6 +228,9 @@ impl State {
         let schema =
             known.schema.with_column(name, ty, family, self.snapshot).map_err(|_| Refusal::Outdated)?;
         self.change_common(CommonChange::Table(Arc::new(Table { schema, ..Table::clone(known) })));
+        let mut dates = self.common.dates[&table].clone();
+        dates.added.push(self.snapshot);
+        self.change_common(CommonChange::Dates(table, dates));
         Ok(Outcome::Done)
     }
 

@@ -38,16 +38,26 @@ impl State {
         if view.bytes() + others.map(|other| other.bytes()).sum::<usize>() > MOST_BYTES {
             return Err(Refusal::TooMany);
         }
-        let id = old.map(|old| old.id).unwrap_or_else(|| TableId(self.next_serial()));
+        let (id, since) = match old {
+            Some(old) if **old == (SqlView { id: old.id, ..view.clone() }) => return Ok(Outcome::Done),
+            Some(old) => (old.id, self.snapshot),
+            None => (TableId(self.next_serial()), self.freed_names.free_since(&view.name)),
+        };
         self.change_common(CommonChange::SqlView(Arc::new(SqlView { id, ..view })));
+        self.define_since(id, since);
         Ok(Outcome::Done)
     }
 
     pub(super) fn drop_view(&mut self, view: TableId, cascade: bool) -> Decision {
         self.common.sql_views.get(&view).ok_or(Refusal::UnknownTable)?;
         self.drop_dependents(view, cascade)?;
-        self.change_common(CommonChange::SqlViewDropped(view));
+        self.remove_view(view);
         Ok(Outcome::Done)
+    }
+
+    fn remove_view(&mut self, view: TableId) {
+        self.freed_names.note(self.common.sql_views[&view].name.clone(), self.snapshot);
+        self.change_common(CommonChange::SqlViewDropped(view));
     }
 
     pub(super) fn drop_dependents(&mut self, of: TableId, cascade: bool) -> Result<(), Refusal> {
@@ -55,7 +65,7 @@ impl State {
         if !cascade && !dependents.is_empty() {
             return Err(Refusal::HasDependents);
         }
-        dependents.into_iter().for_each(|view| self.change_common(CommonChange::SqlViewDropped(view)));
+        dependents.into_iter().for_each(|view| self.remove_view(view));
         Ok(())
     }
 

@@ -73,9 +73,10 @@ fn status(error: &Error) -> StatusCode {
         | Error::BadRows(_) => StatusCode::BAD_REQUEST,
         Error::Unauthorized => StatusCode::UNAUTHORIZED,
         Error::Forbidden => StatusCode::FORBIDDEN,
-        Error::UnknownTable(_) | Error::UnknownSnapshot { .. } | Error::LostSnapshot(_) => {
-            StatusCode::NOT_FOUND
-        }
+        Error::UnknownTable(_)
+        | Error::MadeLater { .. }
+        | Error::UnknownSnapshot { .. }
+        | Error::LostSnapshot(_) => StatusCode::NOT_FOUND,
         Error::StaleSequence { .. } | Error::TooManyProducers | Error::Killed => StatusCode::CONFLICT,
         Error::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
         Error::Overloaded => StatusCode::TOO_MANY_REQUESTS,

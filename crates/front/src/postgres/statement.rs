@@ -59,7 +59,8 @@ impl Session<'_> {
         if script::statements(text).next().is_none() {
             return Ok(Description::default());
         }
-        let (port, permit, options) = (self.port, self.permit, self.options(parameters, None));
+        let (port, permit, options) =
+            (self.port, self.permit, self.options(parameters, self.state.snapshot()));
         let only = |columns| Description { columns: Some(columns), ..Description::default() };
         let description = match self.command(text)? {
             Command::Query => self.attend(port.peer.describe(permit, text, options)).await?,

@@ -30,12 +30,14 @@ pub(crate) struct Nesting {
 
 impl Nesting {
     /// The names of a table's or a view's columns, without those that are newer than the view that reads it.
+    /// Outside a view, the last `hidden` are left out.
     pub(super) fn visible<'a>(
         &self,
         id: TableId,
         names: impl ExactSizeIterator<Item = &'a String>,
+        hidden: usize,
     ) -> Vec<String> {
-        let width = *self.reads.borrow_mut().entry(id).or_insert(names.len());
+        let width = *self.reads.borrow_mut().entry(id).or_insert(names.len().saturating_sub(hidden));
         names.take(width).cloned().collect()
     }
 }
@@ -48,7 +50,7 @@ impl Binder<'_> {
         }
         let nesting = Nesting { depth, reads: RefCell::new(view.reads.iter().copied().collect()) };
         let plan = Binder { nesting, unbound: None, ..*self }.text(&view.query)?;
-        let names = self.nesting.visible(view.id, view.columns.iter().map(|(name, _)| name));
+        let names = self.nesting.visible(view.id, view.columns.iter().map(|(name, _)| name), 0);
         Ok(Relation::new(plan, Some(&view.name), names))
     }
 

@@ -1,0 +1,144 @@
+//! What the names in a statement stand for, at the snapshot at which it is answered.
+//!
+//! The catalog has only the newest tables and views, and an answer at a snapshot must never change. So a name that has got
+//! its meaning since is refused, and a column that has been added since is hidden, unless the statement needs it.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use catalog::View;
+use host::{Host, Priority};
+use layout::{Snapshot, SqlView, Table};
+use sql::{SqlError, Tables};
+
+use crate::Error;
+
+/// What the planner was told while it made a plan.
+#[derive(Default)]
+pub(crate) struct Told {
+    tables: Vec<(String, Option<Arc<Table>>)>,
+    views: Vec<(String, Option<Arc<SqlView>>)>,
+    pub listed_tables: bool,
+    asked_snapshot: bool,
+}
+
+impl Told {
+    /// Whether [`read_at`] would tell it the same.
+    pub fn holds_in(&self, view: &View, snapshot: Snapshot) -> bool {
+        let id = |table: &Arc<Table>| (table.id, table.schema.altered());
+        let is_same =
+            |(name, table): &(String, Option<_>)| view.table(name).map(id) == table.as_ref().map(id);
+        let has_same_views = self.views.iter().all(|(name, told)| view.sql_view(name) == told.as_ref());
+        has_same_views
+            && !self.listed_tables
+            && !self.asked_snapshot
+            && self.tables.iter().all(is_same)
+            && self.next_column(view, snapshot).is_none()
+    }
+
+    /// Refuses a snapshot at which one of the names may have stood for something else.
+    pub fn check_dates(&self, view: &View, snapshot: Snapshot) -> Result<(), Error> {
+        let tables = self.tables.iter().filter_map(|(name, table)| Some((name, table.as_ref()?.id)));
+        let views = self.views.iter().filter_map(|(name, view)| Some((name, view.as_ref()?.id)));
+        match tables.chain(views).map(|(name, id)| (view.defined_since(id), name)).max() {
+            Some((since, name)) if since > snapshot => {
+                Err(Error::MadeLater { name: name.clone(), since: since.0 })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// When one of its tables next got a column.
+    fn next_column(&self, view: &View, after: Snapshot) -> Option<Snapshot> {
+        let tables = self.tables.iter().filter_map(|(_, table)| table.as_deref());
+        tables.filter_map(|table| view.columns_added_after(table, after).first().copied()).min()
+    }
+}
+
+/// A view as the planner sees it.
+struct Noting {
+    view: Arc<View>,
+    snapshot: Option<Snapshot>,
+    /// Columns that were added later than this are hidden.
+    columns_of: Snapshot,
+    told: RefCell<Told>,
+}
+
+impl Noting {
+    fn show<T: Send + 'static, R: Read<T>>(
+        self,
+        host: &Host,
+        read: R,
+    ) -> impl Future<Output = (Result<T, SqlError>, Told)> + use<T, R> {
+        host.compute(Priority::Urgent, move || (read(&self), self.told.take()))
+    }
+}
+
+impl Tables for Noting {
+    fn table(&self, name: &str) -> Option<Arc<Table>> {
+        let table = self.view.table(name).cloned();
+        self.told.borrow_mut().tables.push((name.to_owned(), table.clone()));
+        table
+    }
+
+    fn hidden_columns(&self, table: &Table) -> usize {
+        self.view.columns_added_after(table, self.columns_of).len()
+    }
+
+    fn all(&self) -> Vec<Arc<Table>> {
+        self.told.borrow_mut().listed_tables = true;
+        self.view.tables().cloned().collect()
+    }
+
+    fn view(&self, name: &str) -> Option<Arc<SqlView>> {
+        let view = self.view.sql_view(name).cloned();
+        self.told.borrow_mut().views.push((name.to_owned(), view.clone()));
+        view
+    }
+
+    fn all_views(&self) -> Vec<Arc<SqlView>> {
+        self.told.borrow_mut().listed_tables = true;
+        self.view.sql_views().cloned().collect()
+    }
+
+    fn snapshot(&self) -> Option<Snapshot> {
+        self.told.borrow_mut().asked_snapshot = true;
+        self.snapshot
+    }
+}
+
+/// Has the planner `read` a statement with the newest tables and views, before the snapshot is known.
+///
+/// It runs on the compute pool, whose stacks are large, and where a slow plan holds up no ping.
+pub(crate) fn read_ahead<T: Send + 'static, R: Read<T>>(
+    host: &Host,
+    view: Arc<View>,
+    read: R,
+) -> impl Future<Output = (Result<T, SqlError>, Told)> + use<T, R> {
+    Noting { columns_of: view.snapshot(), view, snapshot: None, told: RefCell::default() }.show(host, read)
+}
+
+/// Has the planner `read` a statement with the columns that `snapshot` had. If that fails, the later ones are shown in the
+/// order in which they came, so that no column changes the meaning of a statement that could do without it.
+pub(crate) async fn read_at<T: Send + 'static>(
+    host: &Host,
+    view: &Arc<View>,
+    snapshot: Snapshot,
+    read: impl Read<T>,
+) -> (Result<T, SqlError>, Told) {
+    let mut columns_of = snapshot;
+    loop {
+        let tables =
+            Noting { view: view.clone(), snapshot: Some(snapshot), columns_of, told: RefCell::default() };
+        let (outcome, told) = tables.show(host, read.clone()).await;
+        match told.next_column(view, columns_of) {
+            Some(added) if outcome.is_err() => columns_of = added,
+            _ => return (outcome, told),
+        }
+    }
+}
+
+/// Plans or describes one statement.
+pub(crate) trait Read<T>: FnOnce(&dyn Tables) -> Result<T, SqlError> + Clone + Send + 'static {}
+
+impl<T, F: FnOnce(&dyn Tables) -> Result<T, SqlError> + Clone + Send + 'static> Read<T> for F {}
