@@ -191,7 +191,7 @@ def test_a_peer_that_has_read_one_sees_each_append_and_each_old_snapshot(cluster
     for name in "abc":
         snapshots.append(cluster.deliver("names", f"name\n{name}\n", peer=1)["snapshot"])
         assert names()["rows"][-1] == [name]
-    assert names()["stats"]["network_bytes"] == 0, "the root keeps the rows while they do not change"
+    assert names()["stats"]["routes"] == [], "the root keeps the rows while they do not change"
     assert [len(names(snapshot=snapshot)["rows"]) for snapshot in snapshots + snapshots[::-1]] == [0, 1, 2, 3, 3, 2, 1, 0]
     cluster.ask("DROP TABLE names")
     cluster.ask("CREATE LOOKUP TABLE names (name VARCHAR)")

@@ -65,6 +65,11 @@ impl Job {
         job
     }
 
+    /// One that needs the same stripes as any job with this `WHERE`, and computes nothing.
+    pub fn of_rows(table: TableId, conjuncts: &[Expr]) -> Self {
+        Self { filters: Vec::new(), ..Self::new(table, conjuncts, Vec::new(), Vec::new()) }
+    }
+
     /// The keys, the filters, and the measures' arguments and filters.
     pub fn expressions(&self) -> impl Iterator<Item = &Expr> {
         let measured =

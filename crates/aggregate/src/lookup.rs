@@ -10,12 +10,14 @@ use arrow::compute::take;
 use arrow::datatypes::Int64Type;
 use layout::Table;
 
-use crate::{Aggregate, Aggregation, Error, Expr, Finished, Function, Result, Scatter, Wanted};
+use crate::{Aggregate, Aggregation, Error, Expr, Finished, Function, Job, Result, Scatter, Wanted};
 
 /// In no particular order.
 pub async fn read_lookup(table: &Table, scatter: &dyn Scatter) -> Result<Finished> {
     assert!(table.schema.is_lookup(), "the rows of a log are never gathered");
     if let Some(rows) = scatter.cached_lookup(table) {
+        // Nothing is answered from a stripe that has fewer than ten fragments, whatever is remembered of it.
+        scatter.check_reach(&Job::of_rows(table.id, &[])).await?;
         return Ok(rows);
     }
     let aggregation = Aggregation {

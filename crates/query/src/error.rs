@@ -42,11 +42,12 @@ pub struct LostRange {
 }
 
 impl LostRange {
-    /// Joins the ranges that overlap, and puts them in order.
+    /// Joins each table's ranges that overlap, and puts them in order.
     pub(crate) fn coalesce(mut ranges: Vec<LostRange>) -> Vec<LostRange> {
         ranges.sort();
         ranges.dedup_by(|next, last| {
             let joined = match (last.time, next.time) {
+                _ if last.table != next.table => return false,
                 (None, None) => None,
                 (Some((from, to)), Some(more)) if more.0 <= to => Some((from, to.max(more.1))),
                 _ => return false,

@@ -63,6 +63,8 @@ pub(crate) struct Round {
     pub ask: Arc<Ask>,
     /// Set if the cell has answered a round of this job, and so had enough of every stripe within reach.
     pub earlier: Option<Arc<Avoided>>,
+    /// Nothing is to be read. The reply only names the ranges that could not be.
+    pub census_only: bool,
 }
 
 /// The members that tasks were done without, by [`Portion::key`]. That says which leads have their partial results.

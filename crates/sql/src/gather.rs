@@ -5,10 +5,11 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use aggregate::{Aggregate, Aggregation, Function, JoinKind, Wanted};
+use aggregate::{Aggregate, Aggregation, Function, Job, JoinKind, Wanted};
 use arrow::array::{ArrayRef, new_null_array};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, DFSchemaRef, Result, ScalarValue};
+use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, UserDefinedLogicalNodeCore, lit};
 use layout::{ColumnId, Table};
 
@@ -134,6 +135,16 @@ impl Gather {
             false => self.needed.of_groups(&self.output, &types.collect::<Result<Vec<_>, _>>()?),
         };
         Ok(Aggregation { table: self.table.id, filter, keys, aggregates, wanted })
+    }
+
+    /// The rows that it reads, as far as the tests without a subquery tell.
+    pub fn rows(&self) -> Job {
+        let (filter, input) = match self.parts.joins.first() {
+            Some(join) => (&join.filter, &join.input),
+            None => (&self.parts.filter, &self.input),
+        };
+        let tests = filter.iter().flat_map(split_conjunction).filter_map(|test| convert(test, input).ok());
+        Job::of_rows(self.table.id, &tests.collect::<Vec<_>>())
     }
 
     /// What the peers will be asked, as far as that is known before anything has run.

@@ -1,5 +1,6 @@
 //! Runs a planned query: its gathers through a [`Scatter`], then the rest in memory.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use aggregate::{Aggregation, Bound, Finished, Job, Scatter, check_expressions, checkpoint, read_lookup};
@@ -12,6 +13,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use host::Priority;
+use itertools::Itertools;
 use layout::Table;
 
 use crate::above::{FAILED, Gathered, compute, defer, true_cause, used_bytes};
@@ -78,8 +80,12 @@ impl Query {
 
     /// Dropping the future stops all of the query's work.
     pub async fn run(&self, scatter: Arc<dyn Scatter>) -> Result<Output, SqlError> {
-        let run = Run { scatter, started: Mutex::default() };
-        let gathered = run.gather_all(&self.written).await?;
+        let run = Run { scatter, started: Mutex::default(), narrowed: Mutex::default() };
+        let gathered = run.gather_all(&self.written).await;
+        if gathered.is_err() && run.scatter.has_lost_rows() {
+            run.check_all(self.written.clone()).await;
+        }
+        let gathered = gathered?;
         let bounds = bounds_of(&self.written, &gathered);
         let batches = Planner::shared().above.execute(&self.runnable, gathered, &*run.scatter).await?;
         Output::new(output::columns(self.written.schema(), bounds), &batches)
@@ -93,6 +99,8 @@ struct Run {
     scatter: Arc<dyn Scatter>,
     /// A CTE that is read twice is gathered once.
     started: Mutex<Vec<(Arc<Request>, Pending)>>,
+    /// The rows that each gather with subqueries reads, once those have been answered.
+    narrowed: Mutex<BTreeMap<usize, Job>>,
 }
 
 #[derive(PartialEq)]
@@ -142,13 +150,43 @@ impl Run {
     }
 
     async fn aggregate(&self, gather: Arc<Gather>, answers: Vec<Answer>) -> Result<Finished, SqlError> {
-        let table = gather.table.clone();
-        let (aggregation, joins) =
-            compute(&*self.scatter, Priority::Urgent, move || lower(&gather, &answers)).await?;
+        let (table, number, has_subqueries) = (gather.table.clone(), gather.number, !answers.is_empty());
+        let (aggregation, joins, rows) = compute(&*self.scatter, Priority::Urgent, move || {
+            let (aggregation, joins) = lower(&gather, &answers)?;
+            let filter = joins.first().map_or(&aggregation.filter, |join| &join.filter);
+            let rows = has_subqueries.then(|| Job::of_rows(aggregation.table, filter));
+            Ok::<_, SqlError>((aggregation, joins, rows))
+        })
+        .await?;
+        self.narrowed.lock().expect("nothing panics under this lock").extend(rows.map(|rows| (number, rows)));
         Ok(match joins.is_empty() {
             true => self.start(Request::Aggregation(aggregation)).await?,
             false => aggregation.run_on_join(&table, joins, &*self.scatter).await?,
         })
+    }
+
+    /// The first gather to miss some rows ends the others, but the error must name those that they would have missed too.
+    async fn check_all(&self, plan: Arc<LogicalPlan>) {
+        let mut narrowed =
+            std::mem::take(&mut *self.narrowed.lock().expect("nothing panics under this lock"));
+        let jobs = compute(&*self.scatter, Priority::Urgent, move || {
+            let (mut jobs, mut plans) = (BTreeMap::new(), vec![plan]);
+            while let Some(plan) = plans.pop() {
+                for gather in Leaf::all_of(&plan) {
+                    jobs.entry(gather.number).or_insert_with(|| {
+                        plans.extend(gather.parts.subqueries());
+                        narrowed.remove(&gather.number).unwrap_or_else(|| gather.rows())
+                    });
+                }
+            }
+            jobs
+        });
+        let jobs = jobs.await;
+        if jobs.len() > 1 {
+            let distinct: Vec<Job> = jobs.into_values().unique().collect();
+            let check = |job| async move { _ = self.scatter.check_reach(&job).await };
+            stream::iter(distinct).for_each_concurrent(AT_ONCE, check).await;
+        }
     }
 
     fn start(&self, request: Request) -> Pending {

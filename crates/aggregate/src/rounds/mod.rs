@@ -32,6 +32,16 @@ pub trait Scatter: Send + Sync {
     /// The future may go unpolled for as long as the query runs, so it must hold nothing that other rounds wait for.
     async fn scatter(&self, job: &Job, ask: &Ask) -> Result<Reply>;
 
+    /// Fails as [`Scatter::scatter`] would if some of the job's rows are out of reach, but reads none.
+    async fn check_reach(&self, _job: &Job) -> Result<()> {
+        Ok(())
+    }
+
+    /// Whether the query has failed for rows that are out of reach. Its error names all those of the jobs checked after that.
+    fn has_lost_rows(&self) -> bool {
+        false
+    }
+
     /// The asker is about to take so many more bytes of memory. An error ends the query.
     fn make_room(&self, _bytes: usize) -> Result<()> {
         Ok(())

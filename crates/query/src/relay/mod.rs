@@ -99,7 +99,8 @@ impl Round {
         if view.has_lost(self.altered) || !fits(table, self.job.expressions(), &self.job.ranges) {
             return Err(unable("a job does not fit its table"));
         }
-        let _page = if self.ask.page() > 0 { node.pages.acquire().await.ok() } else { None };
+        let is_later_page = self.ask.page() > 0 && !self.census_only;
+        let _page = if is_later_page { node.pages.acquire().await.ok() } else { None };
 
         let (mut gathered, mut groups, mut traffic) =
             (Gathered::default(), BTreeSet::new(), Traffic::default());
@@ -172,6 +173,9 @@ impl<'a> Relay<'a> {
 
     /// A lost range ends it at once, but an answer waits to hear that there is none.
     async fn answer(&self, view: &View, wanted: &[Wanted]) -> Result<Gathered, Failure> {
+        if self.round.census_only {
+            return Ok(Gathered { lost: self.census(view, wanted).await?, ..Gathered::default() });
+        }
         if self.round.earlier.is_some() {
             return self.read(view, wanted).await;
         }

@@ -120,6 +120,7 @@ impl Chain<'_> {
             job: Arc::new(definition.job(table)),
             ask: Arc::new(Ask::All),
             earlier: None,
+            census_only: false,
         };
         let known = match self.builds() {
             [] => None,

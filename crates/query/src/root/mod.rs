@@ -39,6 +39,8 @@ pub(crate) struct Root {
     query: u64,
     began: Instant,
     rounds: AtomicU32,
+    /// Counts down. A census is not counted among the rounds, of which only the first can be refused as new work.
+    censuses: AtomicU32,
     snapshot: Snapshot,
     options: Options,
     /// The catalog when the query began, which still has a table that is dropped meanwhile.
@@ -62,6 +64,7 @@ impl Root {
             options,
             began: Instant::now(),
             rounds: AtomicU32::new(0),
+            censuses: AtomicU32::new(u32::MAX),
             answered: Mutex::default(),
             report: Mutex::default(),
             aborted: Mutex::default(),
@@ -72,13 +75,13 @@ impl Root {
         std::mem::take(&mut *self.report.lock())
     }
 
-    /// Runs a round as a task of its own, which ends when this future is dropped.
+    /// Runs a round as a task of its own, which ends when this future is dropped. With nothing to `ask`, it is a census.
     ///
     /// Whoever asks for several pages at once leaves the others unpolled while it works on one. What a round does at this
     /// peer holds permits, which that very work may need, so a round must end whether or not its asker polls it.
-    async fn spawn_round(&self, job: &Job, ask: &Ask) -> Result<Gathered, Failure> {
-        let (root, job, ask) = (self.me.upgrade().expect("it is borrowed"), job.clone(), ask.clone());
-        let round = tokio::spawn(async move { root.round_of_retained(&job, &ask).await });
+    async fn spawn_round(&self, job: &Job, ask: Option<&Ask>) -> Result<Gathered, Failure> {
+        let (root, job, ask) = (self.me.upgrade().expect("it is borrowed"), job.clone(), ask.cloned());
+        let round = tokio::spawn(async move { root.round_of_retained(&job, ask.as_ref()).await });
         AbortOnDropHandle::new(round).await.unwrap_or_else(|error| match error.try_into_panic() {
             Ok(panic) => std::panic::resume_unwind(panic),
             Err(shutting_down) => Err(unable(shutting_down)),
@@ -86,7 +89,7 @@ impl Root {
     }
 
     /// If stripes are deleted from under a round, the catalog tells whether it needed any of their rows.
-    async fn round_of_retained(&self, job: &Job, ask: &Ask) -> Result<Gathered, Failure> {
+    async fn round_of_retained(&self, job: &Job, ask: Option<&Ask>) -> Result<Gathered, Failure> {
         let catalog = &self.node.catalog;
         let mut view = catalog.view_at(self.snapshot, None).await?;
         loop {
@@ -110,17 +113,21 @@ impl Root {
         }
     }
 
-    async fn round(&self, view: &Arc<View>, job: &Job, ask: &Ask) -> Result<Gathered, Failure> {
+    async fn round(&self, view: &Arc<View>, job: &Job, ask: Option<&Ask>) -> Result<Gathered, Failure> {
+        let (census_only, ask) = (ask.is_none(), ask.unwrap_or(&Ask::All));
         let (name, job, ask) = (digest_of(&(job, ask.pass())), Arc::new(job.clone()), Arc::new(ask.clone()));
         let claim = Claim { query: self.query, age: self.began.elapsed(), cost: Duration::ZERO };
-        let origin =
-            Origin { claim, round: self.rounds.fetch_add(1, Ordering::Relaxed), options: self.options };
+        let number = match census_only {
+            true => self.censuses.fetch_sub(1, Ordering::Relaxed),
+            false => self.rounds.fetch_add(1, Ordering::Relaxed),
+        };
+        let origin = Origin { claim, round: number, options: self.options };
         let altered = self.tables.table_by_id(job.table).map(|it| it.schema.altered()).unwrap_or_default();
-        let round = &Round { origin, snapshot: self.snapshot, altered, job, ask, earlier: None };
+        let round = &Round { origin, snapshot: self.snapshot, altered, job, ask, earlier: None, census_only };
         let ask_cell = async |(cell, relays)| {
             let earlier = self.answered.lock().get(&(name, cell)).cloned();
             let mut gathered = self.ask_cell(view, cell, relays, &Round { earlier, ..round.clone() }).await?;
-            if gathered.lost.is_empty() {
+            if gathered.lost.is_empty() && !census_only {
                 let avoided = Arc::new(std::mem::take(&mut gathered.avoided));
                 self.answered.lock().entry((name, cell)).or_insert(avoided);
             }
@@ -160,37 +167,20 @@ impl Root {
         Ok(gathered)
     }
 
-    fn table_name(&self, job: &Job) -> String {
-        self.tables.table_by_id(job.table).map(|table| table.name.clone()).unwrap_or_default()
-    }
-
-    fn version_of(&self, lookup: &Table) -> Version {
-        let snapshot = self.tables.lookup_unchanged_since(lookup.id, self.snapshot);
-        Version { table: lookup.id, columns: lookup.schema.columns().len(), snapshot }
-    }
-
-    fn abort(&self, why: QueryError) -> aggregate::Error {
-        self.aborted.lock().get_or_insert(why);
-        aggregate::Error::Aborted
-    }
-}
-
-#[async_trait::async_trait]
-impl Scatter for Root {
-    async fn scatter(&self, job: &Job, ask: &Ask) -> aggregate::Result<Reply> {
-        let Gathered { mut replies, report, lost, .. } =
-            self.spawn_round(job, ask).await.map_err(|failure| match failure {
-                Failure::Data(error) => error,
-                Failure::Dropped => self.abort(SqlError::UnknownTable(self.table_name(job)).into()),
-                Failure::NoMeetingPlace => self.abort(QueryError::NoMeetingPlace),
-                Failure::Busy
-                | Failure::NoMemory
-                | Failure::Lengthy { .. }
-                | Failure::NotBegun
-                | Failure::Moved
-                | Failure::Missing(_)
-                | Failure::Unable => self.abort(QueryError::Overloaded),
-            })?;
+    /// The round's one reply, or else the query's error.
+    fn conclude(&self, job: &Job, round: Result<Gathered, Failure>) -> aggregate::Result<Reply> {
+        let Gathered { mut replies, report, lost, .. } = round.map_err(|failure| match failure {
+            Failure::Data(error) => error,
+            Failure::Dropped => self.abort(SqlError::UnknownTable(self.table_name(job)).into()),
+            Failure::NoMeetingPlace => self.abort(QueryError::NoMeetingPlace),
+            Failure::Busy
+            | Failure::NoMemory
+            | Failure::Lengthy { .. }
+            | Failure::NotBegun
+            | Failure::Moved
+            | Failure::Missing(_)
+            | Failure::Unable => self.abort(QueryError::Overloaded),
+        })?;
         if !lost.is_empty() {
             return Err(self.abort(QueryError::Unavailable(LostRange::coalesce(lost))));
         }
@@ -201,6 +191,41 @@ impl Scatter for Root {
         whole.add(report);
         (whole.peers_asked, whole.rounds) = (peers_asked, whole.rounds + 1);
         Ok(replies.pop().unwrap_or_default())
+    }
+
+    fn table_name(&self, job: &Job) -> String {
+        self.tables.table_by_id(job.table).map(|table| table.name.clone()).unwrap_or_default()
+    }
+
+    fn version_of(&self, lookup: &Table) -> Version {
+        let snapshot = self.tables.lookup_unchanged_since(lookup.id, self.snapshot);
+        Version { table: lookup.id, columns: lookup.schema.columns().len(), snapshot }
+    }
+
+    /// The first reason stands, but lost ranges add up.
+    fn abort(&self, why: QueryError) -> aggregate::Error {
+        match (&mut *self.aborted.lock(), why) {
+            (Some(QueryError::Unavailable(known)), QueryError::Unavailable(more)) => {
+                *known = LostRange::coalesce([std::mem::take(known), more].concat());
+            }
+            (first, why) => _ = first.get_or_insert(why),
+        }
+        aggregate::Error::Aborted
+    }
+}
+
+#[async_trait::async_trait]
+impl Scatter for Root {
+    async fn scatter(&self, job: &Job, ask: &Ask) -> aggregate::Result<Reply> {
+        self.conclude(job, self.spawn_round(job, Some(ask)).await)
+    }
+
+    async fn check_reach(&self, job: &Job) -> aggregate::Result<()> {
+        self.conclude(job, self.spawn_round(job, None).await).map(drop)
+    }
+
+    fn has_lost_rows(&self) -> bool {
+        matches!(*self.aborted.lock(), Some(QueryError::Unavailable(_)))
     }
 
     async fn compute(&self, priority: host::Priority, work: host::Job) {
