@@ -3,39 +3,47 @@
 //! A relative bound survives whatever only scales a value. After any other computation nothing is promised, and
 //! the column says so with a bound of confidence 0, so that it is never taken for exact.
 
+use std::collections::BTreeMap;
+
 use aggregate::{Bound, BoundKind};
 use arrow::datatypes::DataType;
-use datafusion::common::Column;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema};
+use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator};
 
+use crate::above::Series;
 use crate::gather::{Gather, Leaf};
 
 type Bounds = Vec<Option<Bound>>;
 
+/// The gathers that have an approximate column, by their numbers.
+pub(crate) type OfGathers = BTreeMap<usize, Bounds>;
+
 const NO_PROMISE: Bound = Bound { kind: BoundKind::Relative, error: 1.0, confidence: 0.0 };
 
-/// The bound of each of a plan's columns, given those of each gather's.
-pub(crate) fn of_plan(plan: &LogicalPlan, gathered: &dyn Fn(&Gather) -> Bounds) -> Bounds {
-    if let Some(gather) = Leaf::of(plan) {
-        return gathered(gather);
+/// The bound of each of a plan's columns.
+pub(crate) fn of_plan(plan: &LogicalPlan, gathers: &OfGathers) -> Bounds {
+    match gathers.is_empty() {
+        true => vec![None; plan.schema().fields().len()],
+        false => Scope { inputs: Vec::new(), outer: None, gathers }.of_plan(plan),
     }
-    let inputs: Vec<_> = plan.inputs().into_iter().map(|input| (input, of_plan(input, gathered))).collect();
-    let scope = Scope { inputs, gathered };
-    let of = |exprs: &[Expr]| exprs.iter().map(|expr| scope.of_expr(expr)).collect::<Bounds>();
-    let width = plan.schema().fields().len();
-    let mut bounds = match (plan, &scope.inputs[..]) {
-        (LogicalPlan::Projection(projection), _) => of(&projection.expr),
-        (LogicalPlan::Aggregate(node), _) => [of(&node.group_expr), of(&node.aggr_expr)].concat(),
-        (LogicalPlan::Window(window), [(_, input)]) => [input.clone(), of(&window.window_expr)].concat(),
-        (LogicalPlan::Union(_), inputs) => (0..width)
-            .map(|column| inputs.iter().filter_map(|(_, input)| input[column]).reduce(looser))
-            .collect(),
-        (_, [(_, input)]) => input.clone(),
-        _ => plan.schema().columns().iter().map(|column| scope.of_column(column)).collect(),
-    };
-    bounds.resize(width, None);
-    bounds
+}
+
+/// The bounds of a gather's columns. The peers gave their `own`, and took the answers of its subqueries for exact.
+pub(crate) fn of_gather(gather: &Gather, own: Bounds, gathers: &OfGathers) -> Bounds {
+    if gathers.is_empty() {
+        return own;
+    }
+    let mut scope = Scope { inputs: Vec::new(), outer: None, gathers };
+    for join in &gather.parts.joins {
+        // The other side is exact, or the join would have been refused.
+        let mut bounds = scope.of_all(&join.columns);
+        bounds.resize(join.output.fields().len(), None);
+        scope.inputs = vec![(&join.output, bounds)];
+    }
+    let written = [scope.of_all(&gather.parts.keys), scope.of_all(&gather.parts.aggregates)].concat();
+    written.into_iter().zip(own).map(|(written, own)| written.or(own)).collect()
 }
 
 fn looser(a: Bound, b: Bound) -> Bound {
@@ -46,21 +54,62 @@ fn looser(a: Bound, b: Bound) -> Bound {
 }
 
 struct Scope<'a> {
-    inputs: Vec<(&'a LogicalPlan, Bounds)>,
-    gathered: &'a dyn Fn(&Gather) -> Bounds,
+    inputs: Vec<(&'a DFSchema, Bounds)>,
+    /// What a correlated or a `LATERAL` subquery may read.
+    outer: Option<&'a Scope<'a>>,
+    gathers: &'a OfGathers,
 }
 
 impl Scope<'_> {
+    /// For a plan that may read this scope's columns as outer ones.
+    fn of_plan(&self, plan: &LogicalPlan) -> Bounds {
+        let width = plan.schema().fields().len();
+        if let Some(gather) = Leaf::of(plan) {
+            return self.gathers.get(&gather.number).cloned().unwrap_or_else(|| vec![None; width]);
+        }
+        let mut scope = Scope { inputs: Vec::new(), outer: Some(self), gathers: self.gathers };
+        for input in plan.inputs() {
+            // The right side of a join may read the left.
+            let bounds = scope.of_plan(input);
+            scope.inputs.push((input.schema(), bounds));
+        }
+        let of = |exprs: &[Expr]| scope.of_all(exprs);
+        let mut bounds = match (plan, &scope.inputs[..]) {
+            (LogicalPlan::Projection(projection), _) => of(&projection.expr),
+            (LogicalPlan::Aggregate(node), _) => [of(&node.group_expr), of(&node.aggr_expr)].concat(),
+            (LogicalPlan::Window(window), [(_, input)]) => [input.clone(), of(&window.window_expr)].concat(),
+            (LogicalPlan::Union(_), inputs) => (0..width)
+                .map(|column| inputs.iter().filter_map(|(_, input)| input[column]).reduce(looser))
+                .collect(),
+            // Its values are sums of the start and the step. The stop only filters.
+            (_, [(_, input)]) if Series::is(plan) => vec![input[0].or(input[2]).map(|_| NO_PROMISE)],
+            (_, [(_, input)]) => input.clone(),
+            _ => plan.schema().columns().iter().map(|column| scope.of_column(column)).collect(),
+        };
+        bounds.resize(width, None);
+        bounds
+    }
+
     fn of_column(&self, column: &Column) -> Option<Bound> {
-        self.inputs.iter().find_map(|(input, bounds)| bounds[input.schema().maybe_index_of_column(column)?])
+        let own =
+            |(schema, bounds): &(&DFSchema, Bounds)| Some(bounds[schema.maybe_index_of_column(column)?]);
+        self.inputs.iter().find_map(own).unwrap_or_else(|| self.outer?.of_column(column))
+    }
+
+    fn of_all(&self, exprs: &[Expr]) -> Bounds {
+        exprs.iter().map(|expr| self.of_expr(expr)).collect()
     }
 
     fn of_expr(&self, expr: &Expr) -> Option<Bound> {
         let scaled = |bound: Bound| if bound.kind == BoundKind::Relative { bound } else { NO_PROMISE };
         match expr {
-            Expr::Column(column) => self.of_column(column),
+            Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => self.of_column(column),
             Expr::Alias(alias) => self.of_expr(&alias.expr),
-            Expr::ScalarSubquery(subquery) => of_plan(&subquery.subquery, self.gathered)[0],
+            Expr::ScalarSubquery(subquery) => self.of_plan(&subquery.subquery)[0],
+            Expr::InSubquery(InSubquery { expr, subquery, .. })
+            | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
+                self.of_expr(expr).or(self.of_plan(&subquery.subquery)[0]).map(|_| NO_PROMISE)
+            }
             Expr::Negative(operand) => self.of_expr(operand),
             Expr::Cast(cast) if *cast.field.data_type() == DataType::Float64 => self.of_expr(&cast.expr),
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
@@ -91,8 +140,6 @@ impl Scope<'_> {
 
     fn is_double(&self, expr: &Expr) -> bool {
         use datafusion::logical_expr::ExprSchemable;
-        self.inputs
-            .iter()
-            .any(|(input, _)| expr.get_type(input.schema()).is_ok_and(|ty| ty == DataType::Float64))
+        self.inputs.iter().any(|(input, _)| expr.get_type(*input).is_ok_and(|ty| ty == DataType::Float64))
     }
 }

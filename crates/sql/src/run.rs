@@ -91,13 +91,14 @@ type Pending = Shared<BoxFuture<'static, Result<Finished, aggregate::Error>>>;
 /// One run of one query.
 struct Run {
     scatter: Arc<dyn Scatter>,
-    /// A CTE that is read twice is gathered once.
+    /// A CTE that is read twice is gathered once. A second time might keep others of the groups that tie at a `LIMIT`.
     started: Mutex<Vec<(Arc<Request>, Pending)>>,
 }
 
 #[derive(PartialEq)]
 enum Request {
     Aggregation(Aggregation),
+    Joined(Aggregation, Arc<Table>, Vec<aggregate::Join>),
     Lookup(Arc<Table>),
 }
 
@@ -105,6 +106,9 @@ impl Request {
     async fn run(&self, scatter: &dyn Scatter) -> Result<Finished, aggregate::Error> {
         match self {
             Self::Aggregation(aggregation) => aggregation.run(scatter).await,
+            Self::Joined(aggregation, table, joins) => {
+                aggregation.run_on_join(table, joins.clone(), scatter).await
+            }
             Self::Lookup(table) => read_lookup(table, scatter).await,
         }
     }
@@ -122,7 +126,7 @@ impl Run {
         if gather.table.schema.is_lookup() {
             return Ok(self.start(Request::Lookup(gather.table.clone())).await?);
         }
-        let mut answers = Vec::new();
+        let (mut answers, mut inner) = (Vec::new(), bounds::OfGathers::new());
         for plan in gather.parts.subqueries() {
             let above = &Planner::shared().above;
             let written = (*plan).clone();
@@ -134,21 +138,26 @@ impl Run {
             {
                 return Err(SqlError::unsupported("a join of a table's rows with approximate values"));
             }
+            inner.extend(bounds_of_gathers(&gathered));
             answers.push((plan, defer(above.execute(&runnable, gathered, &*self.scatter).await)?));
         }
         let failures: Vec<_> =
             answers.iter().filter_map(|(_, answer)| answer.as_ref().err().cloned()).collect();
-        self.aggregate(gather, answers).await.map_err(|error| true_cause(error, failures.iter()))
+        let finished = self.aggregate(gather.clone(), answers).await;
+        let mut finished = finished.map_err(|error| true_cause(error, failures.iter()))?;
+        finished.bounds = bounds::of_gather(&gather, finished.bounds, &inner);
+        Ok(finished)
     }
 
     async fn aggregate(&self, gather: Arc<Gather>, answers: Vec<Answer>) -> Result<Finished, SqlError> {
         let table = gather.table.clone();
         let (aggregation, joins) =
             compute(&*self.scatter, Priority::Urgent, move || lower(&gather, &answers)).await?;
-        Ok(match joins.is_empty() {
-            true => self.start(Request::Aggregation(aggregation)).await?,
-            false => aggregation.run_on_join(&table, joins, &*self.scatter).await?,
-        })
+        let request = match joins.is_empty() {
+            true => Request::Aggregation(aggregation),
+            false => Request::Joined(aggregation, table, joins),
+        };
+        Ok(self.start(request).await?)
     }
 
     fn start(&self, request: Request) -> Pending {
@@ -165,13 +174,13 @@ impl Run {
 }
 
 fn bounds_of(plan: &LogicalPlan, gathered: &Gathered) -> Vec<Option<Bound>> {
-    match gathered.values().flatten().any(|finished| finished.bounds.iter().any(Option::is_some)) {
-        true => bounds::of_plan(plan, &|gather| match &gathered[&gather.number] {
-            Ok(finished) => finished.bounds.clone(),
-            Err(_) => vec![None; gather.output.fields().len()],
-        }),
-        false => vec![None; plan.schema().fields().len()],
-    }
+    bounds::of_plan(plan, &bounds_of_gathers(gathered))
+}
+
+fn bounds_of_gathers(gathered: &Gathered) -> bounds::OfGathers {
+    let finished = gathered.iter().filter_map(|(&number, result)| Some((number, result.as_ref().ok()?)));
+    let approximate = finished.filter(|(_, finished)| finished.bounds.iter().any(Option::is_some));
+    approximate.map(|(number, finished)| (number, finished.bounds.clone())).collect()
 }
 
 /// The rows of one of a gather's [subqueries](crate::gather::Parts::subqueries), or the error that its data caused.

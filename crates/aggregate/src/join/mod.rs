@@ -26,6 +26,7 @@ use crate::{
 };
 
 /// The rows so far, which at first are the log's, are the left side.
+#[derive(Clone, PartialEq)]
 pub struct Join {
     /// Which of the rows so far take part.
     pub filter: Vec<Expr>,

@@ -1,7 +1,7 @@
 //! `CREATE TABLE` and `DROP TABLE`. The grammar is ours, for the sake of `FAMILY` and `INDEX`, and so that a
 //! constraint that we would not enforce is refused instead of ignored.
 
-use datafusion::sql::sqlparser::ast::{DataType, ExactNumberInfo};
+use datafusion::sql::sqlparser::ast::{DataType, ExactNumberInfo, TimezoneInfo};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
@@ -145,7 +145,7 @@ pub(super) fn column(parser: &mut Parser, verb: &str) -> Result<(String, Type, b
     let ty = column_type(&written).ok_or_else(|| {
         SqlError::Unsupported(format!(
             "the type {written} of {name} is not supported; use BOOLEAN, SMALLINT, INT, BIGINT, \
-             DECIMAL(p, s) of up to 18 digits, DOUBLE, VARCHAR, DATE or TIMESTAMP"
+             DECIMAL(p, s) of up to 18 digits, DOUBLE, VARCHAR, DATE or TIMESTAMP, which holds UTC"
         ))
     })?;
     let nullable =
@@ -185,7 +185,10 @@ pub(crate) fn column_type(written: &DataType) -> Option<Type> {
         // A length is accepted, for the sake of existing DDL, and is not enforced.
         DataType::Varchar(_) | DataType::CharacterVarying(_) | DataType::Text => Type::Varchar,
         DataType::Date => Type::Date,
-        DataType::Timestamp(None | Some(6), _) => Type::Timestamp,
+        // A stored type has no mark for a zone, which decides which way `AT TIME ZONE` converts.
+        DataType::Timestamp(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
+            Type::Timestamp
+        }
         _ => return None,
     })
 }
