@@ -18,8 +18,9 @@ use datafusion::sql::sqlparser::ast::{
 use super::scope::Scope;
 use super::{Binder, unsupported, window, wrong};
 use crate::Mistake;
+use crate::algebra::columns_read;
 use crate::cut::reads_rows;
-use crate::functions::row;
+use crate::functions::{ignores_order, row};
 use crate::syntax::folded;
 
 impl Binder<'_> {
@@ -49,8 +50,14 @@ impl Binder<'_> {
             Expr::Column(leaf) => self.budget.copy(&leaves.found[&leaf.name].0).map(Transformed::yes),
             Expr::Alias(alias) => Ok(Transformed::yes(*alias.expr)),
             // By the standard it belongs to the enclosing query, and would make that an aggregation.
-            Expr::AggregateFunction(_) if node.contains_outer() && !node.any_column_refs() => {
+            Expr::AggregateFunction(_) if reads_only_outer(&node, scope) => {
                 unsupported("an aggregate of nothing but an enclosing query's columns")
+            }
+            // DataFusion would pass the keys as more arguments, which a count takes for more that must not be NULL.
+            Expr::AggregateFunction(mut call) => {
+                let matters = !ignores_order(call.func.name());
+                call.params.order_by.retain(|key| matters && key.expr.as_literal().is_none());
+                Ok(Transformed::yes(Expr::AggregateFunction(call)))
             }
             Expr::WindowFunction(call) => window::checked(*call).map(Transformed::yes),
             other => Ok(Transformed::no(other)),
@@ -64,6 +71,13 @@ impl Binder<'_> {
         refuse_calls(&expr, clause)?;
         Ok(expr)
     }
+}
+
+/// Whether the call reads columns, itself or in its subqueries, and all of them are an enclosing query's.
+fn reads_only_outer(call: &Expr, scope: &Scope) -> bool {
+    let read = columns_read(call);
+    let reads_own = call.any_column_refs() || scope.attributes.iter().any(|at| read.contains(&at.column));
+    !reads_own && (call.contains_outer() || !read.is_empty())
 }
 
 pub(super) fn refuse_calls(expr: &Expr, place: &str) -> Result<()> {
@@ -93,7 +107,14 @@ impl VisitorMut for Leaves<'_> {
 
     fn post_visit_expr(&mut self, written: &mut ast::Expr) -> ControlFlow<DataFusionError> {
         let ast::Expr::Function(call) = written else { return ControlFlow::Continue(()) };
-        self.whole_rows(call).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+        self.whole_rows(call).map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
+        // DataFusion's are unsigned, and so could not be negated.
+        if window::gives_number(call) {
+            let (kind, data_type) = (ast::CastKind::Cast, ast::DataType::BigInt(None));
+            let expr = Box::new(replace(written, ast::Expr::value(ast::Value::Null)));
+            *written = ast::Expr::Cast { kind, expr, data_type, array: false, format: None };
+        }
+        ControlFlow::Continue(())
     }
 }
 

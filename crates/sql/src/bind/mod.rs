@@ -5,6 +5,7 @@
 //! that is like no other (see [`crate::algebra`]), and each operator is typed before anything is built on it.
 
 mod expr;
+mod frame;
 mod from;
 mod group;
 mod parameters;

@@ -2,11 +2,10 @@
 
 use std::mem::take;
 
-use arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr::WindowFunction;
-use datafusion::logical_expr::{Expr, LogicalPlan, WindowFrameBound, cast, lit, when};
+use datafusion::logical_expr::{Expr, LogicalPlan, lit, when};
 use datafusion::sql::sqlparser::ast::{
     self, Function, Ident, NamedWindowDefinition, NamedWindowExpr, WindowSpec, WindowType,
 };
@@ -43,12 +42,18 @@ pub(super) fn spell_out(call: &mut Function, scope: &Scope) -> Result<()> {
     Ok(())
 }
 
+/// Whether the call numbers or ranks its rows.
+pub(super) fn gives_number(call: &Function) -> bool {
+    let name = call.name.0.last().and_then(|part| part.as_ident()).map(folded);
+    matches!(name.as_deref(), Some("row_number" | "rank" | "dense_rank" | "ntile"))
+}
+
 fn has_odd_count(frame: &ast::WindowFrame) -> bool {
     use ast::WindowFrameBound::{Following, Preceding};
     let is_odd = |bound: &_| match bound {
         Preceding(Some(count)) | Following(Some(count)) => match &**count {
             ast::Expr::Value(count) => {
-                matches!(&count.value, ast::Value::Number(digits, _) if digits.parse::<u64>().is_err())
+                matches!(&count.value, ast::Value::Number(digits, _) if digits.parse::<i64>().is_err())
             }
             other => matches!(other, ast::Expr::Interval(_)),
         },
@@ -99,31 +104,13 @@ fn or_default(mut call: WindowFunction) -> Result<Expr> {
 }
 
 impl Binder<'_> {
-    /// DataFusion casts the distances of a `RANGE` to the key's type. A decimal key needs the digits to hold them.
-    fn widen_range_key(&self, call: &mut WindowFunction, input: &LogicalPlan) -> Result<()> {
-        let frame = &call.params.window_frame;
-        let places = [&frame.start_bound, &frame.end_bound].into_iter().filter_map(|bound| match bound {
-            WindowFrameBound::Preceding(distance) | WindowFrameBound::Following(distance) => {
-                Some(distance.try_as_str()??.split_once('.').map_or(0, |(_, places)| places.len()))
-            }
-            WindowFrameBound::CurrentRow => None,
-        });
-        let (Some(places), [key]) = (places.max(), &mut call.params.order_by[..]) else { return Ok(()) };
-        let typed = self.project(input.clone(), vec![(String::new(), key.expr.clone())])?;
-        if let DataType::Decimal128(_, scale) = *typed.schema().field(0).data_type() {
-            let wide = DataType::Decimal128(38, scale.max(places.min(38) as i8));
-            key.expr = cast(take(&mut key.expr), wide);
-        }
-        Ok(())
-    }
-
     /// Computes the window functions in `outputs`, and restates those in terms of the result.
     pub(super) fn windows(&self, mut plan: LogicalPlan, outputs: &mut [&mut Expr]) -> Result<LogicalPlan> {
         let mut by_window: Vec<(_, Vec<Expr>)> = Vec::new();
         for output in outputs {
             let restated = take(*output).transform_up(|mut node| {
                 let Expr::WindowFunction(call) = &mut node else { return Ok(Transformed::no(node)) };
-                self.widen_range_key(call, &plan)?;
+                self.settle_range(call, &plan)?;
                 let window = (call.params.partition_by.clone(), call.params.order_by.clone());
                 let (call, column) = self.names.define("", node);
                 match by_window.iter_mut().find(|(known, _)| *known == window) {

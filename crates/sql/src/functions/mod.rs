@@ -77,9 +77,30 @@ pub(crate) fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
     borrowed.chain(ours).chain([string_agg::string_agg()]).collect()
 }
 
-pub(crate) fn named(name: &str) -> Arc<AggregateUDF> {
+fn find(name: &str) -> Option<&'static Arc<AggregateUDF>> {
     static ALL: LazyLock<Vec<Arc<AggregateUDF>>> = LazyLock::new(aggregate_functions);
-    ALL.iter().find(|function| function.name() == name).expect("it is built in").clone()
+    ALL.iter().find(|function| function.name() == name)
+}
+
+pub(crate) fn named(name: &str) -> Arc<AggregateUDF> {
+    find(name).expect("it is built in").clone()
+}
+
+pub(crate) fn is_aggregate(name: &str) -> bool {
+    find(name).is_some()
+}
+
+/// Whether an `ORDER BY` among the aggregate's arguments can mean nothing. In a quantile, a reader would take it to
+/// say from which end to count.
+pub(crate) fn ignores_order(name: &str) -> bool {
+    use Function::{Avg, Count, Max, Min, Regression, StddevPop, StddevSamp, Sum, VarPop, VarSamp};
+    match find(name).and_then(|function| function.inner().downcast_ref::<Ours>()) {
+        Some(ours) => matches!(
+            ours.function,
+            Count | Sum | Avg | Min | Max | VarPop | VarSamp | StddevPop | StddevSamp | Regression(_)
+        ),
+        None => matches!(name, "bit_and" | "bit_or"),
+    }
 }
 
 /// `count(*)`.

@@ -39,7 +39,7 @@ pub(super) fn check(tokens: &[TokenWithSpan]) -> Result<(), SqlError> {
             }
             Token::Comma => (level.chain, level.inner) = (0, 0),
             Token::Word(word) => match word.keyword {
-                Keyword::NoKeyword => {}
+                Keyword::NoKeyword | Keyword::WHEN | Keyword::THEN | Keyword::ELSE | Keyword::END => {}
                 Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT | Keyword::MINUS => set_operations += 1,
                 _ => level.chain += 1,
             },

@@ -5,7 +5,8 @@
 use std::any::TypeId;
 use std::cell::Cell;
 
-use datafusion::sql::sqlparser::ast::{Expr, UnaryOperator};
+use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
+use datafusion::sql::sqlparser::ast::{CaseWhen, Expr, TrimWhereField, UnaryOperator};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -88,6 +89,54 @@ fn between(parser: &mut Parser, subject: &Expr, negated: bool) -> Result<Expr, P
     Ok(Expr::Between { expr: Box::new(subject.clone()), negated, low, high })
 }
 
+/// The parser forgets the side of `trim(LEADING text, characters)`.
+fn trim_of_one_side(parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+    let side = match parser.peek_tokens_ref().map(|next| &next.token) {
+        [name, Token::LParen, Token::Word(side)] if is_keyword(name, &[Keyword::TRIM]) => {
+            match side.keyword {
+                Keyword::LEADING => TrimWhereField::Leading,
+                Keyword::TRAILING => TrimWhereField::Trailing,
+                _ => return None,
+            }
+        }
+        _ => return None,
+    };
+    parser.advance_token();
+    let mut call = parser.parse_trim_expr();
+    if let Ok(Expr::Trim { trim_where, .. }) = &mut call {
+        *trim_where = Some(side);
+    }
+    Some(call)
+}
+
+/// What follows `CASE WHEN`. It reads a chain of `ELSE CASE WHEN` in a loop, where the parser would recurse.
+fn case_chain(parser: &mut Parser) -> Result<Expr, ParserError> {
+    use Keyword::{CASE, ELSE, END, THEN, WHEN};
+    let (mut outer, mut arms) = (Vec::new(), Vec::new());
+    loop {
+        let condition = parser.parse_expr()?;
+        parser.expect_keyword(THEN)?;
+        arms.push(CaseWhen { condition, result: parser.parse_expr()? });
+        if parser.parse_keywords(&[ELSE, CASE, WHEN]) {
+            outer.push(std::mem::take(&mut arms));
+        } else if !parser.parse_keyword(WHEN) {
+            break;
+        }
+    }
+    let mut otherwise = parser.parse_keyword(ELSE).then(|| parser.parse_expr()).transpose()?;
+    loop {
+        let (case_token, end_token) = (AttachedToken::empty(), AttachedToken(parser.expect_keyword(END)?));
+        let else_result = otherwise.map(Box::new);
+        let mut value = Expr::Case { case_token, end_token, operand: None, conditions: arms, else_result };
+        let Some(next) = outer.pop() else { return Ok(value) };
+        // An inner one may be just the start of its `ELSE`.
+        while let rank @ 1.. = parser.get_next_precedence()? {
+            value = parser.parse_infix(value, rank)?;
+        }
+        (arms, otherwise) = (next, Some(value));
+    }
+}
+
 macro_rules! as_postgres {
     ($(fn $name:ident($($argument:ident: $ty:ty),*) -> $result:ty;)*) => {
         $(fn $name(&self, $($argument: $ty),*) -> $result { POSTGRES.$name($($argument),*) })*
@@ -104,7 +153,11 @@ impl Dialect for Bounded {
             let operand = parser.parse_subexpr(self.prec_value(precedence));
             return Some(operand.map(|operand| Expr::UnaryOp { op, expr: Box::new(operand) }));
         }
-        starts_set_operation(parser).then(|| parser.parse_query().map(Expr::Subquery))
+        if parser.parse_keywords(&[Keyword::CASE, Keyword::WHEN]) {
+            return Some(case_chain(parser));
+        }
+        trim_of_one_side(parser)
+            .or_else(|| starts_set_operation(parser).then(|| parser.parse_query().map(Expr::Subquery)))
     }
 
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {

@@ -5,11 +5,14 @@
 
 mod alter;
 mod beyond;
+mod calls;
+mod clauses;
 mod ddl;
 mod depth;
 mod dialect;
 mod joins;
 mod names;
+mod numbers;
 mod parameters;
 mod respell;
 mod scalars;
@@ -57,6 +60,7 @@ pub(crate) fn parse(
 
     let tokens =
         Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().map_err(ParserError::from)?;
+    numbers::refuse_letters(&tokens)?;
     let parameters::Filled { mut tokens, arrays, .. } = parameters::fill(tokens, &session.parameters)?;
     let names_system = system::is_named_in(&tokens);
     if names_system {

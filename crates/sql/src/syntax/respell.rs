@@ -3,7 +3,7 @@
 use std::mem::replace;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CastKind, DataType, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
+    BinaryOperator, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
     FunctionArgumentList, FunctionArguments, Ident, Value,
 };
 
@@ -77,16 +77,6 @@ fn join(mut terms: Vec<Expr>, op: &BinaryOperator) -> Expr {
 
 pub(super) fn respell(expr: &mut Expr) {
     match expr {
-        // A literal that no decimal can hold is a DOUBLE.
-        Expr::Value(value) => {
-            let Value::Number(digits, _) = &value.value else { return };
-            let (mantissa, exponent) = digits.split_once(['e', 'E']).unwrap_or((digits, "0"));
-            if !exponent.parse::<i8>().is_ok_and(|e| mantissa.len() + usize::from(e.unsigned_abs()) <= 38) {
-                let (digits, data_type) = (Box::new(text(digits.clone())), DataType::DoublePrecision);
-                *expr =
-                    Expr::Cast { kind: CastKind::Cast, expr: digits, data_type, array: false, format: None };
-            }
-        }
         Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => {
             if let Expr::Array(array) = &mut **right {
                 *expr = Expr::InList {
@@ -109,6 +99,13 @@ fn respell_call(call: &mut Function) -> Option<Expr> {
     use {FunctionArg::Unnamed, FunctionArgExpr as Argument};
     let name = folded(call.name.0.last()?.as_ident()?);
     let FunctionArguments::List(list) = &mut call.args else { return None };
+    // A number is a constant here, which DataFusion would take for the place of a column.
+    for clause in &mut list.clauses {
+        let FunctionArgumentClause::OrderBy(keys) = clause else { continue };
+        for key in keys.iter_mut().filter(|key| matches!(key.expr, Expr::Value(_))) {
+            key.expr = Expr::Nested(Box::new(take(&mut key.expr)));
+        }
+    }
     match (&*name, &mut list.args[..], &call.within_group[..]) {
         ("count", [Unnamed(star @ Argument::Wildcard)], []) => *star = Argument::Expr(number("1")),
         ("percentile_cont", [_], [order]) | ("mode", [], [order]) => {

@@ -6,6 +6,7 @@ use datafusion::sql::sqlparser::ast::{
     FunctionArg, FunctionArgExpr, FunctionArguments, TimezoneInfo, UnaryOperator, Value,
 };
 
+use super::numbers;
 use super::respell::{call, number, take, text};
 use crate::SqlError;
 
@@ -23,7 +24,7 @@ fn literal(expr: &mut Expr) -> Result<(), SqlError> {
         Expr::TypedString(typed) => *expr = cast(Expr::Value(typed.value.clone()), typed.data_type.clone()),
         Expr::Interval(written) => *written = interval(written)?,
         Expr::Value(value) => match &value.value {
-            Value::Number(number, _) => check_digits(number)?,
+            Value::Number(digits, _) => *expr = numbers::literal(digits)?,
             Value::UnicodeStringLiteral(string) => *expr = text(string.clone()),
             Value::HexStringLiteral(_)
             | Value::SingleQuotedByteStringLiteral(_)
@@ -35,13 +36,6 @@ fn literal(expr: &mut Expr) -> Result<(), SqlError> {
         _ => {}
     }
     Ok(())
-}
-
-/// A literal with a great exponent is a `DOUBLE`. One with so many digits was meant to keep them.
-fn check_digits(number: &str) -> Result<(), SqlError> {
-    let digits: String =
-        number.chars().take_while(|c| !matches!(c, 'e' | 'E')).filter(char::is_ascii_digit).collect();
-    if digits.trim_matches('0').len() > 38 { Err(aggregate::Error::TooManyDigits.into()) } else { Ok(()) }
 }
 
 /// Gives NULL, or a literal in quotes, the type that its place calls for.
@@ -88,7 +82,7 @@ fn operator(expr: &mut Expr) -> Result<(), SqlError> {
             **span = Expr::Nested(Box::new(take(span)));
         }
         Expr::UnaryOp { op: UnaryOperator::BitwiseNot, expr: bits } => {
-            let ones = Box::new(cast(signed_number("-1"), DataType::SmallInt(None)));
+            let ones = Box::new(cast(signed_number("-1")?, DataType::SmallInt(None)));
             *expr =
                 Expr::BinaryOp { left: Box::new(take(bits)), op: BinaryOperator::PGBitwiseXor, right: ones };
         }
@@ -164,8 +158,7 @@ fn cast_with_limit(expr: &mut Expr) -> Result<(), SqlError> {
         } => {
             let is_number = |digits: &&str| digits.parse::<f64>().is_ok_and(f64::is_finite);
             let written = string(value).map(str::trim).filter(is_number);
-            written.map(check_digits).transpose()?;
-            let written = written.map(signed_number);
+            let written = written.map(signed_number).transpose()?;
             *expr = call("numeric", [written.unwrap_or_else(|| take(value))]);
         }
         Expr::Cast {
@@ -186,7 +179,7 @@ fn cast_with_limit(expr: &mut Expr) -> Result<(), SqlError> {
     Ok(())
 }
 
-fn cast(value: Expr, data_type: DataType) -> Expr {
+pub(super) fn cast(value: Expr, data_type: DataType) -> Expr {
     Expr::Cast { kind: CastKind::Cast, expr: Box::new(value), data_type, array: false, format: None }
 }
 
@@ -195,11 +188,9 @@ fn string(expr: &Expr) -> Option<&str> {
     if let Value::SingleQuotedString(text) = &value.value { Some(text) } else { None }
 }
 
-fn signed_number(digits: &str) -> Expr {
+fn signed_number(digits: &str) -> Result<Expr, SqlError> {
     let op = if digits.starts_with('-') { UnaryOperator::Minus } else { UnaryOperator::Plus };
-    let mut size = number(digits.trim_start_matches(['+', '-']));
-    super::respell::respell(&mut size);
-    Expr::UnaryOp { op, expr: Box::new(size) }
+    Ok(Expr::UnaryOp { op, expr: Box::new(numbers::literal(digits.trim_start_matches(['+', '-']))?) })
 }
 
 /// Reads the literal, and writes it again in a form that DataFusion cannot misread.

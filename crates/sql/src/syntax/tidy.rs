@@ -1,13 +1,12 @@
-//! One pass over a query's syntax: bounds its size, refuses the clauses that the binder does not look at, and
-//! applies `respell`.
+//! One pass over a query's syntax: bounds its size, has its [clauses] checked, and applies `respell`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{Expr, LimitClause, Query, Select, TableFactor, VisitMut, VisitorMut};
 
-use super::folded;
 use super::respell::{flatten, number, respell};
+use super::{clauses, folded};
 use crate::SqlError;
 use crate::typing::MAX_CASE_DEPTH;
 
@@ -36,8 +35,8 @@ struct Enclosing {
     relations: usize,
 }
 
-fn refuse_if(present: bool, what: &str) -> ControlFlow<SqlError> {
-    if present { ControlFlow::Break(SqlError::unsupported(what)) } else { ControlFlow::Continue(()) }
+fn flow(checked: Result<(), SqlError>) -> ControlFlow<SqlError> {
+    checked.map_or_else(ControlFlow::Break, ControlFlow::Continue)
 }
 
 fn at_most(count: usize, limit: usize) -> ControlFlow<SqlError> {
@@ -56,13 +55,12 @@ impl VisitorMut for Tidy {
     type Break = SqlError;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<SqlError> {
-        refuse_if(query.with.as_ref().is_some_and(|with| with.recursive), "WITH RECURSIVE")?;
-        refuse_if(!query.locks.is_empty() || query.for_clause.is_some(), "a FOR clause")?;
+        flow(clauses::of_query(query))?;
         if let Some(fetch) = query.fetch.take() {
-            refuse_if(fetch.with_ties || fetch.percent, "FETCH with TIES or PERCENT")?;
             let offset = match query.limit_clause.take() {
                 Some(LimitClause::LimitOffset { limit: None, offset, .. }) => offset,
-                other => refuse_if(other.is_some(), "FETCH beside LIMIT").map_continue(|()| None)?,
+                Some(_) => return ControlFlow::Break(SqlError::unsupported("FETCH beside LIMIT")),
+                None => None,
             };
             let limit = Some(fetch.quantity.unwrap_or_else(|| number("1")));
             query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: Vec::new() });
@@ -85,20 +83,12 @@ impl VisitorMut for Tidy {
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<SqlError> {
-        refuse_if(select.into.is_some(), "SELECT INTO")?;
-        refuse_if(select.top.is_some(), "TOP")?;
-        refuse_if(select.qualify.is_some(), "QUALIFY")?;
-        refuse_if(!select.connect_by.is_empty(), "CONNECT BY")?;
-        refuse_if(!select.lateral_views.is_empty(), "LATERAL VIEW")?;
-        let arranged = select.cluster_by.len() + select.distribute_by.len() + select.sort_by.len();
-        refuse_if(arranged > 0, "CLUSTER BY, DISTRIBUTE BY or SORT BY")
+        flow(clauses::of_select(select))
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<SqlError> {
         let mut relations = 1;
-        if let TableFactor::Table { sample, .. } | TableFactor::Derived { sample, .. } = factor {
-            refuse_if(sample.is_some(), "TABLESAMPLE")?;
-        }
+        flow(clauses::of_factor(factor))?;
         if let TableFactor::Table { name, .. } = factor {
             let name = name.0.last().and_then(|part| part.as_ident()).map(folded);
             relations += name.and_then(|name| self.ctes.get(&name)).unwrap_or(&0);
@@ -107,6 +97,7 @@ impl VisitorMut for Tidy {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<SqlError> {
+        flow(clauses::of_expr(expr))?;
         flatten(expr);
         self.depth += 1;
         self.case_depth += usize::from(matches!(expr, Expr::Case { .. }));

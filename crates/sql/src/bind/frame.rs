@@ -1,0 +1,94 @@
+//! The distances of a `RANGE` frame.
+//!
+//! DataFusion reads a distance as whatever suits the key, and adds it in the key's own type. A sum that overflows takes
+//! in the rows whose key is NULL, and a frame that starts after its end panics. So it is given none of these.
+
+use std::mem::take;
+
+use aggregate::Interval;
+use arrow::datatypes::DataType;
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::expr::WindowFunction;
+use datafusion::logical_expr::{LogicalPlan, WindowFrame, WindowFrameBound, WindowFrameUnits, cast};
+
+use super::{Binder, unsupported, wrong};
+use crate::typing::TIMESTAMP;
+
+const DAY_MICROS: i128 = 86_400_000_000;
+const MOST_YEARS: i128 = 10_000;
+/// With so many digits, a distance and a key of 38 still add up within 128 bits.
+const MOST_DIGITS: usize = 37;
+
+impl Binder<'_> {
+    pub(super) fn settle_range(&self, call: &mut WindowFunction, input: &LogicalPlan) -> Result<()> {
+        let frame = &mut call.params.window_frame;
+        let written: Vec<String> = distances(frame).map(|distance| distance.to_string()).collect();
+        let ([key], false) = (&mut call.params.order_by[..], written.is_empty()) else { return Ok(()) };
+        // `syntax` has written each number as plain digits, and each interval with its units.
+        let numbers = written.iter().filter(|text| !text.contains(char::is_alphabetic)).count();
+        let typed = self.project(input.clone(), vec![(String::new(), key.expr.clone())])?;
+        let wide = match typed.schema().field(0).data_type() {
+            DataType::Date32 | DataType::Timestamp(..) if numbers > 0 => {
+                return wrong("a RANGE over times takes an interval, such as INTERVAL '6 days' PRECEDING");
+            }
+            DataType::Date32 | DataType::Timestamp(..) => settle_intervals(frame).map(|()| TIMESTAMP)?,
+            ty if !ty.is_numeric() || numbers < written.len() => {
+                return unsupported("a RANGE other than of numbers by a number, or of times by an interval,");
+            }
+            DataType::Float64 => return Ok(()),
+            &DataType::Decimal128(_, scale) => wide_decimal(scale, &written)?,
+            _ => wide_decimal(0, &written)?,
+        };
+        key.expr = cast(take(&mut key.expr), wide);
+        Ok(())
+    }
+}
+
+/// Those that are written out, which DataFusion keeps as text until it knows the key's type.
+fn distances(frame: &mut WindowFrame) -> impl Iterator<Item = &mut ScalarValue> {
+    let is_range = frame.units == WindowFrameUnits::Range;
+    [&mut frame.start_bound, &mut frame.end_bound].into_iter().filter_map(move |bound| match bound {
+        WindowFrameBound::Preceding(distance) | WindowFrameBound::Following(distance) => {
+            (is_range && !distance.is_null()).then_some(distance)
+        }
+        WindowFrameBound::CurrentRow => None,
+    })
+}
+
+/// The type that holds a key of this scale, and these distances.
+fn wide_decimal(scale: i8, distances: &[String]) -> Result<DataType> {
+    let parts = || distances.iter().map(|text| text.split_once('.').unwrap_or((text, "")));
+    let scale = parts().map(|(_, places)| places.len()).fold(scale as usize, usize::max);
+    if parts().any(|(whole, _)| whole.len() + scale > MOST_DIGITS) {
+        return unsupported(format!("a RANGE whose distance needs more than {MOST_DIGITS} digits"));
+    }
+    Ok(DataType::Decimal128(38, scale as i8))
+}
+
+/// Writes each distance as months, days and less than a day, since DataFusion compares two field by field.
+fn settle_intervals(frame: &mut WindowFrame) -> Result<()> {
+    let mut spans = Vec::new();
+    for distance in distances(frame) {
+        let Interval { months, days, micros } = distance.to_string().parse()?;
+        let rest = i128::from(days) * DAY_MICROS + i128::from(micros);
+        if months < 0 || rest < 0 {
+            return unsupported("a RANGE by an interval that is negative, even in part,");
+        }
+        if i128::from(months) / 12 + rest / DAY_MICROS / 365 > MOST_YEARS {
+            return unsupported(format!("a RANGE of more than {MOST_YEARS} years"));
+        }
+        let (days, nanos) = ((rest / DAY_MICROS) as i32, (rest % DAY_MICROS) as i64 * 1000);
+        *distance = ScalarValue::new_interval_mdn(months, days, nanos);
+        spans.push((months, rest));
+    }
+    let ((far_months, far), (near_months, near)) = match (&frame.start_bound, &frame.end_bound, &spans[..]) {
+        (WindowFrameBound::Preceding(_), WindowFrameBound::Preceding(_), &[start, end]) => (start, end),
+        (WindowFrameBound::Following(_), WindowFrameBound::Following(_), &[start, end]) => (end, start),
+        _ => return Ok(()),
+    };
+    // A month may be as short as 28 days.
+    if far_months < near_months || i128::from(far_months - near_months) * 28 * DAY_MICROS + far < near {
+        return unsupported("a frame that may start after its end");
+    }
+    Ok(())
+}
