@@ -127,6 +127,8 @@ impl fmt::Display for Percentile {
 pub struct Fraction {
     digits: u128,
     scale: u8,
+    /// It came from a double whose last digits are a rounding's, as those of `5 / 6.0` are.
+    is_rounded: bool,
 }
 
 /// Only the first `limit` groups in this order are needed. The answer may hold more, unsorted.
@@ -172,13 +174,27 @@ impl Fraction {
     /// `digits / 10^scale`.
     pub fn new(digits: i128, scale: u8) -> Result<Self> {
         match (u128::try_from(digits), 10u128.checked_pow(scale.into())) {
-            (Ok(digits), Some(one)) if digits <= one => Ok(Self { digits, scale }),
+            (Ok(digits), Some(one)) if digits <= one => Ok(Self { digits, scale, is_rounded: false }),
             _ => Err(Error::Invalid("a quantile must be a constant from 0 to 1".into())),
         }
     }
 
+    /// A double means its shortest decimal digits: 0.1, not the binary fraction just above it.
+    pub fn of_double(double: f64) -> Result<Self> {
+        let text = double.to_string();
+        let places = text.split_once('.').map_or(0, |(_, places)| places.len());
+        let digits = text.replace('.', "").parse().unwrap_or(-1);
+        let exact = Self::new(digits, places.try_into().unwrap_or(u8::MAX))?;
+        Ok(Self { is_rounded: digits >= 10i128.pow(f64::DIGITS), ..exact })
+    }
+
     /// `max(1, ceil(self * count))`, unless there are no values.
     pub fn rank(self, count: u64) -> Option<u64> {
+        // The product of doubles rounds those digits away again, as it does in PostgreSQL.
+        if self.is_rounded && count > 0 {
+            let double: f64 = self.to_string().parse().expect("it is written as a number");
+            return Some(((double * count as f64).ceil() as u64).clamp(1, count));
+        }
         let (product, one) =
             (i256::from_parts(self.digits, 0) * i256::from_i128(count.into()), 10i128.pow(self.scale.into()));
         let rank = (product + i256::from_i128(one - 1)) / i256::from_i128(one);

@@ -65,9 +65,8 @@ impl Rewriter<'_> {
         let Node::Apply(op, operands) = &expression.node else {
             return expression.as_column().is_none().then(|| expression.clone());
         };
-        // A key of 0.0 stands for -0.0 too, and only their texts tell them apart.
-        let is_double = |operand: &Expr| operand.ty == ValueType::Double;
-        if expression.ty == ValueType::Varchar && operands.iter().any(is_double) {
+        // A key of 0.0 stands for -0.0 too.
+        if expression.may_tell_zeros_apart() {
             return None;
         }
         if let Some(clock) = self.table.schema.time().and_then(|time| expression.steady_by(time, self.width))

@@ -18,22 +18,25 @@ use datafusion::logical_expr::{
 };
 
 use crate::gather::subquery;
+use crate::typing::Numerics;
 
 /// Makes names such as `total#7`.
 #[derive(Debug)]
 pub(crate) struct Names {
     mark: char,
     made: Cell<usize>,
+    /// What the types of the columns so named do not say.
+    pub numerics: Numerics,
 }
 
 impl Names {
     pub fn for_binding() -> Self {
-        Self { mark: '#', made: Cell::new(0) }
+        Self { mark: '#', made: Cell::new(0), numerics: Numerics::default() }
     }
 
     /// None of these can be one of the binder's.
     pub fn after_binding() -> Self {
-        Self { mark: '$', made: Cell::new(0) }
+        Self { mark: '$', made: Cell::new(0), numerics: Numerics::default() }
     }
 
     pub fn fresh(&self, shown: &str) -> String {
@@ -136,6 +139,20 @@ pub(crate) fn outer_columns(plan: &LogicalPlan) -> BTreeSet<Column> {
         })
     });
     &used - &made
+}
+
+/// Whether two copies of the plan may give different rows, as with `random()`.
+pub(crate) fn is_volatile(plan: &LogicalPlan) -> bool {
+    let stop_at = |expr: &Expr| {
+        Ok(if expr.is_volatile() { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    };
+    matches!(plan.apply_with_subqueries(|node| node.apply_expressions(stop_at)), Ok(TreeNodeRecursion::Stop))
+}
+
+/// The same for an expression, with its subqueries.
+pub(crate) fn has_volatile(expr: &Expr) -> bool {
+    let in_subquery = |node: &Expr| Ok(subquery(node).is_some_and(|inner| is_volatile(&inner.subquery)));
+    expr.is_volatile() || expr.exists(in_subquery).unwrap_or_default()
 }
 
 /// The columns that an expression reads, itself or in its subqueries.

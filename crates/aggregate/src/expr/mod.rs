@@ -228,6 +228,17 @@ impl Expr {
         itself || operands.iter().any(Self::can_fail)
     }
 
+    /// False only if its outermost operation gives equal values for an operand of 0.0 and one of -0.0.
+    pub fn may_tell_zeros_apart(&self) -> bool {
+        const BLIND: &str = "abs acos asin atan cbrt ceil cos cosh degrees exp float4 floor ln log log10 log2 numeric \
+            power radians round sign sin sinh sqrt tan tanh to_timestamp trunc width_bucket * /";
+        let is_blind = match &self.node {
+            Node::Apply(Op::Call(name), _) => BLIND.split(' ').any(|blind| blind == name),
+            _ => self.ty != ValueType::Varchar,
+        };
+        !is_blind && self.operands().iter().any(|operand| operand.ty == ValueType::Double)
+    }
+
     /// Whether its value stays the same when the column `time` is floored to the hour.
     pub fn needs_only_hour_of(&self, time: ColumnId) -> bool {
         let Node::Apply(op, operands) = &self.node else { return self.as_column() != Some(time) };

@@ -14,13 +14,27 @@ use crate::algebra::{self, Names};
 
 pub(super) fn settle_calls(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan> {
     let settled = plan.transform_up(|operator| {
-        let guarded = operator.map_expressions(|expr| expr.transform_up(guard_argument))?;
+        let guarded =
+            operator.map_expressions(|expr| expr.transform_up(|node| guard_argument(break_ties(node))))?;
         match guarded.data {
             LogicalPlan::Window(window) => compute_keys(window, names).map(Transformed::yes),
             other => Ok(Transformed::yes(other)),
         }
     })?;
     Ok(settled.data)
+}
+
+/// Of the rows that tie in `first(x ORDER BY y)`, the peers take the least `x`, and with `DESC` the greatest.
+fn break_ties(mut node: Expr) -> Expr {
+    if let Expr::AggregateFunction(call) = &mut node
+        && matches!(call.func.name(), "first_value" | "last_value")
+        && let ([value], Some(last)) = (&call.params.args[..], call.params.order_by.last())
+        && value.as_literal().is_none()
+        && call.params.order_by.iter().all(|key| key.expr != *value)
+    {
+        call.params.order_by.push(value.clone().sort(last.asc, !last.asc));
+    }
+    node
 }
 
 /// DataFusion computes the argument for all rows, and so would fail on one that `FILTER` leaves out.

@@ -14,7 +14,7 @@ use datafusion::common::{Column, Result};
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
     Aggregate, Distinct, Expr, ExprSchemable, FetchType, Join, JoinType, Limit, LogicalPlan, Operator,
-    SkipType, Window, binary_expr, cast, lit, when,
+    SkipType, Sort, SortExpr, Window, binary_expr, cast, lit, when,
 };
 
 use super::Series;
@@ -26,6 +26,14 @@ use crate::algebra::{self, Names, columns, outer_columns};
 pub(super) struct Keyed {
     pub plan: LogicalPlan,
     pub keys: Vec<Expr>,
+    /// The order of each key's rows, if they have been sorted. It reads further columns, which are carried along for it.
+    pub order: Vec<SortExpr>,
+}
+
+impl Keyed {
+    pub fn new(plan: LogicalPlan, keys: Vec<Expr>) -> Self {
+        Self { plan, keys, order: Vec::new() }
+    }
 }
 
 pub(super) struct Domain<'a> {
@@ -45,15 +53,26 @@ fn either(first: Expr, second: Expr) -> Result<Expr> {
     when(first.clone().is_not_null(), first).otherwise(second)
 }
 
+/// Whether the plan's rows come in the order of an `ORDER BY`.
+fn is_sorted(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Limit(_) => {
+            is_sorted(plan.inputs()[0])
+        }
+        _ => matches!(plan, LogicalPlan::Sort(_)),
+    }
+}
+
+/// Whether the call has no order of its own, and would not tell rows apart that are given one.
+fn takes_any_order(call: &Expr) -> bool {
+    matches!(call.clone().unalias(), Expr::WindowFunction(call) if call.params.order_by.is_empty()
+        && !matches!(call.fun.name(), "rank" | "dense_rank" | "percent_rank" | "cume_dist"))
+}
+
 impl Domain<'_> {
     pub fn push_into(&self, plan: &LogicalPlan) -> Result<Keyed> {
         match plan {
             _ if outer_columns(plan).is_empty() => self.beside(plan),
-            // The sort that a limit looks for may be under a projection, which drops its keys.
-            LogicalPlan::Limit(limit) if let LogicalPlan::Projection(shown) = &*limit.input => {
-                let limited = LogicalPlan::Limit(Limit { input: shown.input.clone(), ..limit.clone() });
-                self.unary(&limit.input, self.push_into(&limited)?)
-            }
             LogicalPlan::Join(join) => self.join(join),
             LogicalPlan::Union(union) => self.union(&union.inputs),
             _ => self.unary(plan, self.push_into(plan.inputs()[0])?),
@@ -62,13 +81,17 @@ impl Domain<'_> {
 
     fn read(&self) -> Result<Keyed> {
         let plan = self.values.renamed(self.names)?.read();
-        Ok(Keyed { keys: columns(&plan), plan })
+        Ok(Keyed { keys: columns(&plan), plan, order: Vec::new() })
     }
 
     /// A plan that is not correlated gives the same rows for every key. An equality above makes this a hash join.
     fn beside(&self, plan: &LogicalPlan) -> Result<Keyed> {
-        let Keyed { plan: values, keys } = self.read()?;
-        Ok(Keyed { plan: algebra::join(values, JoinType::Inner, plan.clone(), Vec::new())?, keys })
+        let (Keyed { plan: values, keys, mut order }, mut plan) = (self.read()?, plan.clone());
+        if is_sorted(&plan) {
+            let (call, number) = self.names.define("", algebra::row_number(Vec::new(), Vec::new()));
+            (plan, order) = (algebra::window(plan, vec![call])?, vec![number.sort(true, false)]);
+        }
+        Ok(Keyed { plan: algebra::join(values, JoinType::Inner, plan, Vec::new())?, keys, order })
     }
 
     fn outer_to(&self, keys: &[Expr]) -> BTreeMap<Column, Column> {
@@ -92,28 +115,47 @@ impl Domain<'_> {
 
     // Apart from `push_into`, so that its large frame is not on the stack once for each operator.
     #[inline(never)]
-    fn unary(&self, operator: &LogicalPlan, Keyed { plan: input, keys }: Keyed) -> Result<Keyed> {
+    fn unary(&self, operator: &LogicalPlan, Keyed { plan: input, keys, mut order }: Keyed) -> Result<Keyed> {
         let local = || self.localise(operator.expressions(), &keys);
         let plan = match operator {
-            LogicalPlan::Projection(_) => algebra::project(input, [local()?, keys.clone()].concat())?,
+            LogicalPlan::Projection(_) => {
+                let carried = order.iter().map(|key| key.expr.clone()).collect();
+                algebra::project(input, [local()?, keys.clone(), carried].concat())?
+            }
             LogicalPlan::Filter(_) => algebra::filter(input, local()?)?,
-            LogicalPlan::Distinct(Distinct::All(_)) => LogicalPlan::Distinct(Distinct::All(Arc::new(input))),
-            LogicalPlan::Aggregate(aggregate) => return self.aggregate(aggregate, input, keys),
-            LogicalPlan::Window(window) => self.window(window, input, &keys)?,
-            LogicalPlan::Limit(limit) => self.limit(limit, input, &keys)?,
-            // An order matters only to a limit, which looks for it.
-            LogicalPlan::Sort(_) => input,
+            LogicalPlan::Distinct(Distinct::All(_)) => {
+                order.clear();
+                let shown = algebra::project(input, [columns(operator), keys.clone()].concat())?;
+                LogicalPlan::Distinct(Distinct::All(Arc::new(shown)))
+            }
+            LogicalPlan::Aggregate(aggregate) if order.is_empty() => {
+                return self.aggregate(aggregate, input, keys);
+            }
+            // `string_agg` takes its rows as they come.
+            LogicalPlan::Aggregate(aggregate) => {
+                let sorted = LogicalPlan::Sort(Sort { expr: order, input: Arc::new(input), fetch: None });
+                return self.aggregate(aggregate, sorted, keys);
+            }
+            LogicalPlan::Window(window) => self.window(window, input, &keys, &order)?,
+            LogicalPlan::Limit(limit) => self.limit(limit, input, &keys, &order)?,
+            // Joins would lose the order, so the rows are sorted only where something reads them in it.
+            LogicalPlan::Sort(sort) => {
+                let (computed, carried): (_, Vec<_>) =
+                    local()?.into_iter().map(|key| self.names.define("", key)).unzip();
+                order = sort.expr.iter().zip(carried).map(|(key, column)| key.with_expr(column)).collect();
+                algebra::extend(input, computed)?
+            }
             _ if Series::is(operator) => Series::over(input),
             _ => return Err(SqlError::unsupported("this correlated subquery").into()),
         };
-        Ok(Keyed { plan, keys })
+        Ok(Keyed { plan, keys, order })
     }
 
     fn aggregate(&self, aggregate: &Aggregate, input: LogicalPlan, keys: Vec<Expr>) -> Result<Keyed> {
         let groups = [self.localise(aggregate.group_expr.clone(), &keys)?, keys.clone()].concat();
         let plan = algebra::aggregate(input, groups, self.localise(aggregate.aggr_expr.clone(), &keys)?)?;
         if !aggregate.group_expr.is_empty() {
-            return Ok(Keyed { plan, keys });
+            return Ok(Keyed::new(plan, keys));
         }
         // With no GROUP BY there is a row even for a key that no row has, and its counts are 0.
         let all = self.read()?;
@@ -127,13 +169,21 @@ impl Domain<'_> {
             let of_nothing = call.func.default_value(&result.get_type(&aggregate.schema)?)?;
             results.push(either(result, lit(of_nothing))?.alias(column.name));
         }
-        Ok(Keyed { plan: algebra::project(joined, results)?, keys: all.keys })
+        Ok(Keyed::new(algebra::project(joined, results)?, all.keys))
     }
 
-    fn window(&self, window: &Window, input: LogicalPlan, keys: &[Expr]) -> Result<LogicalPlan> {
+    fn window(
+        &self,
+        window: &Window,
+        input: LogicalPlan,
+        keys: &[Expr],
+        order: &[SortExpr],
+    ) -> Result<LogicalPlan> {
+        let order = if window.window_expr.iter().all(takes_any_order) { order } else { &[] };
         let by_key = |mut node| {
             if let Expr::WindowFunction(call) = &mut node {
                 call.params.partition_by.extend_from_slice(keys);
+                call.params.order_by.extend_from_slice(order);
             }
             Ok(Transformed::yes(node))
         };
@@ -142,14 +192,19 @@ impl Domain<'_> {
     }
 
     /// Numbers each key's rows, and keeps those whose numbers are in range.
-    fn limit(&self, limit: &Limit, input: LogicalPlan, keys: &[Expr]) -> Result<LogicalPlan> {
+    fn limit(
+        &self,
+        limit: &Limit,
+        input: LogicalPlan,
+        keys: &[Expr],
+        order: &[SortExpr],
+    ) -> Result<LogicalPlan> {
         let (SkipType::Literal(skip), FetchType::Literal(fetch)) =
             (limit.get_skip_type()?, limit.get_fetch_type()?)
         else {
             unreachable!("the binder takes only constants")
         };
-        let order = if let LogicalPlan::Sort(sort) = &*limit.input { sort.expr.clone() } else { Vec::new() };
-        let (call, number) = self.names.define("", algebra::row_number(keys.to_vec(), order));
+        let (call, number) = self.names.define("", algebra::row_number(keys.to_vec(), order.to_vec()));
         let bound = |rows: usize| lit(i64::try_from(rows).unwrap_or(i64::MAX));
         let number = cast(number, DataType::Int64);
         let mut tests = vec![number.clone().gt(bound(skip))];
@@ -160,11 +215,12 @@ impl Domain<'_> {
 
     fn union(&self, inputs: &[Arc<LogicalPlan>]) -> Result<Keyed> {
         let keyed = |input: &Arc<LogicalPlan>| {
-            let Keyed { plan, keys } = self.push_into(input)?;
+            let Keyed { plan, keys, .. } = self.push_into(input)?;
             algebra::project(plan, [columns(input), keys].concat())
         };
         let plan = algebra::union_all(inputs.iter().map(keyed).collect::<Result<_>>()?)?;
-        Ok(Keyed { keys: columns(&plan).split_off(inputs[0].schema().fields().len()), plan })
+        let keys = columns(&plan).split_off(inputs[0].schema().fields().len());
+        Ok(Keyed::new(plan, keys))
     }
 
     fn join(&self, join: &Join) -> Result<Keyed> {
@@ -174,13 +230,13 @@ impl Domain<'_> {
             // If the right side is correlated, it now is so with the left. That is a lateral join, whose turn will come.
             let right = algebra::redirect((*join.right).clone(), &self.outer_to(&left.keys))?;
             let plan = algebra::join(left.plan, join.join_type, right, self.localise(tests, &left.keys)?)?;
-            return Ok(Keyed { plan, keys: left.keys });
+            return Ok(Keyed::new(plan, left.keys));
         }
         let right = self.push_into(&join.right)?;
         let tests = [same_keys(&left.keys, &right.keys), self.localise(tests, &left.keys)?].concat();
         let merged = |(left, right)| Ok(self.names.define("", either(left, right)?));
         let (merged, keys) = left.keys.into_iter().zip(right.keys).map(merged).collect::<Result<_>>()?;
         let plan = algebra::extend(algebra::join(left.plan, join.join_type, right.plan, tests)?, merged)?;
-        Ok(Keyed { plan, keys })
+        Ok(Keyed::new(plan, keys))
     }
 }

@@ -180,7 +180,7 @@ impl Unnester<'_> {
     fn inner(&mut self, plan: &LogicalPlan, reach: Reach, outer: &mut LogicalPlan) -> Result<Inner> {
         let read: Vec<Expr> = outer_columns(plan).into_iter().map(Expr::Column).collect();
         let rows = if read.is_empty() {
-            Keyed { plan: plan.clone(), keys: Vec::new() }
+            Keyed::new(plan.clone(), Vec::new())
         } else {
             *outer = self.store(take(outer))?.read();
             let reaching = algebra::filter(outer.clone(), Vec::from_iter(reach))?;
@@ -225,7 +225,7 @@ impl Unnester<'_> {
         let is_open = of_rows.then(|| self.may_equal_row(&keyed, &values, reading, outer)).transpose()?;
         let found = has_match(&keyed, values.renamed(self.names)?.read_as(reading).read(), outer)?;
 
-        let inner = Inner { rows: Keyed { plan: values.read(), keys }, ..inner };
+        let inner = Inner { rows: Keyed::new(values.read(), keys), ..inner };
         let [rows, known] = self.summarise(inner, [count_rows(), named("count").call(vec![value])], outer)?;
         let Some(is_open) = is_open else { return any(found, sought, rows, known) };
         when(found.and(!may_be_equal(&sought, &sought)), lit(true))

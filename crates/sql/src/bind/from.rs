@@ -1,7 +1,6 @@
 //! The `FROM` clause: tables, subqueries and joins.
 
 use arrow::datatypes::DataType;
-use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, TableReference};
 use datafusion::logical_expr::planner::ContextProvider;
 use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, lit};
@@ -126,12 +125,9 @@ impl Binder<'_> {
             return self.project(cte.plan.clone(), outputs(&cte.plan));
         }
         let copy = self.budget.copy_plan(&cte.plan)?;
-        copy.apply_with_subqueries(|node| {
-            node.apply_expressions(|expr| match expr.is_volatile() {
-                true => unsupported("random() in a CTE that is read twice"),
-                false => Ok(TreeNodeRecursion::Continue),
-            })
-        })?;
+        if algebra::is_volatile(&copy) {
+            return unsupported("random() in a CTE that is read twice");
+        }
         self.project(copy, outputs(&cte.plan))
     }
 
@@ -189,23 +185,39 @@ impl Binder<'_> {
         mut right: Relation,
         keys: Vec<String>,
     ) -> Result<Relation> {
-        let (mut tests, mut merged) = (Vec::new(), Vec::new());
+        let (mut tests, mut merged, mut sides) = (Vec::new(), Vec::new(), Vec::new());
         for key in &keys {
             let (ours, theirs) = (take_key(&mut left, key)?, take_key(&mut right, key)?);
-            tests.push(ours.clone().eq(theirs.clone()));
-            merged.push(built_in("coalesce").call(vec![ours, theirs]).alias(self.names.fresh(key)));
+            tests.push(ours.expr().eq(theirs.expr()));
+            merged.push(
+                built_in("coalesce").call(vec![ours.expr(), theirs.expr()]).alias(self.names.fresh(key)),
+            );
+            sides.push(match kind {
+                JoinType::Inner => vec![ours, theirs],
+                JoinType::Left => vec![ours],
+                JoinType::Right => vec![theirs],
+                _ => Vec::new(),
+            });
         }
         let Relation { plan, attributes } = self.join(left, kind, right, tests)?;
         let exprs = [merged, algebra::columns(&plan)].concat();
         let plan = self.typed(algebra::project(plan, exprs)?)?;
-        Ok(Relation { attributes: [Attribute::all_of(&plan, None, keys), attributes].concat(), plan })
+        let mut keys = Attribute::all_of(&plan, None, keys);
+        // If a side is always there, and has the type, the key *is* its column. So grouping by one groups by the other.
+        for (key, sides) in keys.iter_mut().zip(sides) {
+            if let Some(side) = sides.into_iter().find(|side| side.field.data_type() == key.field.data_type())
+            {
+                key.column = side.column;
+            }
+        }
+        Ok(Relation { attributes: [keys, attributes].concat(), plan })
     }
 }
 
-fn take_key(side: &mut Relation, name: &str) -> Result<Expr> {
+fn take_key(side: &mut Relation, name: &str) -> Result<Attribute> {
     let Some(place) = find(&side.attributes, None, name)? else {
         return wrong(format!("USING names {name}, which must be a column of both sides, and be named once"));
     };
     side.attributes[place].needs_table = true;
-    Ok(side.attributes[place].expr())
+    Ok(side.attributes[place].clone())
 }

@@ -81,6 +81,13 @@ impl Binder<'_> {
         let (keys, calls) = Default::default();
         let mut grouping = Grouping { keys, calls, input: input.schema().clone(), scope, names: self.names };
         let sets = self.sets(items, &mut grouping)?;
+        for (place, (key, _)) in grouping.keys.0.iter().enumerate() {
+            // Only the column that GROUP BY names is NULL in a total, but by now the two look the same.
+            let is_repeated = || outputs.iter().filter(|output| ***output == *key).count() > 1;
+            if key.as_literal().is_some() && sets.iter().any(|set| !set.contains(&place)) && is_repeated() {
+                return unsupported("a constant that is selected twice, and is a key of some grouping sets,");
+            }
+        }
         for output in outputs {
             **output = grouping.restate(take(output))?;
         }
@@ -152,6 +159,10 @@ impl Binder<'_> {
     }
 
     fn aggregate_each(&self, input: &LogicalPlan, sets: &[Set], grouping: &Grouping) -> Result<LogicalPlan> {
+        let mut computed = grouping.keys.0.iter().chain(&grouping.calls.0).map(|(expr, _)| expr);
+        if sets.len() > 1 && (algebra::is_volatile(input) || computed.any(algebra::has_volatile)) {
+            return unsupported("random() under ROLLUP, CUBE or GROUPING SETS");
+        }
         let finest = sets.iter().find(|set| set.len() == grouping.keys.0.len() && reads_rows(input));
         let finest = finest.map(|set| self.aggregate(input.clone(), set, grouping)).transpose()?;
         let subtotals = finest.and_then(Subtotals::of);

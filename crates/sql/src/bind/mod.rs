@@ -114,7 +114,7 @@ impl Binder<'_> {
     }
 
     fn typed(&self, operator: LogicalPlan) -> Result<LogicalPlan> {
-        type_operator(operator, self.now, self.budget)
+        type_operator(operator, self.now, &self.names.numerics, self.budget)
     }
 
     fn filter(&self, input: LogicalPlan, mut test: Expr) -> Result<LogicalPlan> {

@@ -71,9 +71,12 @@ impl Binder<'_> {
             return wrong("all rows of VALUES must have the same length");
         }
         let named = |row: Vec<Expr>| (1..).map(|place| format!("column{place}")).zip(row).collect();
-        if let Some(constants) = self.constant_rows(&rows)? {
+        if let Some((constants, are_numeric)) = self.constant_rows(&rows)? {
             let columns = named(algebra::columns(&constants));
-            return self.project(constants, columns);
+            let plan = self.project(constants, columns)?;
+            let numeric = plan.schema().columns().into_iter().zip(are_numeric).filter(|(_, is)| *is);
+            numeric.for_each(|(column, _)| self.names.numerics.note(column));
+            return Ok(plan);
         }
         let select = |row| self.project(LogicalPlanBuilder::empty(true).build()?, named(row));
         match rows.into_iter().map(select).collect::<Result<Vec<_>>>()? {
@@ -82,17 +85,20 @@ impl Binder<'_> {
         }
     }
 
-    /// Rows of constants take one operator however many they are, and not one each.
-    fn constant_rows(&self, rows: &[Vec<Expr>]) -> Result<Option<LogicalPlan>> {
-        let mut columns = Vec::new();
+    /// Rows of constants take one operator however many they are, and not one each. It also says which columns are `numeric`.
+    fn constant_rows(&self, rows: &[Vec<Expr>]) -> Result<Option<(LogicalPlan, Vec<bool>)>> {
+        let (mut columns, mut are_numeric) = (Vec::new(), Vec::new());
         for place in 0..rows[0].len() {
             let column = rows.iter().map(|row| row[place].clone()).collect();
-            let Some(constants) = crate::typing::constants(column, self.now, self.budget)? else {
+            let Some((constants, is_numeric)) =
+                crate::typing::constants(column, self.now, &self.names.numerics, self.budget)?
+            else {
                 return Ok(None);
             };
             columns.push(constants);
+            are_numeric.push(is_numeric);
         }
         let row = |place: usize| columns.iter().map(|column| column[place].clone()).collect();
-        LogicalPlanBuilder::values((0..rows.len()).map(row).collect())?.build().map(Some)
+        Ok(Some((LogicalPlanBuilder::values((0..rows.len()).map(row).collect())?.build()?, are_numeric)))
     }
 }

@@ -166,12 +166,7 @@ fn fraction(value: Option<&ScalarValue>) -> Result<Fraction, SqlError> {
     let (digits, scale) = match value {
         Some(&ScalarValue::Decimal128(Some(digits), _, scale)) => (digits, scale.unsigned_abs()),
         Some(&ScalarValue::Int64(Some(whole))) => (whole.into(), 0),
-        // A double means its shortest decimal digits: 0.1, not the binary fraction just above it.
-        Some(ScalarValue::Float64(Some(double))) => {
-            let text = double.to_string();
-            let places = text.split_once('.').map_or(0, |(_, places)| places.len());
-            (text.replace('.', "").parse().map_err(|_| wrong())?, places.try_into().map_err(|_| wrong())?)
-        }
+        Some(&ScalarValue::Float64(Some(double))) => return Ok(Fraction::of_double(double)?),
         None => return Err(SqlError::unsupported("a quantile that is not a constant")),
         _ => return Err(wrong()),
     };

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use aggregate::checkpoint;
-use arrow::array::{Array, ArrayRef};
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, FieldRef};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::functions_aggregate::string_agg::StringAgg;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature};
 use datafusion::physical_expr::expressions::Literal;
+use itertools::Itertools;
 
 use crate::SqlError;
 
@@ -41,9 +43,15 @@ impl AggregateUDFImpl for Bounded {
 
     fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         let separator = args.exprs.get(1).and_then(|second| second.downcast_ref::<Literal>());
-        let separator = separator.and_then(|text| text.value().try_as_str()?).map_or(0, str::len);
-        checkpoint(separator)?;
-        Ok(Box::new(Counted { joined: self.0.accumulator(args)?, separator, bytes: 0 }))
+        let separator = separator.and_then(|text| text.value().try_as_str()?).unwrap_or_default();
+        checkpoint(2 * separator.len())?;
+        let sorts_with = (args.is_distinct && args.order_bys.is_empty()).then(|| separator.to_owned());
+        Ok(Box::new(Counted {
+            separator: separator.len(),
+            joined: self.0.accumulator(args)?,
+            sorts_with,
+            bytes: 0,
+        }))
     }
 }
 
@@ -51,6 +59,8 @@ impl AggregateUDFImpl for Bounded {
 struct Counted {
     joined: Box<dyn Accumulator>,
     separator: usize,
+    /// The separator, if the strings are distinct and have been given no order. DataFusion would leave them in any.
+    sorts_with: Option<String>,
     /// No less than the result's length.
     bytes: usize,
 }
@@ -84,7 +94,13 @@ impl Accumulator for Counted {
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
         self.before_copying()?;
-        self.joined.evaluate()
+        let Some(separator) = &self.sorts_with else { return self.joined.evaluate() };
+        let [ScalarValue::List(distinct)] = &self.joined.state()?[..] else {
+            return internal_err!("the state of string_agg is a list of its strings");
+        };
+        let texts = cast(distinct.values(), &DataType::LargeUtf8)?;
+        let texts: Vec<_> = texts.as_string::<i64>().iter().flatten().sorted_unstable().collect();
+        Ok(ScalarValue::LargeUtf8((!texts.is_empty()).then(|| texts.join(separator))))
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
@@ -94,6 +110,6 @@ impl Accumulator for Counted {
 
     /// With room for the copy that is its result.
     fn size(&self) -> usize {
-        self.joined.size().max(self.bytes) + self.bytes
+        self.joined.size().max(self.bytes) + self.bytes + self.sorts_with.as_ref().map_or(0, String::len)
     }
 }

@@ -23,6 +23,7 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use crate::SqlError;
 pub(crate) use fold::fold_all;
+pub(crate) use numeric::Numerics;
 pub(crate) use rules::read_literal;
 
 /// An integer of 38 digits. A decimal with no fraction has at most 37, so the type tells the two apart.
@@ -108,11 +109,20 @@ impl Budget {
     }
 }
 
-/// The values of a column of `VALUES`, in one type, if they are all constants.
-pub(crate) fn constants(column: Vec<Expr>, now: i64, budget: &Budget) -> Result<Option<Vec<Expr>>> {
+/// The values of a column of `VALUES`, in one type, if they are all constants. And whether that is [`numeric`].
+pub(crate) fn constants(
+    column: Vec<Expr>,
+    now: i64,
+    numerics: &Numerics,
+    budget: &Budget,
+) -> Result<Option<(Vec<Expr>, bool)>> {
     let schema = DFSchema::empty_ref();
+    let tracer = numeric::Tracer { schema, numerics, budget };
+    let is_numeric = tracer.are_numeric(&column)?;
     let typer = rules::Typer { schema, now, budget };
-    let typed = |value: Expr| Ok(value.transform_up(|node| typer.node(node).map(Transformed::yes))?.data);
+    let typed = |value: Expr| {
+        Ok(tracer.keep_numeric(value)?.transform_up(|node| typer.node(node).map(Transformed::yes))?.data)
+    };
     let mut values = column.into_iter().map(typed).collect::<Result<Vec<_>>>()?;
     let types_of = |values: &[Expr]| -> Option<Vec<_>> {
         values.iter().map(|value| Some(value.as_literal()?.data_type())).collect()
@@ -123,28 +133,36 @@ pub(crate) fn constants(column: Vec<Expr>, now: i64, budget: &Budget) -> Result<
     let Some(types) = types_of(&values) else { return Ok(None) };
     let ty = rules::common_type(&types).or_else(|| type_union_resolution(&types));
     let ty = ty.ok_or_else(|| SqlError::BadSql("the rows of VALUES must have matching types".into()))?;
-    values.into_iter().map(|value| fold_all(value.cast_to(&ty, schema)?)).collect::<Result<_>>().map(Some)
+    let values = values.into_iter().map(|value| fold_all(value.cast_to(&ty, schema)?));
+    Ok(Some((values.collect::<Result<_>>()?, is_numeric)))
 }
 
 /// Types an operator whose inputs and subqueries have been typed. `now` is in microseconds since 1970.
-pub(crate) fn type_operator(plan: LogicalPlan, now: i64, budget: &Budget) -> Result<LogicalPlan> {
+pub(crate) fn type_operator(
+    plan: LogicalPlan,
+    now: i64,
+    numerics: &Numerics,
+    budget: &Budget,
+) -> Result<LogicalPlan> {
     budget.spend(Budget::OPERATOR)?;
     let schema = match (&plan, &plan.inputs()[..]) {
         (LogicalPlan::TableScan(_), _) => return Ok(plan),
-        (LogicalPlan::Union(union), _) => return union::type_union(union),
+        (LogicalPlan::Union(union), inputs) => {
+            numerics.note_union(inputs);
+            return union::type_union(union);
+        }
         (_, [input]) => input.schema().clone(),
         (_, inputs) => Arc::new(merge_schema(inputs)),
     };
     let typer = rules::Typer { schema: &schema, now, budget };
     let names = NamePreserver::new(&plan);
     let is_filter = matches!(plan, LogicalPlan::Filter(_));
-    // A shallow copy, which keeps the inputs at hand while the expressions are taken out of the operator.
-    let inputs: Vec<_> = plan.inputs().into_iter().cloned().collect();
-    let inputs: Vec<_> = inputs.iter().collect();
+    let tracer = numeric::Tracer { schema: &schema, numerics, budget };
     let plan = plan.map_expressions(|expr| {
         let name = names.save(&expr);
-        let mut typed = numeric::Tracer::new(&inputs, budget)
-            .keep_numeric(expr, &schema)?
+        tracer.note(&expr)?;
+        let mut typed = tracer
+            .keep_numeric(expr)?
             .transform_up(|node| {
                 budget.spend_on(&node).and_then(|()| typer.node(node)).map(Transformed::yes)
             })?

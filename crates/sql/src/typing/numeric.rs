@@ -2,7 +2,11 @@
 //! the fields that `extract` gives.
 //!
 //! Two operations would give another number for that: rounding a half, and `/`. So before an expression is typed,
-//! their operands are traced to where they come from, and those that are `numeric` get the `numeric` operation.
+//! those of their operands that are `numeric` get the `numeric` operation. Typing folds constants and adds casts, after
+//! which nobody could tell, so each column that is `numeric` is noted under its name as it is made.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -15,8 +19,6 @@ use super::{Budget, HUGEINT, built_in};
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
     Other,
-    /// A constant or a cast that has been typed. It may be a `DOUBLE` only because of what it meets.
-    Converted,
     Numeric,
     Double,
 }
@@ -31,27 +33,67 @@ impl Kind {
     }
 }
 
-#[derive(Clone, Copy)]
-pub(super) struct Tracer<'a> {
-    inputs: &'a [&'a LogicalPlan],
-    budget: &'a Budget,
-    /// Whether it has gone down into the inputs.
-    is_typed: bool,
+/// The columns of one statement that are `numeric`.
+#[derive(Debug, Default)]
+pub(crate) struct Numerics(RefCell<BTreeSet<Column>>);
+
+impl Numerics {
+    pub fn note(&self, column: Column) {
+        self.0.borrow_mut().insert(column);
+    }
+
+    /// A union's columns take over the names of its first input's.
+    pub(super) fn note_union(&self, inputs: &[&LogicalPlan]) {
+        for (place, column) in inputs[0].schema().columns().into_iter().enumerate() {
+            match inputs.iter().map(|input| self.of_output(input, place)).max() {
+                Some(Kind::Numeric) => self.note(column),
+                _ => _ = self.0.borrow_mut().remove(&column),
+            }
+        }
+    }
+
+    fn of_column(&self, column: &Column, ty: &DataType) -> Kind {
+        if ty.is_numeric() && self.0.borrow().contains(column) { Kind::Numeric } else { Kind::of(ty) }
+    }
+
+    fn of_output(&self, plan: &LogicalPlan, place: usize) -> Kind {
+        let (qualifier, field) = plan.schema().qualified_field(place);
+        self.of_column(&Column::from((qualifier, field)), field.data_type())
+    }
 }
 
-impl<'a> Tracer<'a> {
-    /// For the expressions of an operator with these inputs, which have been typed.
-    pub fn new(inputs: &'a [&'a LogicalPlan], budget: &'a Budget) -> Self {
-        Self { inputs, budget, is_typed: false }
+/// For expressions that have not been typed, over columns that have.
+#[derive(Clone, Copy)]
+pub(super) struct Tracer<'a> {
+    pub schema: &'a DFSchema,
+    pub numerics: &'a Numerics,
+    pub budget: &'a Budget,
+}
+
+impl Tracer<'_> {
+    pub fn keep_numeric(self, expr: Expr) -> Result<Expr> {
+        Ok(expr.transform_up(|node| self.respell(node).map(Transformed::yes))?.data)
     }
 
-    pub fn keep_numeric(self, expr: Expr, schema: &DFSchema) -> Result<Expr> {
-        Ok(expr.transform_up(|node| self.respell(node, schema).map(Transformed::yes))?.data)
+    /// Notes the column that the expression defines, if it defines one.
+    pub fn note(self, expr: &Expr) -> Result<()> {
+        if let Expr::Alias(alias) = expr
+            && self.are_numeric([expr])?
+        {
+            self.numerics.note(Column::new(alias.relation.clone(), &alias.name));
+        }
+        Ok(())
     }
 
-    fn respell(self, expr: Expr, schema: &DFSchema) -> Result<Expr> {
-        let is_numeric = |expr: &Expr| self.kind(expr).map(|kind| kind == Kind::Numeric);
-        let is_integer = |expr: &Expr| expr.get_type(schema).is_ok_and(|ty| ty.is_integer() || ty == HUGEINT);
+    /// Whether the type in which these meet is `numeric`.
+    pub fn are_numeric<'e>(self, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<bool> {
+        Ok(self.widest(exprs)? == Kind::Numeric)
+    }
+
+    fn respell(self, expr: Expr) -> Result<Expr> {
+        let is_numeric = |expr: &Expr| self.are_numeric([expr]);
+        let is_integer =
+            |expr: &Expr| expr.get_type(self.schema).is_ok_and(|ty| ty.is_integer() || ty == HUGEINT);
         Ok(match expr {
             // With a number of places, halves go away from zero.
             Expr::ScalarFunction(mut call)
@@ -77,95 +119,55 @@ impl<'a> Tracer<'a> {
         })
     }
 
+    fn widest<'e>(self, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Kind> {
+        exprs.into_iter().try_fold(Kind::Other, |so_far, expr| Ok(self.kind(expr)?.max(so_far)))
+    }
+
     fn kind(self, expr: &Expr) -> Result<Kind> {
         self.budget.spend(1)?;
-        let widest = |exprs: &mut dyn Iterator<Item = &Expr>| {
-            exprs
-                .map(|expr| self.kind(expr))
-                .try_fold(Kind::Other, |so_far, kind| kind.map(|kind| kind.max(so_far)))
-        };
-        let written = |ty: &DataType| match Kind::of(ty) {
-            Kind::Double if self.is_typed => Kind::Converted,
-            kind => kind,
+        let ty = || expr.get_type(self.schema).unwrap_or(DataType::Null);
+        let of_call = |name, arguments| {
+            self.of_call(name, arguments).transpose().unwrap_or_else(|| Ok(Kind::of(&ty())))
         };
         Ok(match expr {
-            Expr::Literal(value, _) => written(&value.data_type()),
-            Expr::Cast(cast) => written(cast.field.data_type()),
-            Expr::TryCast(cast) => written(cast.field.data_type()),
-            Expr::Column(column) => self.of_name(column)?,
-            Expr::ScalarSubquery(subquery) => self.of_column(&subquery.subquery, 0)?,
+            Expr::Literal(..) | Expr::Cast(_) | Expr::TryCast(_) => Kind::of(&ty()),
+            Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
+                self.numerics.of_column(column, &ty())
+            }
+            Expr::ScalarSubquery(subquery) => self.numerics.of_output(&subquery.subquery, 0),
             Expr::Alias(alias) => self.kind(&alias.expr)?,
             Expr::Negative(operand) => self.kind(operand)?,
             Expr::BinaryExpr(both) if both.op.is_numerical_operators() => {
-                widest(&mut [&*both.left, &both.right].into_iter())?
+                self.widest([&*both.left, &both.right])?
             }
-            Expr::Case(case) => widest(
-                &mut case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr).map(|e| &**e),
-            )?,
-            Expr::ScalarFunction(call) => self.of_call(call.name(), &call.args)?,
-            Expr::AggregateFunction(call) => self.of_call(call.func.name(), &call.params.args)?,
-            Expr::WindowFunction(call) => self.of_call(call.fun.name(), &call.params.args)?,
+            Expr::Case(case) => {
+                let results = case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr);
+                self.widest(results.map(|result| &**result))?
+            }
+            Expr::ScalarFunction(call) => of_call(call.name(), &call.args)?,
+            Expr::AggregateFunction(call) => of_call(call.func.name(), &call.params.args)?,
+            Expr::WindowFunction(call) => of_call(call.fun.name(), &call.params.args)?,
             _ => Kind::Other,
         })
     }
 
-    fn of_call(self, name: &str, arguments: &[Expr]) -> Result<Kind> {
-        let widest = |arguments: &[Expr]| {
-            arguments
-                .iter()
-                .try_fold(Kind::Other, |so_far, each| self.kind(each).map(|kind| kind.max(so_far)))
-        };
-        let first = &arguments[..arguments.len().min(1)];
-        Ok(match name {
-            "date_part" | "numeric" => Kind::Numeric,
+    /// Unless the function's type here says it.
+    fn of_call(self, name: &str, arguments: &[Expr]) -> Result<Option<Kind>> {
+        Ok(Some(match name {
+            "date_part" | "numeric" | "div" => Kind::Numeric,
             "round" | "trunc" if arguments.len() == 2 => Kind::Numeric,
             "/" | "avg" | "var_pop" | "var_samp" | "variance" | "stddev_pop" | "stddev_samp" | "stddev" => {
-                match widest(arguments)? {
-                    Kind::Other | Kind::Numeric => Kind::Numeric,
-                    _ => Kind::Double,
-                }
+                self.widest(arguments)?.max(Kind::Numeric)
             }
-            "coalesce" | "nvl" | "nullif" | "greatest" | "least" => widest(arguments)?,
+            "coalesce" | "nvl" | "nullif" | "greatest" | "least" => self.widest(arguments)?,
             "abs" | "sum" | "min" | "max" | "quantile_disc" | "percentile_disc" | "mode" | "first"
             | "last" | "arg_min" | "arg_max" | "min_by" | "max_by" | "lag" | "lead" | "first_value"
-            | "last_value" | "nth_value" => widest(first)?,
+            | "last_value" | "nth_value" => self.widest(arguments.first())?,
             "ceil" | "floor" | "round" | "trunc" | "sign" | "sqrt" | "exp" | "ln" | "log" | "log10"
             | "power" => {
-                Some(widest(arguments)?).filter(|&kind| kind == Kind::Numeric).unwrap_or(Kind::Double)
+                Some(self.widest(arguments)?).filter(|&kind| kind == Kind::Numeric).unwrap_or(Kind::Double)
             }
-            _ => Kind::Other,
-        })
-    }
-
-    fn of_name(self, column: &Column) -> Result<Kind> {
-        let found =
-            self.inputs.iter().find_map(|input| Some((input, input.schema().maybe_index_of_column(column)?)));
-        found.map_or(Ok(Kind::Other), |(input, place)| self.of_column(input, place))
-    }
-
-    fn of_column(self, plan: &LogicalPlan, place: usize) -> Result<Kind> {
-        self.budget.spend(1)?;
-        let (inputs, ty) = (plan.inputs(), plan.schema().field(place).data_type());
-        if !ty.is_numeric() || Kind::of(ty) == Kind::Numeric {
-            return Ok(Kind::of(ty));
-        }
-        let below = Tracer { inputs: &inputs, budget: self.budget, is_typed: true };
-        // Aggregates and window functions are an operator's last columns.
-        let last = |calls: &'_ [Expr]| (place + calls.len()).checked_sub(plan.schema().fields().len());
-        let traced = match plan {
-            LogicalPlan::Projection(node) => below.kind(&node.expr[place])?,
-            LogicalPlan::Aggregate(node) => match last(&node.aggr_expr) {
-                Some(call) => below.kind(&node.aggr_expr[call])?,
-                None => node.group_expr.get(place).map_or(Ok(Kind::Other), |key| below.kind(key))?,
-            },
-            LogicalPlan::Window(node) if let Some(call) = last(&node.window_expr) => {
-                below.kind(&node.window_expr[call])?
-            }
-            LogicalPlan::Union(_) => inputs.iter().try_fold(Kind::Other, |so_far, input| {
-                below.of_column(input, place).map(|kind| kind.max(so_far))
-            })?,
-            _ => below.of_name(&Column::from(plan.schema().qualified_field(place)))?,
-        };
-        Ok(if traced == Kind::Numeric { traced } else { Kind::of(ty) })
+            _ => return Ok(None),
+        }))
     }
 }

@@ -233,7 +233,11 @@ impl Typer<'_> {
     }
 
     fn case(&self, mut case: Case) -> Result<Expr> {
-        if let Some(subject) = case.expr.take() {
+        if let Some(subject) = case.expr.as_deref_mut().filter(|subject| algebra::has_volatile(subject)) {
+            // Each copy would have another value.
+            let whens = case.when_then_expr.iter_mut().map(|(when, _)| &mut **when);
+            self.unify([subject].into_iter().chain(whens).collect())?;
+        } else if let Some(subject) = case.expr.take() {
             for (when, _) in &mut case.when_then_expr {
                 **when = self.binary(self.budget.copy(&subject)?, Operator::Eq, take(when))?;
             }
@@ -288,7 +292,8 @@ impl Typer<'_> {
             // It is not folded, since `IN` may yet cast its fields.
             (ROW, _) => return Ok(Expr::ScalarFunction(call)),
             ("current_date", []) => return self.cast(now(), &DataType::Date32),
-            ("nullif", [date, _]) if self.type_of(date)? == DataType::Date32 => {}
+            // The result is of the first's type, so it gains neither an hour nor a zone.
+            ("nullif", [time, _]) if matches!(self.type_of(time)?, DataType::Date32 | TIMESTAMP) => {}
             ("coalesce" | "greatest" | "least" | "nullif" | "nvl", all) => {
                 self.unify(all.iter_mut().collect())?
             }

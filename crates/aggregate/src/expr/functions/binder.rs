@@ -57,6 +57,7 @@ fn gives_instant(name: &str, arguments: &[FieldRef]) -> bool {
     match name {
         "to_timestamp" => true,
         "local_time" => false,
+        "nullif" if *arguments[0].data_type() == ValueType::Timestamp.arrow() => false,
         "timezone" => has(ValueType::Timestamp.arrow()),
         "date_trunc" | "time_bucket" if has_zone => true,
         "date_trunc" | "date_bin" | "time_bucket" if !has(ValueType::Timestamp.arrow()) => true,
