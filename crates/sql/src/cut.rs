@@ -9,8 +9,9 @@ mod subqueries;
 use std::mem::take;
 use std::sync::Arc;
 
+use arrow::datatypes::Field;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchemaRef, DataFusionError, Result};
+use datafusion::common::{DFSchema, DFSchemaRef, DataFusionError, Result};
 use datafusion::logical_expr::{Distinct, Expr, Extension, LogicalPlan, TableScan};
 use layout::Table;
 
@@ -60,6 +61,16 @@ pub(crate) fn reads_rows(plan: &LogicalPlan) -> bool {
 
 fn table_of(scan: &TableScan) -> &Arc<Table> {
     &scan.source.downcast_ref::<Source>().expect("every table is a Source").table
+}
+
+/// DataFusion takes a subquery's value to be never NULL if its column is not, and forgets that it may give no row.
+fn nullable(schema: &DFSchema) -> DFSchemaRef {
+    let fields = schema
+        .iter()
+        .map(|(table, field)| (table.cloned(), Arc::new(Field::clone(field).with_nullable(true))));
+    Arc::new(
+        DFSchema::new_with_metadata(fields.collect(), Default::default()).expect("the names are the same"),
+    )
 }
 
 fn correlated() -> DataFusionError {
@@ -152,7 +163,7 @@ impl Cutter<'_> {
             number: self.gathers,
             table: rows.table,
             input: rows.input,
-            output: output.clone(),
+            output: nullable(output),
             parts,
             needed,
         };

@@ -14,7 +14,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use host::Priority;
 use layout::Table;
 
-use crate::above::{FAILED, Gathered, compute, defer, true_cause, used_bytes};
+use crate::above::{ANSWER_ROWS, FAILED, Gathered, INNER_ROWS, compute, defer, true_cause, used_bytes};
 use crate::functions::{gives_rows, in_rows, only_value};
 use crate::gather::{Gather, Leaf};
 use crate::typing::fold_all;
@@ -81,7 +81,8 @@ impl Query {
         let run = Run { scatter, started: Mutex::default() };
         let gathered = run.gather_all(&self.written).await?;
         let bounds = bounds_of(&self.written, &gathered);
-        let batches = Planner::shared().above.execute(&self.runnable, gathered, &*run.scatter).await?;
+        let batches =
+            Planner::shared().above.execute(&self.runnable, gathered, ANSWER_ROWS, &*run.scatter).await?;
         Output::new(output::columns(self.written.schema(), bounds), &batches)
     }
 }
@@ -139,7 +140,8 @@ impl Run {
                 return Err(SqlError::unsupported("a join of a table's rows with approximate values"));
             }
             inner.extend(bounds_of_gathers(&gathered));
-            answers.push((plan, defer(above.execute(&runnable, gathered, &*self.scatter).await)?));
+            answers
+                .push((plan, defer(above.execute(&runnable, gathered, INNER_ROWS, &*self.scatter).await)?));
         }
         let failures: Vec<_> =
             answers.iter().filter_map(|(_, answer)| answer.as_ref().err().cloned()).collect();
@@ -222,7 +224,8 @@ fn inline(expr: Expr, answers: &[Answer]) -> Result<Expr> {
         let bytes = batches.iter().map(used_bytes).sum::<Result<usize>>()?;
         // A subquery may be written in many places.
         written += if matches!(node, Expr::Exists(_)) { 0 } else { bytes };
-        check_expressions(written).and_then(|()| checkpoint(bytes + rows * size_of::<Expr>()))?;
+        check_expressions(written)
+            .and_then(|()| checkpoint(bytes + rows.min(MAX_INLINED_VALUES) * size_of::<Expr>()))?;
         let mut values = batches.iter().flat_map(|batch| {
             (0..batch.num_rows()).map(|row| ScalarValue::try_from_array(batch.column(0), row).map(lit))
         });

@@ -254,6 +254,7 @@ impl Frame {
         match (op, operands) {
             (Op::And | Op::Or, _) => self.connect(operands, *op == Op::Or),
             (Op::Case, [arms @ .., otherwise]) => self.case(arms, otherwise),
+            (Op::OrNull, [operand]) => Ok(Value { array: self.or_null(operand)?, constant: false }),
             (Op::Coalesce, [first, others @ ..]) => {
                 others.iter().try_fold(self.value(first)?, |so_far, next| {
                     let missing = boolean::is_null(&so_far.spread(self.rows)?)?;
@@ -271,6 +272,24 @@ impl Frame {
                 Ok(Value { array, constant })
             }
         }
+    }
+
+    /// An operation fails for a whole batch, so the rows to blame are found by halving it.
+    fn or_null(&self, expr: &Expr) -> Result<ArrayRef> {
+        use Error::{DivisionByZero, Invalid, ManyRows, Overflow, TooManyDigits, Unsupported};
+        match self.value(expr).and_then(|value| value.spread(self.rows)) {
+            Err(DivisionByZero | Invalid(_) | ManyRows | Overflow | TooManyDigits | Unsupported(_)) => {
+                checkpoint(0)?
+            }
+            settled => return settled,
+        }
+        if self.rows <= 1 {
+            return Ok(new_null_array(&expr.ty.physical(), self.rows));
+        }
+        let half = self.rows / 2;
+        let (first, second) =
+            (self.part(0, half)?.or_null(expr)?, self.part(half, self.rows - half)?.or_null(expr)?);
+        Ok(concat(&[&first, &second])?)
     }
 
     fn operands(&self, operands: &[Expr]) -> Result<Vec<Value>> {

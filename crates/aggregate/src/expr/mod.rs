@@ -118,6 +118,8 @@ pub enum Op {
     },
     /// Whether a [`Op::Row`] equals one of those in the second operand, where they stand one after the other.
     InRows,
+    /// Its operand, or NULL in the rows whose values make that fail.
+    OrNull,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -221,6 +223,7 @@ impl Expr {
                 let lossy_but_total = self.ty == ValueType::Double && from.ty.scale().is_some();
                 !(*or_null || lossy_but_total || from.ty.widens_to(self.ty))
             }
+            (Op::OrNull, _) => return false,
             (Op::Arithmetic(_) | Op::Negate | Op::Floor { .. } | Op::Only, _) => true,
             (Op::Call(name), _) => !matches!(&**name, "lower" | "upper" | "starts_with" | "<<" | "<<="),
             _ => false,

@@ -1,7 +1,8 @@
 //! Sorts the conjuncts of a join's condition into those that an index of the right side can decide, and the rest.
 
-use crate::expr::{Inside, Search, Subnet};
-use crate::{Comparison, Expr, Node, Op, ValueType};
+use super::{only_if, test};
+use crate::expr::{Inside, Search, Subnet, check_expressions};
+use crate::{Comparison, Expr, Node, Op, Result, ValueType};
 
 pub(super) struct Condition {
     /// Something of the left side, and what of the right it must equal.
@@ -25,9 +26,10 @@ pub(super) struct End {
 
 impl Condition {
     /// The left side has the first `width` columns.
-    pub fn new(on: &[Expr], width: usize) -> Self {
+    pub fn new(on: &[Expr], width: usize) -> Result<Self> {
         let mut rest = Vec::new();
         on.iter().for_each(|test| conjuncts(test, &mut rest));
+        let guards = guards(&rest, width);
         let mut keys = Vec::new();
         rest.retain(|test| match comparison(test, width) {
             Some((left, Comparison::Equal, right)) => {
@@ -39,7 +41,34 @@ impl Condition {
         let within = take_subnet(&mut rest, width)
             .or_else(|| implied_subnet(&rest, width))
             .or_else(|| take_between(&mut rest, width));
-        Self { keys, within, rest }
+        let mut condition = Self { keys, within, rest };
+        condition.guard(&guards)?;
+        Ok(condition)
+    }
+
+    /// What the index needs is computed before any test is made. So what can fail is made NULL in the rows that the
+    /// tests of its own side refuse, which match nothing in any case.
+    fn guard(&mut self, guards: &[Vec<Expr>; 2]) -> Result<()> {
+        let (mut lefts, mut rights): (Vec<_>, Vec<_>) =
+            self.keys.iter_mut().map(|(left, right)| (left, right)).unzip();
+        if let Some((left, span)) = &mut self.within {
+            lefts.push(left);
+            match span {
+                Span::Between(low, high) => rights.extend([&mut low.value, &mut high.value]),
+                Span::Subnet(subnet) => rights.push(subnet),
+            }
+        }
+        let mut bytes = 0;
+        for (values, tests) in [lefts, rights].into_iter().zip(guards).filter(|(_, tests)| !tests.is_empty())
+        {
+            let passes = test(Op::And, tests.clone());
+            for value in values.into_iter().filter(|value| value.can_fail()) {
+                bytes += passes.bytes();
+                check_expressions(bytes)?;
+                *value = only_if(passes.clone(), value.clone());
+            }
+        }
+        Ok(())
     }
 
     pub fn search(&self) -> Search {
@@ -66,6 +95,22 @@ fn conjuncts(test: &Expr, found: &mut Vec<Expr>) {
         Node::Apply(Op::And, parts) => parts.iter().for_each(|part| conjuncts(part, found)),
         _ => found.push(test.clone()),
     }
+}
+
+/// The tests that read only the left side, and only the right. One that can fail is left out if a test of both guards it.
+fn guards(tests: &[Expr], width: usize) -> [Vec<Expr>; 2] {
+    let (mut sides, mut is_guarded) = ([Vec::new(), Vec::new()], false);
+    for test in tests {
+        let columns = test.columns();
+        match [columns.first(), columns.last()].map(|end| end.map(|column| usize::from(column.0) >= width)) {
+            [Some(false), Some(true)] => is_guarded = true,
+            [Some(is_right), _] if !(is_guarded && test.can_fail()) => {
+                sides[usize::from(is_right)].push(test.clone())
+            }
+            _ => {}
+        }
+    }
+    sides
 }
 
 /// Whether the first reads only the left side, and the second only the right.

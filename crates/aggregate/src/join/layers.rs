@@ -21,6 +21,9 @@ use crate::{Comparison, Error, Expr, Job, Literal, Node, Op, Result, ValueType};
 /// Each is a scan of the log.
 pub(super) const MAX_BRANCHES: usize = 64;
 
+/// About what a row with a short key takes while the layers are made.
+const ROW_BYTES: usize = 48;
+
 pub(super) fn too_many_matches() -> Error {
     Error::Unsupported(format!(
         "a join in which one row of a log may meet more than {MAX_BRANCHES} others, unless the log is aggregated first,"
@@ -95,7 +98,8 @@ pub(super) struct Layers {
 impl Layers {
     /// The left side has `width` columns. If `two_suffice`, a row's matches after its second may be left out.
     pub fn new(other: Other, width: usize, on: &[Expr], two_suffice: bool) -> Result<Self> {
-        let condition = Condition::new(on, width);
+        let condition = Condition::new(on, width)?;
+        checkpoint(other.rows() * ROW_BYTES)?;
         let of = |expr: &Expr| other.evaluate(expr, width);
         let keys = condition.keys.iter().map(|(_, right)| of(right)).collect::<Result<Vec<_>>>()?;
         let mut ends: Vec<_> = keys.iter().map(|key| [key.clone(), key.clone()]).collect();
@@ -129,7 +133,7 @@ impl Layers {
 
     /// One layer, whose maps have the right keys and types, and mean nothing. `None` if they would have no keys.
     pub fn outline(other: Other, width: usize, on: &[Expr]) -> Option<Self> {
-        let condition = Condition::new(on, width);
+        let condition = Condition::new(on, width).ok()?;
         let index = Index { search: Search::Equal, bounds: BinaryArray::from_iter_values([[]]) };
         let layers = vec![Layer { index, rows: vec![0].into() }];
         (!condition.sought().is_empty()).then_some(Self { other, width, condition, ends: Vec::new(), layers })

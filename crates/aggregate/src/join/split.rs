@@ -59,7 +59,8 @@ fn split_once(job: Job) -> Result<Vec<Job>> {
     starts.zip(ends).map(|(start, end)| Part { of: largest, start, end }.job(&job)).collect()
 }
 
-/// The rows whose key is from `start` on, and before `end`. The last part also has the rows with no key.
+/// The rows whose key is from `start` on, and before `end`. The last part also has the rows with no key, and those
+/// whose key cannot be computed. That is an error only if the job itself gets as far as the key.
 struct Part<'a> {
     of: &'a Lookup<'a>,
     start: &'a [u8],
@@ -82,11 +83,15 @@ impl Part<'_> {
     }
 
     fn test(&self) -> Result<Expr> {
+        let or_null = |key: &Expr| match key.can_fail() {
+            true => Expr::apply(key.ty, Op::OrNull, vec![key.clone()]),
+            false => key.clone(),
+        };
         let within = |keys| {
             Ok::<_, Error>(Expr::apply(
                 ValueType::Boolean,
                 Op::Lookup(self.of.map.test_for(keys)?),
-                self.of.key.to_vec(),
+                self.of.key.iter().map(or_null).collect(),
             ))
         };
         match self.end {

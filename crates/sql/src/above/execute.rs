@@ -20,11 +20,10 @@ use host::Priority;
 
 use super::guard::{Limits, oversized, used_bytes};
 use super::pool::QueryPool;
-use super::{Above, MEMORY_BYTES, is_pipeline};
+use super::{ANSWER_ROWS, Above, MEMORY_BYTES, is_pipeline};
 use crate::SqlError;
 use crate::typing::text_bytes;
 
-const MAX_ROWS: usize = 1_000_000;
 /// Tried in turn.
 const BATCH_ROWS: [usize; 5] = [8192, 1024, 128, 16, 1];
 
@@ -38,13 +37,19 @@ type Wanted = Arc<AtomicUsize>;
 /// Plans the operators that read what has been computed already.
 pub(super) type Inputs = Arc<dyn ExtensionPlanner + Send + Sync>;
 
+/// How much a plan may give.
+#[derive(Clone, Copy)]
+pub(super) struct Room {
+    pub rows: usize,
+    pub bytes: usize,
+}
+
 impl Above {
-    /// Its rows may take `room` bytes.
     pub(super) async fn run(
         &'static self,
         plan: &LogicalPlan,
         inputs: Inputs,
-        room: usize,
+        room: Room,
         scatter: &dyn Scatter,
     ) -> Result<Vec<RecordBatch>, SqlError> {
         for batch_rows in BATCH_ROWS {
@@ -62,7 +67,7 @@ impl Above {
         &self,
         plan: LogicalPlan,
         inputs: Inputs,
-        room: usize,
+        room: Room,
         batch_rows: usize,
         wanted: Wanted,
     ) -> Result<Vec<RecordBatch>, SqlError> {
@@ -82,10 +87,13 @@ impl Above {
         let (mut batches, mut rows, mut bytes) = (Vec::new(), 0, 0);
         while let Some(batch) = stream.try_next().await.map_err(blame)? {
             (rows, bytes) = (rows + batch.num_rows(), bytes + used_bytes(&batch)?);
-            if rows > MAX_ROWS || bytes > room {
-                return Err(SqlError::TooLarge(
-                    "the answer has more than a million rows or 128 MiB; add a LIMIT".into(),
-                ));
+            if rows > room.rows || bytes > room.bytes {
+                return Err(SqlError::TooLarge(match room.rows {
+                    ANSWER_ROWS => "the answer has more than a million rows or 128 MiB; add a LIMIT".into(),
+                    most => format!(
+                        "a subquery or a joined table has more than {most} rows or 128 MiB; narrow it"
+                    ),
+                }));
             }
             batches.push(batch);
             if bytes >= STEP_BYTES / 2 && bytes + pool.reserved() <= MEMORY_BYTES / 2 {

@@ -1,13 +1,14 @@
 //! Finds the equalities by which joins can hash, and orders inner joins so that each has one where it can.
 //!
-//! No other test moves, so a guard stays in front of what it guards.
+//! No other test moves, so a guard stays in front of what it guards. A key that can fail takes its guards with it.
 
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{NullEquality, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
-use datafusion::logical_expr::{Expr, Join, JoinConstraint, JoinType, LogicalPlan, Operator};
+use datafusion::logical_expr::{Expr, Join, JoinConstraint, JoinType, LogicalPlan, Operator, when};
+use layout::ColumnId;
 
 use crate::algebra::{self, Names};
 
@@ -73,22 +74,37 @@ fn outer_join(join: Join, names: &Names) -> Result<LogicalPlan> {
     algebra::project(joined, join.schema.columns().into_iter().map(Expr::Column).collect())
 }
 
-type Keys = (Vec<(Expr, Expr)>, NullEquality);
+struct Keys {
+    pairs: Vec<(Expr, Expr)>,
+    nulls: NullEquality,
+    /// For each side, the tests that a row must pass to have a match, and that can be made before the join.
+    guards: [Vec<Expr>; 2],
+}
 
 /// Each key becomes a column first, since DataFusion would name it by how it prints. With no keys it joins by nested loops.
 fn hash_join(
     [left, right]: [LogicalPlan; 2],
     kind: JoinType,
-    (keys, nulls): Keys,
+    Keys { pairs, nulls, guards: [our_guards, their_guards] }: Keys,
     tests: Vec<Expr>,
     names: &Names,
 ) -> Result<LogicalPlan> {
-    let compute = |side, keys: Vec<Expr>| -> Result<(Arc<LogicalPlan>, Vec<Expr>)> {
-        let (computed, columns): (Vec<_>, _) = keys.into_iter().map(|key| names.define("", key)).unzip();
-        Ok((Arc::new(if computed.is_empty() { side } else { algebra::extend(side, computed)? }), columns))
-    };
-    let (ours, theirs) = keys.into_iter().unzip();
-    let ((left, ours), (right, theirs)) = (compute(left, ours)?, compute(right, theirs)?);
+    let compute =
+        |mut side: LogicalPlan, mut keys: Vec<Expr>, guards| -> Result<(Arc<LogicalPlan>, Vec<Expr>)> {
+            let risky: Vec<_> = keys.iter_mut().filter(|key| can_fail(key, &side)).collect();
+            if let (Some(test), false) = (conjunction(guards), risky.is_empty()) {
+                let (test, passes) = names.define("", test);
+                side = algebra::extend(side, vec![test])?;
+                for key in risky {
+                    *key = when(passes.clone(), std::mem::take(key)).end()?;
+                }
+            }
+            let (computed, columns): (Vec<_>, _) = keys.into_iter().map(|key| names.define("", key)).unzip();
+            Ok((Arc::new(if computed.is_empty() { side } else { algebra::extend(side, computed)? }), columns))
+        };
+    let (ours, theirs) = pairs.into_iter().unzip();
+    let ((left, ours), (right, theirs)) =
+        (compute(left, ours, our_guards)?, compute(right, theirs, their_guards)?);
     let on = ours.into_iter().zip(theirs).collect();
     Join::try_new(left, right, on, conjunction(tests), kind, JoinConstraint::On, nulls, false)
         .map(LogicalPlan::Join)
@@ -101,15 +117,33 @@ fn take_keys(tests: &mut Vec<Expr>, left: &LogicalPlan, right: &LogicalPlan) -> 
         true => (Operator::Eq, NullEquality::NullEqualsNothing),
         false => (Operator::IsNotDistinctFrom, NullEquality::NullEqualsNull),
     };
-    let mut on = Vec::new();
+    let (mut pairs, guards) = (Vec::new(), guards(tests, [left, right]));
     tests.retain(|test| match key(test, left, right) {
         Some((found, (ours, theirs))) if found == op => {
-            on.push((ours.clone(), theirs.clone()));
+            pairs.push((ours.clone(), theirs.clone()));
             false
         }
         _ => true,
     });
-    (on, nulls)
+    Keys { pairs, nulls, guards }
+}
+
+/// The tests that read only the one side, and only the other. One that can fail is left out if another test guards it.
+fn guards(tests: &[Expr], sides: [&LogicalPlan; 2]) -> [Vec<Expr>; 2] {
+    let (mut found, mut is_guarded) = ([Vec::new(), Vec::new()], false);
+    for test in tests {
+        match sides.iter().position(|side| reads_only(test, &[side])) {
+            Some(side) if !(is_guarded && can_fail(test, sides[side])) => found[side].push(test.clone()),
+            Some(_) => {}
+            None => is_guarded = true,
+        }
+    }
+    found
+}
+
+fn can_fail(expr: &Expr, input: &LogicalPlan) -> bool {
+    aggregate::Expr::from_logical(expr, input.schema(), &|_| Some(ColumnId(0)))
+        .map_or(true, |expr| expr.can_fail())
 }
 
 /// If the test equates something of the left with something of the right: how, and the two.

@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use aggregate::{Finished, Scatter};
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, new_null_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
@@ -54,6 +54,10 @@ pub(crate) type Gathered = BTreeMap<usize, Result<Finished, SqlError>>;
 
 /// For the sorts, joins and groups of all the queries of which this peer is the root; and for each answer.
 const MEMORY_BYTES: usize = 128 << 20;
+
+pub(crate) const ANSWER_ROWS: usize = 1_000_000;
+/// For what is computed on the way to an answer: all that a look-up table can hold.
+pub(crate) const INNER_ROWS: usize = 16 << 20;
 
 pub(crate) struct Above {
     pub state: SessionState,
@@ -109,16 +113,20 @@ impl Above {
         stages.into_iter().map(|stage| Ok(stage.transform_up(checked::check_operator)?.data)).collect()
     }
 
-    /// The rows of the last stage.
+    /// The rows of the last stage, of which there may be `most_rows`.
     pub async fn execute(
         &'static self,
         stages: &[LogicalPlan],
         gathered: Gathered,
+        most_rows: usize,
         scatter: &dyn Scatter,
     ) -> Result<Vec<RecordBatch>, SqlError> {
         let (mut leaves, mut room) = (Leaves { gathered, stages: Vec::new() }, MEMORY_BYTES);
-        for stage in stages {
-            let rows = defer(self.run(stage, Arc::new(leaves.clone()), room, scatter).await)?;
+        for (number, stage) in stages.iter().enumerate() {
+            let rows = if number + 1 == stages.len() { most_rows } else { INNER_ROWS };
+            let rows = defer(
+                self.run(stage, Arc::new(leaves.clone()), execute::Room { rows, bytes: room }, scatter).await,
+            )?;
             room -= rows.iter().flatten().map(used_bytes).sum::<Result<usize>>()?;
             leaves.stages.push(rows);
         }
@@ -175,10 +183,11 @@ impl ExtensionPlanner for Leaves {
 
 fn batch(schema: &SchemaRef, columns: &[ArrayRef], rows: usize) -> Result<RecordBatch> {
     let strict = CastOptions { safe: false, ..CastOptions::default() };
-    let columns = columns
-        .iter()
-        .zip(schema.fields())
-        .map(|(array, field)| keys::canonical(cast_with_options(array, field.data_type(), &strict)?));
+    let columns = columns.iter().zip(schema.fields()).map(|(array, field)| match field.data_type() {
+        // The peers have held it as a boolean.
+        ty if ty.is_null() => Ok(new_null_array(ty, rows)),
+        ty => keys::canonical(cast_with_options(array, ty, &strict)?),
+    });
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
     Ok(RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &options)?)
 }

@@ -1,6 +1,8 @@
 //! Correlated subqueries under an aggregate. One that only filters, sorts and picks from the rows of a look-up table
 //! becomes a join with the first row that matches.
 
+use std::collections::BTreeMap;
+use std::mem::take;
 use std::sync::Arc;
 
 use aggregate::JoinKind;
@@ -38,7 +40,7 @@ struct First {
 impl Cutter<'_> {
     /// Restates expressions over `rows` without the subqueries that read them. For each it joins a table to `rows`.
     pub(super) fn unnest(&self, exprs: Vec<Expr>, rows: &mut Rows) -> Result<Vec<Expr>> {
-        // One subquery may have been copied, and its table's columns can be joined only once.
+        // One subquery may have been copied, and need be joined only once.
         let mut done: Vec<(Expr, Expr)> = Vec::new();
         let mut replace = |node: Expr| {
             let read = subquery(&node).map(|inner| outer_columns(&inner.subquery)).unwrap_or_default();
@@ -147,6 +149,28 @@ impl Cutter<'_> {
     }
 }
 
+/// The table with names that only this `join` has, also in the expressions that read it.
+fn renamed<'a>(
+    table: LogicalPlan,
+    join: usize,
+    readers: impl Iterator<Item = &'a mut Expr>,
+) -> Result<LogicalPlan> {
+    let old = table.schema().columns();
+    let new = (0..old.len()).map(|place| Column::new_unqualified(format!("{place}@{join}")));
+    let to: BTreeMap<_, _> = old.iter().cloned().zip(new).collect();
+    let rename = |node| match node {
+        Expr::Column(column) => Ok(Transformed::yes(to.get(&column).cloned().unwrap_or(column).into())),
+        other => algebra::redirect_subquery(other, &to).map(Transformed::yes),
+    };
+    for reader in readers {
+        *reader = take(reader).transform_up(rename)?.data;
+    }
+    algebra::project(
+        table,
+        old.iter().map(|column| Expr::from(column.clone()).alias(&to[column].name)).collect(),
+    )
+}
+
 impl Rows {
     fn join_first(
         &mut self,
@@ -155,7 +179,7 @@ impl Rows {
         if order.iter().any(|key| key.expr.contains_outer()) {
             return Err(correlated());
         }
-        let (mut tests, columns) = (self.adopt(tests)?, self.adopt(columns)?);
+        let (mut tests, mut columns) = (self.adopt(tests)?, self.adopt(columns)?);
         // Before the sort, since a test with a subquery in it becomes a join, which keeps no order.
         let theirs = take_tests(&mut tests, &[table.schema()]);
         table = algebra::filter(table, theirs)?;
@@ -165,6 +189,10 @@ impl Rows {
         }
         if !order.is_empty() {
             table = LogicalPlan::Sort(Sort { expr: order, input: Arc::new(table), fetch: None });
+        }
+        // `BETWEEN` copies a subquery, so another copy may have been joined already.
+        if table.schema().columns().iter().any(|column| self.output.has_column(column)) {
+            table = renamed(table, self.joins.len(), tests.iter_mut().chain(&mut columns))?;
         }
         self.join(JoinKind::First, table, tests)?;
         let mut flags = self.output.columns().into_iter().rev().map(Expr::Column);
