@@ -16,7 +16,7 @@ use host::Priority;
 use itertools::Itertools;
 use layout::Table;
 
-use crate::above::{FAILED, Gathered, compute, defer, true_cause, used_bytes};
+use crate::above::{ANSWER_ROWS, FAILED, Gathered, INNER_ROWS, compute, defer, true_cause, used_bytes};
 use crate::functions::{gives_rows, in_rows, only_value};
 use crate::gather::{Gather, Leaf};
 use crate::typing::fold_all;
@@ -92,7 +92,8 @@ impl Query {
         }
         let gathered = gathered?;
         let bounds = bounds_of(&self.written, &gathered);
-        let batches = Planner::shared().above.execute(&self.runnable, gathered, &*run.scatter).await?;
+        let batches =
+            Planner::shared().above.execute(&self.runnable, gathered, ANSWER_ROWS, &*run.scatter).await?;
         Output::new(output::columns(self.written.schema(), bounds), &batches)
     }
 }
@@ -102,7 +103,7 @@ type Pending = Shared<BoxFuture<'static, Result<Finished, aggregate::Error>>>;
 /// One run of one query.
 struct Run {
     scatter: Arc<dyn Scatter>,
-    /// A CTE that is read twice is gathered once.
+    /// A CTE that is read twice is gathered once. A second time might keep others of the groups that tie at a `LIMIT`.
     started: Mutex<Vec<(Arc<Request>, Pending)>>,
     /// The rows that each gather with subqueries reads, once those have been answered.
     narrowed: Mutex<BTreeMap<usize, Job>>,
@@ -111,6 +112,7 @@ struct Run {
 #[derive(PartialEq)]
 enum Request {
     Aggregation(Aggregation),
+    Joined(Aggregation, Arc<Table>, Vec<aggregate::Join>),
     Lookup(Arc<Table>),
 }
 
@@ -118,6 +120,9 @@ impl Request {
     async fn run(&self, scatter: &dyn Scatter) -> Result<Finished, aggregate::Error> {
         match self {
             Self::Aggregation(aggregation) => aggregation.run(scatter).await,
+            Self::Joined(aggregation, table, joins) => {
+                aggregation.run_on_join(table, joins.clone(), scatter).await
+            }
             Self::Lookup(table) => read_lookup(table, scatter).await,
         }
     }
@@ -135,7 +140,7 @@ impl Run {
         if gather.table.schema.is_lookup() {
             return Ok(self.start(Request::Lookup(gather.table.clone())).await?);
         }
-        let mut answers = Vec::new();
+        let (mut answers, mut inner) = (Vec::new(), bounds::OfGathers::new());
         for plan in gather.parts.subqueries() {
             let above = &Planner::shared().above;
             let written = (*plan).clone();
@@ -147,11 +152,16 @@ impl Run {
             {
                 return Err(SqlError::unsupported("a join of a table's rows with approximate values"));
             }
-            answers.push((plan, defer(above.execute(&runnable, gathered, &*self.scatter).await)?));
+            inner.extend(bounds_of_gathers(&gathered));
+            answers
+                .push((plan, defer(above.execute(&runnable, gathered, INNER_ROWS, &*self.scatter).await)?));
         }
         let failures: Vec<_> =
             answers.iter().filter_map(|(_, answer)| answer.as_ref().err().cloned()).collect();
-        self.aggregate(gather, answers).await.map_err(|error| true_cause(error, failures.iter()))
+        let finished = self.aggregate(gather.clone(), answers).await;
+        let mut finished = finished.map_err(|error| true_cause(error, failures.iter()))?;
+        finished.bounds = bounds::of_gather(&gather, finished.bounds, &inner);
+        Ok(finished)
     }
 
     async fn aggregate(&self, gather: Arc<Gather>, answers: Vec<Answer>) -> Result<Finished, SqlError> {
@@ -164,10 +174,11 @@ impl Run {
         })
         .await?;
         self.narrowed.lock().expect("nothing panics under this lock").extend(rows.map(|rows| (number, rows)));
-        Ok(match joins.is_empty() {
-            true => self.start(Request::Aggregation(aggregation)).await?,
-            false => aggregation.run_on_join(&table, joins, &*self.scatter).await?,
-        })
+        let request = match joins.is_empty() {
+            true => Request::Aggregation(aggregation),
+            false => Request::Joined(aggregation, table, joins),
+        };
+        Ok(self.start(request).await?)
     }
 
     /// The first gather to miss some rows ends the others, but the error must name those that they would have missed too.
@@ -208,13 +219,13 @@ impl Run {
 }
 
 fn bounds_of(plan: &LogicalPlan, gathered: &Gathered) -> Vec<Option<Bound>> {
-    match gathered.values().flatten().any(|finished| finished.bounds.iter().any(Option::is_some)) {
-        true => bounds::of_plan(plan, &|gather| match &gathered[&gather.number] {
-            Ok(finished) => finished.bounds.clone(),
-            Err(_) => vec![None; gather.output.fields().len()],
-        }),
-        false => vec![None; plan.schema().fields().len()],
-    }
+    bounds::of_plan(plan, &bounds_of_gathers(gathered))
+}
+
+fn bounds_of_gathers(gathered: &Gathered) -> bounds::OfGathers {
+    let finished = gathered.iter().filter_map(|(&number, result)| Some((number, result.as_ref().ok()?)));
+    let approximate = finished.filter(|(_, finished)| finished.bounds.iter().any(Option::is_some));
+    approximate.map(|(number, finished)| (number, finished.bounds.clone())).collect()
 }
 
 /// The rows of one of a gather's [subqueries](crate::gather::Parts::subqueries), or the error that its data caused.
@@ -256,7 +267,8 @@ fn inline(expr: Expr, answers: &[Answer]) -> Result<Expr> {
         let bytes = batches.iter().map(used_bytes).sum::<Result<usize>>()?;
         // A subquery may be written in many places.
         written += if matches!(node, Expr::Exists(_)) { 0 } else { bytes };
-        check_expressions(written).and_then(|()| checkpoint(bytes + rows * size_of::<Expr>()))?;
+        check_expressions(written)
+            .and_then(|()| checkpoint(bytes + rows.min(MAX_INLINED_VALUES) * size_of::<Expr>()))?;
         let mut values = batches.iter().flat_map(|batch| {
             (0..batch.num_rows()).map(|row| ScalarValue::try_from_array(batch.column(0), row).map(lit))
         });
