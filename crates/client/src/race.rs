@@ -24,7 +24,7 @@ pub struct Attempts {
     /// Answered with 429 or a 5xx status.
     pub refused: u32,
     /// The peer whose reply settled it.
-    pub(crate) last_heard: usize,
+    pub last_heard: usize,
 }
 
 pub(crate) struct Race<'a> {

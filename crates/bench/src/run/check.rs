@@ -232,7 +232,7 @@ mod tests {
             wait: Duration::from_millis(wait),
             newest_before: 0,
             answer,
-            attempts: Attempts { made: 2, refused },
+            attempts: Attempts { made: 2, refused, last_heard: 0 },
         };
         let answer = || Ok(serde_json::from_value(serde_json::json!({ "snapshot": 1 })).unwrap());
         let refusal = Failure::Refused {
