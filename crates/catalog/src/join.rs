@@ -39,7 +39,7 @@ impl Request for Locate {
     const NAME: &'static str = "catalog.locate";
 }
 
-fn place_in(common: &Common, peer: PeerId) -> Option<Place> {
+pub(crate) fn place_in(common: &Common, peer: PeerId) -> Option<Place> {
     let cell = common.peers.get(&peer)?.cell;
     let feeders = common.feeders(cell).iter().map(|feeder| (feeder.id, feeder.address.clone())).collect();
     Some(Place { cell, feeders })
@@ -90,15 +90,46 @@ impl Node {
             }
             let _ = timeout(pause.next(), self.known_roster()).await;
         }
-        // A peer that has been here before learns its cell without a leader.
-        tokio::join!(self.announce(), self.locate());
+        // A peer that has been here before learns its cell without a leader. If the answer is out of date, the feed corrects it.
+        tokio::join!(self.keep_address(), self.locate());
     }
 
-    /// Says where this peer is, and that it is up.
-    async fn announce(&self) {
+    /// Of two processes with one id, the catalog lists the one that joined last. The other gives way once it has seen
+    /// that one alive. Otherwise the listed address is a dead process's, or one that `recover` has brought back.
+    async fn keep_address(&self) {
+        let mut views = self.feed.watch();
+        loop {
+            let joined = self.announce().await;
+            let address = loop {
+                let view = views.borrow_and_update().clone();
+                match view.peer(self.me()) {
+                    Some(me) if view.snapshot >= joined && me.address != self.net.address() => {
+                        break me.address.clone();
+                    }
+                    _ => drop(view),
+                }
+                let _ = views.changed().await;
+            };
+            if self.net.has_twin_at(&address).await {
+                self.twin.send_replace(Some(address));
+                return;
+            }
+            sleep(LONGEST_PATIENCE).await;
+        }
+    }
+
+    /// Says where this peer is, and that it is up. Returns the snapshot from which that is known.
+    async fn announce(&self) -> Snapshot {
         let (address, domain) = (self.net.address().to_owned(), self.config.domain.clone());
-        let join = Proposal::new(0, Snapshot(0), Command::Join { peer: self.me(), address, domain });
-        while OptionFuture::from(self.outbox.send(join.clone()).ok()).await.is_none_or(|it| it.is_err()) {
+        let join = Proposal::new(
+            0,
+            Snapshot(0),
+            Command::Join { peer: self.me(), address, domain, cell: self.config.cell },
+        );
+        loop {
+            if let Some(Ok((joined, _))) = OptionFuture::from(self.outbox.send(join.clone()).ok()).await {
+                return joined;
+            }
             sleep(RETRY).await;
         }
     }

@@ -9,6 +9,7 @@ use layout::{GroupId, Slot, Snapshot, SqlView, StripeId, Table, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
+use crate::dates::Dates;
 use crate::lookups::Contents;
 use crate::rollups::Chain;
 use crate::voter::LeaderId;
@@ -21,6 +22,8 @@ pub(crate) struct Common {
     /// The look-up tables that have rows.
     pub lookups: OrdMap<TableId, Contents>,
     pub sql_views: OrdMap<TableId, Arc<SqlView>>,
+    /// Of each table and view.
+    pub dates: OrdMap<TableId, Dates>,
     pub rollups: OrdMap<RollupId, Arc<Rollup>>,
     pub retentions: OrdMap<TableId, crate::Retention>,
     pub peers: OrdMap<PeerId, Arc<PeerInfo>>,
@@ -104,7 +107,8 @@ impl View {
         self.peer(id).is_some_and(|peer| peer.up)
     }
 
-    /// The cell whose groups and stripes this view has.
+    /// The cell whose groups and stripes this view has. It says nothing of any other's, and for a moment it need not be
+    /// the cell that the view lists this peer in.
     pub fn cell(&self) -> CellId {
         self.cell
     }
@@ -163,12 +167,13 @@ impl View {
         self.holdings.groups[&stripe.group].slot_of(peer).is_none() && !stripe.past.contains(&(peer, slot))
     }
 
-    /// Whether its move waits for nobody. It does not wait for a member that is down and keeps its slot, since that one
-    /// owes the stripe the same fragment in either group.
+    /// Whether its move waits for nobody. It does not wait for a member that keeps its slot and is down, or whose disk is
+    /// full or failing, since that one owes the stripe the same fragment in either group.
     pub(crate) fn has_arrived(&self, stripe: &Stripe) -> bool {
         stripe.moving_to.is_some_and(|target| {
             let [from, to] = [stripe.group, target].map(|id| &self.holdings.groups[&id].members);
-            let excused = |old, new| old == new && !self.is_up(old);
+            let works = |peer| self.peer(peer).is_some_and(|peer| peer.up && !peer.is_full());
+            let excused = |old, new| old == new && !works(old);
             seats(from).zip(to).all(|((old, slot), &new)| stripe.arrived.contains(slot) || excused(old, new))
         })
     }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use aggregate::{Ask, Expr, Job, Keys, Measure, States};
+use catalog::CellId;
 use flow::Claim;
 use layout::{Digest, GroupId, Lane, Slice, Slot, SlotSet, Snapshot, StripeId, TableId};
 use net::Request;
@@ -56,6 +57,8 @@ pub(crate) struct Origin {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Round {
     pub origin: Origin,
+    /// The relay may follow another than the root thinks.
+    pub cell: CellId,
     pub snapshot: Snapshot,
     /// See [`layout::Schema::altered`]. The job may name columns that are newer than the snapshot.
     pub altered: Snapshot,
@@ -63,6 +66,8 @@ pub(crate) struct Round {
     pub ask: Arc<Ask>,
     /// Set if the cell has answered a round of this job, and so had enough of every stripe within reach.
     pub earlier: Option<Arc<Avoided>>,
+    /// Nothing is to be read. The reply only names the ranges that could not be.
+    pub census_only: bool,
 }
 
 /// The members that tasks were done without, by [`Portion::key`]. That says which leads have their partial results.

@@ -236,8 +236,10 @@ fn is_behind_an_old_horizon(history: &History, append: &Exchange<Send, peer::Ack
 fn errors(history: &History) -> Option<String> {
     let of_append = history.appends.iter().find(|append| {
         use Error::*;
-        !matches!(append.error(), None | Some(NoQuorum | Overloaded | TooFewPeers | StaleSequence { .. }))
-            && !is_behind_an_old_horizon(history, append)
+        !matches!(
+            append.error(),
+            None | Some(NoQuorum | Overloaded | TooFewPeers | DisksFull | StaleSequence { .. })
+        ) && !is_behind_an_old_horizon(history, append)
     });
     let of_query = history.queries.iter().find(|query| {
         use Error::*;

@@ -27,6 +27,7 @@ use self::producers::Producers;
 use self::recent::Recent;
 use crate::change::{CellChange, Change, CommonChange};
 use crate::command::{Proposal, Verdict};
+use crate::dates::{Dates, FreedNames};
 use crate::roster::ClusterId;
 use crate::view::{Common, Holdings};
 use crate::{AccessChange, CellId, Command, Condition, Outcome, Refusal, Settings, View};
@@ -46,6 +47,7 @@ pub(crate) struct State {
     filling: OrdMap<(GroupId, TableId, bool), StripeId>,
     producers: Producers,
     recent: Recent,
+    freed_names: FreedNames,
     /// The snapshot of the newest append that has expired and been forgotten.
     newest_deleted: Snapshot,
     /// The last serial number given to a table, group or stripe.
@@ -121,8 +123,12 @@ impl State {
             return verdict;
         }
         let outcome = self.decide(command).unwrap_or_else(Outcome::Refused);
-        // Times can open again, so without a record a second delivery of that commit might succeed.
-        if remembered && !sequenced || outcome == Outcome::Refused(Refusal::ClosedTimes) {
+        // These leave no record, and their reasons can pass before another delivery comes.
+        let may_pass = matches!(
+            outcome,
+            Outcome::Refused(Refusal::ForeignProducer | Refusal::TooMany | Refusal::ClosedTimes)
+        );
+        if remembered && (!sequenced || may_pass) {
             self.recent.remember(id, self.snapshot, outcome);
         }
         Some(outcome)
@@ -143,7 +149,9 @@ impl State {
             Command::SetRetention { table, period } => self.set_retention(table, period),
             Command::Expire { table, period, horizon } => self.expire(table, period, horizon),
             Command::DeleteExpired { table, floor, stripes } => self.delete_expired(table, floor, stripes),
-            Command::Join { peer, address, domain } => self.join(peer, Applicant { address, domain }),
+            Command::Join { peer, address, domain, cell } => {
+                self.join(peer, Applicant { address, domain, cell })
+            }
             Command::Access(change) => self.change_access(change),
             Command::Admit(peers) => self.admit(peers),
             Command::SetUp { peer, up } => self.update_peer(peer, |peer| peer.up = up),
@@ -199,12 +207,18 @@ impl State {
         let id = TableId(self.next_serial());
         let table = Table { id, name, schema, labels: Labels::default() };
         self.change_common(CommonChange::Table(Arc::new(table)));
+        self.define_since(id, self.snapshot);
         Ok(Outcome::Table(id))
     }
 
+    fn define_since(&mut self, id: TableId, since: Snapshot) {
+        self.change_common(CommonChange::Dates(id, Dates { since, added: Vec::new() }));
+    }
+
     fn drop_table(&mut self, table: TableId, cascade: bool) -> Decision {
-        self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
+        let name = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?.name.clone();
         self.drop_dependents(table, cascade)?;
+        self.freed_names.note(name, self.snapshot);
         self.drop_rollups(|rollup| rollup.table == table)?;
         self.change_common(CommonChange::TableDropped(table));
         self.producers.drop_table(table);
@@ -221,6 +235,15 @@ impl State {
         let schema =
             known.schema.with_column(name, ty, family, self.snapshot).map_err(|_| Refusal::Outdated)?;
         self.change_common(CommonChange::Table(Arc::new(Table { schema, ..Table::clone(known) })));
+        // If `recover` gives this entry up, no stripe that it keeps may have been sealed with the column. Nobody could
+        // rebuild those lanes, and the next column would get their number.
+        let open = self.filling.iter().filter(|((_, of, _), _)| *of == table);
+        for stripe in Vec::from_iter(open.map(|(_, &stripe)| stripe)) {
+            self.close_stripe(stripe)?;
+        }
+        let mut dates = self.common.dates[&table].clone();
+        dates.added.push(self.snapshot);
+        self.change_common(CommonChange::Dates(table, dates));
         Ok(Outcome::Done)
     }
 

@@ -61,6 +61,7 @@ impl Script {
                 peer: PeerId(peer),
                 address: String::new(),
                 domain: domain(peer).to_string(),
+                cell: None,
             });
         }
         self.write(self.state.welcome());
@@ -145,6 +146,7 @@ impl Script {
             no_rows_in: 0..0,
             producer,
             author: crate::Author::Root,
+            digest: 0,
         })
     }
 
