@@ -11,7 +11,8 @@ Nothing noticed two processes with one id, and two majorities of nine voters may
 - A voter grants a candidate's vote of one term only once. Otherwise both processes could lead the same term.
 - The latest snapshot is still read from a plain majority. So a voter gives marks only for a roster that has its own address.
 - A process that finds its id listed at another address dials it. If a process with its id answers, it ends, and says why. If not, it joins again.
-  Peers that it had called meanwhile go back to the address that they knew before.
+  A new process also tells the one at its address in the roster to end, since a leader would never get the `Join` of its own id.
+  Peers that the earlier one had called meanwhile go back to the address that they knew before.
 
 Refusing an earlier incarnation for good was considered. But peers meet the two in either order, and would shut out the one that is meant to stay.
 

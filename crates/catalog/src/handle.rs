@@ -54,7 +54,6 @@ impl Catalog {
             net,
             roster: watch::Sender::default(),
             informant: watch::Sender::default(),
-            twin: watch::Sender::default(),
             saved_tokens,
             feed: Default::default(),
             outbox,
@@ -81,13 +80,6 @@ impl Catalog {
         if self.0.roster().is_none() {
             self.0.informant.send_replace(Some(peer));
         }
-    }
-
-    /// Resolves, with its address, if another living process has joined under this peer's id. This one must then end.
-    pub async fn superseded(&self) -> String {
-        let mut twin = self.0.twin.subscribe();
-        let address = twin.wait_for(Option::is_some).await.ok().and_then(|address| address.clone());
-        address.expect("the node owns the sender")
     }
 
     /// Ends its tasks, as the death of the process would.

@@ -1,6 +1,7 @@
 //! From a list of seeds to a place in a cell: finding the voters, founding the cluster if there is none,
 //! and joining it.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -98,8 +99,12 @@ impl Node {
     /// that one alive. Otherwise the listed address is a dead process's, or one that `recover` has brought back.
     async fn keep_address(&self) {
         let mut views = self.feed.watch();
+        let mut joined = tokio::select! {
+            biased;
+            joined = self.announce() => joined,
+            never = self.take_over_vote() => match never {},
+        };
         loop {
-            let joined = self.announce().await;
             let address = loop {
                 let view = views.borrow_and_update().clone();
                 match view.peer(self.me()) {
@@ -110,9 +115,20 @@ impl Node {
                 }
                 let _ = views.changed().await;
             };
-            if self.net.has_twin_at(&address).await {
-                self.twin.send_replace(Some(address));
+            if self.net.give_way_to(&address).await {
                 return;
+            }
+            sleep(LONGEST_PATIENCE).await;
+            joined = self.announce().await;
+        }
+    }
+
+    /// An earlier process that still leads the catalog would never get this one's `Join`, since calls to its own id stay here.
+    async fn take_over_vote(&self) -> Infallible {
+        loop {
+            let roster = self.known_roster().await;
+            if let Some(address) = roster.members.get(&self.me()).filter(|_| !self.is_at_home_in(&roster)) {
+                self.net.take_over_from(address).await;
             }
             sleep(LONGEST_PATIENCE).await;
         }

@@ -26,8 +26,6 @@ pub(crate) struct Node {
     pub roster: watch::Sender<Option<Arc<Roster>>>,
     /// The last peer that showed a newer roster than ours.
     pub informant: watch::Sender<Option<PeerId>>,
-    /// The address of another process that has taken this peer's place.
-    pub twin: watch::Sender<Option<String>>,
     /// What the disk had at the start.
     pub saved_tokens: Option<Tokens>,
     pub feed: Feed,

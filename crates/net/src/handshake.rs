@@ -84,12 +84,6 @@ impl Net {
         timeout(self.stretched(LIMIT - LONGEST_TURN), greet).await?
     }
 
-    /// Whether another process with this peer's id answers at `address`.
-    pub async fn has_twin_at(&self, address: &str) -> bool {
-        let greeted = self.dial(self.me(), address, true).await;
-        greeted.is_ok_and(|(_, hello)| hello.incarnation != self.0.hello.incarnation)
-    }
-
     pub(crate) async fn accept(self, mut listener: Box<dyn Listener>) {
         let places = Arc::new(Semaphore::new(MAX_UNDER_WAY));
         while let Ok(place) = places.clone().acquire_owned().await {
@@ -131,6 +125,7 @@ impl Net {
         }
         self.0.hello.write(&mut stream).await?;
         if hello.id == self.me() {
+            self.hear_twin(stream, hello).await;
             return Err(io::Error::other("the caller has this peer's id"));
         }
         Ok((stream, hello))

@@ -17,6 +17,7 @@ mod link;
 mod outbox;
 mod payload;
 mod read_ahead;
+mod twin;
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
@@ -79,6 +80,8 @@ struct Shared {
     /// Locked last, if a link is too.
     estimates: Mutex<flow::Estimates<PeerId>>,
     stopped: watch::Sender<bool>,
+    /// The address of another process that has taken this one's place.
+    twin: watch::Sender<Option<String>>,
     bytes_sent: AtomicU64,
     bytes_received: AtomicU64,
     stalls: AtomicU64,
@@ -104,6 +107,7 @@ impl Net {
             observer: RwLock::default(),
             estimates: Mutex::default(),
             stopped: watch::Sender::new(false),
+            twin: watch::Sender::default(),
             bytes_sent: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),
             stalls: AtomicU64::new(0),

@@ -110,9 +110,9 @@ impl Peer {
         self.0.config.id
     }
 
-    /// See [`Catalog::superseded`].
+    /// See [`Net::superseded`].
     pub async fn superseded(&self) -> String {
-        self.0.catalog.superseded().await
+        self.0.net.superseded().await
     }
 
     /// For tests that watch what this peer receives.
