@@ -145,6 +145,7 @@ impl Script {
             outlasts: false,
             producer,
             author: crate::Author::Root,
+            digest: 0,
         })
     }
 
