@@ -60,4 +60,5 @@ running store and a stopped one: the damage is always noticed, and nothing wrong
 - Damage to a log record's length hid the records after it, and that lost an acknowledged row: see [rotten-length.md](rotten-length.md).
 - One damaged section condemns the whole fragment. Five fragments of a stripe, damaged in different columns, are not pieced
   together, though their files are kept.
-- The scrub reads through the kernel's page cache, so it can miss rot under a page that stays cached.
+- The scrub first read through the kernel's page cache, and missed rot under it: see [bug 6](bugs/06-scrub.md).
+- An error of reading was first taken for damage, or for health: see bugs [3](bugs/03-passing-read-errors.md) and [4](bugs/04-dead-disk.md), and [deleting.md](deleting.md).

@@ -1,0 +1,19 @@
+# 03. A few seconds of read errors made peers delete sound pieces
+
+**Fixed.**
+
+While `pread` gave EIO on five peers, the scrub or one query lost the open stripe for good. Sealed stripes kept their files, but were not read again until a restart.
+
+An I/O error was taken for damage. Condemning an open stripe forgot its records, and the next tidying deleted their segments before any replacement existed. A start and
+the rewriting of a segment passed over what they could not read, and then deleted it. Pieces that came after a missing one were dropped as if they had never been committed.
+
+The store now tells an error from a wrong checksum. Either takes the fragment out of service, and neither deletes anything: its file or its pieces stay until a sound
+fragment replaces them. Before each attempt at repair, a copy that was only unreadable is read again in full, and taken back if it is sound. A segment that could not be read
+at the start stays, and is read again likewise. Pieces behind a gap stay with their stripe. A moved fragment that cannot be read stays until its slot is known to be held.
+[deleting.md](../deleting.md) has every place that deletes.
+
+It costs the log's room for a condemned stripe until its repair, and one reading of each fragment that failed. A peer that stores several slots takes no piece or fragment
+while a dead piece of another slot shares a segment with a live one that cannot be read, since it can erase neither. Damage in different appends on five peers is still
+not pieced together: that is past four lost disks, though every sound piece is now kept.
+
+Tests: `test_passing_read_errors.py`, `crates/store/tests/faults/read_errors.rs`.

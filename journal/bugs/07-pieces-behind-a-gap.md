@@ -1,0 +1,16 @@
+# 07. A member that came back empty acknowledged pieces that it could not use
+
+**Fixed.**
+
+Appends that joined an open stripe just after one member had been emptied had only 13 usable fragments, and four further losses made them unreadable.
+
+A member stored any piece without a look at the catalog. But a stripe is read from its first append on, and having it closed only raced with the commits.
+
+A member now holds a piece back while it lacks part of an open stripe of that group and table, whatever the reason: an empty or old disk, damage, or an error of reading. The stripe is closed, and
+the piece begins the next. After a start it cannot know what it lacks, so it first raises the floors of its open groups and takes a fresh view. That also covers an append that its old
+disk had acknowledged, and whose commit is still on its way: it is refused, and its writer sends the pieces again.
+
+It costs one entry in the catalog for each open group of a peer that starts, and one further attempt for the appends under way in those groups. A peer that has started
+takes no piece until it has reached the catalog. A piece waits for that for up to 5 s, while its writer tries other groups.
+
+Test: `test_appends_beside_an_emptied_disk.py`.
