@@ -9,6 +9,7 @@ use layout::{GroupId, Slot, Snapshot, SqlView, StripeId, Table, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
+use crate::dates::Dates;
 use crate::lookups::Contents;
 use crate::rollups::Chain;
 use crate::voter::LeaderId;
@@ -21,6 +22,8 @@ pub(crate) struct Common {
     /// The look-up tables that have rows.
     pub lookups: OrdMap<TableId, Contents>,
     pub sql_views: OrdMap<TableId, Arc<SqlView>>,
+    /// Of each table and view.
+    pub dates: OrdMap<TableId, Dates>,
     pub rollups: OrdMap<RollupId, Arc<Rollup>>,
     pub retentions: OrdMap<TableId, crate::Retention>,
     pub peers: OrdMap<PeerId, Arc<PeerInfo>>,
@@ -104,7 +107,8 @@ impl View {
         self.peer(id).is_some_and(|peer| peer.up)
     }
 
-    /// The cell whose groups and stripes this view has.
+    /// The cell whose groups and stripes this view has. It says nothing of any other's, and for a moment it need not be
+    /// the cell that the view lists this peer in.
     pub fn cell(&self) -> CellId {
         self.cell
     }

@@ -22,9 +22,15 @@ pub enum Error {
     Unauthorized,
     #[error("this token's role does not allow that; use one that does")]
     Forbidden,
+    #[error(
+        "this producer belongs to another token, or to a listener, and nothing was stored; use another name, or have that token revoked"
+    )]
+    ForeignProducer,
     /// Holds the table's name.
     #[error("there is no table {0}; create it first")]
     UnknownTable(String),
+    #[error("{name} was made or replaced after this snapshot; ask at {since} or a later one")]
+    MadeLater { name: String, since: u64 },
     #[error("there is no snapshot {asked} yet; ask for {latest} or an earlier one")]
     UnknownSnapshot { asked: u64, latest: u64 },
     #[error("snapshot {0} was given up when the catalog was recovered; ask for another, or for none")]
@@ -76,8 +82,8 @@ impl Error {
             Self::RawRows(_) => "raw_rows",
             Self::BadRows(_) => "bad_rows",
             Self::Unauthorized => "unauthorized",
-            Self::Forbidden => "forbidden",
-            Self::UnknownTable(_) => "unknown_table",
+            Self::Forbidden | Self::ForeignProducer => "forbidden",
+            Self::UnknownTable(_) | Self::MadeLater { .. } => "unknown_table",
             Self::UnknownSnapshot { .. } | Self::LostSnapshot(_) => "unknown_snapshot",
             Self::StaleSequence { .. } => "stale_sequence",
             Self::TooManyProducers => "too_many_producers",
@@ -127,6 +133,7 @@ impl From<QueryError> for Error {
             QueryError::Sql(error) => error.into(),
             QueryError::Unavailable(ranges) => Self::RangeUnavailable(ranges),
             QueryError::Expired(range) => Self::Expired(range),
+            QueryError::LostSnapshot(snapshot) => Self::LostSnapshot(snapshot.0),
             QueryError::Catalog(error) => error.into(),
             QueryError::NoMeetingPlace => Self::NoMeetingPlace,
             QueryError::Overloaded => Self::Overloaded,

@@ -20,6 +20,11 @@ use crate::{Description, Output, Query, Session, SqlError, cut, output};
 pub trait Tables {
     fn table(&self, name: &str) -> Option<Arc<Table>>;
 
+    /// How many of a table's last columns the statement's own text does not see.
+    fn hidden_columns(&self, _table: &Table) -> usize {
+        0
+    }
+
     /// What `pg_catalog` lists.
     fn all(&self) -> Vec<Arc<Table>> {
         Vec::new()
@@ -212,7 +217,8 @@ impl Planner {
         unbound: Option<&'a Unbound>,
     ) -> Binder<'a> {
         let context = Context { state: &self.above.state, tables };
-        let now = now.duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64);
+        let now =
+            session.now.unwrap_or(now).duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64);
         Binder { context, now, budget, names, unbound, session, nesting: Nesting::default() }
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use catalog::{Stripe, View};
+use catalog::{CellId, Stripe, View};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use layout::{PARITY, Snapshot, StripeId};
@@ -32,7 +32,7 @@ pub(crate) struct Looks {
 }
 
 #[derive(Serialize, Deserialize)]
-struct WhatIsLacking(Snapshot);
+struct WhatIsLacking(CellId, Snapshot);
 
 impl Request for WhatIsLacking {
     /// `None` from a peer that cannot see the snapshot yet, or whose disk does not answer, and so cannot tell.
@@ -86,11 +86,13 @@ impl Holders {
 impl Peer {
     pub(super) fn serve_what_is_lacking(&self) {
         let peer = self.clone();
-        self.0.net.serve(move |asker, WhatIsLacking(snapshot)| peer.clone().lacking(snapshot, asker));
+        self.0
+            .net
+            .serve(move |asker, WhatIsLacking(cell, snapshot)| peer.clone().lacking(cell, snapshot, asker));
     }
 
-    async fn lacking(self, snapshot: Snapshot, asker: PeerId) -> Option<BTreeSet<StripeId>> {
-        let (view, has_looked) = tokio::join!(self.view_soon(snapshot, asker), self.look_at_disk());
+    async fn lacking(self, cell: CellId, snapshot: Snapshot, asker: PeerId) -> Option<BTreeSet<StripeId>> {
+        let (view, has_looked) = tokio::join!(self.view_soon(cell, snapshot, asker), self.look_at_disk());
         let view = view.filter(|_| has_looked)?;
         let lacks = |stripe: &&Stripe| {
             self.slot_in(&view, stripe.group).is_some_and(|slot| !self.holds(stripe, slot))
@@ -122,7 +124,7 @@ impl Peer {
             if let Some(pause) = pause {
                 sleep(pause).await;
             }
-            match self.0.net.call(peer, WhatIsLacking(view.snapshot())).await {
+            match self.0.net.call(peer, WhatIsLacking(view.cell(), view.snapshot())).await {
                 Ok(Some(stripes)) => (peer, Reply::Lacks(stripes)),
                 Ok(None) | Err(NetError::Overloaded(_)) => (peer, Reply::CannotTell),
                 Err(_) => (peer, Reply::Gone),

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use catalog::{Command, Group, View};
+use catalog::{CellId, Command, Group, View};
 use layout::{GroupId, Snapshot};
 use store::Store;
 use tokio::time::Instant;
@@ -19,9 +19,12 @@ pub(super) fn is_doomed(born: Snapshot, seen: Snapshot, group: Option<&Group>) -
     born <= seen && group.is_none_or(|group| !group.open || born < group.floor)
 }
 
-fn drop_doomed(store: &Store, view: &View) {
+/// A view lacks all other cells' groups, so it dooms only its own cell's pieces.
+pub(super) fn drop_doomed(store: &Store, view: &View) {
     let mut doomed = store.staged_where(|_, _| true);
-    doomed.retain(|_, &mut (group, born)| is_doomed(born, view.snapshot(), view.group(group)));
+    doomed.retain(|_, &mut (group, born)| {
+        CellId::of_group(group) == view.cell() && is_doomed(born, view.snapshot(), view.group(group))
+    });
     let Some(oldest) = doomed.values().map(|&(_, born)| born).min() else { return };
     // A piece that did commit is still staged if one before it is missing, perhaps only for an error of reading.
     for stripe in view.all_stripes().filter(|stripe| stripe.last > oldest && !store.is_sealed(stripe.id)) {
