@@ -48,7 +48,8 @@ class Writer:
     def subquery(self, aliases):
         body = f"FROM {self.rng.choice(['one', 'two'])} q WHERE {self.condition(aliases, ['q'])}"
         first = f"(SELECT q.i1 + {self.column(aliases, 'i')} {body} ORDER BY q.s1 DESC, q.i1 LIMIT 1)"
-        return self.rng.choice([f"EXISTS (SELECT 1 {body})", f"NOT EXISTS (SELECT * {body})", f"{first} > 1", f"{first} IS NULL"])
+        return self.rng.choice([f"EXISTS (SELECT 1 {body})", f"NOT EXISTS (SELECT * {body})", f"{first} > 1", f"{first} IS NULL",
+                                f"{first} BETWEEN 1 AND 2.5"])
 
     def query(self):
         tables = [("log", "l")] + [(self.rng.choice(["one", "two"]), alias) for alias in "ab"[:self.rng.choice([0, 1, 1, 1, 2, 2])]]

@@ -62,7 +62,11 @@ class Expressions:
             return f"({self.test(scope)})"
         operand = lambda: self.column(kind, scope)
         arithmetic = lambda: f"({operand()} {self.rng.choice('+-*')} {self.constant('i')})"
+        # A quotient of decimals is rounded as a decimal is, though it is a double here. A day is divided as one too.
+        rounded = lambda: self.pick(lambda: f"({operand()} / 2.0)::INT", lambda: f"(extract(day FROM {self.column('d', scope)}) / 2)::INT")
         return self.pick(lambda: self.constant(kind), lambda: f"coalesce({operand()}, {self.constant(kind)})",
+                         lambda: f"CASE WHEN {self.test(scope.flat())} THEN {operand()} ELSE CASE WHEN {self.test(scope.flat())} THEN {operand()} END END",
+                         *[rounded] * (kind == "i"),
                          lambda: f"CASE WHEN {self.test(scope)} THEN {operand()} ELSE {operand()} END",
                          *[arithmetic] * (kind in NUMBERS))
 
@@ -79,6 +83,8 @@ class Expressions:
             return self.rng.choice([f"{left} {negation}IN ({values})", f"{left} {quantified} ({values})", f"{negation}EXISTS ({values})"])
         if self.chance(0.15):
             return f"{left} IS {negation}NULL"
+        if self.chance(0.1):
+            return f"{left} {negation}BETWEEN {self.value(self.comparable(kind), scope)} AND {self.value(self.comparable(kind), scope)}"
         return self.comparison(left, self.value(self.comparable(kind), scope))
 
     def comparison(self, left, right):
@@ -96,10 +102,12 @@ class Expressions:
         """Kind `x` is a double that has been rounded, and so may only be shown."""
         own = Scope(scope.own)  # an aggregate of outer columns alone would belong to the outer query
         of = lambda kind: self.value(kind, own)
+        order = lambda: f" ORDER BY {of(self.some_kind(own))}{self.direction()}" if not in_window and self.chance(0.2) else ""
         number, distinct = lambda: of(self.rng.choice(NUMBERS)), "" if in_window else self.rng.choice(["", "DISTINCT "])
         calls = [lambda: f"{self.rng.choice(['min', 'max'])}({of(kind)})"] if kind not in "bx" else []
         calls += {
-            "i": [lambda: "count(*)", lambda: f"count({distinct}{of(self.some_kind(own))})", lambda: f"sum({of('i')})"],
+            "i": [lambda: "count(*)", lambda: f"count({distinct}{of(self.some_kind(own))})", lambda: f"sum({of('i')}{order()})",
+                  lambda: f"count({of(self.some_kind(own))}{order()})"],
             "n": [lambda: f"sum({of('n')})"],
             "f": [lambda: f"sum({of('f')})"],
             "b": [lambda: f"{self.rng.choice(['bool_and', 'bool_or'])}({of('b')})"],
@@ -119,7 +127,7 @@ class Expressions:
             return self.pick(lambda: f"{pair}({number()}, {number()})",
                              lambda: f"percentile_cont({self.rng.random():.3f}) WITHIN GROUP (ORDER BY {number()}{self.direction()})")
         calls = [f"percentile_disc({fraction}) WITHIN GROUP (ORDER BY {value})"]
-        calls += {"s": [f"string_agg({value}, ',' ORDER BY {value}{self.direction()})"],
+        calls += {"s": [f"string_agg({value}, ',' ORDER BY {value}{self.direction()})", f"string_agg(DISTINCT {value}, ',')"],
                   "i": [f"{self.rng.choice(['bit_and', 'bit_or'])}({value}::BIGINT)"]}.get(kind, [])
         return self.rng.choice(calls)
 
@@ -130,9 +138,9 @@ class Expressions:
         keys = [self.value(self.some_kind(scope), scope.flat()) for _ in range(self.rng.choice([0, 1, 1, 2]))]
         return f"PARTITION BY {', '.join(keys)} " if keys else ""
 
-    def frame(self, unit, distance):
-        before = [f"{each} PRECEDING" for each in sorted([distance(), distance()], reverse=True)]
-        after = [f"{each} FOLLOWING" for each in sorted([distance(), distance()])]
+    def frame(self, unit, distance, spell=str):
+        before = [f"{spell(each)} PRECEDING" for each in sorted([distance(), distance()], reverse=True)]
+        after = [f"{spell(each)} FOLLOWING" for each in sorted([distance(), distance()])]
         edges = ["UNBOUNDED PRECEDING", *before, "CURRENT ROW", "CURRENT ROW", *after, "UNBOUNDED FOLLOWING"]
         start, end = sorted(self.rng.sample(range(len(edges)), 2))
         return f" {unit} BETWEEN {edges[start]} AND {edges[end]}"
@@ -142,12 +150,14 @@ class Expressions:
         by = self.some_kind(scope)
         window = f"{self.partition(scope)}ORDER BY {self.column(by, scope)}{self.direction()}"
         if kind in "ix" and self.chance(0.35):
-            return f"{self.rng.choice(['rank', 'dense_rank'] if kind == 'i' else ['percent_rank', 'cume_dist'])}() OVER ({window})"
+            return f"{self.rng.choice(['rank', 'dense_rank', '-rank'] if kind == 'i' else ['percent_rank', 'cume_dist'])}() OVER ({window})"
         steps = lambda: self.rng.randrange(3)
-        distance = {"i": steps, "n": lambda: self.rng.choice(["0.25", "1"]), "f": lambda: self.rng.choice(["0.75", "1"]),
-                    "d": lambda: f"INTERVAL '{steps()} days'"}.get(by)
+        distance = {"i": lambda: self.rng.choice([steps(), steps(), 2 ** 15 - 1, 2 ** 31 - 1]),
+                    "n": lambda: self.rng.choice(["0.25", "1"]), "f": lambda: self.rng.choice(["0.75", "1"]),
+                    "d": lambda: self.rng.choice([0, 1, 12, 24, 36, 48, 60])}.get(by)
+        spell = "INTERVAL '{} hours'".format if by == "d" else str
         window = self.pick(lambda: self.partition(scope), lambda: window, lambda: window + self.frame("GROUPS", steps),
-                           lambda: window + (self.frame("RANGE", distance) if distance else ""))
+                           lambda: window + (self.frame("RANGE", distance, spell) if distance else ""))
         return f"{self.aggregate(kind, scope, in_window=True)} OVER ({window})"
 
     def window_of_rows(self, kind, scope):

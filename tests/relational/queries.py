@@ -53,6 +53,8 @@ class Queries(Expressions):
     def query(self, kinds, scope, one_row=False):
         if one_row and self.chance(0.6):
             return self.grouped(kinds, scope, by_keys=False)
+        if self.chance(0.08):
+            return self.first_of_sorted(kinds, scope, 1 if one_row else 3)
         if self.chance(0.1):
             return self.first_by_other_keys(kinds, scope, 1 if one_row else 3)
         sql = self.unordered(kinds, scope)
@@ -119,6 +121,13 @@ class Queries(Expressions):
         source, rows = self.source(scope)
         keys = [sql + self.direction() for sql, _ in self.rng.sample(rows.own, len(rows.own)) if "." in sql]
         return f"SELECT {self.listed(kinds, [self.value(kind, rows) for kind in kinds])}{source} ORDER BY {', '.join(keys)} LIMIT {count}"
+
+    def first_of_sorted(self, kinds, scope, count):
+        """Counts on the order of a subquery, which a filter and a limit keep."""
+        alias, names = f"t{next(self.aliases)}", names_for(kinds)
+        rows = Scope([(f"{alias}.{name}", name[0]) for name in names], [column for column in scope.outer if "." in column[0]])
+        ordered = self.unordered(kinds, scope) + self.order(kinds)
+        return f"SELECT * FROM ({ordered}) AS {alias} WHERE {self.link(rows.own, rows.outer)} LIMIT {count}"
 
     def windowed(self, kinds, scope):
         source, rows = self.source(scope)

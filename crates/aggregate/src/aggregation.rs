@@ -184,7 +184,8 @@ impl Fraction {
         let text = double.to_string();
         let places = text.split_once('.').map_or(0, |(_, places)| places.len());
         let digits = text.replace('.', "").parse().unwrap_or(-1);
-        let exact = Self::new(digits, places.try_into().unwrap_or(u8::MAX))?;
+        let scale = u8::try_from(places).ok().filter(|&scale| scale <= 38).ok_or(Error::TooManyDigits)?;
+        let exact = Self::new(digits, scale)?;
         Ok(Self { is_rounded: digits >= 10i128.pow(f64::DIGITS), ..exact })
     }
 

@@ -6,7 +6,8 @@ use datafusion::sql::sqlparser::parser::ParserError;
 
 const MAX_MESSAGE_CHARS: usize = 400;
 /// DataFusion reports these as mistakes, though PostgreSQL runs such statements.
-const LIMITATIONS: [&str; 4] = [
+const LIMITATIONS: [&str; 5] = [
+    "expected zero argument",
     "cannot be larger than end bound",
     "frame offsets",
     "WITHIN GROUP is only supported",

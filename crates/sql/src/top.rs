@@ -127,8 +127,9 @@ fn source(expr: &Expr, input: &DFSchema, may_round: bool) -> Option<usize> {
     source(inner, input, may_round)
 }
 
-fn is_positive(expr: &Expr) -> bool {
+pub(crate) fn is_positive(expr: &Expr) -> bool {
     match expr.as_literal() {
+        Some(&ScalarValue::Int16(Some(number))) => number > 0,
         Some(&ScalarValue::Int32(Some(number))) => number > 0,
         Some(&ScalarValue::Int64(Some(number))) => number > 0,
         Some(&ScalarValue::Decimal128(Some(number), ..)) => number > 0,

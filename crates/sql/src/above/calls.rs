@@ -3,14 +3,15 @@
 use std::mem::take;
 use std::sync::Arc;
 
+use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, Window, when};
 
 use super::is_scalar_operation;
-use crate::SqlError;
 use crate::algebra::{self, Names};
+use crate::top::is_positive;
+use crate::{Mistake, SqlError};
 
 pub(super) fn settle_calls(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan> {
     let settled = plan.transform_up(|operator| {
@@ -46,10 +47,16 @@ fn guard_argument(mut node: Expr) -> Result<Transformed<Expr>> {
         }
         Expr::WindowFunction(call) if has_varying_count(call) => {
             return Err(SqlError::unsupported(format!(
-                "{} by a number that is not constant",
+                "{} by other than a constant integer",
                 call.fun.name()
             ))
             .into());
+        }
+        // DataFusion would count from the end.
+        Expr::WindowFunction(call)
+            if call.fun.name() == "nth_value" && !is_positive(&call.params.args[1]) =>
+        {
+            return Mistake::BadValue.error("nth_value counts from 1");
         }
         Expr::WindowFunction(call) => (call.params.args.iter_mut().collect(), &call.params.filter),
         _ => return Ok(Transformed::no(node)),
@@ -68,7 +75,9 @@ fn has_varying_count(call: &WindowFunction) -> bool {
         "lag" | "lead" | "nth_value" => call.params.args.get(1),
         _ => None,
     };
-    count.is_some_and(|count| count.as_literal().is_none_or(ScalarValue::is_null))
+    count.is_some_and(|count| {
+        count.as_literal().is_none_or(|count| !count.data_type().is_integer() || count.is_null())
+    })
 }
 
 /// Makes each key of a window a column of its own. DataFusion loses count of keys that are constant or repeated.

@@ -19,6 +19,7 @@ use super::subtotals::Subtotals;
 use super::{Binder, unsupported, wrong};
 use crate::Mistake;
 use crate::SqlError;
+use crate::above::is_scalar_operation;
 use crate::algebra::{self, Names};
 use crate::cut::reads_rows;
 use crate::functions::count_rows;
@@ -84,7 +85,7 @@ impl Binder<'_> {
         for (place, (key, _)) in grouping.keys.0.iter().enumerate() {
             // Only the column that GROUP BY names is NULL in a total, but by now the two look the same.
             let is_repeated = || outputs.iter().filter(|output| ***output == *key).count() > 1;
-            if key.as_literal().is_some() && sets.iter().any(|set| !set.contains(&place)) && is_repeated() {
+            if is_constant(key) && sets.iter().any(|set| !set.contains(&place)) && is_repeated() {
                 return unsupported("a constant that is selected twice, and is a key of some grouping sets,");
             }
         }
@@ -182,6 +183,11 @@ impl Binder<'_> {
     }
 }
 
+fn is_constant(expr: &Expr) -> bool {
+    let varies = |node: &Expr| Ok(!is_scalar_operation(node) && !matches!(node, Expr::Literal(..)));
+    !expr.is_volatile() && !expr.exists(varies).unwrap_or(true)
+}
+
 fn at_most_sets(sets: impl Iterator<Item = Set>) -> Result<Vec<Set>> {
     let sets: Vec<_> = sets.take(MAX_SETS + 1).collect();
     if sets.len() > MAX_SETS { Err(SqlError::too_complex().into()) } else { Ok(sets) }
@@ -206,7 +212,7 @@ impl Grouping<'_> {
         let restated = expr.transform_down(|node| {
             let column = match (self.keys.find(&node), &node) {
                 // A constant that is also a key stays a constant, as some functions require.
-                (_, Expr::Literal(..)) => return Ok(Transformed::no(node)),
+                (Some(_), _) if is_constant(&node) => return Ok(Transformed::no(node)),
                 (Some(key), _) => self.keys.column(key),
                 (None, Expr::AggregateFunction(_)) => {
                     node.apply_children(|part| {

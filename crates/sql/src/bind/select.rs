@@ -134,6 +134,10 @@ impl Binder<'_> {
     fn place(&self, key: ast::Expr, outputs: &mut Outputs, scope: &Scope) -> Result<usize> {
         let output = match bare(&key) {
             ast::Expr::Identifier(name) => scope.alias(&folded(name))?,
+            // It would sort nothing, and was most likely meant for a name or a position.
+            other if is_odd_constant(other) => {
+                return unsupported(format!("the constant {other} as a key to order by"));
+            }
             other => numbered(other, scope)?,
         };
         let expr = output.map_or_else(|| self.expr(key, scope), |expr| self.budget.copy(expr))?;
@@ -173,6 +177,14 @@ fn wildcard(table: Option<&str>, scope: &Scope) -> Result<Vec<(String, Expr)>> {
         Some(table) if scope.sees_table(table) => unsupported(format!("{table}.* of an enclosing query")),
         Some(table) => wrong(format!("there is no table {table} in FROM")),
         None => wrong("SELECT * needs a FROM"),
+    }
+}
+
+/// A string, or a negative number.
+fn is_odd_constant(key: &ast::Expr) -> bool {
+    match key {
+        ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr } => matches!(**expr, ast::Expr::Value(_)),
+        _ => matches!(key, ast::Expr::Value(constant) if constant.value.clone().into_string().is_some()),
     }
 }
 

@@ -77,7 +77,11 @@ impl Binder<'_> {
         let types = types(&written.schema().iter().map(|(_, field)| field.data_type()).collect::<Vec<_>>())?;
         let typed = algebra::columns(&written).into_iter().zip(types).map(|(value, ty)| cast(value, ty));
         let typed = typed.map(unnamed).collect();
+        let is_numeric = self.names.numerics.has_any_of(&written);
         let values = self.narrow(Series::over(self.project(written, typed)?), 1)?;
+        if is_numeric {
+            self.names.numerics.note(values.schema().columns().remove(0));
+        }
         let column = alias.map_or(NAME.into(), |alias| folded(&alias.name));
         Ok(Relation::new(values, Some(NAME), vec![column]))
     }

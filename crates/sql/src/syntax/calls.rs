@@ -41,8 +41,12 @@ pub(super) fn check(written: &Function) -> Result<(), SqlError> {
                 wrong(&format!("is not an aggregate, so it takes no {clause}"))
             }
             Some(clause) => Err(SqlError::unsupported(format!("the function {name} with {clause}"))),
+            None if name == "grouping" && call.arguments == 0 => wrong("takes some of the keys in GROUP BY"),
             None => Ok(()),
         };
+    }
+    if matches!(&*name, "first_value" | "last_value") && !call.order {
+        return wrong("needs OVER, or an ORDER BY after its argument");
     }
     if call.star && (name != "count" || call.distinct || call.arguments > 1) {
         return wrong("cannot take * here; only count(*) can");

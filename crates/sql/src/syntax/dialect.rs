@@ -195,6 +195,7 @@ impl Dialect for Bounded {
         fn supports_empty_projections() -> bool;
         fn supports_filter_during_aggregation() -> bool;
         fn supports_group_by_expr() -> bool;
+        fn supports_interval_options() -> bool;
         fn supports_notnull_operator() -> bool;
     }
 }

@@ -111,6 +111,12 @@ fn operator(expr: &mut Expr) -> Result<(), SqlError> {
                 _ => same,
             };
         }
+        // With two strings it takes a pattern and its escape.
+        Expr::Substring {
+            substring_from: Some(from), substring_for: Some(count), shorthand: false, ..
+        } if string(from).and(string(count)).is_some() => {
+            return Err(SqlError::unsupported("substring by a pattern of SIMILAR TO"));
+        }
         Expr::AtTimeZone { timestamp, time_zone } => {
             *expr = call("timezone", [take(time_zone), take(timestamp)])
         }

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, DFSchema, Result};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, lit};
 
 use super::{Budget, HUGEINT, built_in};
@@ -40,6 +40,10 @@ pub(crate) struct Numerics(RefCell<BTreeSet<Column>>);
 impl Numerics {
     pub fn note(&self, column: Column) {
         self.0.borrow_mut().insert(column);
+    }
+
+    pub fn has_any_of(&self, plan: &LogicalPlan) -> bool {
+        (0..plan.schema().fields().len()).any(|place| self.of_output(plan, place) == Kind::Numeric)
     }
 
     /// A union's columns take over the names of its first input's.
@@ -130,6 +134,8 @@ impl Tracer<'_> {
             self.of_call(name, arguments).transpose().unwrap_or_else(|| Ok(Kind::of(&ty())))
         };
         Ok(match expr {
+            // A number that is written is `numeric` unless it fits a `BIGINT`.
+            Expr::Literal(ScalarValue::UInt64(_) | ScalarValue::Decimal128(..), _) => Kind::Numeric,
             Expr::Literal(..) | Expr::Cast(_) | Expr::TryCast(_) => Kind::of(&ty()),
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
                 self.numerics.of_column(column, &ty())

@@ -9,7 +9,8 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRewriter};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
-    Between, BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, Subquery, binary_expr, lit,
+    Between, BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, Subquery, WindowFrameUnits,
+    binary_expr, lit,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
@@ -128,6 +129,14 @@ impl Typer<'_> {
                 Err(SqlError::BadSql("a number cannot be cast to a time; use to_timestamp".into()).into())
             }
             Expr::Cast(cast) if cast.field.data_type().is_string() => self.as_text(*cast.expr),
+            // DataFusion has no `RANGE` of these. It has no distances by now, and so takes the rows that `GROUPS` does.
+            Expr::WindowFunction(mut call) if call.params.window_frame.units == WindowFrameUnits::Range => {
+                let key = call.params.order_by.first().map(|key| self.type_of(&key.expr)).transpose()?;
+                if key.is_some_and(|ty| matches!(ty, INTERVAL | DataType::Time64(_)) || is_address(&ty)) {
+                    call.params.window_frame.units = WindowFrameUnits::Groups;
+                }
+                self.coerce(Expr::WindowFunction(call))
+            }
             Expr::Placeholder(parameter) => {
                 Err(SqlError::BadSql(format!("{} has no value", parameter.id)).into())
             }
