@@ -27,7 +27,7 @@ const PROPOSAL_LIMIT: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum CatalogError {
     /// A proposal may or may not have taken effect.
-    #[error("a majority of the catalog's voters cannot be reached; try again")]
+    #[error("too few of the catalog's voters can be reached; try again")]
     NoQuorum,
     /// The proposal was not sent.
     #[error("too many proposals are waiting for the catalog; try again later")]
@@ -54,6 +54,7 @@ impl Catalog {
             net,
             roster: watch::Sender::default(),
             informant: watch::Sender::default(),
+            twin: watch::Sender::default(),
             saved_tokens,
             feed: Default::default(),
             outbox,
@@ -73,6 +74,20 @@ impl Catalog {
         node.spawn(node.clone().keep_roster());
         node.spawn(node.clone().keep_tokens());
         Ok(Catalog(node))
+    }
+
+    /// Tells it of a peer that has called. If this one knows of no cluster, that peer does, and its seeds may all be gone.
+    pub fn was_called_by(&self, peer: PeerId) {
+        if self.0.roster().is_none() {
+            self.0.informant.send_replace(Some(peer));
+        }
+    }
+
+    /// Resolves, with its address, if another living process has joined under this peer's id. This one must then end.
+    pub async fn superseded(&self) -> String {
+        let mut twin = self.0.twin.subscribe();
+        let address = twin.wait_for(Option::is_some).await.ok().and_then(|address| address.clone());
+        address.expect("the node owns the sender")
     }
 
     /// Ends its tasks, as the death of the process would.
@@ -151,9 +166,14 @@ impl Catalog {
         }
     }
 
-    /// Whether the catalog would survive 4 more losses: all 9 voters answer, and have caught up.
+    /// Whether the catalog would survive 4 more losses: all 13 voters answer, and have caught up.
     pub async fn robust(&self) -> bool {
         self.0.all_voters_ready().await
+    }
+
+    /// Whether enough voters answer for a commit. Reads need fewer.
+    pub async fn writable(&self) -> bool {
+        self.0.has_quorum().await
     }
 
     /// False while this peer is a voter that has restarted and does not vote yet.

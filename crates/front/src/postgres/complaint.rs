@@ -83,8 +83,10 @@ impl Complaint {
     }
 
     fn info(self, severity: &str) -> ErrorInfo {
-        // A NUL would end the message early, and the client would lose its place in the stream.
-        let message = self.message.chars().take(MAX_MESSAGE_CHARS).collect::<String>().replace('\0', " ");
+        // A NUL would end the message early, and the client would lose its place in the stream. And a message may quote a
+        // stored value, which must not get to steer psql's terminal.
+        let harmless = |it: char| if it.is_control() && it != '\n' { ' ' } else { it };
+        let message = self.message.chars().take(MAX_MESSAGE_CHARS).map(harmless).collect();
         let mut info = ErrorInfo::new(severity.into(), self.sqlstate.into(), message);
         (info.detail, info.severity_nonlocalized) = (self.detail, Some(severity.into()));
         info.position = self.place.map(|place| (place + 1).to_string());
@@ -146,13 +148,13 @@ fn sqlstate(error: &Error) -> &'static str {
         },
         Error::Unsupported(_) | Error::RawRows(_) => "0A000",
         Error::Unauthorized => "28P01",
-        Error::Forbidden => "42501",
-        Error::UnknownTable(_) => "42P01",
+        Error::Forbidden | Error::ForeignProducer => "42501",
+        Error::UnknownTable(_) | Error::MadeLater { .. } => "42P01",
         Error::TooLarge(_) | Error::TooManyProducers => "54000",
         Error::Overloaded => "53000",
         Error::RangeUnavailable(_) => "58030",
         Error::Expired(_) => "72000",
-        Error::TooFewPeers | Error::NoMeetingPlace | Error::NoQuorum => "57P03",
+        Error::TooFewPeers | Error::DisksFull | Error::NoMeetingPlace | Error::NoQuorum => "57P03",
         Error::Timeout | Error::Killed => "57014",
     }
 }
