@@ -113,6 +113,11 @@ impl View {
         self.cell
     }
 
+    /// Whether it lists the peer in another cell than its own, and so cannot tell what that peer should hold.
+    pub fn lists_elsewhere(&self, peer: PeerId) -> bool {
+        self.peer(peer).is_some_and(|peer| peer.cell != self.cell)
+    }
+
     pub fn cells(&self) -> impl ExactSizeIterator<Item = CellId> + '_ {
         self.common.cells.keys().copied()
     }

@@ -114,7 +114,7 @@ impl Feed {
             }
             _ => return,
         };
-        if view.peer(net.me()).is_some_and(|me| me.cell != cell) {
+        if view.lists_elsewhere(net.me()) {
             self.place.send_replace(place_in(&view.common, net.me()));
         }
         // Before the view is shown, or a request that waits for it could still be answered.

@@ -53,7 +53,7 @@ impl Peer {
     }
 
     async fn try_to_settle(&self) -> Option<()> {
-        let view = self.fresh_view().await.ok()?;
+        let view = self.fresh_view().await.ok().filter(|view| !view.lists_elsewhere(self.id()))?;
         // Without a table there are no pieces, which spares a new cluster this.
         let has_tables = view.tables().next().is_some();
         let own =
