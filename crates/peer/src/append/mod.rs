@@ -11,6 +11,7 @@ mod encode;
 mod lookup;
 #[cfg(test)]
 mod tests;
+mod times;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +25,7 @@ use tokio::time::{Instant, timeout};
 
 pub use self::admission::Admission;
 use self::deliver::{Attempt, Delivery};
+use self::times::Times;
 use crate::{Error, Peer, Permit};
 
 /// How long a refusal may be held back to see whether the sequence was committed earlier.
@@ -132,6 +134,7 @@ impl Peer {
         let lookup_bytes = if table.schema.is_lookup() { lookup::size(table, &rows) } else { 0 };
         self.room_for_append(rows.get_array_memory_size()).await;
         let recovered_at = self.0.catalog.view().recovered_at();
+        let times = Times::of(table, &rows);
         let digest = if producer.is_some() { self.digest(&rows).await } else { 0 };
         let (pieces, summary) = self.encode(table, rows).await?;
 
@@ -150,6 +153,7 @@ impl Peer {
                 summary,
                 lookup_bytes,
                 outlasts: self.outlasts(table, &summary),
+                no_rows_in: times.gap(&view),
                 producer: producer.clone(),
                 author,
                 digest,
@@ -158,6 +162,8 @@ impl Peer {
                 Ok(ack) => return Ok(ack),
                 Err(refused_at) => _ = self.0.catalog.view_at(refused_at, None).await,
             }
+            // Only after a refusal, since a retry of what has been committed gets its first reply.
+            times.check(&self.0.catalog.view())?;
         }
         let refusal = delivery.into_refusal();
         if producer.is_none() {
