@@ -8,6 +8,7 @@
 
 **Fix.** `peer::detector::expiry::agreed_time` counts every machine of the cell. One that is silent has reached no time.
 
-**Cost.** A cell expires nothing while half of its machines are away, until they return or are removed.
+**Cost.** A cell expires nothing while half of its machines are away, until they return or are removed. The simulation had demanded expiry with 8 of 18 machines gone and two clocks behind,
+which only a minority could have decided. Where over four are gone, its operator now removes those that hold nothing.
 
 **Tests.** `machines_that_are_down_still_outvote_wrong_clocks` in `expiry.rs`, and the scenario `clocks-alone` of `tools/promises`.
