@@ -6,13 +6,13 @@ Paused voters were given up by `recover`, woke, and were a majority of their old
 
 A voter answered for its roster however long it had been away.
 
-It now gives marks only under a lease of 5 s, and a recovery waits that long after its claim (`catalog/src/voter/lease.rs`). A leader with a quorum renews a lease
-that has not run out. Otherwise the voter first asks the arbiters, over half of which have taken any claim. Acknowledgements need marks too.
+It now gives marks only under a lease of 5 s, and a recovery waits that long after its claim (`catalog/src/voter/lease.rs`). A leader renews leases while it has a quorum
+and a lease of its own. Otherwise a voter asks the arbiters, over half of which have taken any claim, and only after 10 s in vain is a quorum enough. Acknowledgements need marks too.
 
 `recover` takes 5 s longer. Each voter calls the leader once a second. With no leader that can commit, queries need half of the peers to answer, and get `no_quorum`
-otherwise.
+otherwise. With over half of the peers off, 5 s without a leader cost some 10 s more.
 
-One case is beyond any fix: nine old voters that reach each other, and not one of the peers that took part in the recovery. To them that is the same as over half of the
+One case is beyond any fix: nine old voters that reach each other, and for 10 s not one of the peers that took part in the recovery. To them that is the same as over half of the
 peers being off, which must not stop the catalog. Telling `recover` that they are gone is then the operator's mistake. The lease also trusts the monotonic
 clock to go on during a pause, which it does not on a machine that is suspended.
 

@@ -5,7 +5,8 @@
 //!
 //! - Half of the arbiters renew a lease by answering. One of them has taken any claim, and tells of its roster.
 //! - So does a leader with a quorum, which is far cheaper, and `recover` does not replace a catalog that it can commit to.
-//!   But once a lease has run out, all may have been paused together. The arbiters are then asked first.
+//!   But once the leader's own lease has run out, all may have been paused together. Its word then counts only after the
+//!   arbiters have been asked in vain for some time.
 //!
 //! Left out: a quorum of voters that is cut off from the recovery and from all its arbiters. To them that is the same as
 //! half of the peers being off, which must not stop the catalog.
@@ -27,6 +28,8 @@ pub(super) const LEASE: Duration = Duration::from_secs(5);
 const RENEW_EVERY: Duration = Duration::from_secs(1);
 /// The arbiters are left alone while more than this is left, since a new leader may come first.
 const LAST_CALL: Duration = Duration::from_millis(2500);
+/// How long a voter that has lost its lease asks the arbiters, before it takes them to be off.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 /// When it ends.
 #[derive(Default)]
@@ -46,14 +49,14 @@ impl Lease {
 pub(super) struct HasQuorum;
 
 impl Request for HasQuorum {
-    /// There is no reply but from a leader that has.
-    type Reply = ();
+    /// Whether it holds a lease too. There is no reply but from a leader with a quorum.
+    type Reply = bool;
     const NAME: &'static str = "catalog.has_quorum";
 }
 
 impl Node {
-    pub(super) async fn answer_has_quorum(self: Arc<Self>, _: PeerId, _: HasQuorum) -> Option<()> {
-        self.voter().filter(|voter| voter.leads() && voter.is_in_touch()).map(drop)
+    pub(super) async fn answer_has_quorum(self: Arc<Self>, _: PeerId, _: HasQuorum) -> Option<bool> {
+        self.voter().filter(|voter| voter.leads() && voter.is_in_touch()).map(|voter| voter.lease.holds())
     }
 
     /// Whether half of them answer and know the cluster. Any newer roster among those is then known here.
@@ -85,30 +88,34 @@ impl Voter {
     }
 
     async fn renew_by_leader(&self, node: &Node) -> Instant {
-        while self.lease.holds() {
+        loop {
             let asked = Instant::now();
-            if self.is_led(node).await && self.lease.holds() {
+            if self.ask_leader(node).await == Some(true) {
                 return asked;
             }
             sleep(4 * RETRY).await;
         }
-        std::future::pending().await
     }
 
     async fn renew_by_arbiters(&self, node: &Node) -> Instant {
         let end = *self.lease.0.borrow();
         sleep_until(end.map_or_else(Instant::now, |end| end - LAST_CALL)).await;
+        // One that has just started was not merely paused, and those that `recover` gave up must not be started.
+        let mut patience = if end.is_some() { PATIENCE } else { Duration::ZERO };
         loop {
             let (asked, arbiters) = (Instant::now(), self.replica.read(|state| node.arbiters(state)));
-            if node.hears_half_of(&arbiters).await || self.is_led(node).await {
+            if node.hears_half_of(&arbiters).await
+                || patience.is_zero() && self.ask_leader(node).await.is_some()
+            {
                 return asked;
             }
             sleep(RENEW_EVERY / 2).await;
+            // If it took longer, this peer may have been paused again.
+            patience = patience.saturating_sub(asked.elapsed().min(LAST_CALL));
         }
     }
 
-    async fn is_led(&self, node: &Node) -> bool {
-        let Some(leader) = self.leader() else { return false };
-        node.within(RENEW_EVERY, node.call(leader, HasQuorum)).await == Ok(Some(()))
+    async fn ask_leader(&self, node: &Node) -> Option<bool> {
+        node.within(RENEW_EVERY, node.call(self.leader()?, HasQuorum)).await.ok()?
     }
 }
