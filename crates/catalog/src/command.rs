@@ -239,6 +239,8 @@ pub enum Refusal {
     UnsafeMembers,
     #[error("the peer is still a member of a group")]
     StillMember,
+    #[error("the peer is still a voter, or about to become one")]
+    StillVotes,
     #[error("the command no longer applies")]
     Outdated,
     #[error("the name is taken")]

@@ -186,6 +186,11 @@ impl Catalog {
         self.0.roster().map(|roster| roster.voters.clone()).unwrap_or_default()
     }
 
+    /// Whether `peer` is a voter or about to become one, as this peer last knew it.
+    pub fn is_seated(&self, peer: PeerId) -> bool {
+        self.0.roster().is_some_and(|roster| roster.members.contains_key(&peer))
+    }
+
     /// The operator's word that the voters who do not answer are gone for good. The catalog restarts on this
     /// peer from the best log among those who do. Commits that only the others had are lost, and those peers
     /// must not come back with their disks.

@@ -1,6 +1,6 @@
 //! Taking a peer out of the cluster. The operator only marks it; its cell's failure detector and members do the moving.
 
-use catalog::{Command, Outcome, Overruled};
+use catalog::{Command, Outcome, Overruled, Refusal};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +34,7 @@ impl Peer {
         let groups: Vec<_> =
             cell.groups().filter(|group| group.members.contains(&peer)).map(|group| group.id).collect();
         let stripes = cell.all_stripes().filter(|stripe| groups.contains(&stripe.group)).count();
-        Ok(Seats { groups: groups.len(), stripes, votes: self.0.catalog.voters().contains(&peer) })
+        Ok(Seats { groups: groups.len(), stripes, votes: self.0.catalog.is_seated(peer) })
     }
 
     /// Restarts the catalog on this peer, giving up the voters that do not answer and what only they knew.
@@ -47,6 +47,9 @@ impl Peer {
     pub async fn remove(&self, permit: Permit, peer: PeerId) -> Result<(), Error> {
         self.administer(permit).await?;
         match self.0.catalog.propose(Command::Remove { peer }).await?.1 {
+            Outcome::Refused(Refusal::StillVotes) => {
+                Err(Error::BadRequest(format!("{peer} still has a vote in the catalog; drain it first")))
+            }
             Outcome::Refused(_) => {
                 Err(Error::BadRequest(format!("{peer} still holds fragments; drain it first")))
             }

@@ -49,6 +49,9 @@ impl State {
             if self.view(peer.cell).groups().any(|group| group.members.contains(&id)) {
                 return Err(Refusal::StillMember);
             }
+            if self.seated.contains(&id) {
+                return Err(Refusal::StillVotes);
+            }
             self.change_common(CommonChange::PeerRemoved(id));
         }
         Ok(Outcome::Done)

@@ -42,6 +42,8 @@ pub(crate) struct State {
     holdings: OrdMap<CellId, Holdings>,
     /// Peers that have joined and have no cell yet.
     pub waiting: OrdMap<PeerId, Applicant>,
+    /// The voters and the learners, as of this entry.
+    pub seated: Vec<PeerId>,
     /// The open stripes, by group, table and [`crate::Commit::outlasts`].
     filling: OrdMap<(GroupId, TableId, bool), StripeId>,
     producers: Producers,

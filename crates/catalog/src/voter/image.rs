@@ -38,7 +38,8 @@ pub(crate) struct Checkpoint {
 
 impl Checkpoint {
     /// The start of a log that `voters` will continue.
-    pub fn first(last: LogId, voters: BTreeMap<PeerId, String>, state: State) -> Checkpoint {
+    pub fn first(last: LogId, voters: BTreeMap<PeerId, String>, mut state: State) -> Checkpoint {
+        state.seated = voters.keys().copied().collect();
         let nodes: BTreeMap<_, _> = voters.into_iter().map(|(id, addr)| (id.0, BasicNode { addr })).collect();
         Checkpoint {
             last,
@@ -57,6 +58,7 @@ impl Checkpoint {
                 proposals = postcard::from_bytes(&batch.0).map_err(io::Error::other)?
             }
             EntryPayload::Membership(members) => {
+                self.state.seated = members.nodes().map(|(&id, _)| PeerId(id)).collect();
                 self.membership = Membership::new(Some(entry.log_id), members)
             }
         }
