@@ -151,9 +151,10 @@ impl Catalog {
         }
     }
 
-    /// Whether the catalog would survive 4 more losses: all 13 voters answer, and have caught up.
+    /// Whether the catalog would survive 4 more losses: all 13 voters answer, have caught up, and share no
+    /// failure domain without need.
     pub async fn robust(&self) -> bool {
-        self.0.all_voters_ready().await
+        !self.view().common.are_needlessly_crowded(&self.voters()) && self.0.all_voters_ready().await
     }
 
     /// Whether enough voters answer for a commit. Reads need fewer.

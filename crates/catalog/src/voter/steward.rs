@@ -24,6 +24,8 @@ const JOINS_QUIET: Duration = Duration::from_secs(1);
 const JOINS_LONGEST: Duration = Duration::from_secs(20);
 /// The first cells are formed without the peers still expected once none has come for this long.
 const EXPECTED_LONGEST: Duration = Duration::from_secs(60);
+/// A full or slow peer may get a vote for the sake of its domain. If it could not take it, others are tried for this long.
+const PASSED_OVER: Duration = Duration::from_secs(600);
 const CHANGE_LIMIT: Duration = Duration::from_secs(5);
 
 /// What a leader remembers between ticks.
@@ -32,6 +34,8 @@ struct Term {
     begun: bool,
     /// Since when each member has been expected to answer.
     expected: BTreeMap<PeerId, Instant>,
+    /// When each was last dismissed as a learner.
+    dismissed: BTreeMap<PeerId, Instant>,
     /// How many peers wait for a cell, since when any have, and since when that many.
     waiting: Option<(usize, Instant, Instant)>,
 }
@@ -131,14 +135,21 @@ impl Voter {
             grace,
             lot: node.host.random(),
         };
-        let step = situation.next_step(|peer| !node.net.health(peer).is_silent())?;
+        term.dismissed.retain(|_, when| when.elapsed() < PASSED_OVER);
+        let step = situation.next_step(|peer| {
+            !node.net.health(peer.id).is_silent()
+                && (peer.is_willing() || !term.dismissed.contains_key(&peer.id))
+        })?;
         tracing::info!(?step, "changing the catalog's voters");
         let change = match step {
             Step::HandOver(heir) => return self.raft.trigger().transfer_leader(heir.0).await.ok(),
             Step::Enlist(peer) => {
                 ChangeMembers::AddNodes([(peer.0, BasicNode::new(&common.peers[&peer].address))].into())
             }
-            Step::Dismiss(learner) => ChangeMembers::RemoveNodes([learner.0].into()),
+            Step::Dismiss(learner) => {
+                term.dismissed.insert(learner, Instant::now());
+                ChangeMembers::RemoveNodes([learner.0].into())
+            }
             Step::Promote { learner, instead_of } => {
                 voters.retain(|&voter| Some(PeerId(voter)) != instead_of);
                 voters.insert(learner.0);
