@@ -216,6 +216,26 @@ impl Node {
         Some((rest.slice(..CHUNK_BYTES), false))
     }
 
+    /// An image that goes as far as `at_least`: its own if that is among the sources, or else each one's in turn.
+    pub(super) async fn fetch_any(
+        &self,
+        sources: impl IntoIterator<Item = PeerId>,
+        at_least: LogId,
+    ) -> Option<Image> {
+        let mut sources: Vec<_> = sources.into_iter().collect();
+        sources.sort_by_key(|&source| source != self.me());
+        for source in sources {
+            let image = match source == self.me() {
+                true => self.own_image().await.ok().flatten(),
+                false => self.fetch_image(source).await,
+            };
+            if let Some(image) = image.filter(|image| image.last() >= at_least) {
+                return Some(image);
+            }
+        }
+        None
+    }
+
     pub(super) async fn fetch_image(&self, from: PeerId) -> Option<Image> {
         let (parcel, mut bytes) = (self.host.random(), Vec::new());
         while (bytes.len() as u64) < files::MOST_BYTES {

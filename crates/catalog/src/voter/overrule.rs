@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use super::LogId;
 use super::claim::Claim;
 use super::image::{Checkpoint, Image};
-use super::survey::{Heard, best, surely_best};
+use super::survey::{Heard, best, holders, surely_best};
 use crate::Access;
 use crate::node::{Node, RETRY};
 use crate::state::State;
@@ -114,8 +114,9 @@ impl Node {
 
     /// The best log, as far as any peer knows it to be committed. A token stays revoked if this peer knows more than that log.
     async fn best_state(&self, heard: &Heard) -> Result<State, OverruleError> {
-        let (source, ..) = best(heard).ok_or(OverruleError::NoLog)?;
-        let image = self.fetch_image(source).await.ok_or(OverruleError::NoLog)?;
+        let last = best(heard).ok_or(OverruleError::NoLog)?.1.last;
+        let image =
+            self.fetch_any(self.by_health(holders(heard, last)), last).await.ok_or(OverruleError::NoLog)?;
         let marks: Vec<_> = heard.values().flat_map(|it| &it.ledger).map(|ledger| ledger.committed).collect();
         let replayed = self.host.blocking(move || image.committed_state(&marks));
         let mut state = replayed.await.map_err(|_| OverruleError::NoLog)?;

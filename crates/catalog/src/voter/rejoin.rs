@@ -23,7 +23,7 @@ use tokio::time::Instant;
 
 use super::fence::{MARGIN, abstention};
 use super::image::Image;
-use super::survey::{Doubt, Heard, surely_best};
+use super::survey::{Doubt, Heard, holders, surely_best};
 use super::{LogId, Vote};
 use crate::node::Node;
 
@@ -33,14 +33,26 @@ const LEAST_WAIT: Duration = Duration::from_secs(10);
 /// The most that one survey adds to that wait. If it took longer, this peer may have been frozen, and heard nobody.
 const MOST_PER_SURVEY: Duration = Duration::from_secs(2);
 
+/// How many logs are tried after one barrier.
+const MOST_SOURCES: usize = 3;
+
 /// How long each silent voter has been asked in vain.
 #[derive(Default)]
 pub(super) struct Waiting {
     surveyed: Option<Instant>,
     silent_for: BTreeMap<PeerId, Duration>,
+    /// Those whose logs could not be copied, and since when that has been tried.
+    failing: BTreeMap<PeerId, Instant>,
 }
 
 impl Waiting {
+    /// A voter that answers but cannot deliver its log counts as silent after a while, if the rest are enough.
+    fn pass_over_failing(&self, heard: Heard, now: Instant) -> Heard {
+        let mut rest = heard.clone();
+        rest.retain(|peer, _| self.failing.get(peer).is_none_or(|&since| now - since < LEAST_WAIT));
+        if surely_best(&rest).is_ok() { rest } else { heard }
+    }
+
     /// Takes in a survey, and returns the shortest wait among those who were silent in it.
     fn note(&mut self, silent: &BTreeSet<PeerId>, now: Instant) -> Duration {
         let span = self.surveyed.replace(now).map_or(Duration::ZERO, |last| MOST_PER_SURVEY.min(now - last));
@@ -72,8 +84,8 @@ pub(super) enum RejoinError {
     Unsure(#[from] Doubt),
     #[error("no leader can commit; waiting a little for the voters {0:?}")]
     Waiting(BTreeSet<PeerId>),
-    #[error("the log of {0} could not be copied")]
-    CopyFailed(PeerId),
+    #[error("the log could not be copied from {0:?}")]
+    CopyFailed(Vec<PeerId>),
 }
 
 impl Node {
@@ -100,7 +112,7 @@ impl Node {
         heard
     }
 
-    /// One attempt. `waiting` covers the attempts since nothing but silent voters has kept this one out.
+    /// One attempt. `waiting` covers the attempts since nothing but silent or slow voters has kept this one out.
     pub(super) async fn rejoin(&self, waiting: &mut Waiting) -> Result<Permit, RejoinError> {
         let mut so_far = std::mem::take(waiting);
         let heard = self.survey_members([]).await;
@@ -110,18 +122,42 @@ impl Node {
         if let Some(leader) = leader
             && let Some(barrier) = self.barrier(leader).await
         {
-            let image = self.copy(leader, barrier, None).await.ok_or(RejoinError::CopyFailed(leader))?;
+            // Any log that has the barrier has all before it. Only the leader's is sure to have it.
+            let followers = heard
+                .iter()
+                .filter(|&(&peer, it)| peer != leader && peer != self.me() && it.ledger.is_some());
+            let mut sources = self.by_health(followers.map(|(&peer, _)| peer));
+            sources.insert(0, leader);
+            sources.truncate(MOST_SOURCES);
+            let image = self.copy(sources, barrier, None).await?;
             return Ok(Permit { image, barrier: Some(barrier) });
         }
+        let (began, heard) = (Instant::now(), so_far.pass_over_failing(heard, Instant::now()));
+        let outcome = self.rejoin_without_leader(heard, &mut so_far).await;
+        if let Err(RejoinError::CopyFailed(sources)) = &outcome {
+            for &source in sources.iter().filter(|&&source| source != self.me()) {
+                so_far.failing.entry(source).or_insert(began);
+            }
+        }
+        if !matches!(outcome, Ok(_) | Err(RejoinError::Unsure(_))) {
+            *waiting = so_far;
+        }
+        outcome
+    }
+
+    async fn rejoin_without_leader(
+        &self,
+        heard: Heard,
+        waiting: &mut Waiting,
+    ) -> Result<Permit, RejoinError> {
         let (_, ledger, vote) = surely_best(&heard)?;
         let silent = ledger.silent(&heard);
+        // A voter is given up no sooner here than a leader would give it up.
+        let waited = waiting.note(&silent, Instant::now());
         if silent.is_empty() {
             return self.copy_best(&heard, vote).await;
         }
-        // A voter is given up no sooner here than a leader would give it up.
-        let waited = so_far.note(&silent, Instant::now());
         if waited < LEAST_WAIT.max(Duration::from_millis(self.config.settings.voter_grace_ms)) {
-            *waiting = so_far;
             return Err(RejoinError::Waiting(silent));
         }
         let term = vote.leader_id.term + MARGIN;
@@ -131,17 +167,22 @@ impl Node {
     }
 
     async fn copy_best(&self, heard: &Heard, promised: Vote) -> Result<Permit, RejoinError> {
-        let (source, ledger, vote) = surely_best(heard)?;
+        let (_, ledger, vote) = surely_best(heard)?;
         let vote = if promised > vote { promised } else { vote };
-        let image =
-            self.copy(source, ledger.last, Some(vote)).await.ok_or(RejoinError::CopyFailed(source))?;
+        let image = self.copy(self.by_health(holders(heard, ledger.last)), ledger.last, Some(vote)).await?;
         Ok(Permit { image, barrier: None })
     }
 
-    async fn copy(&self, source: PeerId, at_least: LogId, promised: Option<Vote>) -> Option<Image> {
-        let mut image = self.fetch_image(source).await.filter(|image| image.last() >= at_least)?;
+    async fn copy(
+        &self,
+        sources: Vec<PeerId>,
+        at_least: LogId,
+        promised: Option<Vote>,
+    ) -> Result<Image, RejoinError> {
+        let failed = || RejoinError::CopyFailed(sources.clone());
+        let mut image = self.fetch_any(sources.clone(), at_least).await.ok_or_else(failed)?;
         // The checkpoint on disk must never go back, or a crash could leave a gap before the log.
-        if let Some(own) = self.own_image().await.ok()?
+        if let Some(own) = self.own_image().await.map_err(|_| RejoinError::CopyFailed(vec![self.me()]))?
             && own.checkpoint.last > image.checkpoint.last
         {
             image = Image::new(Some(image.vote), own.checkpoint, image.entries);
@@ -149,7 +190,7 @@ impl Node {
         image.vote = promised.filter(|promised| *promised > image.vote).unwrap_or(image.vote);
         // If it was the leader, it is no longer.
         image.vote.committed &= image.vote.leader_id.node_id != self.me().0;
-        Some(image)
+        Ok(image)
     }
 }
 

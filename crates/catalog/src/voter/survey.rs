@@ -92,6 +92,12 @@ pub(super) fn best(heard: &Heard) -> Option<(PeerId, &Ledger, Vote)> {
     Some((peer, ledger, vote))
 }
 
+/// The peers whose logs end in `last`, and so are all the same.
+pub(super) fn holders(heard: &Heard, last: LogId) -> impl Iterator<Item = PeerId> {
+    let holds = move |standing: &Standing| standing.ledger.as_ref().is_some_and(|ledger| ledger.last == last);
+    heard.iter().filter(move |(_, standing)| holds(standing)).map(|(&peer, _)| peer)
+}
+
 impl Ledger {
     /// The voters that it names and that did not answer.
     pub(super) fn silent(&self, heard: &Heard) -> BTreeSet<PeerId> {
