@@ -1,7 +1,7 @@
 //! The catalog's files: a header with the version and the file's name, then records, each with its length and checksum.
 //!
 //! Reading stops at the first damaged record. A torn write and bit rot therefore both look like an older
-//! file, which is safe because no voter trusts its own disk to be new (see `voter::rejoin`).
+//! file, which is safe because no voter trusts its own disk to be new (see `voter::rejoin`). The log tells them apart.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -38,24 +38,38 @@ fn next_payload<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
 
 /// The sound records at the start of a file. A missing file has none.
 pub(crate) fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Vec<T>> {
+    Ok(parse(&bytes_of(disk, name)?, name)?.0)
+}
+
+pub(crate) fn bytes_of(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
     let file = match disk.open(&format!("{DIRECTORY}/{name}")) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
         opened => opened?,
     };
     let mut bytes = vec![0; file.len()?.min(MOST_BYTES) as usize];
     file.read_at(&mut bytes, 0)?;
-    let mut rest = bytes.as_slice();
+    Ok(bytes)
+}
+
+/// The sound records at the start of a file, and where they end.
+pub(crate) fn parse<T: DeserializeOwned>(bytes: &[u8], name: &str) -> io::Result<(Vec<T>, usize)> {
+    let mut rest = bytes;
     // Another file's records might decode to something that never was. So might those of a file that was emptied
     // while it was being written, and has no header. Early versions have no name.
     let header = next_payload(&mut rest).and_then(|header| postcard::take_from_bytes::<u32>(header).ok());
     match header.filter(|&(_, own)| own.is_empty() || own == encode(&name)) {
         Some((VERSION, _)) => {
-            Ok(std::iter::from_fn(|| postcard::from_bytes(next_payload(&mut rest)?).ok()).collect())
+            let (mut records, mut end) = (Vec::new(), bytes.len() - rest.len());
+            while let Some(record) = next_payload(&mut rest).and_then(|it| postcard::from_bytes(it).ok()) {
+                records.push(record);
+                end = bytes.len() - rest.len();
+            }
+            Ok((records, end))
         }
         Some((other, _)) => Err(io::Error::other(format!(
             "{DIRECTORY}/{name} has version {other}, and this program reads only {VERSION}"
         ))),
-        None => Ok(Vec::new()),
+        None => Ok((Vec::new(), 0)),
     }
 }
 

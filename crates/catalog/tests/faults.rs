@@ -160,6 +160,29 @@ async fn five_dead_voters_are_waited_for_and_emptied_ones_count_as_back() {
     assert_eq!(rows(&cluster).await, 1);
 }
 
+#[tokio::test]
+async fn five_damaged_logs_are_not_taken_for_sound_ones() {
+    let mut cluster = Cluster::start(PEERS, Settings::default()).await;
+    let voters = cluster.voters().await;
+    let (witnesses, damaged, laggards) = (&voters[..4], &voters[4..9], &voters[9..]);
+    cluster.kill(laggards.to_vec());
+    let logs: Vec<_> = damaged.iter().map(|&id| cluster.directory(id).join("catalog/log")).collect();
+    let sizes: Vec<_> = logs.iter().map(|log| fs::read(log).unwrap().len()).collect();
+    for _ in 0..3 {
+        append(&cluster).await;
+    }
+    cluster.kill((0..PEERS).filter(|id| !laggards.contains(id)));
+    fs::remove_file(&logs[0]).unwrap();
+    for (log, size) in logs.iter().zip(sizes).skip(1) {
+        let mut bytes = fs::read(log).unwrap();
+        bytes[size + 14] ^= 1;
+        fs::write(log, bytes).unwrap();
+    }
+    cluster.launch((0..PEERS).filter(|id| !witnesses.contains(id)));
+    sleep(Duration::from_secs(14)).await;
+    assert_eq!(cluster.bystander().count().await, Err(CatalogError::NoQuorum));
+}
+
 /// The leader has seven followers and is heard, so nobody stands against it. It must be made to step down.
 #[tokio::test]
 async fn a_leader_that_cannot_commit_is_fenced_and_a_frozen_voter_comes_back_in_step() {

@@ -100,6 +100,9 @@ pub(crate) struct Image {
     pub entries: Vec<Entry>,
     /// The last entry that is known to be committed.
     pub committed: LogId,
+    /// Whether it was read from a log that is seen to have lost some of what it had.
+    #[serde(skip)]
+    pub damaged: bool,
 }
 
 impl Image {
@@ -119,6 +122,7 @@ impl Image {
             checkpoint,
             entries,
             committed: last,
+            damaged: false,
         }
     }
 
@@ -126,7 +130,8 @@ impl Image {
         let Some(checkpoint) = files::read(disk, FILE)?.pop() else { return Ok(None) };
         let ((vote, entries), committed) = (log::load(disk)?, log::load_committed(disk)?);
         let image = Image::new(vote, checkpoint, entries);
-        Ok(Some(Image { committed: committed.into_iter().fold(image.committed, LogId::max), ..image }))
+        let committed = committed.into_iter().fold(image.committed, LogId::max);
+        Ok(Some(Image { committed, damaged: log::is_damaged(disk)?, ..image }))
     }
 
     /// The state after the entries that are known to be committed, here or `elsewhere`. The leader learns of a commit
@@ -155,12 +160,8 @@ impl Image {
             EntryPayload::Membership(members) => Some(members),
             _ => None,
         });
-        Ledger::new(
-            self.vote,
-            self.last(),
-            self.committed,
-            latest.unwrap_or(self.checkpoint.membership.membership()),
-        )
+        let membership = latest.unwrap_or(self.checkpoint.membership.membership());
+        Ledger { damaged: self.damaged, ..Ledger::new(self.vote, self.last(), self.committed, membership) }
     }
 }
 

@@ -34,6 +34,21 @@ enum Record {
     Truncate(u64),
     /// Only `alarm` and `recover` read this, so it is not worth a sync of its own.
     Committed(LogId),
+    /// Its own place in the file, all before which was synced. Damage there is rot, and not a torn write.
+    Synced(u64),
+}
+
+/// Whether the file is missing, or has lost records that were synced.
+pub(super) fn is_damaged(disk: &dyn Disk) -> io::Result<bool> {
+    let bytes = files::bytes_of(disk, FILE)?;
+    let (records, end) = files::parse::<Record>(&bytes, FILE)?;
+    let is_synced_up_to = |place: usize| {
+        let mut record = Vec::new();
+        files::push_record(&mut record, &Record::Synced(place as u64));
+        bytes[place..].starts_with(&record)
+    };
+    // A file is made with a vote in it.
+    Ok(records.is_empty() || (end..bytes.len()).any(is_synced_up_to))
 }
 
 pub(super) fn load(disk: &dyn Disk) -> io::Result<(Option<Vote>, Vec<Entry>)> {
@@ -48,7 +63,7 @@ pub(super) fn load(disk: &dyn Disk) -> io::Result<(Option<Vote>, Vec<Entry>)> {
                 entries.push(entry);
             }
             Record::Entry(_) => break,
-            Record::Committed(_) => {}
+            Record::Committed(_) | Record::Synced(_) => {}
         }
     }
     Ok((vote, entries))
@@ -205,6 +220,7 @@ async fn write_all(
     mut closed: oneshot::Receiver<()>,
     _files: OwnedMutexGuard<()>,
 ) {
+    let mut is_synced = true;
     loop {
         let mut writes = Vec::new();
         tokio::select! {
@@ -216,14 +232,19 @@ async fn write_all(
         let records: Vec<_> =
             writes[fresh.unwrap_or(0)..].iter_mut().flat_map(|it| it.records.drain(..)).collect();
         let (disk, old) = (host.disk().clone(), file.clone());
+        let must_sync = !records.iter().all(|record| matches!(record, Record::Committed(_)));
+        let was_synced = std::mem::replace(&mut is_synced, must_sync);
         let written = host.blocking(move || {
             if fresh.is_some() {
                 return files::replace(&*disk, FILE, records);
             }
-            let mut bytes = Vec::new();
+            let (mut bytes, end) = (Vec::new(), old.len()?);
+            if was_synced {
+                files::push_record(&mut bytes, &Record::Synced(end));
+            }
             records.iter().for_each(|record| files::push_record(&mut bytes, record));
-            old.write_at(&bytes, old.len()?)?;
-            if !records.iter().all(|record| matches!(record, Record::Committed(_))) {
+            old.write_at(&bytes, end)?;
+            if must_sync {
                 old.sync()?;
             }
             Ok(old)
@@ -321,5 +342,31 @@ impl RaftLogStorage<Types> for Log {
             contents.records()
         };
         self.write(true, IOFlushed::noop(), change).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use host::LocalDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_torn_write_is_no_damage_but_a_flipped_bit_before_a_sync_is() {
+        let dir = tempfile::tempdir().unwrap();
+        let disk = LocalDisk::new(dir.path());
+        assert!(is_damaged(&disk).unwrap(), "it is missing");
+        let file = files::replace(&disk, FILE, [Record::Vote(Vote::new(1, 0))]).unwrap();
+        let mut bytes = files::bytes_of(&disk, FILE).unwrap();
+        let synced = bytes.len();
+        for record in [Record::Synced(synced as u64), Record::Truncate(1), Record::Truncate(2)] {
+            files::push_record(&mut bytes, &record);
+        }
+        for place in 0..bytes.len() {
+            let mut flipped = bytes.clone();
+            flipped[place] ^= 16;
+            file.write_at(&flipped, 0).unwrap();
+            assert_eq!(is_damaged(&disk).unwrap(), place < synced, "at {place}");
+        }
     }
 }

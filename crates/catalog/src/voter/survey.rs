@@ -60,13 +60,15 @@ pub(crate) struct Ledger {
     pub committed: LogId,
     /// The voters by the log's last membership, committed or not: two sets during a change.
     pub voters: Vec<BTreeSet<PeerId>>,
+    /// Whether it once went further. It may still be the best, but it counts as a lost disk.
+    pub damaged: bool,
 }
 
 impl Ledger {
     pub(super) fn new(vote: Vote, last: LogId, committed: LogId, membership: &MembershipOf<Types>) -> Ledger {
         let voters =
             membership.get_joint_config().iter().map(|set| set.iter().copied().map(PeerId).collect());
-        Ledger { vote, last, committed, voters: voters.collect() }
+        Ledger { vote, last, committed, voters: voters.collect(), damaged: false }
     }
 }
 
@@ -79,7 +81,7 @@ pub(super) enum Doubt {
     NoLog,
     #[error("the best log is older than a known list of voters")]
     Outdated,
-    #[error("too many voters are lost: {silent} are silent and {empty} have no log")]
+    #[error("too many voters are lost: {silent} are silent and {empty} have no sound log")]
     TooManyLost { silent: usize, empty: usize },
 }
 
@@ -108,7 +110,7 @@ impl Ledger {
 /// [`best`], if it holds every entry committed so far. Silent voters may commit more unless they are fenced off.
 ///
 /// A committed entry was on 9 of 13 disks, so on five of any nine that answer. While at most 4 disks are bad, one of
-/// the five is heard with the entry. Old disks cannot be seen, but five empty ones show that more are bad. If the
+/// the five is heard with the entry. Old disks cannot be seen, but five empty or damaged ones show that more are bad. If the
 /// voters have changed since the best log, that change was itself such an entry.
 pub(super) fn surely_best(heard: &Heard) -> Result<(PeerId, &Ledger, Vote), Doubt> {
     let (peer, ledger, vote) = best(heard).ok_or(Doubt::NoLog)?;
@@ -117,8 +119,11 @@ pub(super) fn surely_best(heard: &Heard) -> Result<(PeerId, &Ledger, Vote), Doub
     }
     for voters in &ledger.voters {
         let silent = voters.iter().filter(|voter| !heard.contains_key(voter)).count();
-        let empty =
-            voters.iter().filter_map(|voter| heard.get(voter)).filter(|it| it.ledger.is_none()).count();
+        let empty = voters
+            .iter()
+            .filter_map(|voter| heard.get(voter))
+            .filter(|it| it.ledger.as_ref().is_none_or(|log| log.damaged))
+            .count();
         // At the founding only the founder has a log, and nothing has been committed.
         let founding = ledger.last.index == 0 && silent == 0;
         let too_few = voters.len() - silent < quorum(voters.len());
