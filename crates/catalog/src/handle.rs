@@ -83,12 +83,19 @@ impl Catalog {
     /// At least every snapshot that anyone was given before the call. It needs a majority of the voters, but
     /// no leader.
     pub async fn latest(&self) -> Result<Snapshot, CatalogError> {
-        self.0
-            .within(READ_LIMIT, async {
-                self.0.caught_up().await;
-                Snapshot(self.0.latest().await.index)
-            })
-            .await
+        let read = async {
+            self.0.caught_up().await;
+            self.0.latest().await
+        };
+        let latest = self.0.within(READ_LIMIT, read).await?;
+        self.0.feed.check_against(latest)?;
+        Ok(Snapshot(latest.index))
+    }
+
+    /// Resolves if this peer has followed commits that the voters have lost. It then serves nothing until its process
+    /// has been started anew.
+    pub async fn forked(&self) {
+        self.0.forked().await;
     }
 
     /// What this peer knows now, which is the empty view until it has been placed in a cell.
@@ -122,6 +129,7 @@ impl Catalog {
 
     /// A view at least as new as `snapshot`, which must have been given out. `hint` is a peer that has one.
     pub async fn view_at(&self, snapshot: Snapshot, hint: Option<PeerId>) -> Result<Arc<View>, CatalogError> {
+        self.0.feed.check_unforked()?;
         let (view, snapshot) = (self.view(), snapshot.max(Snapshot(1)));
         if view.snapshot >= snapshot {
             return Ok(view);
@@ -140,6 +148,7 @@ impl Catalog {
 
     /// On return, [`Catalog::latest`] on any peer covers the snapshot. This peer's view may not yet.
     pub async fn propose(&self, command: Command) -> Result<(Snapshot, Outcome), CatalogError> {
+        self.0.feed.check_unforked()?;
         let (id, born) = match &command {
             Command::Commit(commit) => (commit.append.0, commit.born),
             _ => (self.0.host.random(), self.view_at(Snapshot(1), None).await?.snapshot),

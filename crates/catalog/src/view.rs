@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::lookups::Contents;
 use crate::rollups::Chain;
-use crate::voter::LeaderId;
+use crate::voter::{LeaderId, TermEnds};
 use crate::{CellId, Group, PeerInfo, Rollup, RollupId, Stripe, seats};
 
 /// The part that every peer follows.
@@ -47,6 +47,8 @@ pub struct View {
     pub(crate) snapshot: Snapshot,
     /// Who wrote the entry at `snapshot`. With it the voters can tell whether they still have that entry.
     pub(crate) leader: Option<LeaderId>,
+    /// And who wrote the entries before it.
+    pub(crate) term_ends: TermEnds,
     pub(crate) cell: CellId,
     pub(crate) common: Common,
     pub(crate) holdings: Holdings,

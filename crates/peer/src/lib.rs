@@ -120,6 +120,11 @@ impl Peer {
         view.feeders(view.cell()).contains(&me) || self.0.catalog.voters().contains(&me)
     }
 
+    /// Resolves if the process must be started anew, because it remembers commits that the catalog has lost.
+    pub async fn forked(&self) {
+        self.0.catalog.forked().await;
+    }
+
     /// Whether it has reached the cluster since it started, knows its cell and, if it is a voter, votes again.
     pub fn is_ready(&self) -> bool {
         self.0.catalog.view().peer(self.0.config.id).is_some() && self.0.catalog.is_caught_up()

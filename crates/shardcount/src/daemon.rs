@@ -4,6 +4,7 @@
 //! and recovery is exercised by every start.
 
 use std::io::IsTerminal;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -112,6 +113,7 @@ async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
     let peer = Peer::start(file.peer, host.clone()).await.context("cannot start the peer")?;
     collector::start(file.listeners, &peer, &host)?;
     tracing::info!(http = %file.http, postgres = %file.postgres, dir = %file.dir.display(), "started");
+    tokio::spawn(start_afresh_if_forked(peer.clone()));
     if let Some(niceness) = file.duty_niceness {
         tokio::spawn(go_first_on_duty(peer.clone(), host.clone(), niceness.into()));
     }
@@ -120,6 +122,18 @@ async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
         front::serve_postgres(postgres, door, peer, host)
     );
     Ok(())
+}
+
+/// In the same process, so that it takes no supervisor.
+async fn start_afresh_if_forked(peer: Peer) {
+    peer.forked().await;
+    tracing::error!(
+        "this peer and the voters have different histories, so commits were lost; starting afresh"
+    );
+    let again = |program| std::process::Command::new(program).args(std::env::args_os().skip(1)).exec();
+    let error = std::env::current_exe().map_or_else(|error| error, again);
+    tracing::error!(%error, "cannot start afresh");
+    std::process::exit(1)
 }
 
 /// Among dozens of busy peers on a core each waits long for its turn, and a commit takes ten such turns in a row.

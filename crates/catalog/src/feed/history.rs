@@ -7,7 +7,7 @@ use layout::Snapshot;
 use serde::{Deserialize, Serialize};
 
 use crate::change::Change;
-use crate::voter::LeaderId;
+use crate::voter::LogId;
 use crate::{CellId, View};
 
 /// Under a flood of commits the history grows to keep some seconds' entries, or followers would need whole views just
@@ -22,8 +22,8 @@ pub(crate) enum Update {
     Changes {
         since: Snapshot,
         to: Snapshot,
-        /// Who wrote the entry at `to`.
-        leader: Option<LeaderId>,
+        /// The last entry of each leader from `since` on, up to the sender's last. They show whose history this is.
+        ends: Vec<LogId>,
         changes: Vec<(Snapshot, Change)>,
     },
     Whole(Arc<View>),
@@ -59,17 +59,11 @@ impl History {
     }
 
     /// `None` if the asker has no view yet, or one so old that it needs a whole one.
-    pub fn update(
-        &self,
-        cell: CellId,
-        since: Snapshot,
-        to: Snapshot,
-        leader: Option<LeaderId>,
-    ) -> Option<Update> {
-        (since >= self.base && since.0 > 0).then(|| {
+    pub fn update(&self, cell: CellId, since: Snapshot, to: Snapshot, ends: Vec<LogId>) -> Option<Update> {
+        (since >= self.base && since.0 > 0 && !ends.is_empty()).then(|| {
             let first = self.changes.partition_point(|&(snapshot, _)| snapshot <= since);
             let changes = self.changes.range(first..).filter(|(_, change)| change.concerns(cell));
-            Update::Changes { since, to, leader, changes: changes.cloned().collect() }
+            Update::Changes { since, to, ends, changes: changes.cloned().collect() }
         })
     }
 }

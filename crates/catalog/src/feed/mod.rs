@@ -8,6 +8,7 @@
 //! Only committed changes travel, in order and without gaps, so it does not matter who passes them on.
 //! Whoever needs a snapshot that has not come yet does not wait for its upstream, but pulls from anyone.
 
+mod fork;
 mod history;
 mod pull;
 
@@ -20,6 +21,7 @@ use net::{Net, PeerId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::history::{History, Update};
 use self::pull::Pull;
@@ -49,6 +51,8 @@ pub(crate) struct Feed {
     pub bypassed: AtomicBool,
     /// Somebody found the view behind, so the upstream may be frozen.
     doubted: Notify,
+    /// Set for good once the view and another's have different histories.
+    forked: CancellationToken,
     /// Held by the one who pulls for all who are waiting.
     pulling: tokio::sync::Mutex<()>,
 }
@@ -78,14 +82,17 @@ impl Feed {
     fn absorb(&self, update: Update, net: &Net) {
         let mut history = self.history.lock();
         let old = self.view();
+        if self.forked.is_cancelled() || old.forks_from(&update) {
+            return self.forked.cancel();
+        }
         let view = match update {
             Update::Whole(view) if view.snapshot > old.snapshot => {
                 view.peers().for_each(|peer| net.learn(peer.id, &peer.address));
                 *history = History::after(view.snapshot);
                 view
             }
-            Update::Changes { since, to, leader, changes } if since <= old.snapshot && old.snapshot < to => {
-                let mut view = View { snapshot: to, leader, ..View::clone(&old) };
+            Update::Changes { since, to, ends, changes } if since <= old.snapshot && old.snapshot < to => {
+                let mut view = old.advanced(&ends);
                 for (snapshot, change) in changes.into_iter().filter(|&(snapshot, _)| snapshot > old.snapshot)
                 {
                     if let Change::Common(CommonChange::Peer(peer)) = &change {
@@ -140,6 +147,7 @@ impl Node {
                     self.feed.bypassed.store(!feeders.is_empty() && !feeders.contains(&upstream), Relaxed);
                     let is_news = !matches!(update, Update::Changes { since, to, .. } if since == to);
                     self.feed.absorb(update, &self.net);
+                    self.feed.halt_if_forked().await;
                     if is_news {
                         self.rest(!feeders.is_empty()).await;
                     }

@@ -66,6 +66,7 @@ impl Node {
                 let pull = Pull { cell, since: view.snapshot, leader: view.leader, until, urgent: true };
                 let hedge = self.hedge_after(if view.snapshot.0 == 0 { WHOLE_HEDGE } else { HEDGE });
                 self.feed.absorb(self.hedged(sources, hedge, pull).await, &self.net);
+                self.feed.halt_if_forked().await;
                 tokio::task::yield_now().await;
             }
         };
@@ -86,6 +87,7 @@ impl Node {
 
     pub(super) async fn answer_pull(self: Arc<Self>, _: PeerId, pull: Pull) -> Option<Update> {
         let Pull { cell, since, leader, until, urgent } = pull;
+        self.feed.check_unforked().ok()?;
         let voter = self.voter();
         if let (Some(voter), Some(leader)) = (&voter, leader) {
             self.check_view(voter, LogId::new(leader, since.0));
@@ -124,7 +126,9 @@ impl Node {
             Some(voter) => voter.is_in_touch(),
             None => self.feed.confirmed.lock().is_some_and(|when| when.elapsed() < LONG_POLL * 2),
         };
-        (informed && !urgent).then(|| Update::Changes { since, to: since, leader, changes: Vec::new() })
+        let ends =
+            voter.map_or_else(|| self.feed.view().ends_since(since), |it| it.replica.ends_since(since));
+        (informed && !urgent).then(|| Update::Changes { since, to: since, ends, changes: Vec::new() })
     }
 
     async fn update_from_view(&self, cell: CellId, since: Snapshot, until: Snapshot) -> Option<Update> {
@@ -137,6 +141,8 @@ impl Node {
         self.feed.reaches(until).await;
         let history = self.feed.history.lock();
         let view = self.feed.view();
-        Some(history.update(cell, since, view.snapshot, view.leader).unwrap_or(Update::Whole(view)))
+        Some(
+            history.update(cell, since, view.snapshot, view.ends_since(since)).unwrap_or(Update::Whole(view)),
+        )
     }
 }

@@ -64,7 +64,7 @@ impl State {
 
     pub fn view(&self, cell: CellId) -> View {
         let holdings = self.holdings.get(&cell).cloned().unwrap_or_default();
-        View { snapshot: self.snapshot, leader: None, cell, common: self.common.clone(), holdings }
+        View { snapshot: self.snapshot, cell, common: self.common.clone(), holdings, ..View::default() }
     }
 
     /// About how much memory it takes.

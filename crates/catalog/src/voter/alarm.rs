@@ -2,10 +2,10 @@
 //!
 //! An old disk looks sound, so the voters may go on without the only one that still has a commit. Whenever a peer
 //! starts, or stops voting, it therefore asks them whether they have the last entry that it knows to be committed. If not, it
-//! and they raise the alarm: in their logs, their metrics and the cluster's status. Nothing is repaired.
+//! and they raise the alarm: in their logs, their metrics and the cluster's status. The commit stays lost.
 //!
 //! It may also be that only the views of peers that never voted still have the commit. So each call for changes names
-//! the view's last entry, and a voter checks that too.
+//! the view's last entry, and a voter checks that too. A peer with such a view starts afresh (see `feed::fork`).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,11 +40,30 @@ impl TermEnds {
         }
     }
 
+    /// The last entry of each leader from `index` on, in the history that ends in `last`. Empty if that does not go
+    /// back so far, as after `recover`.
+    pub fn since(&self, last: LogId, index: u64) -> Vec<LogId> {
+        if index < self.0.front().unwrap_or(&last).index {
+            return Vec::new();
+        }
+        let mut ends: Vec<_> = self.0.iter().rev().take_while(|end| end.index >= index).copied().collect();
+        ends.reverse();
+        ends.push(last);
+        ends
+    }
+
+    /// Whether the history that ends in `last` has another entry in the place of `entry`.
+    pub fn contradicts(&self, last: LogId, entry: LogId) -> bool {
+        entry.index <= last.index
+            && self.since(last, entry.index).first().is_some_and(|end| end.leader_id != entry.leader_id)
+    }
+
     /// Whether the history that ends in `last` surely lacks `entry`. `None` if it has not come that far.
     pub fn lacks(&self, last: LogId, entry: LogId) -> Option<bool> {
         let remembered = self.0.front().is_some_and(|oldest| oldest.leader_id <= entry.leader_id);
         let has = |end: &LogId| end.leader_id == entry.leader_id && end.index >= entry.index;
-        (entry <= last).then(|| remembered && !self.0.iter().chain([&last]).any(has))
+        let lacks = (entry <= last).then(|| remembered && !self.0.iter().chain([&last]).any(has));
+        if self.contradicts(last, entry) { Some(true) } else { lacks }
     }
 }
 
@@ -63,11 +82,9 @@ impl Node {
     pub(super) fn check_commit(self: &Arc<Self>, committed: LogId) {
         let node = self.clone();
         let check = async move {
-            let (node, mut pause) = (&node, Backoff::up_to(LONGEST_PAUSE));
+            let mut pause = Backoff::up_to(LONGEST_PAUSE);
             loop {
-                let ask = |&voter| node.within(ASK_LIMIT, node.call(voter, CheckCommit(committed)));
-                let replies = join_all(node.known_roster().await.voters.iter().map(ask)).await;
-                match replies.into_iter().flatten().flatten().max() {
+                match node.ask_if_lost(committed).await {
                     Some(true) => return node.raise_alarm(committed),
                     Some(false) => return,
                     None => sleep(pause.next()).await,
@@ -75,6 +92,12 @@ impl Node {
             }
         };
         self.spawn(check);
+    }
+
+    /// Each voter that lacks the entry raises the alarm. `None` if none can tell.
+    pub(crate) async fn ask_if_lost(&self, committed: LogId) -> Option<bool> {
+        let ask = |&voter| self.within(ASK_LIMIT, self.call(voter, CheckCommit(committed)));
+        join_all(self.known_roster().await.voters.iter().map(ask)).await.into_iter().flatten().flatten().max()
     }
 
     pub(super) async fn answer_check(self: Arc<Self>, _: PeerId, check: CheckCommit) -> Option<bool> {
@@ -101,7 +124,7 @@ impl Node {
         tracing::error!(
             %snapshot,
             "the catalog has lost commits up to this snapshot: over 4 voters had bad disks; \
-             restart every peer, and see docs/operating.md"
+             see docs/operating.md"
         );
     }
 

@@ -33,7 +33,7 @@ pub(crate) struct Checkpoint {
     pub last: LogId,
     pub membership: Membership,
     pub state: State,
-    term_ends: TermEnds,
+    pub term_ends: TermEnds,
 }
 
 impl Checkpoint {

@@ -38,6 +38,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 
+pub(crate) use self::alarm::TermEnds;
 use self::image::Image;
 use self::log::Log;
 pub use self::overrule::{OverruleError, Overruled};

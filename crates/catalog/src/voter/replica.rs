@@ -49,11 +49,18 @@ impl Replica {
     }
 
     pub fn update(&self, cell: CellId, since: Snapshot) -> Update {
-        let (Checkpoint { state, last, .. }, history) = &*self.applied.lock();
-        let leader = Some(last.leader_id);
+        let (Checkpoint { state, last, term_ends, .. }, history) = &*self.applied.lock();
+        let whole =
+            || View { leader: Some(last.leader_id), term_ends: term_ends.clone(), ..state.view(cell) };
         history
-            .update(cell, since, state.snapshot, leader)
-            .unwrap_or_else(|| Update::Whole(Arc::new(View { leader, ..state.view(cell) })))
+            .update(cell, since, state.snapshot, term_ends.since(*last, since.0))
+            .unwrap_or_else(|| Update::Whole(Arc::new(whole())))
+    }
+
+    /// The last entry of each leader from `since` on.
+    pub fn ends_since(&self, since: Snapshot) -> Vec<LogId> {
+        let (Checkpoint { last, term_ends, .. }, _) = &*self.applied.lock();
+        term_ends.since(*last, since.0)
     }
 
     /// Whether a committed entry is surely not in the log, other than by the choice of whoever ran `recover`.
