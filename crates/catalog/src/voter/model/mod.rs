@@ -28,8 +28,8 @@ enum Bug {
     JustResumes,
     SkipsBarrier,
     ForgetsVote,
-    /// Lets the silent voters and the lost disks each be a minority, instead of both together.
-    CountsLossesApart,
+    /// Goes on with one reply fewer than a quorum.
+    SurveysTooFew,
     SkipsFence,
     FencesOneTermHigher,
     PreVoteLeavesNoTerm,
@@ -131,8 +131,16 @@ enum Action {
 #[derive(Clone, Copy, Debug)]
 struct Rejoining {
     voters: usize,
+    /// How many it takes to commit, to elect, to survey and to fence.
+    quorum: usize,
+    /// How many disks may be bad at a time.
+    bad_disks: usize,
+    /// Whether bad disks are kept out of a survey's quorum, as no voter could do. See `tests::FIVE`.
+    spared: bool,
     /// Whether peer 0 leads at the start, with one entry on every disk.
     led: bool,
+    /// Whether it also has a client's entry that it has sent to nobody yet.
+    proposed: bool,
     /// Who may stand, how often in all, and up to which term.
     candidates: Peers,
     campaigns: u8,
@@ -149,8 +157,12 @@ impl Rejoining {
         self.bug == Some(bug)
     }
 
-    fn is_majority(&self, peers: Peers) -> bool {
-        peers.count_ones() as usize > self.voters / 2
+    fn is_quorum(&self, peers: Peers) -> bool {
+        peers.count_ones() as usize >= self.quorum
+    }
+
+    fn may_go_on_with(&self, peers: Peers) -> bool {
+        peers.count_ones() as usize + usize::from(self.has(Bug::SurveysTooFew)) >= self.quorum
     }
 
     fn append(&self, leader: &mut Peer) -> Option<LogId> {
@@ -160,7 +172,7 @@ impl Rejoining {
 
     fn campaign(&self, world: &mut World, index: usize) -> Option<()> {
         let term = world.peers[index].vote.0;
-        let pre_voted = self.is_majority(world.those(|peer| peer.reached >= term));
+        let pre_voted = self.is_quorum(world.those(|peer| peer.reached >= term));
         (term < self.terms && (pre_voted || self.has(Bug::PreVoteLeavesNoTerm))).then_some(())?;
         world.campaigns += 1;
         world.peers[index].follow((term + 1, index as u8));
@@ -182,7 +194,7 @@ impl Rejoining {
                     callee.log = caller.log.clone();
                 }
                 (matched[from], matched[to]) = (caller.log.len(), caller.log.len());
-                if matched.iter().filter(|&&length| length == caller.log.len()).count() > self.voters / 2 {
+                if matched.iter().filter(|&&length| length == caller.log.len()).count() >= self.quorum {
                     if caller.log.starts_with(&world.committed) {
                         world.committed = caller.log.clone();
                     }
@@ -201,7 +213,7 @@ impl Rejoining {
 
     fn fence(&self, peer: &mut Peer, index: usize) -> Option<()> {
         let Role::Surveying(Replies { from: surveyed, highest, .. }) = peer.role else { return None };
-        (self.is_majority(surveyed) && (surveyed.count_ones() as usize) < self.voters).then_some(())?;
+        (self.may_go_on_with(surveyed) && (surveyed.count_ones() as usize) < self.voters).then_some(())?;
         let term = highest.0 + if self.has(Bug::FencesOneTermHigher) { 1 } else { MARGIN as u8 };
         let mut replies = Replies::default();
         peer.promise(term);
@@ -222,9 +234,12 @@ impl Rejoining {
             }
             _ => return None,
         };
-        // This is the promise's bound, not the voter's test: it cannot see which disks are old.
-        let unsound = if self.has(Bug::CountsLossesApart) { 0 } else { world.those(|it| it.impaired) };
-        self.is_majority(replies.from & !unsound).then_some((replies.best.1, replies.best.0, replies.highest))
+        let unsound = world.those(|it| self.spared && it.impaired);
+        self.may_go_on_with(replies.from & !unsound).then_some((
+            replies.best.1,
+            replies.best.0,
+            replies.highest,
+        ))
     }
 
     fn copy(&self, world: &mut World, index: usize) -> Option<()> {
@@ -251,7 +266,10 @@ impl Rejoining {
         peer.reply(index, &mut replies);
         peer.role = if self.has(Bug::JustResumes) { Role::Follower } else { Role::Surveying(replies) };
         world.restarts += 1;
-        self.is_majority(world.those(|peer| !peer.impaired)).then_some(())
+        let bad_disks = world.those(|peer| peer.impaired).count_ones() as usize;
+        // A disk counts until its voter is back in Raft.
+        world.peers[index].impaired &= !self.has(Bug::JustResumes);
+        (bad_disks <= self.bad_disks).then_some(())
     }
 }
 
@@ -266,6 +284,7 @@ impl Model for Rejoining {
         let (mut peers, committed) = (vec![peer.clone(); self.voters], peer.log);
         if self.led {
             peers[0].role = Role::Leader { matched: vec![1; self.voters] };
+            peers[0].log.extend(self.proposed.then_some(vote));
         }
         vec![World { peers, restarts: 0, campaigns: 0, committed, overwritten: false }]
     }
@@ -276,7 +295,7 @@ impl Model for Rejoining {
             if peer.role != Role::Follower {
                 actions.extend(others().map(|(to, _)| Action::Call(index, to)));
             }
-            if matches!(peer.role, Role::Candidate { backers } if self.is_majority(backers)) {
+            if matches!(peer.role, Role::Candidate { backers } if self.is_quorum(backers)) {
                 actions.push(Action::Win(index));
             }
             if !peer.runs() {

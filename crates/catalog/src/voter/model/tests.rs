@@ -1,33 +1,45 @@
-//! Whole searches with three and five voters, random walks with five and nine, and the bugs that they must catch.
+//! Whole searches with four and five voters, random walks with up to 13, and the bugs that they must catch.
 
 use stateright::{Checker, HasDiscoveries, Model};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Action, Bug, Peers, Rejoining};
+use crate::voter::quorum::quorum;
+use crate::{LOSSES, VOTERS};
 
-const THREE: Rejoining = Rejoining {
-    voters: 3,
-    led: false,
-    candidates: Peers::MAX,
-    campaigns: 6,
-    terms: 2,
+/// The real rule for one loss in place of four. The roles are dealt in advance, or the search would not end: a leader,
+/// two voters that restart and a candidate. Most bugs show only when a second disk goes bad after the first has rejoined.
+const FOUR: Rejoining = Rejoining {
+    voters: 4,
+    quorum: 3,
+    bad_disks: 1,
+    spared: false,
+    led: true,
+    proposed: true,
+    candidates: 0b1000,
+    campaigns: 1,
+    terms: u8::MAX,
     entries: 3,
-    restarting: Peers::MAX,
+    restarting: 0b0110,
     restarts: 2,
     bug: None,
 };
 
-/// The fewest voters of whom one may be silent while another forgets, which is what the fence is for. The roles are
-/// dealt in advance, or the search would not end: a leader, a voter that restarts, a bystander and two candidates.
+/// The leader is among those who restart, and either of the other two stands.
+const FOUR_WITH_LEADER: Rejoining = Rejoining { candidates: 0b1100, restarting: 0b0011, ..FOUR };
+
+/// A harder test of the fence alone. With a bare majority a single forgotten vote can do harm, which brings the fence's
+/// margin within reach of a search. In return only sound disks count in a survey.
 const FIVE: Rejoining = Rejoining {
     voters: 5,
-    led: true,
+    bad_disks: 2,
+    spared: true,
+    proposed: false,
     candidates: 0b11000,
     campaigns: 2,
-    terms: u8::MAX,
     restarting: 0b00010,
     restarts: 1,
-    ..THREE
+    ..FOUR
 };
 
 fn search(model: Rejoining) {
@@ -36,9 +48,25 @@ fn search(model: Rejoining) {
     checker.assert_properties();
 }
 
+fn loses_a_commit(model: Rejoining) -> bool {
+    let checker = model.checker().finish_when(HasDiscoveries::AnyFailures);
+    checker.threads(2).spawn_dfs().join().discovery("commits stay").is_some()
+}
+
 #[test]
-fn three_voters_never_lose_a_commit() {
-    search(THREE);
+fn four_voters_never_lose_a_commit() {
+    search(FOUR);
+}
+
+#[test]
+fn nor_when_the_leader_restarts() {
+    search(FOUR_WITH_LEADER);
+}
+
+#[test]
+fn a_bare_majority_or_one_more_bad_disk_loses_a_commit() {
+    assert!(loses_a_commit(Rejoining { voters: 3, quorum: 2, candidates: 0b100, ..FOUR }));
+    assert!(loses_a_commit(Rejoining { bad_disks: 2, ..FOUR }));
 }
 
 #[test]
@@ -49,12 +77,12 @@ fn five_voters_never_lose_a_commit() {
 #[test]
 fn the_searches_catch_each_planted_bug() {
     use Bug::*;
-    let three = [JustResumes, SkipsBarrier, ForgetsVote, CountsLossesApart].map(|bug| (THREE, bug));
-    for (model, bug) in three.into_iter().chain([(FIVE, SkipsFence), (FIVE, FencesOneTermHigher)]) {
-        let checker =
-            Rejoining { bug: Some(bug), ..model }.checker().finish_when(HasDiscoveries::AnyFailures);
-        let found = checker.threads(2).spawn_dfs().join().discovery("commits stay");
-        assert!(found.is_some(), "{bug:?} went unnoticed");
+    let four = [JustResumes, ForgetsVote, SurveysTooFew, SkipsFence].map(|bug| (FOUR, bug));
+    let five = [SkipsFence, FencesOneTermHigher].map(|bug| (FIVE, bug));
+    for (model, bug) in
+        four.into_iter().chain(five).chain([(Rejoining { campaigns: 2, ..FOUR_WITH_LEADER }, SkipsBarrier)])
+    {
+        assert!(loses_a_commit(Rejoining { bug: Some(bug), ..model }), "{bug:?} went unnoticed in {model:?}");
     }
 }
 
@@ -85,8 +113,18 @@ fn a_candidate_cannot_climb_over_the_fence_unheard() {
 
 /// Whether a random walk overwrites a commit. The network is split in two at random, and anew now and then. Faults
 /// are rare, or they would all come before any commit.
-fn a_walk_fails(voters: usize, bug: Option<Bug>, seed: u64) -> bool {
-    let model = Rejoining { voters, campaigns: 60, terms: 200, entries: 30, restarts: 20, bug, ..THREE };
+fn a_walk_fails([voters, quorum, bad_disks]: [usize; 3], bug: Option<Bug>, seed: u64) -> bool {
+    let anyone = Rejoining { led: false, candidates: Peers::MAX, restarting: Peers::MAX, bug, ..FOUR };
+    let model = Rejoining {
+        voters,
+        quorum,
+        bad_disks,
+        campaigns: 60,
+        terms: 200,
+        entries: 30,
+        restarts: 20,
+        ..anyone
+    };
     let (mut world, mut actions, mut side) = (model.init_states().remove(0), Vec::new(), 0);
     for step in 0..300 * voters as u64 {
         let draw = xxh3_64_with_seed(&step.to_le_bytes(), seed) as usize;
@@ -111,9 +149,10 @@ fn a_walk_fails(voters: usize, bug: Option<Bug>, seed: u64) -> bool {
 }
 
 #[test]
-fn five_and_nine_voters_lose_no_commit_on_walks_through_partitions() {
-    for (voters, walks) in [(5, 10_000), (9, 2_000)] {
-        assert_eq!((0..walks).find(|&seed| a_walk_fails(voters, None, seed)), None);
-        assert!((0..walks).any(|seed| a_walk_fails(voters, Some(Bug::JustResumes), seed)));
+fn up_to_thirteen_voters_lose_no_commit_on_walks_through_partitions() {
+    for (rule, walks) in [([4, 3, 1], 10_000), ([7, 5, 2], 4_000), ([VOTERS, quorum(VOTERS), LOSSES], 2_000)]
+    {
+        assert_eq!((0..walks).find(|&seed| a_walk_fails(rule, None, seed)), None);
+        assert!((0..walks).any(|seed| a_walk_fails(rule, Some(Bug::JustResumes), seed)), "{rule:?}");
     }
 }
