@@ -105,6 +105,11 @@ BUGS = {
             )
         ],
     ),
+    # Voters go on without the silent ones, and do not fence them off. The lost commit may show only in the alarm.
+    "no-fence": (
+        {"durable", "fresh", "monotonic", "live"},
+        [("catalog/src/voter/rejoin.rs", "let fenced = self.fence(", "if ON { return self.copy_best(&heard, vote).await; } @")],
+    ),
     # A member that is being replaced deletes its fragment when the move begins.
     "deleted-early": (
         {"durable"},

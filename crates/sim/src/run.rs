@@ -1,5 +1,5 @@
 //! One seed from start to end: found a cluster, load it under faults, let it heal, perhaps lose the end of the
-//! catalog's log, do without some voters or replace some peers, destroy four, perhaps cut the power, and read everything back.
+//! catalog's log, do without some voters or their logs, replace some peers, destroy four, perhaps cut the power, and read everything back.
 
 use catalog::VOTERS;
 use futures::future::{OptionFuture, join, join_all, join3, join4, try_join_all};
@@ -37,6 +37,9 @@ impl World {
             }
             if self.dice.one_in(6) {
                 self.go_on_without_voters(&nemesis).await?;
+            }
+            if self.dice.one_in(8) {
+                self.play_on_old_logs(&nemesis).await?;
             }
             self.replace(&nemesis).await?;
             nemesis.destroy(&self.dice.some(PARITY as u64, self.running()));
@@ -161,6 +164,15 @@ impl World {
         let load = self.switch(None, self.now() + 3000);
         let answer = async |peer| self.answer(peer, Question::CENSUS, None).await;
         join(load, nemesis.strand_voters(answer)).await.1?;
+        self.heal(nemesis).await
+    }
+
+    async fn play_on_old_logs(&self, nemesis: &Nemesis<'_>) -> Result<(), String> {
+        let load = join_all([(); 3].map(|()| self.switch(None, self.now() + 1500)));
+        match self.dice.one_in(2) {
+            true => nemesis.outnumber_the_latecomers(load).await,
+            false => nemesis.count_on_a_forgotten_acknowledgement(load).await,
+        }
         self.heal(nemesis).await
     }
 

@@ -10,7 +10,7 @@ use super::Nemesis;
 use crate::disk::Image;
 use crate::wires::Condition;
 
-fn is_of_catalog(name: &str) -> bool {
+pub(super) fn is_of_catalog(name: &str) -> bool {
     name.starts_with("catalog/")
 }
 
@@ -51,7 +51,7 @@ impl Nemesis<'_> {
         None
     }
 
-    fn files_of(&self, peer: PeerId, wanted: impl Fn(&str) -> bool) -> Image {
+    pub(super) fn files_of(&self, peer: PeerId, wanted: impl Fn(&str) -> bool) -> Image {
         let image = self.world.site(peer).disk.after_power_loss();
         image.into_iter().filter(|(name, _)| wanted(name)).collect()
     }

@@ -5,6 +5,7 @@
 
 mod harm;
 mod lost_log;
+mod old_logs;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
