@@ -28,8 +28,8 @@ is that its confirmation queues behind replication. At a load average near 50 th
 The majority read is an ABD register over the highest committed entry (`latest/mod.rs`). Three things were not obvious:
 
 - **The maximum of a majority is more than is needed.** Under load the voters often disagree, and the maximum then has to be
-  written back, a second round trip. But a snapshot that was given out is on 5 of 9, so it is at most the fifth lowest of
-  any replies. That is the maximum of five replies, and the median of nine, which a majority has already. The read starts the
+  written back, a second round trip. But a snapshot that was given out is on 7 of 13, so it is at most the seventh lowest of
+  any replies. That is the maximum of seven replies, and the median of 13, which a majority has already. The read starts the
   write-back and ends by whichever comes first.
 - **Knowing the number is not having the state.** A leader can freeze after it has told the voters a snapshot and before Raft's
   own notice of the commit. Then nobody would apply the entry until an election. So a voter that is asked for such a view hands

@@ -111,7 +111,7 @@ stepping idle peers is about 15% of it, so it was left alone. `tests/run` runs 2
 | | | shown able to fail by |
 | --- | --- | --- |
 | commits against repair | `peer/src/upkeep/model.rs`, 639,780 states | four planted bugs |
-| returning voters | `catalog/src/voter/model/`, 22,081,840 states with three voters and 6,907,301 with five | seven planted bugs |
+| returning voters | `catalog/src/voter/model/`, 6,262,611 states with four voters and 6,907,301 with five | seven planted bugs |
 
 The fuzzers mutate sound inputs at random, with no guidance by coverage: stored files in `store/tests/faults/fuzz.rs`, append
 bodies in `front/src/body/tests.rs` and `tests/test_appends.py`, and peers' requests in `peer/tests/privacy/fuzz.rs` and

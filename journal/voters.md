@@ -18,16 +18,19 @@ does the same. So a restarted voter asks the leader to commit one, copies the le
 starts openraft, unmodified. New voters come in the same way, and so does the founding.
 
 The price is a copy at every restart: 0.94 and 0.97 s with a 17 MB checkpoint of 9,000 peers and 310,000 stripes, on a busy machine.
-In return the storage is simple. A voter never trusts its disk to be new, so a damaged record just ends the file, and a small
+In return the storage is simple. A voter never trusts its disk to be new, so a damaged record just ends the file (which then counts as a lost disk), and a small
 checksummed log does where a database would need repair. A running voter rewrites its files every 10 minutes, so that rot does
 not last.
 
 ## Blackouts
 
-With 5 or more restarted there is no leader. A commit was on 5 disks, so some voter that answers has it while the silent, the empty and the old
-are 4 at most. Each returning voter copies the best log and takes the highest vote. They refuse, and say why in their logs, if the silent and the
-empty are more than 4, or if any peer asked knows a newer roster than the best log has. The limit is counted over one whole survey, a few seconds at most,
+With 5 or more restarted there is no leader. A commit was on 9 of 13 disks, so on five of any nine that answer, and one of those has it while at most 4
+disks are bad. Each returning voter copies the best log and takes the highest vote. They refuse, and say why in their logs, if fewer than 9 answer, if 5
+have no sound log, or if any peer asked knows a newer roster than the best log has. The limit is counted over one whole survey, a few seconds at most,
 and not only at each instant. Past it the way out is `shardcount recover` ([two-recoveries.md](two-recoveries.md)).
+
+There were nine voters at first, with a majority for everything. No rule for nine both bears one old disk and goes on with four dead:
+[bug 1](bugs/01-bad-disks-and-silent-voters.md) has the argument. The rest of this section is from that time, and explains the fence, which has stayed.
 
 **The first rule was that all 9 must answer,** argued from 4 old disks besides the silent voter. That is 5 losses, one more than the brief's. An outside
 check showed the price: one dead voter stopped the cluster for good after a power cut, or after four more restarted at once. So did a rolling restart, because `/v1/ready`
@@ -45,7 +48,7 @@ said yes as soon as a voter knew its cell. It now waits until the voter votes, a
 The promise is the *fence* (`voter/fence.rs`). It comes after 10 s of waiting for all nine, since every voter that comes in time makes room for one more old disk, and
 with all nine no fence is needed. A fence is a floor and not a lock, so eight voters that fence at once do not compete. At worst each costs an election.
 
-This narrows one promise: 4 old disks and one silent voter used to be safe, and can now lose a commit. `voter/alarm.rs` notices when the silent one returns. For that, the
+With nine voters, 4 old disks and one silent voter could then lose a commit. Now it takes a fifth bad disk. `voter/alarm.rs` notices when a voter that has the commit returns. For that, the
 log notes how far it is committed, without a sync of its own, and the checkpoint keeps the last entry of each earlier leader. A voter that was only frozen
 must also leave Raft: openraft takes it for granted that a new leader agrees with all that a follower has applied.
 
@@ -57,21 +60,21 @@ cluster takes the loss of all the seeds' disks at once. Even then the two do not
 `voter/model/` has votes, logs, fences, and tallies that outlive their sender's memory. Any message may be withheld for ever, so every partition is among
 its runs. No search lost a commit:
 
-| voters | bounds | states | |
+| voters, quorum, bad disks | bounds | states | |
 | --- | --- | --- | --- |
-| 3 | anyone stands, up to term 2; anyone restarts, twice in all | 22,081,840 | in the tests |
-| 5 | a leader; two candidates stand twice in all; one voter restarts | 6,907,301 | in the tests |
-| 5 | the same, three times in all | 157,226,242 | once, 221 s |
-| 5 | a leader; one candidate stands once; two voters restart, twice in all | 49,820,822 | once, 74 s |
-| 5 | a leader; anyone stands once; three voters restart, twice in all | over 217,567,940 | stopped unfinished after 300 s |
+| 4, 3, 1 | a leader; one candidate stands once; two followers restart, twice in all | 2,125,396 | in the tests |
+| 4, 3, 1 | the leader and a follower restart, twice in all; either of the others stands, once in all | 4,137,215 | in the tests |
+| 4, 3, 1 | the same, twice in all | 80,701,807 | once |
+| 5, 3, see below | a leader; two candidates stand twice in all; one voter restarts | 6,907,301 | in the tests |
 
-Three voters catch four planted bugs: resuming, copying from a leader without the new entry, not taking over the vote, and counting silent voters and old
-disks apart. They cannot show the need for a fence, which takes one silent voter and one forgetful. Five catch a missing fence and one that is a term too low.
+Four voters are the real rule, for one loss in place of four. They lose a commit with two bad disks, and so do three with a bare majority. They catch five
+planted bugs: resuming, copying from a leader without the new entry, not taking over the vote, a survey of too few, and a missing fence. They did not show
+the need for the fence's margin of 2. Five voters with a bare majority do, if only sound disks count in a survey. So that search stays, and the margin too.
 The candidate that climbs unheard takes four campaigns, so it is a script: it loses a commit without the stored pre-vote, and is stopped with it.
 
 The first model missed a voter that does not take over the vote. It let a candidate win in the same step as its last vote, so with three voters no vote
-was ever outstanding. Winning is now a step of its own. Random walks through partitions with five and nine voters find nothing either, but they are
-weak: of 10,000 with five, 1,133 catch resuming, 4 the losses counted apart, and none any other bug.
+was ever outstanding. Winning is now a step of its own. Random walks through partitions with 4, 7 and 13 voters find nothing either, but they are
+weak: they are only known to catch resuming.
 
 Changes of membership are not in the model. `tests/faults.rs` covers them on real sockets: clients check every reply while voters are
 frozen, killed, wiped, rolled back and replaced, and half the rounds end in a blackout. Four runs of 40 rounds passed, with 89
@@ -90,7 +93,7 @@ a second the slowest commit took:
 | leader and 3 voters frozen | 1.34, 1.48 s | 1.54, 1.60, 1.65 s |
 
 These predate the early election of [small-appends.md](small-appends.md). None failed. (A third run in the lower left took 64 ms, so it must have missed the leader.) A voter that is silent for 10 s, is
-draining, or shares a failure domain without need is replaced by a learner that has caught up.
+draining, or shares a failure domain without need is replaced by a learner that has caught up. So is one that is full or slow, unless that would crowd a domain.
 
 ## What went wrong
 
