@@ -120,10 +120,14 @@ impl Net {
         {
             return Err(io::Error::other(format!("the certificate is not {}'s", hello.id)));
         }
-        if hello.id == self.me() || self.link(hello.id).is_revoked() {
+        if self.link(hello.id).is_revoked() {
             return Err(io::Error::other(format!("{} may not connect", hello.id)));
         }
         self.0.hello.write(&mut stream).await?;
+        if hello.id == self.me() {
+            self.hear_twin(stream, hello).await;
+            return Err(io::Error::other("the caller has this peer's id"));
+        }
         Ok((stream, hello))
     }
 }

@@ -2,7 +2,7 @@
 
 use catalog::CatalogError;
 use host::NoRoom;
-use layout::StripeId;
+use layout::{Snapshot, StripeId};
 use net::NetError;
 use rebuild::ReadError;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,9 @@ pub enum QueryError {
     /// Rows that the query would see at its snapshot have since expired.
     #[error("rows that the snapshot had have expired")]
     Expired(LostRange),
+    /// `recover` has given up the snapshot while the query ran.
+    #[error("the snapshot has been given up")]
+    LostSnapshot(Snapshot),
     /// Every peer that may see an expression's families together is out (invariant 1).
     #[error("no live peer may see these columns together")]
     NoMeetingPlace,
@@ -42,11 +45,12 @@ pub struct LostRange {
 }
 
 impl LostRange {
-    /// Joins the ranges that overlap, and puts them in order.
+    /// Joins each table's ranges that overlap, and puts them in order.
     pub(crate) fn coalesce(mut ranges: Vec<LostRange>) -> Vec<LostRange> {
         ranges.sort();
         ranges.dedup_by(|next, last| {
             let joined = match (last.time, next.time) {
+                _ if last.table != next.table => return false,
                 (None, None) => None,
                 (Some((from, to)), Some(more)) if more.0 <= to => Some((from, to.max(more.1))),
                 _ => return false,
@@ -63,7 +67,7 @@ impl LostRange {
 pub(crate) enum Failure {
     /// Give up: every peer would find the same overflow, or the same excess of keys.
     Data(aggregate::Error),
-    /// Give up: the table has been dropped meanwhile, or rows that the round needs have been deleted.
+    /// Give up: the table has been dropped meanwhile, or rows that the round needs have been deleted or given up.
     Dropped,
     /// Give up: see [`QueryError::NoMeetingPlace`].
     NoMeetingPlace,

@@ -61,6 +61,7 @@ impl Script {
                 peer: PeerId(peer),
                 address: String::new(),
                 domain: domain(peer).to_string(),
+                cell: None,
             });
         }
         self.write(self.state.welcome());
@@ -142,8 +143,10 @@ impl Script {
             summary,
             lookup_bytes: 0,
             outlasts: false,
+            no_rows_in: 0..0,
             producer,
             author: crate::Author::Root,
+            digest: 0,
         })
     }
 

@@ -40,7 +40,7 @@ enum Record {
 
 /// Whether the file is missing, or has lost records that were synced.
 pub(super) fn is_damaged(disk: &dyn Disk) -> io::Result<bool> {
-    let bytes = files::bytes_of(disk, FILE)?;
+    let bytes = files::read_bytes(disk, FILE)?;
     let (records, end) = files::parse::<Record>(&bytes, FILE)?;
     let is_synced_up_to = |place: usize| {
         let mut record = Vec::new();
@@ -357,7 +357,7 @@ mod tests {
         let disk = LocalDisk::new(dir.path());
         assert!(is_damaged(&disk).unwrap(), "it is missing");
         let file = files::replace(&disk, FILE, [Record::Vote(Vote::new(1, 0))]).unwrap();
-        let mut bytes = files::bytes_of(&disk, FILE).unwrap();
+        let mut bytes = files::read_bytes(&disk, FILE).unwrap();
         let synced = bytes.len();
         for record in [Record::Synced(synced as u64), Record::Truncate(1), Record::Truncate(2)] {
             files::push_record(&mut bytes, &record);

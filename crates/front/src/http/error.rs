@@ -72,14 +72,16 @@ fn status(error: &Error) -> StatusCode {
         | Error::RawRows(_)
         | Error::BadRows(_) => StatusCode::BAD_REQUEST,
         Error::Unauthorized => StatusCode::UNAUTHORIZED,
-        Error::Forbidden => StatusCode::FORBIDDEN,
-        Error::UnknownTable(_) | Error::UnknownSnapshot { .. } | Error::LostSnapshot(_) => {
-            StatusCode::NOT_FOUND
-        }
+        Error::Forbidden | Error::ForeignProducer => StatusCode::FORBIDDEN,
+        Error::UnknownTable(_)
+        | Error::MadeLater { .. }
+        | Error::UnknownSnapshot { .. }
+        | Error::LostSnapshot(_) => StatusCode::NOT_FOUND,
         Error::StaleSequence { .. } | Error::TooManyProducers | Error::Killed => StatusCode::CONFLICT,
         Error::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
         Error::Overloaded => StatusCode::TOO_MANY_REQUESTS,
         Error::TooFewPeers
+        | Error::DisksFull
         | Error::NoMeetingPlace
         | Error::RangeUnavailable(_)
         | Error::Expired(_)

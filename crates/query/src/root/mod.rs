@@ -4,8 +4,8 @@ mod lookups;
 mod relays;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use aggregate::{Ask, Finished, Job, Reply, Scatter};
@@ -16,11 +16,12 @@ use net::{Health, Meter, PeerId};
 use parking_lot::Mutex;
 use sql::SqlError;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) use self::lookups::Lookups;
 use self::lookups::Version;
 pub(crate) use self::relays::keep_connected;
-use crate::error::{Failure, LostRange, QueryError};
+use crate::error::{Failure, LostRange, QueryError, unable};
 use crate::failover::first_of;
 use crate::merge::Gathered;
 use crate::protocol::{Avoided, Origin, Round};
@@ -33,10 +34,13 @@ const RELAYS: usize = 4;
 const MOST_TIMEOUT: Duration = Duration::from_millis(400);
 
 pub(crate) struct Root {
+    me: Weak<Root>,
     node: Arc<Node>,
     query: u64,
     began: Instant,
     rounds: AtomicU32,
+    /// Counts down. A census is not counted among the rounds, of which only the first can be refused as new work.
+    censuses: AtomicU32,
     snapshot: Snapshot,
     options: Options,
     /// The catalog when the query began, which still has a table that is dropped meanwhile.
@@ -49,9 +53,10 @@ pub(crate) struct Root {
 }
 
 impl Root {
-    pub fn new(node: Arc<Node>, snapshot: Snapshot, options: Options) -> Root {
+    pub fn new(node: Arc<Node>, snapshot: Snapshot, options: Options) -> Arc<Root> {
         let query = node.host.random();
-        Root {
+        Arc::new_cyclic(|me| Root {
+            me: me.clone(),
             tables: node.catalog.view(),
             node,
             query,
@@ -59,20 +64,34 @@ impl Root {
             options,
             began: Instant::now(),
             rounds: AtomicU32::new(0),
+            censuses: AtomicU32::new(u32::MAX),
             answered: Mutex::default(),
             report: Mutex::default(),
             aborted: Mutex::default(),
-        }
+        })
     }
 
     pub fn take_report(&self) -> Report {
         std::mem::take(&mut *self.report.lock())
     }
 
+    /// Runs a round as a task of its own, which ends when this future is dropped. With nothing to `ask`, it is a census.
+    ///
+    /// Whoever asks for several pages at once leaves the others unpolled while it works on one. What a round does at this
+    /// peer holds permits, which that very work may need, so a round must end whether or not its asker polls it.
+    async fn spawn_round(&self, job: &Job, ask: Option<&Ask>) -> Result<Gathered, Failure> {
+        let (root, job, ask) = (self.me.upgrade().expect("it is borrowed"), job.clone(), ask.cloned());
+        let round = tokio::spawn(async move { root.round_of_retained(&job, ask.as_ref()).await });
+        AbortOnDropHandle::new(round).await.unwrap_or_else(|error| match error.try_into_panic() {
+            Ok(panic) => std::panic::resume_unwind(panic),
+            Err(shutting_down) => Err(unable(shutting_down)),
+        })
+    }
+
     /// If stripes are deleted from under a round, the catalog tells whether it needed any of their rows.
-    async fn round_of_retained(&self, job: &Job, ask: &Ask) -> Result<Gathered, Failure> {
+    async fn round_of_retained(&self, job: &Job, ask: Option<&Ask>) -> Result<Gathered, Failure> {
         let catalog = &self.node.catalog;
-        let mut view = catalog.view_at(self.snapshot, None).await?;
+        let mut view = self.view_at(self.snapshot).await?;
         loop {
             match crate::relay::horizon(&view, job, self.snapshot) {
                 Ok(None) => {}
@@ -87,30 +106,45 @@ impl Root {
                 }
             }
             match self.round(&view, job, ask).await {
-                Err(Failure::Dropped) => view = catalog.view_at(catalog.latest().await?, None).await?,
+                Err(Failure::Dropped) => view = self.view_at(catalog.latest().await?).await?,
                 outcome => return outcome,
             }
             view.retention(job.table).ok_or(Failure::Dropped)?;
         }
     }
 
-    async fn round(&self, view: &Arc<View>, job: &Job, ask: &Ask) -> Result<Gathered, Failure> {
+    /// A view that is at least so new, and still has the query's snapshot in its history.
+    async fn view_at(&self, snapshot: Snapshot) -> Result<Arc<View>, Failure> {
+        let view = self.node.catalog.view_at(snapshot, None).await?;
+        if view.has_lost(self.snapshot) {
+            return Err(Failure::Data(self.abort(QueryError::LostSnapshot(self.snapshot))));
+        }
+        Ok(view)
+    }
+
+    async fn round(&self, view: &Arc<View>, job: &Job, ask: Option<&Ask>) -> Result<Gathered, Failure> {
+        let (census_only, ask) = (ask.is_none(), ask.unwrap_or(&Ask::All));
         let (name, job, ask) = (digest_of(&(job, ask.pass())), Arc::new(job.clone()), Arc::new(ask.clone()));
         let claim = Claim { query: self.query, age: self.began.elapsed(), cost: Duration::ZERO };
-        let origin =
-            Origin { claim, round: self.rounds.fetch_add(1, Ordering::Relaxed), options: self.options };
+        let number = match census_only {
+            true => self.censuses.fetch_sub(1, Ordering::Relaxed),
+            false => self.rounds.fetch_add(1, Ordering::Relaxed),
+        };
+        let origin = Origin { claim, round: number, options: self.options };
         let altered = self.tables.table_by_id(job.table).map(|it| it.schema.altered()).unwrap_or_default();
-        let round = &Round { origin, snapshot: self.snapshot, altered, job, ask, earlier: None };
         let ask_cell = async |(cell, relays)| {
             let earlier = self.answered.lock().get(&(name, cell)).cloned();
-            let mut gathered = self.ask_cell(view, cell, relays, &Round { earlier, ..round.clone() }).await?;
-            if gathered.lost.is_empty() {
+            let (job, ask) = (job.clone(), ask.clone());
+            let round =
+                Round { origin, cell, snapshot: self.snapshot, altered, job, ask, earlier, census_only };
+            let mut gathered = self.ask_cell(view, relays, &round).await?;
+            if gathered.lost.is_empty() && !census_only {
                 let avoided = Arc::new(std::mem::take(&mut gathered.avoided));
                 self.answered.lock().entry((name, cell)).or_insert(avoided);
             }
             Ok(gathered)
         };
-        let cells = relays::of_all_cells(view, self.node.net.me(), round.ask.page());
+        let cells = relays::of_all_cells(view, self.node.net.me(), ask.page());
         let mut gathered = Gathered::all(cells.into_iter().map(ask_cell).collect(), &self.node).await?;
         gathered.merge(&self.node).await?;
         Ok(gathered)
@@ -119,14 +153,13 @@ impl Root {
     async fn ask_cell(
         &self,
         view: &Arc<View>,
-        cell: CellId,
         mut relays: Vec<PeerId>,
         round: &Round,
     ) -> Result<Gathered, Failure> {
         let node = &*self.node;
         let is_fit = node.net.timeout() < MOST_TIMEOUT && node.net.health(node.net.me()) == Health::Up;
         // Where there is one cell, each root is its own relay, and saves a hop.
-        if view.cells().len() == 1 && round.ask.page() == 0 && is_fit {
+        if view.cells().len() == 1 && view.cell() == round.cell && round.ask.page() == 0 && is_fit {
             return round.relay(node, view).await;
         }
         relays.retain(|&relay| is_fit || relay != node.net.me());
@@ -136,7 +169,7 @@ impl Root {
 
         let meter = Meter::default();
         let ask = async |relay| match relay == node.net.me() {
-            true => round.relay(node, &node.catalog.cell_view(cell, round.needed_view()).await?).await,
+            true => round.relay(node, &node.catalog.cell_view(round.cell, round.needed_view()).await?).await,
             false => node.net.call_metered(relay, round.clone(), &meter).await?,
         };
         let mut gathered = first_of(&relays, |relay, _| ask(relay), |relay| node.net.stalled(relay)).await?;
@@ -144,37 +177,20 @@ impl Root {
         Ok(gathered)
     }
 
-    fn table_name(&self, job: &Job) -> String {
-        self.tables.table_by_id(job.table).map(|table| table.name.clone()).unwrap_or_default()
-    }
-
-    fn version_of(&self, lookup: &Table) -> Version {
-        let snapshot = self.tables.lookup_unchanged_since(lookup.id, self.snapshot);
-        Version { table: lookup.id, columns: lookup.schema.columns().len(), snapshot }
-    }
-
-    fn abort(&self, why: QueryError) -> aggregate::Error {
-        self.aborted.lock().get_or_insert(why);
-        aggregate::Error::Aborted
-    }
-}
-
-#[async_trait::async_trait]
-impl Scatter for Root {
-    async fn scatter(&self, job: &Job, ask: &Ask) -> aggregate::Result<Reply> {
-        let Gathered { mut replies, report, lost, .. } =
-            self.round_of_retained(job, ask).await.map_err(|failure| match failure {
-                Failure::Data(error) => error,
-                Failure::Dropped => self.abort(SqlError::UnknownTable(self.table_name(job)).into()),
-                Failure::NoMeetingPlace => self.abort(QueryError::NoMeetingPlace),
-                Failure::Busy
-                | Failure::NoMemory
-                | Failure::Lengthy { .. }
-                | Failure::NotBegun
-                | Failure::Moved
-                | Failure::Missing(_)
-                | Failure::Unable => self.abort(QueryError::Overloaded),
-            })?;
+    /// The round's one reply, or else the query's error.
+    fn conclude(&self, job: &Job, round: Result<Gathered, Failure>) -> aggregate::Result<Reply> {
+        let Gathered { mut replies, report, lost, .. } = round.map_err(|failure| match failure {
+            Failure::Data(error) => error,
+            Failure::Dropped => self.abort(SqlError::UnknownTable(self.table_name(job)).into()),
+            Failure::NoMeetingPlace => self.abort(QueryError::NoMeetingPlace),
+            Failure::Busy
+            | Failure::NoMemory
+            | Failure::Lengthy { .. }
+            | Failure::NotBegun
+            | Failure::Moved
+            | Failure::Missing(_)
+            | Failure::Unable => self.abort(QueryError::Overloaded),
+        })?;
         if !lost.is_empty() {
             return Err(self.abort(QueryError::Unavailable(LostRange::coalesce(lost))));
         }
@@ -185,6 +201,41 @@ impl Scatter for Root {
         whole.add(report);
         (whole.peers_asked, whole.rounds) = (peers_asked, whole.rounds + 1);
         Ok(replies.pop().unwrap_or_default())
+    }
+
+    fn table_name(&self, job: &Job) -> String {
+        self.tables.table_by_id(job.table).map(|table| table.name.clone()).unwrap_or_default()
+    }
+
+    fn version_of(&self, lookup: &Table) -> Version {
+        let snapshot = self.tables.lookup_unchanged_since(lookup.id, self.snapshot);
+        Version { table: lookup.id, altered: lookup.schema.altered(), snapshot }
+    }
+
+    /// The first reason stands, but lost ranges add up.
+    fn abort(&self, why: QueryError) -> aggregate::Error {
+        match (&mut *self.aborted.lock(), why) {
+            (Some(QueryError::Unavailable(known)), QueryError::Unavailable(more)) => {
+                *known = LostRange::coalesce([std::mem::take(known), more].concat());
+            }
+            (first, why) => _ = first.get_or_insert(why),
+        }
+        aggregate::Error::Aborted
+    }
+}
+
+#[async_trait::async_trait]
+impl Scatter for Root {
+    async fn scatter(&self, job: &Job, ask: &Ask) -> aggregate::Result<Reply> {
+        self.conclude(job, self.spawn_round(job, Some(ask)).await)
+    }
+
+    async fn check_reach(&self, job: &Job) -> aggregate::Result<()> {
+        self.conclude(job, self.spawn_round(job, None).await).map(drop)
+    }
+
+    fn has_lost_rows(&self) -> bool {
+        matches!(*self.aborted.lock(), Some(QueryError::Unavailable(_)))
     }
 
     async fn compute(&self, priority: host::Priority, work: host::Job) {

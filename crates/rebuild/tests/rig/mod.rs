@@ -56,7 +56,8 @@ impl Rig {
         for (host, net, runtime, _alive) in parts {
             seeds.iter().for_each(|(peer, address)| net.learn(*peer, address));
             let settings = Settings { expected_peers: PEERS, stripe_rows: u64::MAX, ..Settings::default() };
-            let config = catalog::Config { domain: net.me().to_string(), seeds: seeds.clone(), settings };
+            let config =
+                catalog::Config { domain: net.me().to_string(), cell: None, seeds: seeds.clone(), settings };
             let catalog =
                 runtime.spawn(Catalog::start(config, host.clone(), net.clone())).await.unwrap().unwrap();
             let store = runtime.spawn(Store::open(host.clone())).await.unwrap().unwrap();
@@ -152,8 +153,10 @@ impl Rig {
             summary,
             lookup_bytes: 0,
             outlasts: false,
+            no_rows_in: 0..0,
             producer: None,
             author: catalog::Author::Peer,
+            digest: 0,
         };
         assert!(matches!(self.commit(Command::Commit(commit)).await, Outcome::Committed { .. }));
     }

@@ -19,6 +19,7 @@ use super::subtotals::Subtotals;
 use super::{Binder, unsupported, wrong};
 use crate::Mistake;
 use crate::SqlError;
+use crate::above::is_scalar_operation;
 use crate::algebra::{self, Names};
 use crate::cut::reads_rows;
 use crate::functions::count_rows;
@@ -81,6 +82,13 @@ impl Binder<'_> {
         let (keys, calls) = Default::default();
         let mut grouping = Grouping { keys, calls, input: input.schema().clone(), scope, names: self.names };
         let sets = self.sets(items, &mut grouping)?;
+        for (place, (key, _)) in grouping.keys.0.iter().enumerate() {
+            // Only the column that GROUP BY names is NULL in a total, but by now the two look the same.
+            let is_repeated = || outputs.iter().filter(|output| ***output == *key).count() > 1;
+            if is_constant(key) && sets.iter().any(|set| !set.contains(&place)) && is_repeated() {
+                return unsupported("a constant that is selected twice, and is a key of some grouping sets,");
+            }
+        }
         for output in outputs {
             **output = grouping.restate(take(output))?;
         }
@@ -152,6 +160,10 @@ impl Binder<'_> {
     }
 
     fn aggregate_each(&self, input: &LogicalPlan, sets: &[Set], grouping: &Grouping) -> Result<LogicalPlan> {
+        let mut computed = grouping.keys.0.iter().chain(&grouping.calls.0).map(|(expr, _)| expr);
+        if sets.len() > 1 && (algebra::is_volatile(input) || computed.any(algebra::has_volatile)) {
+            return unsupported("random() under ROLLUP, CUBE or GROUPING SETS");
+        }
         let finest = sets.iter().find(|set| set.len() == grouping.keys.0.len() && reads_rows(input));
         let finest = finest.map(|set| self.aggregate(input.clone(), set, grouping)).transpose()?;
         let subtotals = finest.and_then(Subtotals::of);
@@ -169,6 +181,11 @@ impl Binder<'_> {
             several => self.typed(algebra::union_all(several)?),
         }
     }
+}
+
+fn is_constant(expr: &Expr) -> bool {
+    let varies = |node: &Expr| Ok(!is_scalar_operation(node) && !matches!(node, Expr::Literal(..)));
+    !expr.is_volatile() && !expr.exists(varies).unwrap_or(true)
 }
 
 fn at_most_sets(sets: impl Iterator<Item = Set>) -> Result<Vec<Set>> {
@@ -195,7 +212,7 @@ impl Grouping<'_> {
         let restated = expr.transform_down(|node| {
             let column = match (self.keys.find(&node), &node) {
                 // A constant that is also a key stays a constant, as some functions require.
-                (_, Expr::Literal(..)) => return Ok(Transformed::no(node)),
+                (Some(_), _) if is_constant(&node) => return Ok(Transformed::no(node)),
                 (Some(key), _) => self.keys.column(key),
                 (None, Expr::AggregateFunction(_)) => {
                     node.apply_children(|part| {
