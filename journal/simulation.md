@@ -38,6 +38,8 @@ run. So each bug found has a small test of its own, and seed numbers are not kep
 
 The last went unseen in 41 seeds while the losses fell at any time in the 2 s after a drain began.
 
+With 13 voters, chance no longer finds an old voter voting, nor a missing fence. `nemesis/old_logs.rs` has a script for each, and one run in 16 plays it.
+
 Once the relay did all the hedging, the three bugs in queries were planted anew, and caught by seeds 6, 1 and 0. Three more came with
 [recovery](lost-log.md) and [ownership](ownership.md):
 

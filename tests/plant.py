@@ -96,7 +96,7 @@ BUGS = {
     ),
     # A voter resumes from whatever its disk holds, as Raft libraries expect.
     "old-voter-votes": (
-        {"durable", "fresh", "monotonic"},
+        {"durable", "fresh", "monotonic", "never-partial"},
         [
             (
                 "catalog/src/voter/seat.rs",
@@ -105,7 +105,8 @@ BUGS = {
             )
         ],
     ),
-    # Voters go on without the silent ones, and do not fence them off. The lost commit may show only in the alarm.
+    # Voters go on without the silent ones, and do not fence them off. The lost commit has no rows. It shows in the
+    # alarm, and in peers that stop because their views have it.
     "no-fence": (
         {"durable", "fresh", "monotonic", "live"},
         [("catalog/src/voter/rejoin.rs", "let fenced = self.fence(", "if ON { return self.copy_best(&heard, vote).await; } @")],

@@ -171,7 +171,7 @@ impl World {
         let load = join_all([(); 3].map(|()| self.switch(None, self.now() + 1500)));
         match self.dice.one_in(2) {
             true => nemesis.outnumber_the_latecomers(load).await,
-            false => nemesis.count_on_a_forgotten_acknowledgement(load).await,
+            false => nemesis.count_on_a_forgotten_acknowledgement().await,
         }
         self.heal(nemesis).await
     }

@@ -1,7 +1,7 @@
 //! Two scripts against the voters, for what chance would hardly bring about. They harm only the catalog's files, and
 //! need a cluster that is otherwise at peace. Neither may lose a commit.
 
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use net::PeerId;
 
 use super::Nemesis;
@@ -35,7 +35,7 @@ impl Nemesis<'_> {
 
     /// A leader that is cut off still counts an acknowledgement whose sender has since lost its disk and rejoined.
     /// Unless it was fenced off, it commits on eight disks, and the loss of four of those leaves nine without.
-    pub async fn count_on_a_forgotten_acknowledgement(&self, append: impl Future) {
+    pub async fn count_on_a_forgotten_acknowledgement(&self) {
         let world = self.world;
         let voters = self.take_on_voters().await;
         let (cut_off, emptied, rest) = (&voters[..4], voters[4], &voters[5..]);
@@ -43,7 +43,10 @@ impl Nemesis<'_> {
         let old_logs = self.logs_of(rolled_back);
         let script = async {
             let first_loss = async {
-                world.sleep(self.dice.roll(100..700)).await;
+                // It alone reaches all, so its entry gets to the leader's side and to itself.
+                world
+                    .within(300, world.execute(emptied, "CREATE TABLE IF NOT EXISTS other (a INT, b INT)"))
+                    .await;
                 let rejoin = async {
                     self.put_back(vec![(emptied, Image::new())]);
                     world.start(emptied);
@@ -56,13 +59,14 @@ impl Nemesis<'_> {
                 self.worsen_until(between(cut_off, &[emptied]), CUT, rejoin).await;
             };
             self.worsen_until(between(cut_off, rolled_back), CUT, first_loss).await;
-            // It has rejoined, and is kept from helping to elect another leader.
-            self.worsen(between(&[emptied], &voters), CUT, 7000).await;
+            // It has rejoined. The leader now reaches seven others, and nobody reaches enough to be elected.
+            self.worsen([between(&[emptied], &voters), between(rolled_back, ignorant)].concat(), CUT, 9000)
+                .await;
             self.put_back(old_logs);
             rolled_back.iter().for_each(|&peer| world.start(peer));
             self.worsen(between(cut_off, &voters[4..]), CUT, 16_000).await;
         };
-        join(self.worsen_until(between(cut_off, ignorant), CUT, script), append).await;
+        self.worsen_until(between(cut_off, ignorant), CUT, script).await;
     }
 
     /// The voters, with the leader first. Until the cluster has healed, any peer may fail a request.
