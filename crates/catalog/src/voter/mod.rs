@@ -39,6 +39,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 
+pub(crate) use self::alarm::TermEnds;
 use self::image::Image;
 use self::lease::Lease;
 use self::log::Log;
