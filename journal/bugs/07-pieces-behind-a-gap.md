@@ -13,4 +13,4 @@ disk had acknowledged, and whose commit is still on its way: it is refused, and 
 It costs one entry in the catalog for each open group of a peer that starts, and one further attempt for the appends under way in those groups. A peer that has started
 takes no piece until it has reached the catalog. A piece waits for that for up to 5 s, while its writer tries other groups.
 
-Test: `test_appends_beside_an_emptied_disk.py`.
+Tests: `test_appends_beside_an_emptied_disk.py`.

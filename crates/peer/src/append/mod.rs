@@ -10,7 +10,7 @@ mod deliver;
 mod encode;
 mod lookup;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -11,7 +11,7 @@ use host::Priority;
 use layout::{Slot, Snapshot, StripeId};
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
-use store::{Fragment, Whole};
+use store::{Fragment, FragmentError, Whole};
 use tokio::time::timeout;
 
 use super::perform::ChoreError;
@@ -63,7 +63,13 @@ impl Peer {
     pub(super) async fn hand_over(&self, view: &View, id: StripeId) -> Result<(), ChoreError> {
         let Some(stripe) = view.stripe(id) else { return Ok(()) };
         self.0.store.read_again(id).await;
-        let fragment = self.0.store.fragment(&stripe.name()).map(Fragment::as_stored).ok();
+        let fragment = match self.0.store.fragment(&stripe.name()) {
+            // For want of a descriptor.
+            Err(FragmentError::Missing) if self.0.store.is_sealed(id) => {
+                return Err(ChoreError::NotHandedOver);
+            }
+            fragment => fragment.map(Fragment::as_stored).ok(),
+        };
         let slot = match &fragment {
             Some(fragment) => fragment.slot(),
             // It may be sound, so it too stays until its slot is known to be held.

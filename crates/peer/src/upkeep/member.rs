@@ -45,6 +45,8 @@ struct Task {
     running: bool,
     /// Of a `Discard`: whether the slot's member has yet to say that it holds the fragment.
     to_hand_over: bool,
+    /// Whether the view had the stripe. One that it lacked may only have been too new for it.
+    is_listed: bool,
 }
 
 type Finished = (StripeId, Result<(), ChoreError>);
@@ -81,8 +83,7 @@ impl Member {
                     self.follow();
                     let commands = abandoned.sweep(&store, &self.view, Instant::now());
                     if tidying.is_empty() {
-                        let lacks = |task: &Task| matches!(task.chore, Chore::Close | Chore::Acquire);
-                        let has_all = is_settled && !self.tasks.values().any(lacks);
+                        let has_all = is_settled && self.tasks.is_empty();
                         tidying.push(self.peer.clone().tidy(commands, has_all));
                     }
                 }
@@ -143,15 +144,16 @@ impl Member {
     }
 
     fn review(&mut self, id: StripeId) {
-        let chore = self.peer.chore(&self.view, id);
-        if self.tasks.get(&id).is_some_and(|task| task.running || Some(task.chore) == chore) {
+        let (chore, is_listed) = (self.peer.chore(&self.view, id), self.view.stripe(id).is_some());
+        let is_same = |task: &Task| (Some(task.chore), task.is_listed) == (chore, is_listed);
+        if self.tasks.get(&id).is_some_and(|task| task.running || is_same(task)) {
             return;
         }
         self.tasks.remove(&id);
         if let Some(chore) = chore {
-            let (due, to_hand_over) =
-                (Instant::now(), chore == Chore::Discard && self.view.stripe(id).is_some());
-            self.tasks.insert(id, Task { chore, due, retry: FIRST_RETRY, running: false, to_hand_over });
+            let (due, to_hand_over) = (Instant::now(), chore == Chore::Discard && is_listed);
+            self.tasks
+                .insert(id, Task { chore, due, retry: FIRST_RETRY, running: false, to_hand_over, is_listed });
         }
     }
 

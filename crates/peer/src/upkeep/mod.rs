@@ -13,6 +13,8 @@ mod perform;
 mod scrub;
 mod staged;
 mod strays;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

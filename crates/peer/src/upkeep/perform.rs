@@ -117,7 +117,9 @@ impl Peer {
             Chore::Discard => {
                 // An old view may know neither the stripe nor this peer's seat in it.
                 let fresh = catalog.view_at(catalog.latest().await?, None).await?;
-                if fresh.peer(peer).is_some() && self.chore(&fresh, id) == Some(Chore::Discard) {
+                // And if it did not know the stripe, nothing has been handed over.
+                let is_new = view.stripe(id).is_none() && fresh.stripe(id).is_some();
+                if !is_new && fresh.peer(peer).is_some() && self.chore(&fresh, id) == Some(Chore::Discard) {
                     store.remove(id).await?;
                 }
             }

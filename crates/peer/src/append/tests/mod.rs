@@ -85,15 +85,15 @@ impl File for Moody<Arc<dyn File>> {
     }
 }
 
-struct Cluster {
-    peers: Vec<Peer>,
+pub(crate) struct Cluster {
+    pub peers: Vec<Peer>,
     switches: Vec<Switch>,
     table: Arc<Table>,
     dir: TempDir,
 }
 
 impl Cluster {
-    async fn start(count: u32) -> Self {
+    pub async fn start(count: u32) -> Self {
         let dir = tempfile::tempdir().unwrap();
         // The ports are free for a moment, so clusters that start together must not share an address.
         static CLUSTERS: AtomicU8 = AtomicU8::new(1);
@@ -137,7 +137,7 @@ impl Cluster {
         changed.notify_all();
     }
 
-    async fn append(&self, at: usize, sequence: u64, rows: i64) -> Result<Ack, Error> {
+    pub async fn append(&self, at: usize, sequence: u64, rows: i64) -> Result<Ack, Error> {
         self.append_as("switch".into(), at, sequence, rows).await
     }
 
