@@ -14,13 +14,13 @@ use crate::open::Open;
 use crate::publish::{self, DIR};
 use crate::sealed::Sealed;
 use crate::segment::Segment;
-use crate::{FragmentError, Shared, Store};
+use crate::{FragmentError, Shared, Store, StoreError};
 
 type Result<T = ()> = std::result::Result<T, FragmentError>;
 
 impl Store {
     /// Condemns the fragments whose files have been deleted under the running peer, and all if the disk has died. It
-    /// lists directories, and reads a little from the device.
+    /// lists directories, and reads a little: from the device if the disk has given cause for doubt.
     pub async fn notice_missing(&self) {
         let shared = self.0.clone();
         self.0.host.blocking(move || shared.notice_missing()).await;
@@ -133,6 +133,10 @@ impl Shared {
         let records: Vec<_> = held.iter().map(|(_, held)| held.records_by_segment()).collect();
         let files = self.host.disk().list(DIR).map_err(FragmentError::from);
         let segments = Segment::list(&**self.host.disk()).map_err(FragmentError::from);
+        // Otherwise every status would push a fragment out of the cache, and make the disk look slow to queries.
+        let is_doubted =
+            self.queue.lock().trouble.as_ref().is_some_and(|trouble| *trouble != StoreError::Full)
+                || held.iter().any(|(_, held)| matches!(held, Held::Condemned(FragmentError::Unreadable, _)));
         // A dead disk is still listed from the kernel's cache. One read that works shows that it lives.
         let mut lives = false;
         for ((stripe, held), records) in held.into_iter().zip(records) {
@@ -141,12 +145,16 @@ impl Shared {
                     Held::Sealed(sealed) => {
                         let files = files.as_ref().map_err(|&why| why)?;
                         files.binary_search(&sealed.file_name.of(stripe)).or(Err(FragmentError::Corrupt))?;
-                        lives = lives || self.open_file(sealed, true).map(|_| true)?;
+                        lives = lives || self.open_file(sealed, is_doubted).map(|_| true)?;
                     }
                     Held::Open(_) => {
                         check_none_gone(&records, segments.as_ref().map_err(|&why| why)?)?;
                         if let Some((_, first)) = records.first().filter(|_| !lives) {
-                            first.places().iter().for_each(|place| place.forget_cached());
+                            first
+                                .places()
+                                .iter()
+                                .filter(|_| is_doubted)
+                                .for_each(|place| place.forget_cached());
                             lives = first.bytes().map(|_| true)?;
                         }
                     }
