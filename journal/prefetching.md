@@ -1,7 +1,9 @@
 # Stand-ins fetch ahead
 
+**This has been removed,** since it broke invariant 2: see [bug 83](bugs/83-fetching-ahead.md). The measurements say what that costs.
+
 **The problem.** In a real cell the first rebuild of a holder's columns takes seconds, where its scan takes a tenth of one, and another peer is slow every 30 s.
-**The decision.** Once a cell has a straggler, all its stand-ins fetch the columns that queries needed, in the background. The code is `crates/rebuild/src/prefetch.rs`.
+**The decision.** Once a cell has a straggler, all its stand-ins fetch the columns that queries needed, in the background.
 
 ## Why a hedge is so dear
 

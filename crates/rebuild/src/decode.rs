@@ -106,7 +106,6 @@ impl Reader {
             Ok::<_, ReadError>((rebuilt, lasting))
         };
         let (rebuilt, lasting) = self.host.compute(errand.purpose.priority(), decode).await?;
-        errand.missed.lock().extend(lasting.iter().map(|((.., column), _)| column));
         self.stash.offer(lasting);
         Ok(rebuilt)
     }

@@ -2,15 +2,12 @@
 //!
 //! A call that has been hedged goes on, as a peer that only seemed frozen may yet be the tenth.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{FutureExt, StreamExt};
-use layout::{ColumnId, Slot, SlotSet};
+use layout::{Slot, SlotSet};
 use net::{Health, Meter, Net, PeerId, Request};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -28,16 +25,12 @@ pub(crate) struct Errand {
     pub avoid: SlotSet,
     pub meter: Meter,
     pub purpose: Purpose,
-    /// The columns that were rebuilt whole for it, because the stash lacked them.
-    pub missed: Arc<Mutex<BTreeSet<ColumnId>>>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Purpose {
     #[default]
     Query,
-    /// It goes behind queries.
-    Prefetch,
     /// It goes behind queries, and keeps out of their caches.
     Repair,
 }

@@ -14,7 +14,6 @@ mod describe;
 mod gather;
 mod hop;
 mod lanes;
-mod prefetch;
 mod repair;
 mod ring;
 mod scan;
@@ -110,7 +109,6 @@ pub struct Reader {
     store: Store,
     cache: Arc<cache::Cache>,
     stash: Arc<stash::Stash>,
-    prefetch: Arc<prefetch::Prefetch>,
     masks: Arc<ring::Masks>,
     batches: Arc<Semaphore>,
 }
@@ -136,22 +134,11 @@ impl Reader {
         let (batches, stash) =
             (Arc::new(Semaphore::new(BATCHES_AT_ONCE)), stash::Stash::start(host.clone(), stash_bytes));
         let cache = host.memory().enrol(cache::Cache::default());
-        let reader = Reader {
-            host,
-            net,
-            catalog,
-            store,
-            cache,
-            stash,
-            prefetch: Arc::default(),
-            masks: Arc::default(),
-            batches,
-        };
+        let reader = Reader { host, net, catalog, store, cache, stash, masks: Arc::default(), batches };
         reader.serve(Reader::serve_describe);
         reader.serve(Reader::serve_stored_as);
         reader.serve(Reader::serve_lanes);
         reader.serve(Reader::serve_show);
-        reader.serve(Reader::serve_advice);
         reader.serve(Reader::serve_hop);
         reader.serve(Reader::serve_mask);
         reader

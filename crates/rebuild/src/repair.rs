@@ -120,7 +120,6 @@ impl Reader {
             excepted: false,
             avoid,
             purpose: errand.purpose,
-            since: None,
         };
         match self.show(context, errand, request, &shapes).await?.0.into_iter().flatten().next() {
             Some(Shown::Lanes(symbols)) => Ok(symbols),

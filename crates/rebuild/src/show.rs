@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use crate::describe::Shape;
 use crate::gather::{Errand, Purpose};
 use crate::lanes::picked;
-use crate::prefetch::Advice;
 use crate::scan::{Stamp, Stamped, digest_of};
 use crate::{Context, ReadError, Reader, Result, Scan};
 
@@ -46,8 +45,6 @@ pub(crate) struct Show {
     pub excepted: bool,
     pub avoid: layout::SlotSet,
     pub purpose: Purpose,
-    /// When the oldest stripe ends that the asker is reading, in this batch or another.
-    pub since: Option<i64>,
 }
 
 /// One column of one stripe.
@@ -165,17 +162,6 @@ impl Reader {
             let shapes: Vec<_> =
                 self.shapes(&context, &errand, |_| true).await?.into_iter().flatten().collect();
             let stripes = self.stand_in(&context, &errand, &request, &shapes, from == self.net.me()).await?;
-            let missed = std::mem::take(&mut *errand.missed.lock());
-            if !missed.is_empty() {
-                let advice = Advice {
-                    table: request.scan.table,
-                    columns: Vec::from_iter(missed),
-                    since: request.since,
-                };
-                tokio::spawn(
-                    self.clone().advise(advice, request.scan.member(diagonal.holder(family, request.slice))),
-                );
-            }
             let stamps = request.scan.stripes.iter().zip(&shapes);
             let stamps = stamps.map(|(name, shape)| Stamp::new(group, slot, asked, name, shape.lines()));
             stamps.zip(stripes).map(|(stamp, shown)| Some(Stamped::new(stamp, shown))).collect()

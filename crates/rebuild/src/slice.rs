@@ -162,7 +162,6 @@ impl SliceData {
         batch: &'b Batch,
         excepted: bool,
     ) -> Result<(&'b Batch, Vec<Vec<Shown>>, bool)> {
-        let since = context.since();
         let context = context.of_stripes(batch.stripes.iter().copied());
         let shapes: Vec<_> = batch.stripes.iter().filter_map(|&stripe| self.shapes[stripe].clone()).collect();
         let request = Show {
@@ -173,7 +172,6 @@ impl SliceData {
             excepted,
             avoid: errand.avoid,
             purpose: errand.purpose,
-            since,
         };
         let (stripes, rebuilt) = reader.show(&context, errand, request, &shapes).await?;
         Ok((batch, stripes, rebuilt))

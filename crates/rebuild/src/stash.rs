@@ -98,11 +98,6 @@ impl Stash {
         self.budget > 0
     }
 
-    /// Whether there is room for what no query is waiting for.
-    pub fn has_room(&self) -> bool {
-        self.bytes() < self.most_bytes() / 8 * 7
-    }
-
     fn most_bytes(&self) -> u64 {
         self.budget.min(store::spare_bytes(&**self.host.disk()) / FREE_FACTOR)
     }
