@@ -5,11 +5,12 @@
 //!
 //! - **It is broken:** it has not answered the round's first ping though nearly all the others have, a later ping has
 //!   timed out, or its disk is far slower than theirs. Its work must still be done, so this takes no budget. The costlier
-//!   the rebuild, the longer the wait to be sure, and for a trifle there is none. If it answers after all, it is taken back.
+//!   the rebuild, the longer the wait to be sure, and for a trifle there is none. If it answers after all, it is taken back,
+//!   but only once: each change of mind throws away the work that is under way.
 //! - **It is only busy,** but the last few calls have waited for it far longer than all the others took. That is a last
 //!   resort, for a peer that is starved or stuck. It comes out of a budget, or it would feed an overload.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use crate::estimate::LEAST_SLOW;
@@ -55,6 +56,10 @@ pub struct Hedge<P> {
     most: Duration,
     budget: Duration,
     broken: BTreeSet<P>,
+    /// Those that have been taken back.
+    returned: BTreeSet<P>,
+    /// The last few of them to break again, which stay out. More would leave a long round no stand-ins.
+    relapsed: VecDeque<P>,
     hedged: BTreeSet<P>,
     /// Since when only the last calls have been left.
     tail: Option<Instant>,
@@ -73,7 +78,17 @@ impl<P: Ord + Copy> Hedge<P> {
     pub fn new(work: BTreeMap<P, Duration>, began: Instant) -> Self {
         let most = work.values().copied().max().unwrap_or_default();
         let budget = work.values().sum::<Duration>() / BUDGET;
-        Self { began, work, most, budget, broken: BTreeSet::new(), hedged: BTreeSet::new(), tail: None }
+        Self {
+            began,
+            work,
+            most,
+            budget,
+            broken: BTreeSet::new(),
+            returned: BTreeSet::new(),
+            relapsed: VecDeque::new(),
+            hedged: BTreeSet::new(),
+            tail: None,
+        }
     }
 
     /// The most work that any peer has.
@@ -116,13 +131,25 @@ impl<P: Ord + Copy> Hedge<P> {
             };
             is_absent(estimate) || estimate.lag > borne || estimate.has_slow_disk(usual)
         };
-        self.broken = peers.iter().filter(is_broken).map(|(&peer, _)| peer).collect();
+        let broken = peers.iter().filter(is_broken).map(|(&peer, _)| peer).collect();
+        self.note_broken(broken);
         let is_tail = progress.open.len() <= few(progress.made).min(progress.made / 2);
         self.tail = self.tail.or(Some(now)).filter(|_| is_tail && progress.is_awaited);
         if let Some(peer) = self.busiest(now, progress.open, &peers) {
             self.afford(peer);
         }
         &self.broken | &self.hedged
+    }
+
+    fn note_broken(&mut self, broken: BTreeSet<P>) {
+        for &peer in broken.intersection(&self.returned) {
+            self.relapsed.retain(|&other| other != peer);
+            self.relapsed.push_front(peer);
+        }
+        self.relapsed.truncate(few(self.work.len()));
+        self.returned.extend(self.broken.difference(&broken));
+        self.broken = broken;
+        self.broken.extend(&self.relapsed);
     }
 
     /// The peer that the last calls are waiting for, once they are overdue. A call may be waiting for any of its peers.
@@ -244,6 +271,20 @@ mod tests {
         let mut round = Round::of(14, 100);
         assert_eq!(round.out(100, 14, 4, silent(100)), NONE);
         assert_eq!(round.out(110, 14, 4, silent(110)), [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn the_last_four_to_stall_a_second_time_stay_out() {
+        let (mut round, all) = (Round::of(14, 100), [&[0][..]; 14]);
+        let mut stall = |after, stalled: &[u32]| {
+            round.judge(after, &all, |peer| if stalled.contains(&peer) { silent(900) } else { answered(10) })
+        };
+        assert_eq!(stall(1_000, &[0, 1, 2, 3, 4]), [0, 1, 2, 3, 4]);
+        assert_eq!(stall(2_000, &[]), NONE);
+        assert_eq!(stall(3_000, &[0, 9]), [0, 9]);
+        assert_eq!(stall(4_000, &[]), [0]);
+        assert_eq!(stall(5_000, &[1, 2, 3, 4]), [1, 2, 3, 4]);
+        assert_eq!(stall(6_000, &[]), [1, 2, 3, 4]);
     }
 
     #[test]
