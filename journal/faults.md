@@ -217,7 +217,7 @@ had 14 fragments on 14 of the other machines, and the one lost voter had been re
    had it down for nearly all of those 42 s. That did little harm until four others were cut off for 10 s. Then no query succeeded for
    10.8 s: they timed out, or named their range with nine fragments in reach. The audit passed only because it allows 12 s. With the
    delay alone, 168 of 200 queries were answered, as expected with a fifth of the peers cut off. With 50 Mbit/s it was 147, and the link
-   filled again. What a needed slow peer receives grows to 33 to 50 Mbit/s, and we did not find out of what. Not fixed.
+   filled again. What a needed slow peer receives grows to 33 to 50 Mbit/s, and we did not find out of what. See [bug 71](bugs/71-full-link.md).
 8. **Four returning peers stopped the cluster for 20 s** (7440a72, 20 machines; the audit allows 12). All 3,939 answers judged were right.
    A peer that has just started has no view of the catalog. Each request that reached it pulled a whole one, and asked another voter every 10 ms.
    All nine voters rose to 580 to 830 MiB and missed their roll calls. On one machine, 100 requests waiting at each of four peers did the same to

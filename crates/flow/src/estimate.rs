@@ -142,6 +142,14 @@ impl<P: Ord + Copy> Estimates<P> {
         self.peers.get(&peer)?.asked.map(|(asked, _)| now - asked)
     }
 
+    /// How many peers have left a ping or a dial unanswered for so long.
+    pub fn overdue(&self, limit: Duration, now: Instant) -> usize {
+        self.peers
+            .values()
+            .filter(|record| record.asked.is_some_and(|(asked, _)| now - asked >= limit))
+            .count()
+    }
+
     pub fn of(&self, peer: P, now: Instant) -> Estimate {
         let record = self.peers.get(&peer).copied().unwrap_or_default();
         let latest = record.latest.filter(|latest| now - latest.when < MEMORY);

@@ -83,6 +83,10 @@ impl Connection {
         self.state.lock().signal(Kind::Ping, CallId::default());
     }
 
+    pub(crate) fn say_alive(&self) {
+        self.state.lock().signal(Kind::Alive, CallId::default());
+    }
+
     /// Says goodbye once this end's calls have ended. The link must have stopped handing out the connection.
     pub(crate) fn leave(&self) {
         let mut state = self.state.lock();
@@ -123,7 +127,7 @@ impl Connection {
                 state.wake();
             }
             Kind::Goodbye => state.heard_goodbye = true,
-            Kind::Pong | Kind::RequestPart | Kind::ReplyPart => {}
+            Kind::Pong | Kind::Alive | Kind::RequestPart | Kind::ReplyPart => {}
         }
         if state.outbox.is_flooded() { Err(ProtocolError::Excess) } else { Ok(()) }
     }

@@ -16,12 +16,15 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, sleep_until};
 
 use crate::Net;
+use crate::backlog::EachTick;
 use crate::connection::Connection;
-use crate::frame::{Kind, Parser, read_load};
+use crate::frame::{CHUNK_BYTES, Kind, Parser, read_load};
 use crate::link::Link;
 
 /// Silence is counted in the host's ticks and not by the clock, so that a pause of this process counts as one.
 const DEAD_TICKS: u32 = 6;
+/// The same, while this peer's own link is full.
+const DEAD_TICKS_OF_A_FULL_LINK: u32 = 60;
 /// A dial costs as much as dozens of calls, and a connection at rest only a little memory.
 const IDLE: Duration = Duration::from_secs(600);
 /// Reads or writes in a row, before other connections get their turn.
@@ -36,6 +39,7 @@ pub(crate) struct Driver<'a> {
     batch: Vec<u8>,
     written: usize,
     silent_ticks: u32,
+    said_alive: EachTick,
     dozing: bool,
     awaits_handlers: bool,
 }
@@ -64,6 +68,7 @@ impl<'a> Driver<'a> {
             batch: Vec::new(),
             written: 0,
             silent_ticks: 0,
+            said_alive: EachTick::default(),
             dozing: false,
             awaits_handlers: false,
         }
@@ -109,6 +114,12 @@ impl<'a> Driver<'a> {
                 self.link.heard(self.net);
             }
             self.net.0.bytes_received.fetch_add(buffer.filled().len() as u64, Relaxed);
+            if buffer.filled().len() > CHUNK_BYTES / 2 {
+                self.net.note_bulk(self.link.peer);
+                if self.said_alive.is_due() {
+                    self.connection.say_alive();
+                }
+            }
             self.parser.feed(buffer.filled(), &mut messages).map_err(io::Error::other)?;
             for message in messages.drain(..) {
                 match message.kind {
@@ -152,7 +163,11 @@ impl<'a> Driver<'a> {
         let retired = !self.link.uses(self.connection);
         // A stall's ping must be followed up even if the caller has gone elsewhere meanwhile.
         if retired || self.connection.is_busy() || self.link.awaits_answer(self.net) {
-            if host::TICK * self.silent_ticks >= self.net.stretched(host::TICK * DEAD_TICKS) {
+            let borne = match self.net.is_link_full() {
+                true => host::TICK * DEAD_TICKS_OF_A_FULL_LINK,
+                false => self.net.stretched(host::TICK * DEAD_TICKS),
+            };
+            if host::TICK * self.silent_ticks >= borne {
                 return Err(ErrorKind::TimedOut.into());
             } else if self.silent_ticks > 0 && retired {
                 self.connection.ping();

@@ -67,6 +67,8 @@ pub(crate) enum Kind {
     Pong,
     /// The sender has no calls left here, and starts no more. When both have said so, both close.
     Goodbye,
+    /// Says only that the sender is there, when a ping may be stuck behind what it has yet to read.
+    Alive,
 }
 
 /// Two bytes of milliseconds for each part.
@@ -82,7 +84,7 @@ pub(crate) fn read_load(bytes: &[u8]) -> Load {
 }
 
 /// A kind's place here is its byte on the wire.
-const KINDS: [Kind; 12] = [
+const KINDS: [Kind; 13] = [
     Kind::Request,
     Kind::RequestPart,
     Kind::Reply,
@@ -95,6 +97,7 @@ const KINDS: [Kind; 12] = [
     Kind::Ping,
     Kind::Pong,
     Kind::Goodbye,
+    Kind::Alive,
 ];
 
 pub(crate) fn write(out: &mut Vec<u8>, kind: Kind, call: CallId, body: &[u8]) {
@@ -188,7 +191,7 @@ impl Parser {
             Kind::ReplyPart => self.replies.add(call, body)?,
             Kind::Request | Kind::Cancel => deliver(self.requests.finish(call, body)),
             Kind::Reply | Kind::Refuse(_) => deliver(self.replies.finish(call, body)),
-            Kind::Ping | Kind::Pong | Kind::Goodbye => deliver(Payload::of(body)),
+            Kind::Ping | Kind::Pong | Kind::Goodbye | Kind::Alive => deliver(Payload::of(body)),
         }
         (self.requests.bytes + self.replies.bytes <= MAX_QUEUED_BYTES)
             .then_some(())

@@ -5,6 +5,7 @@
 //! not ordered. This crate knows nothing of what the requests mean, nor of who belongs to the cluster beyond
 //! whose certificate is valid.
 
+mod backlog;
 mod batches;
 mod call;
 mod connection;
@@ -78,6 +79,7 @@ struct Shared {
     observer: RwLock<Option<call::Observer>>,
     /// Locked last, if a link is too.
     estimates: Mutex<flow::Estimates<PeerId>>,
+    backlog: Mutex<backlog::Backlog>,
     stopped: watch::Sender<bool>,
     bytes_sent: AtomicU64,
     bytes_received: AtomicU64,
@@ -103,6 +105,7 @@ impl Net {
             handlers: RwLock::default(),
             observer: RwLock::default(),
             estimates: Mutex::default(),
+            backlog: Mutex::default(),
             stopped: watch::Sender::new(false),
             bytes_sent: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),
