@@ -84,6 +84,10 @@ impl Report {
         self.rows[route as usize] += rows;
     }
 
+    pub(crate) fn forget_rows(&mut self) {
+        self.rows = <_>::default();
+    }
+
     pub(crate) fn note(&mut self, decoding: Decoding) {
         match self.decodings.len() {
             MAX_DECODINGS => self.more_decodings += 1,

@@ -11,6 +11,8 @@ use std::time::Duration;
 use aggregate::{Ask, Finished, Job, Reply, Scatter};
 use catalog::{CellId, View};
 use flow::Claim;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use layout::{Digest, Snapshot, Table};
 use net::{Health, Meter, PeerId};
 use parking_lot::Mutex;
@@ -32,6 +34,8 @@ use crate::{Node, Options, Report};
 const RELAYS: usize = 4;
 /// A root whose own link is slow, or just was, finds everyone slow and would hedge nobody. So it has another peer relay.
 const MOST_TIMEOUT: Duration = Duration::from_millis(400);
+/// Ten members are quick to say that they are there. Only a relay that will find the same loss waits long, for silent ones.
+const SECOND_OPINION: Duration = Duration::from_secs(2);
 
 pub(crate) struct Root {
     me: Weak<Root>,
@@ -129,7 +133,12 @@ impl Root {
             let mut gathered = self.ask_cell(view, cell, relays, &Round { earlier, ..round.clone() }).await?;
             if gathered.lost.is_empty() && !census_only {
                 let avoided = Arc::new(std::mem::take(&mut gathered.avoided));
-                self.answered.lock().entry((name, cell)).or_insert(avoided);
+                let mut answered = self.answered.lock();
+                // Another lead may have read the rows again, and cannot know that they have been counted.
+                if answered.contains_key(&(name, cell)) || round.ask.is_of_a_later_pass() {
+                    gathered.report.forget_rows();
+                }
+                answered.entry((name, cell)).or_insert(avoided);
             }
             Ok(gathered)
         };
@@ -139,6 +148,8 @@ impl Root {
         Ok(gathered)
     }
 
+    /// A relay calls a stripe lost if it cannot reach ten members, and its own links may be to blame. So the round is put
+    /// to another, as long as there is one that can.
     async fn ask_cell(
         &self,
         view: &Arc<View>,
@@ -146,25 +157,68 @@ impl Root {
         mut relays: Vec<PeerId>,
         round: &Round,
     ) -> Result<Gathered, Failure> {
-        let node = &*self.node;
-        let is_fit = node.net.timeout() < MOST_TIMEOUT && node.net.health(node.net.me()) == Health::Up;
-        // Where there is one cell, each root is its own relay, and saves a hop.
-        if view.cells().len() == 1 && round.ask.page() == 0 && is_fit {
-            return round.relay(node, view).await;
-        }
-        relays.retain(|&relay| is_fit || relay != node.net.me());
+        let (node, me, meter) = (&*self.node, self.node.net.me(), &Meter::default());
+        let is_fit = node.net.timeout() < MOST_TIMEOUT && node.net.health(me) == Health::Up;
+        relays.retain(|&relay| is_fit || relay != me);
         relays.truncate(RELAYS);
-        relays.push(node.net.me());
-        relays.sort_by_cached_key(|&relay| node.net.health(relay) != Health::Up);
-
-        let meter = Meter::default();
-        let ask = async |relay| match relay == node.net.me() {
-            true => round.relay(node, &node.catalog.cell_view(cell, round.needed_view()).await?).await,
-            false => node.net.call_metered(relay, round.clone(), &meter).await?,
+        relays.extend((!relays.contains(&me)).then_some(me));
+        let ask_first_of = async |relays: &[PeerId]| {
+            let ask = async |relay| Ok((relay, self.ask_relay(relay, cell, round, meter).await?));
+            first_of(relays, |relay, _| ask(relay), |relay| node.net.stalled(relay)).await
         };
-        let mut gathered = first_of(&relays, |relay, _| ask(relay), |relay| node.net.stalled(relay)).await?;
+        // Where there is one cell, each root is its own relay, and saves a hop.
+        let (mut asked, mut gathered) = if view.cells().len() == 1 && round.ask.page() == 0 && is_fit {
+            (me, round.relay(node, view).await?)
+        } else {
+            relays.sort_by_cached_key(|&relay| node.net.health(relay) != Health::Up);
+            ask_first_of(&relays).await?
+        };
+        while !gathered.lost.is_empty() {
+            relays.retain(|&relay| relay != asked);
+            let Some(better) = self.relay_that_lacks_nothing(&relays, cell, round, meter).await else {
+                break;
+            };
+            relays.sort_by_key(|&relay| relay != better);
+            (asked, gathered) = ask_first_of(&relays).await?;
+        }
         gathered.report.network_bytes += meter.total();
         Ok(gathered)
+    }
+
+    async fn ask_relay(
+        &self,
+        relay: PeerId,
+        cell: CellId,
+        round: &Round,
+        meter: &Meter,
+    ) -> Result<Gathered, Failure> {
+        let node = &*self.node;
+        match relay == node.net.me() {
+            true => round.relay(node, &node.catalog.cell_view(cell, round.needed_view()).await?).await,
+            false => node.net.call_metered(relay, round.clone(), meter).await?,
+        }
+    }
+
+    /// The first of `relays` to find ten fragments of all the round's stripes.
+    async fn relay_that_lacks_nothing(
+        &self,
+        relays: &[PeerId],
+        cell: CellId,
+        round: &Round,
+        meter: &Meter,
+    ) -> Option<PeerId> {
+        let census = &Round { census_only: true, ..round.clone() };
+        let ask = |&relay: &PeerId| async move { (relay, self.ask_relay(relay, cell, census, meter).await) };
+        let mut replies: FuturesUnordered<_> = relays.iter().map(ask).collect();
+        let first = async {
+            loop {
+                let (relay, reply) = replies.next().await?;
+                if reply.is_ok_and(|gathered| gathered.lost.is_empty()) {
+                    return Some(relay);
+                }
+            }
+        };
+        self.node.net.within(SECOND_OPINION, first).await.flatten()
     }
 
     /// The round's one reply, or else the query's error.

@@ -1,0 +1,13 @@
+# 67. One feeder with some broken links fails a third of all queries
+
+**Fixed.**
+
+A feeder could not reach seven peers of its cell, and all else was sound. Every root that had it relay answered `range_unavailable`, for as long as that lasted.
+
+The root took the first relay's word that stripes were lost, though a relay knows only what it can reach itself.
+
+The root now asks its other relays for a census, all at once. If one finds ten fragments of every stripe, the round is put to it. The same holds for a root that is its own relay.
+
+It costs a query that really has lost rows one more round trip, or up to 2 s if members are frozen. A relay with broken links is still asked first, so its queries wait until it has given up on the members.
+
+`test_half_cut_relay.py` and the scenario `half-cut-feeder` show it.
