@@ -41,6 +41,8 @@ files, on a machine whose load changed much, so only the bytes are exact. The la
 
 ## What is left
 
+The second case below, and the keys of the next section, have since been dealt with: see [bug 56](bugs/56-blind-leads.md).
+
 The keys and one measure may name every family by themselves, and all the four or five members that may see two of three families may be out. We
 answer in both cases, with a blind lead, since any four losses must be survived. Relays and roots still see aggregates of single rows.
 

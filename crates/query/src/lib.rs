@@ -41,7 +41,9 @@ use tokio::sync::Semaphore;
 
 use crate::error::Failure;
 pub use crate::error::{LostRange, QueryError};
-use crate::protocol::{Batch, Census, Filter, Fold, Number, Prepare, Round, Spent, Sum, Trim};
+use crate::protocol::{
+    Arrange, Batch, Census, Classify, Filter, Fold, Forward, Number, Piece, Prepare, Round, Spent, Sum, Trim,
+};
 pub use crate::relay::is_linear;
 pub use crate::report::{Decoding, Report, Route};
 use crate::root::Root;
@@ -79,6 +81,7 @@ struct Node {
     lookups: Arc<root::Lookups>,
     rollups: rollups::RollupStore,
     meters: traffic::Meters,
+    inboxes: member::Inboxes,
     pages: Semaphore,
     rows_scanned: Arc<AtomicU64>,
 }
@@ -102,6 +105,7 @@ impl Engine {
             partials: host.memory().enrol(partials::Partials::default()),
             lookups: host.memory().enrol(root::Lookups::default()),
             meters: traffic::Meters::default(),
+            inboxes: member::Inboxes::default(),
             pages: Semaphore::new(memory::PAGES_AT_ONCE),
             host,
             net,
@@ -119,6 +123,7 @@ impl Engine {
             )*};
         }
         serve!(Round, Census, Sum, Batch, Spent, Trim, Filter, Number, Prepare, Fold);
+        serve!(Arrange, Classify, Forward, Piece);
         serve!(rollups::Read, rollups::Put, rollups::Merge);
         tokio::spawn(host::vital(rollups::tend(node.clone())));
         tokio::spawn(host::vital(root::keep_connected(node.clone())));

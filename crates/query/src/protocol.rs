@@ -8,7 +8,7 @@ use std::sync::Arc;
 use aggregate::{Ask, Expr, Job, Keys, Measure, States};
 use flow::Claim;
 use layout::{Digest, GroupId, Lane, Slice, Slot, SlotSet, Snapshot, StripeId, TableId};
-use net::Request;
+use net::{PeerId, Request};
 use pack::{Packed, Selection};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,10 @@ requests! {
     Number => Done<Numbered>, "query.number";
     Prepare => Done<()>, "query.prepare";
     Fold => Done<Vec<States>>, "query.fold";
+    Arrange => Done<Option<Arranged>>, "query.arrange";
+    Classify => Done<Numbers>, "query.classify";
+    Forward => Done<()>, "query.forward";
+    Piece => (), "query.piece";
 }
 
 /// On whose behalf work is done.
@@ -243,6 +247,58 @@ pub(crate) struct Fold {
     pub numbers: Numbers,
     pub groups: usize,
     pub measures: Vec<Measure>,
+}
+
+// For a task that no lead is left for: see `member::apart`.
+
+/// Has a member see to a task's steps, whose keys and states go straight to the relay that asks.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Arrange {
+    pub task: Task,
+    pub job: Arc<Job>,
+    pub inbox: u64,
+}
+
+/// The relay has been sent a piece for each set of the task's keys, and then one for each of its tallies.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Arranged {
+    pub numbering: u64,
+    pub groups: usize,
+}
+
+/// Like [`Number`], but the keys are not sent back.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Classify {
+    pub portion: Portion,
+    pub rows: Rows,
+    pub keys: Vec<Expr>,
+}
+
+/// Does a step under the given group numbers, and sends the result to a relay.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Forward {
+    pub step: Fold,
+    /// If there are any, the result is their values in each group, and not the step's states.
+    pub keys: Vec<Expr>,
+    pub relay: PeerId,
+    pub label: Label,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Label {
+    pub inbox: u64,
+    /// Random. Each attempt at a task shuffles its groups anew, so only pieces of one numbering fit together.
+    pub numbering: u64,
+    pub place: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Piece(pub Label, pub Content);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Content {
+    Keys(Keys),
+    States(Vec<States>),
 }
 
 /// A step's result, and what it cost.

@@ -3,7 +3,7 @@
 //! A peer that has ever been given a slot of a stripe is judged by that slot, also once the stripe
 //! has moved on. Any other peer is blind to one family of the table, which its id fixes.
 
-use layout::{Digest, FamilySet, Slice, Slot, StripeName, Table};
+use layout::{Digest, FamilySet, Slice, Slot, StripeName, Table, TableId};
 use net::PeerId;
 
 use crate::{Context, ReadError, Result, Scan};
@@ -16,9 +16,16 @@ pub fn sees(table: &Table, scan: &Scan, peer: PeerId, slice: Slice) -> FamilySet
 fn sight(table: &Table, slot: Option<Slot>, peer: PeerId, slice: Slice) -> FamilySet {
     let diagonal = table.schema.diagonal();
     slot.map(|slot| diagonal.sees(slot, slice)).unwrap_or_else(|| {
-        let blind = Digest(table.id.0).mix(peer.0.into()).0 % diagonal.families() as u64;
+        let blind = outsiders_blind_family(table.id, peer, diagonal.families() as u64);
         diagonal.all().iter().filter(|family| u64::from(family.0) != blind).collect()
     })
+}
+
+/// Each run of ids is dealt every family once, so that few outsiders suffice to have one blind to each. The runs begin at
+/// different families, or a cell that has every fourth id might be blind to just one.
+fn outsiders_blind_family(table: TableId, peer: PeerId, families: u64) -> u64 {
+    let id = u64::from(peer.0);
+    (Digest(table.0).mix(id / families).0 % families + id) % families
 }
 
 impl Context {
@@ -50,5 +57,23 @@ impl Context {
     pub(crate) fn families_of(&self, columns: &[layout::ColumnId]) -> Result<FamilySet> {
         let known = columns.iter().all(|column| usize::from(column.0) < self.table.schema.columns().len());
         known.then(|| self.table.schema.families_of(columns)).ok_or(ReadError::Inconsistent)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn outsiders_are_blind_to_the_families_evenly() {
+        for (table, families) in (1..20).flat_map(|table| (2..=8).map(move |families| (table, families))) {
+            let blind = |id: u64| outsiders_blind_family(TableId(table), PeerId(id as u32), families);
+            let covers_all =
+                |ids: Vec<u64>| BTreeSet::from_iter(ids.into_iter().map(blind)).len() as u64 == families;
+            assert!((0..20).all(|run| covers_all((run * families..(run + 1) * families).collect())));
+            assert!(covers_all((0..126).map(|peer| peer * families).collect()));
+        }
     }
 }

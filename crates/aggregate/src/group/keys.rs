@@ -206,7 +206,18 @@ impl Keys {
         self.columns.iter().map(Column::bytes).sum()
     }
 
-    pub(crate) fn take(&self, groups: &[u32]) -> Self {
+    /// The keys of `len` groups, from parts that each have some of their columns, and say which.
+    pub fn side_by_side(len: usize, parts: Vec<(&[usize], Keys)>) -> Option<Self> {
+        let mut columns = Vec::new();
+        for (places, part) in parts {
+            (part.len == len && part.columns.len() == places.len()).then_some(())?;
+            columns.extend(places.iter().zip(part.columns));
+        }
+        columns.sort_by_key(|&(&place, _)| place);
+        Some(Self::new(len, columns.into_iter().map(|(_, column)| column).collect()))
+    }
+
+    pub fn take(&self, groups: &[u32]) -> Self {
         let columns = self.columns.iter().map(|column| column.take(groups)).collect();
         Self { repeats: self.repeats, ..Self::new(groups.len(), columns) }
     }

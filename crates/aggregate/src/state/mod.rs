@@ -37,6 +37,15 @@ use crate::{Error, Kind, Measure, Result, ValueType};
 pub struct States(pub(crate) State);
 
 impl States {
+    /// The same states. Those that list values no longer do so in the order of their rows.
+    pub fn without_row_order(self) -> Self {
+        Self(match self.0 {
+            State::Ranks(ranks) => State::Ranks(ranks.sorted()),
+            State::Tally(tally) => State::Tally(tally.sorted()),
+            other => other,
+        })
+    }
+
     pub fn counts(counts: Vec<u64>) -> Self {
         Self(State::Counts(counts))
     }

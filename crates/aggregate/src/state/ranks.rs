@@ -14,6 +14,16 @@ impl Ranks {
         self.0.push((Packed::encode(groups), Packed::encode(values)));
     }
 
+    /// In one batch, by group and value.
+    pub fn sorted(self) -> Self {
+        let rows =
+            self.0.into_iter().flat_map(|(groups, values)| groups.to_vec().into_iter().zip(values.to_vec()));
+        let mut rows: Vec<(i64, i64)> = rows.collect();
+        rows.sort_unstable();
+        let (groups, values): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
+        Self(vec![(Packed::encode(&groups), Packed::encode(&values))])
+    }
+
     pub fn bytes(&self) -> usize {
         let packed = self.0.iter().map(|(groups, values)| groups.byte_len() + values.byte_len());
         size_of_val(&self.0[..]) + packed.sum::<usize>()

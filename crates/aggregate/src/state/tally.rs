@@ -50,6 +50,15 @@ impl Tally {
         }
     }
 
+    /// By group, and then by a hash of the value.
+    pub fn sorted(&self) -> Self {
+        let mut hashes = vec![0; self.groups.len()];
+        self.values.hash_into(0, &mut hashes);
+        let mut entries = Vec::from_iter(0..hashes.len() as u32);
+        entries.sort_unstable_by_key(|&entry| (self.groups[entry as usize], hashes[entry as usize]));
+        self.entries(&entries)
+    }
+
     /// Keeps these of `len` groups, numbered anew.
     pub fn take(&self, groups: &[u32], len: usize) -> Self {
         let places = places(groups, len);

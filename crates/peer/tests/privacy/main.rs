@@ -162,6 +162,8 @@ impl Cluster {
         for Watched { inbox, .. } in &self.peers {
             inbox.lock().retain(|(name, _)| !["query.batch", "query.round"].contains(name));
         }
+        // Only the peer that these tests ask may be sent the pieces of a task that has no lead.
+        self.peers[0].inbox.lock().retain(|(name, _)| *name != "query.piece");
     }
 
     /// Each peer's haul so far, by table.
@@ -319,4 +321,28 @@ async fn sums_of_bare_columns_reveal_only_rows_that_are_alone_in_their_group() {
             assert!(exposed.contains(&(table, *line)) && sources.iter().any(by_aggregate), "{record:?}");
         }
     }
+}
+
+/// Four losses can take every member that may see both the keys and the measure.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn four_losses_complete_no_record_at_a_lead() {
+    let mut had_no_lead = false;
+    for first in 1..=10 {
+        let mut cluster = Cluster::start(14, 3_600_000).await;
+        cluster.load().await;
+        cluster.ask_everything(Some(Route::Rebuilt)).await;
+        cluster.assert_no_complete_record();
+        (first..first + 4).for_each(|dead| cluster.peers[dead].peer.net().shutdown());
+        for question in
+            ["SELECT c, d, min(a) FROM four GROUP BY c, d", "SELECT c, sum(a) FROM three GROUP BY c"]
+        {
+            let batches = cluster.sql(question, None).await.output.batches;
+            assert_eq!(batches.iter().map(RecordBatch::num_rows).sum::<usize>(), 672);
+        }
+        had_no_lead |= cluster.peers[0].inbox.lock().iter().any(|(name, _)| *name == "query.piece");
+        cluster.forget_what_relays_got();
+        cluster.assert_no_complete_record();
+        cluster.peers.iter().for_each(|watched| watched.peer.net().shutdown());
+    }
+    assert!(had_no_lead, "no four losses took every lead");
 }

@@ -5,7 +5,7 @@
 //! stalled holder costs one step and not the task.
 //!
 //! Keys and states meet here, and may be single rows' values. So the relay chooses a lead that may see their families:
-//! see [`plan::leads`].
+//! see [`plan::leads`]. If none is left, it does the task [`apart`](super::apart).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,17 +48,19 @@ impl Task {
             if self.portion.size == Size::Large {
                 memory::to_begin(node).await?;
             }
-            let table = node.table(&self.portion.share.scan, relay).await?;
-            self.portion.check(&table, job.expressions(), &job.ranges)?;
-            let steps =
-                Steps::of_parts(job, self.portion.needs(&table)).into_iter().nth(self.portion.part.into());
-            let steps = steps.ok_or_else(|| unable("a task names a part that its job lacks"))?;
-            // A holder that lacks its fragments would have to be sent what a stand-in can use where it is.
-            if self.portion.is_awaited_from(node.net.me(), &table, steps.anchor) {
-                node.reader.local(&self.portion.share.scan, relay).await?;
-            }
-            let lead = Lead { node, task: self, job, ask, table, effort: Mutex::default() };
-            let (value, effort) = (lead.partial(&steps).await?, lead.effort.into_inner());
+            let (lead, steps) = Lead::new(node, self, job, relay).await?;
+            let value = if !plan::is_blind_lead(&lead.table, &self.portion, &steps, node.net.me()) {
+                // A holder that lacks its fragments would have to be sent what a stand-in can use where it is.
+                if self.portion.is_awaited_from(node.net.me(), &lead.table, steps.anchor) {
+                    node.reader.local(&self.portion.share.scan, relay).await?;
+                }
+                lead.partial(&steps, ask).await?
+            } else if relay == node.net.me() {
+                lead.assemble(&steps).await?
+            } else {
+                return Err(unable("a lead was given a task that it is blind to"));
+            };
+            let effort = lead.effort.into_inner();
             // All of a job's parts read the same rows.
             Ok(Done {
                 value,
@@ -72,17 +74,29 @@ impl Task {
     }
 }
 
-struct Lead<'a> {
-    node: &'a Node,
-    task: &'a Task,
-    job: &'a Arc<Job>,
-    ask: &'a Arc<Ask>,
+pub(super) struct Lead<'a> {
+    pub node: &'a Node,
+    pub task: &'a Task,
+    pub job: &'a Arc<Job>,
     table: Arc<Table>,
-    effort: Mutex<Effort>,
+    pub effort: Mutex<Effort>,
 }
 
-impl Lead<'_> {
-    async fn partial(&self, steps: &Steps) -> Result<Partial, Failure> {
+impl<'a> Lead<'a> {
+    pub async fn new(
+        node: &'a Node,
+        task: &'a Task,
+        job: &'a Arc<Job>,
+        relay: PeerId,
+    ) -> Result<(Self, Steps), Failure> {
+        let (portion, table) = (&task.portion, node.table(&task.portion.share.scan, relay).await?);
+        portion.check(&table, job.expressions(), &job.ranges)?;
+        let steps = Steps::of_parts(job, portion.needs(&table)).into_iter().nth(portion.part.into());
+        let steps = steps.ok_or_else(|| unable("a task names a part that its job lacks"))?;
+        Ok((Lead { node, task, job, table, effort: Mutex::default() }, steps))
+    }
+
+    async fn partial(&self, steps: &Steps, ask: &Ask) -> Result<Partial, Failure> {
         let job = self.job;
         let rows = self.select(steps).await?;
         if step::count(&rows) == 0 {
@@ -100,7 +114,7 @@ impl Lead<'_> {
             portion,
             rows: rows.clone(),
             keys: job.keys.clone(),
-            may_repeat: self.ask.lets_keys_repeat(job),
+            may_repeat: ask.lets_keys_repeat(job),
             measures: near.iter().flat_map(|tally| tally.measures.clone()).collect(),
             for_fold: !far.is_empty(),
         };
@@ -135,7 +149,7 @@ impl Lead<'_> {
     }
 
     /// The rows that pass the job's whole filter.
-    async fn select(&self, steps: &Steps) -> Result<Rows, Failure> {
+    pub async fn select(&self, steps: &Steps) -> Result<Rows, Failure> {
         let Portion { share, size, .. } = &self.task.portion;
         let is_ragged = share.cuts.iter().any(|cut| cut.ragged);
         let safe = async {
@@ -231,13 +245,14 @@ impl Lead<'_> {
         }
     }
 
-    async fn fold(
+    /// The request for a tally of those `rows` that pass its `FILTER`.
+    pub async fn fold_of(
         &self,
         tally: &Tally,
         rows: &Rows,
         mut numbers: Numbers,
         groups: usize,
-    ) -> Result<Vec<States>, Failure> {
+    ) -> Result<impl Fn(Portion) -> Fold + use<>, Failure> {
         let mut rows = rows.clone();
         if let Some(only) = &tally.only {
             let test = Test::of(only, self.task.portion.needs(&self.table));
@@ -250,15 +265,25 @@ impl Lead<'_> {
                 );
             }
         }
-        let measures = &tally.measures;
-        let _room = memory::to_receive(self.node, measures, groups, rows.len())?;
-        let request = |portion| Fold {
+        let measures = tally.measures.clone();
+        Ok(move |portion| Fold {
             portion,
             rows: rows.clone(),
             numbers: numbers.clone(),
             groups,
             measures: measures.clone(),
-        };
+        })
+    }
+
+    async fn fold(
+        &self,
+        tally: &Tally,
+        rows: &Rows,
+        numbers: Numbers,
+        groups: usize,
+    ) -> Result<Vec<States>, Failure> {
+        let (measures, request) = (&tally.measures, self.fold_of(tally, rows, numbers, groups).await?);
+        let _room = memory::to_receive(self.node, measures, groups, rows.len())?;
         let states = self.call(tally.families, request).await?;
         if states.len() == measures.len() {
             Ok(states)
@@ -267,7 +292,7 @@ impl Lead<'_> {
         }
     }
 
-    fn candidates(&self, families: FamilySet) -> Vec<PeerId> {
+    pub fn candidates(&self, families: FamilySet) -> Vec<PeerId> {
         let Task { portion, spread, .. } = self.task;
         let mut peers = plan::candidates(self.node, &self.table, portion, families, *spread);
         if families.is_empty() {
@@ -286,12 +311,24 @@ impl Lead<'_> {
     }
 
     /// Runs a step at the best place for `families` that answers.
-    async fn call<R, T>(&self, families: FamilySet, request: impl Fn(Portion) -> R) -> Result<T, Failure>
+    pub async fn call<R, T>(&self, families: FamilySet, request: impl Fn(Portion) -> R) -> Result<T, Failure>
+    where
+        R: Request<Reply = Result<Done<T>, Failure>>,
+    {
+        self.call_one_of(&self.candidates(families), families, request).await
+    }
+
+    pub async fn call_one_of<R, T>(
+        &self,
+        candidates: &[PeerId],
+        families: FamilySet,
+        request: impl Fn(Portion) -> R,
+    ) -> Result<T, Failure>
     where
         R: Request<Reply = Result<Done<T>, Failure>>,
     {
         let (portion, net) = (&self.task.portion, &self.node.net);
-        let (meter, candidates) = (self.node.meter(&portion.origin), self.candidates(families));
+        let meter = self.node.meter(&portion.origin);
         let ask = |peer, out: &[PeerId]| {
             let call = net.call_metered(peer, request(portion.without(out)), &meter);
             async { call.await? }
@@ -306,8 +343,8 @@ impl Lead<'_> {
                 break;
             }
         };
-        let done = first_of(&candidates, ask, given_up).await.map_err(|failure| match failure {
-            Failure::Unable => plan::failure_of_all(self.node, &candidates, families),
+        let done = first_of(candidates, ask, given_up).await.map_err(|failure| match failure {
+            Failure::Unable => plan::failure_of_all(self.node, candidates, families),
             failure => failure,
         })?;
         self.effort.lock().add(done.effort);

@@ -1,5 +1,6 @@
 //! What a member of a group does for a relay: it sums its symbols, leads tasks, and does steps for other leads.
 
+mod apart;
 mod batch;
 mod census;
 mod lead;
@@ -8,3 +9,5 @@ mod portion;
 mod source;
 mod steps;
 mod sum;
+
+pub(crate) use self::apart::Inboxes;

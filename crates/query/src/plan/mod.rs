@@ -8,7 +8,7 @@ pub(crate) use place::{candidates, failure_of_all, is_blind_lead, leads};
 pub(crate) use share::{
     Bounds, Cut, Grain, Reach, Share, Span, contains, hour_of, is_whole_hours, overlaps, share_of,
 };
-pub(crate) use steps::{Needs, Steps, Tally, Test, fits};
+pub(crate) use steps::{KeySet, Needs, Steps, Tally, Test, fits};
 
 /// Steps over fewer rows than this do not queue behind scans.
 pub(crate) const SMALL_STEP: u64 = 100_000;

@@ -64,31 +64,34 @@ pub(crate) fn candidates(
 
 /// Who may lead a task, best first: one that does a step of it anyway, and may see all that it will be shown.
 ///
-/// As few as four members may see that much. Any four can be lost, so those that may see only the keys come last.
+/// As few as one member may see that much, and any four can be lost. So the last is the relay that asks this, which is the
+/// only one that may be blind: it has the keys and the measures taken apart.
 pub(crate) fn leads(node: &Node, table: &Table, task: &Task, steps: &Steps) -> Vec<PeerId> {
     let Task { portion, spread, .. } = task;
     let places = |families| candidates(node, table, portion, families, *spread);
-    if steps.anchor.contains_all(steps.shown) {
-        return places(steps.anchor);
-    }
-    let for_anchor = places(steps.anchor);
-    let for_tallies = steps.tallies.iter().filter(|tally| !tally.families.is_empty());
-    let working =
-        for_anchor.first().copied().into_iter().chain(for_tallies.map(|tally| places(tally.families)[0]));
-    let sees = |peer: &PeerId| !is_blind_lead(table, portion, steps, *peer);
-    let mut leads = Vec::new();
-    for peer in working.chain(places(steps.shown)).filter(sees).chain(for_anchor) {
-        if !leads.contains(&peer) {
-            leads.push(peer);
+    let mut leads = places(steps.anchor);
+    if !steps.anchor.contains_all(steps.shown) {
+        let for_tallies = steps.tallies.iter().filter(|tally| !tally.families.is_empty());
+        let for_anchor = std::mem::take(&mut leads).into_iter().take(1);
+        let working = for_anchor.chain(for_tallies.map(|tally| places(tally.families)[0]));
+        for peer in working.chain(places(steps.shown)) {
+            if !leads.contains(&peer) && !is_blind_lead(table, portion, steps, peer) {
+                leads.push(peer);
+            }
         }
+        leads.sort_by_cached_key(|peer| portion.avoided().any(|avoided| avoided == *peer));
     }
-    leads.sort_by_cached_key(|peer| (!sees(peer), portion.avoided().any(|avoided| avoided == *peer)));
+    let has_few_places = steps.shown.len() > 1 && steps.shown != table.schema.diagonal().all();
+    if has_few_places && !leads.contains(&node.net.me()) {
+        leads.push(node.net.me());
+    }
     leads
 }
 
-/// Whether `peer`, as the lead, would be shown aggregates of a family that it is blind to.
+/// Whether `peer`, as the lead, would be shown keys or aggregates of a family that it is blind to. Keys that name every
+/// family are the exception to invariant 1.
 pub(crate) fn is_blind_lead(table: &Table, portion: &Portion, steps: &Steps, peer: PeerId) -> bool {
-    !steps.anchor.contains_all(steps.shown)
+    steps.shown != table.schema.diagonal().all()
         && !rebuild::sees(table, &portion.share.scan, peer, portion.slice).contains_all(steps.shown)
 }
 

@@ -78,6 +78,13 @@ pub(crate) struct Tally {
     pub measures: Vec<Measure>,
 }
 
+/// Keys that read the same families.
+pub(crate) struct KeySet {
+    pub families: FamilySet,
+    /// Their places in the job.
+    pub places: Vec<usize>,
+}
+
 /// Of one part of a job.
 pub(crate) struct Steps {
     /// Tests that are safe on any row, most selective first, as far as one can guess.
@@ -86,6 +93,8 @@ pub(crate) struct Steps {
     pub risky: Vec<Test>,
     pub tallies: Vec<Tally>,
     pub keys: FamilySet,
+    /// For when no peer is left that may see all the keys.
+    pub key_sets: Vec<KeySet>,
     /// What the lead had best hold: the keys, or failing that something else that it can do itself.
     pub anchor: FamilySet,
     /// What the lead should not be blind to. It leaves out a tally that, with the keys, reads every family.
@@ -102,6 +111,19 @@ impl Test {
         let blank = move || Test { families: self.families, ..Test::default() };
         let ranges = self.ranges.into_iter().map(move |range| Test { ranges: vec![range], ..blank() });
         ranges.chain(self.filters.into_iter().map(move |filter| Test { filters: vec![filter], ..blank() }))
+    }
+}
+
+impl KeySet {
+    fn all(job: &Job, needs: Needs) -> Vec<KeySet> {
+        let mut sets: Vec<KeySet> = Vec::new();
+        for (place, families) in job.keys.iter().map(|key| needs.families([key])).enumerate() {
+            match sets.iter_mut().find(|set| set.families == families) {
+                Some(set) => set.places.push(place),
+                None => sets.push(KeySet { families, places: vec![place] }),
+            }
+        }
+        sets
     }
 }
 
@@ -173,14 +195,22 @@ impl Steps {
         }
         let exact = |test: &Test| test.ranges.first().is_some_and(|range| range.lo == range.hi);
         safe.sort_by_key(|test| (test.families.len() > 1, !exact(test), anchor.contains_all(test.families)));
-        Self { safe, risky, tallies, keys, anchor, shown }
+        Self { safe, risky, tallies, keys, key_sets: KeySet::all(job, needs), anchor, shown }
     }
 
     /// What each step reads.
     pub fn families(&self) -> impl Iterator<Item = FamilySet> {
+        self.tested_or_tallied().chain([self.anchor])
+    }
+
+    /// The families that must meet at one peer, however the task is done.
+    pub fn inseparable(&self) -> impl Iterator<Item = FamilySet> {
+        self.tested_or_tallied().chain(self.key_sets.iter().map(|set| set.families))
+    }
+
+    fn tested_or_tallied(&self) -> impl Iterator<Item = FamilySet> {
         let tested = self.safe.iter().chain(&self.risky).map(|test| test.families);
-        let tallied = self.tallies.iter().flat_map(|tally| [tally.families, tally.only_families]);
-        tested.chain(tallied).chain([self.anchor])
+        tested.chain(self.tallies.iter().flat_map(|tally| [tally.families, tally.only_families]))
     }
 }
 

@@ -139,7 +139,7 @@ impl<'a> Dispatch<'a> {
         if lacks_holder && is_worth_sharing { pending.by_stand_in() } else { vec![pending] }
     }
 
-    /// A blind lead can complete records, so it comes after one that is merely slow.
+    /// A blind relay is sent all of a task's groups, so it comes after a lead that is merely slow.
     fn leads(&self, pending: &Pending) -> Vec<PeerId> {
         let (Relay { node, table, .. }, task) = (self.relay, &pending.task);
         let steps = self.relay.steps(&task.portion);
@@ -257,7 +257,11 @@ impl<'a> Dispatch<'a> {
         let is_gone = |peer: &&PeerId| self.watch.is_out(**peer) && self.is_gone(**peer);
         let places = |families| plan::candidates(node, table, portion, families, task.spread);
         (1..=PARITY).contains(&portion.share.scan.members.iter().filter(is_gone).count())
-            && self.relay.families(portion).any(|families| places(families).iter().all(|peer| is_gone(&peer)))
+            && self
+                .relay
+                .steps(portion)
+                .inseparable()
+                .any(|families| places(families).iter().all(|peer| is_gone(&peer)))
     }
 
     /// The tasks that stand for those which `lead` did not do.

@@ -1,0 +1,18 @@
+# 72. With at most four peers out, a `GROUP BY` or an expression gets `too_few_peers`
+
+**Partly fixed.**
+
+`GROUP BY a, b, c` on a table of four families failed with three particular peers dead, also in a cell of 18. So did `sum(a * b * c)`.
+
+All the keys were one step, which only the members that are blind to the remaining family may do. A peer outside the group was blind to a family drawn by its id, so it seldom fitted.
+
+Keys are now numbered one family at a time when no such peer is left ([bug 56](56-blind-leads.md)), so a `GROUP BY` survives any four losses, unless one of its expressions is of the kind below.
+Outsiders' blind families are dealt round each run of ids. That changes which family an outsider is blind to, once. It is even over the cell, but a group's outsiders are whichever peers it left out.
+Dealing by rank among those was rejected: a peer's blind family would change whenever a stripe moved, and it could then piece records together.
+
+**What is left cannot be mended while invariant 1 stands.** An expression is evaluated at a peer that has its columns' values. Every peer is blind to a family of each row, so one that names every family but *f* needs a peer that is blind to just *f*.
+To survive any four losses, each of the F families needs five such peers: 15 peers for three families, 20 for four and 40 for eight, if they were dealt perfectly. A group has 14, so some family has only 14 / F, rounded down.
+Only computing on secret shares would avoid that. An expression that leaves out k families has about k times as many places. docs/sql.md gives the thresholds.
+
+`test_four_losses_and_wide_keys.py`, `test_keys_and_measures_need_no_peer_that_may_see_them_all` and `outsiders_are_blind_to_the_families_evenly` show what is fixed.
+`test_a_product_of_columns_is_answered` on 14 peers, and `test_one_frozen_peer_of_twenty_fails_no_query`, show what is not, and are expected to fail.
