@@ -1,6 +1,7 @@
 //! From a list of seeds to a place in a cell: finding the voters, founding the cluster if there is none,
 //! and joining it.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,7 +40,7 @@ impl Request for Locate {
     const NAME: &'static str = "catalog.locate";
 }
 
-fn place_in(common: &Common, peer: PeerId) -> Option<Place> {
+pub(crate) fn place_in(common: &Common, peer: PeerId) -> Option<Place> {
     let cell = common.peers.get(&peer)?.cell;
     let feeders = common.feeders(cell).iter().map(|feeder| (feeder.id, feeder.address.clone())).collect();
     Some(Place { cell, feeders })
@@ -90,15 +91,61 @@ impl Node {
             }
             let _ = timeout(pause.next(), self.known_roster()).await;
         }
-        // A peer that has been here before learns its cell without a leader.
-        tokio::join!(self.announce(), self.locate());
+        // A peer that has been here before learns its cell without a leader. If the answer is out of date, the feed corrects it.
+        tokio::join!(self.keep_address(), self.locate());
     }
 
-    /// Says where this peer is, and that it is up.
-    async fn announce(&self) {
+    /// Of two processes with one id, the catalog lists the one that joined last. The other gives way once it has seen
+    /// that one alive. Otherwise the listed address is a dead process's, or one that `recover` has brought back.
+    async fn keep_address(&self) {
+        let mut views = self.feed.watch();
+        let mut joined = tokio::select! {
+            biased;
+            joined = self.announce() => joined,
+            never = self.take_over_vote() => match never {},
+        };
+        loop {
+            let address = loop {
+                let view = views.borrow_and_update().clone();
+                match view.peer(self.me()) {
+                    Some(me) if view.snapshot >= joined && me.address != self.net.address() => {
+                        break me.address.clone();
+                    }
+                    _ => drop(view),
+                }
+                let _ = views.changed().await;
+            };
+            if self.net.give_way_to(&address).await {
+                return;
+            }
+            sleep(LONGEST_PATIENCE).await;
+            joined = self.announce().await;
+        }
+    }
+
+    /// An earlier process that still leads the catalog would never get this one's `Join`, since calls to its own id stay here.
+    async fn take_over_vote(&self) -> Infallible {
+        loop {
+            let roster = self.known_roster().await;
+            if let Some(address) = roster.members.get(&self.me()).filter(|_| !self.is_at_home_in(&roster)) {
+                self.net.take_over_from(address).await;
+            }
+            sleep(LONGEST_PATIENCE).await;
+        }
+    }
+
+    /// Says where this peer is, and that it is up. Returns the snapshot from which that is known.
+    async fn announce(&self) -> Snapshot {
         let (address, domain) = (self.net.address().to_owned(), self.config.domain.clone());
-        let join = Proposal::new(0, Snapshot(0), Command::Join { peer: self.me(), address, domain });
-        while OptionFuture::from(self.outbox.send(join.clone()).ok()).await.is_none_or(|it| it.is_err()) {
+        let join = Proposal::new(
+            0,
+            Snapshot(0),
+            Command::Join { peer: self.me(), address, domain, cell: self.config.cell },
+        );
+        loop {
+            if let Some(Ok((joined, _))) = OptionFuture::from(self.outbox.send(join.clone()).ok()).await {
+                return joined;
+            }
             sleep(RETRY).await;
         }
     }

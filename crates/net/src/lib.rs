@@ -18,6 +18,7 @@ mod link;
 mod outbox;
 mod payload;
 mod read_ahead;
+mod twin;
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
@@ -81,6 +82,8 @@ struct Shared {
     estimates: Mutex<flow::Estimates<PeerId>>,
     backlog: Mutex<backlog::Backlog>,
     stopped: watch::Sender<bool>,
+    /// The address of another process that has taken this one's place.
+    twin: watch::Sender<Option<String>>,
     bytes_sent: AtomicU64,
     bytes_received: AtomicU64,
     stalls: AtomicU64,
@@ -107,6 +110,7 @@ impl Net {
             estimates: Mutex::default(),
             backlog: Mutex::default(),
             stopped: watch::Sender::new(false),
+            twin: watch::Sender::default(),
             bytes_sent: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),
             stalls: AtomicU64::new(0),

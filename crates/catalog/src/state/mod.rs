@@ -123,7 +123,12 @@ impl State {
             return verdict;
         }
         let outcome = self.decide(command).unwrap_or_else(Outcome::Refused);
-        if remembered && !sequenced {
+        // These leave no record, and their reasons can pass before another delivery comes.
+        let may_pass = matches!(
+            outcome,
+            Outcome::Refused(Refusal::ForeignProducer | Refusal::TooMany | Refusal::ClosedTimes)
+        );
+        if remembered && (!sequenced || may_pass) {
             self.recent.remember(id, self.snapshot, outcome);
         }
         Some(outcome)
@@ -144,7 +149,9 @@ impl State {
             Command::SetRetention { table, period } => self.set_retention(table, period),
             Command::Expire { table, period, horizon } => self.expire(table, period, horizon),
             Command::DeleteExpired { table, floor, stripes } => self.delete_expired(table, floor, stripes),
-            Command::Join { peer, address, domain } => self.join(peer, Applicant { address, domain }),
+            Command::Join { peer, address, domain, cell } => {
+                self.join(peer, Applicant { address, domain, cell })
+            }
             Command::Access(change) => self.change_access(change),
             Command::Admit(peers) => self.admit(peers),
             Command::SetUp { peer, up } => self.update_peer(peer, |peer| peer.up = up),
@@ -228,6 +235,12 @@ impl State {
         let schema =
             known.schema.with_column(name, ty, family, self.snapshot).map_err(|_| Refusal::Outdated)?;
         self.change_common(CommonChange::Table(Arc::new(Table { schema, ..Table::clone(known) })));
+        // If `recover` gives this entry up, no stripe that it keeps may have been sealed with the column. Nobody could
+        // rebuild those lanes, and the next column would get their number.
+        let open = self.filling.iter().filter(|((_, of, _), _)| *of == table);
+        for stripe in Vec::from_iter(open.map(|(_, &stripe)| stripe)) {
+            self.close_stripe(stripe)?;
+        }
         let mut dates = self.common.dates[&table].clone();
         dates.added.push(self.snapshot);
         self.change_common(CommonChange::Dates(table, dates));

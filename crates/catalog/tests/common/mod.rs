@@ -60,8 +60,10 @@ impl Peer {
             summary,
             lookup_bytes: 0,
             outlasts: false,
+            no_rows_in: 0..0,
             producer,
             author: shardcount_catalog::Author::Peer,
+            digest: 0,
         };
         match self.propose(Command::Commit(commit)).await? {
             (_, Outcome::Committed { snapshot, .. }) => Ok(snapshot),
@@ -139,7 +141,7 @@ impl Cluster {
     pub fn launch(&mut self, ids: impl IntoIterator<Item = u32>) {
         for id in ids {
             let seeds = (0..SEEDS).map(|seed| (PeerId(seed), self.address(seed))).collect();
-            let config = Config { domain: format!("rack{id}"), seeds, settings: self.settings };
+            let config = Config { domain: format!("rack{id}"), cell: None, seeds, settings: self.settings };
             let listen =
                 net::Config { id: PeerId(id), listen: self.address(id), advertise: None, credentials: None };
             let host = Host::real(self.directory(id));

@@ -72,7 +72,7 @@ fn status(error: &Error) -> StatusCode {
         | Error::RawRows(_)
         | Error::BadRows(_) => StatusCode::BAD_REQUEST,
         Error::Unauthorized => StatusCode::UNAUTHORIZED,
-        Error::Forbidden => StatusCode::FORBIDDEN,
+        Error::Forbidden | Error::ForeignProducer => StatusCode::FORBIDDEN,
         Error::UnknownTable(_)
         | Error::MadeLater { .. }
         | Error::UnknownSnapshot { .. }
@@ -81,6 +81,7 @@ fn status(error: &Error) -> StatusCode {
         Error::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
         Error::Overloaded => StatusCode::TOO_MANY_REQUESTS,
         Error::TooFewPeers
+        | Error::DisksFull
         | Error::NoMeetingPlace
         | Error::RangeUnavailable(_)
         | Error::Expired(_)

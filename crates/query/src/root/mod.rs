@@ -95,7 +95,7 @@ impl Root {
     /// If stripes are deleted from under a round, the catalog tells whether it needed any of their rows.
     async fn round_of_retained(&self, job: &Job, ask: Option<&Ask>) -> Result<Gathered, Failure> {
         let catalog = &self.node.catalog;
-        let mut view = catalog.view_at(self.snapshot, None).await?;
+        let mut view = self.view_at(self.snapshot).await?;
         loop {
             match crate::relay::horizon(&view, job, self.snapshot) {
                 Ok(None) => {}
@@ -110,11 +110,20 @@ impl Root {
                 }
             }
             match self.round(&view, job, ask).await {
-                Err(Failure::Dropped) => view = catalog.view_at(catalog.latest().await?, None).await?,
+                Err(Failure::Dropped) => view = self.view_at(catalog.latest().await?).await?,
                 outcome => return outcome,
             }
             view.retention(job.table).ok_or(Failure::Dropped)?;
         }
+    }
+
+    /// A view that is at least so new, and still has the query's snapshot in its history.
+    async fn view_at(&self, snapshot: Snapshot) -> Result<Arc<View>, Failure> {
+        let view = self.node.catalog.view_at(snapshot, None).await?;
+        if view.has_lost(self.snapshot) {
+            return Err(Failure::Data(self.abort(QueryError::LostSnapshot(self.snapshot))));
+        }
+        Ok(view)
     }
 
     async fn round(&self, view: &Arc<View>, job: &Job, ask: Option<&Ask>) -> Result<Gathered, Failure> {
@@ -127,10 +136,12 @@ impl Root {
         };
         let origin = Origin { claim, round: number, options: self.options };
         let altered = self.tables.table_by_id(job.table).map(|it| it.schema.altered()).unwrap_or_default();
-        let round = &Round { origin, snapshot: self.snapshot, altered, job, ask, earlier: None, census_only };
         let ask_cell = async |(cell, relays)| {
             let earlier = self.answered.lock().get(&(name, cell)).cloned();
-            let mut gathered = self.ask_cell(view, cell, relays, &Round { earlier, ..round.clone() }).await?;
+            let (job, ask) = (job.clone(), ask.clone());
+            let round =
+                Round { origin, cell, snapshot: self.snapshot, altered, job, ask, earlier, census_only };
+            let mut gathered = self.ask_cell(view, relays, &round).await?;
             if gathered.lost.is_empty() && !census_only {
                 let avoided = Arc::new(std::mem::take(&mut gathered.avoided));
                 let mut answered = self.answered.lock();
@@ -142,7 +153,7 @@ impl Root {
             }
             Ok(gathered)
         };
-        let cells = relays::of_all_cells(view, self.node.net.me(), round.ask.page());
+        let cells = relays::of_all_cells(view, self.node.net.me(), ask.page());
         let mut gathered = Gathered::all(cells.into_iter().map(ask_cell).collect(), &self.node).await?;
         gathered.merge(&self.node).await?;
         Ok(gathered)
@@ -153,7 +164,6 @@ impl Root {
     async fn ask_cell(
         &self,
         view: &Arc<View>,
-        cell: CellId,
         mut relays: Vec<PeerId>,
         round: &Round,
     ) -> Result<Gathered, Failure> {
@@ -163,11 +173,12 @@ impl Root {
         relays.truncate(RELAYS);
         relays.extend((!relays.contains(&me)).then_some(me));
         let ask_first_of = async |relays: &[PeerId]| {
-            let ask = async |relay| Ok((relay, self.ask_relay(relay, cell, round, meter).await?));
+            let ask = async |relay| Ok((relay, self.ask_relay(relay, round, meter).await?));
             first_of(relays, |relay, _| ask(relay), |relay| node.net.stalled(relay)).await
         };
         // Where there is one cell, each root is its own relay, and saves a hop.
-        let (mut asked, mut gathered) = if view.cells().len() == 1 && round.ask.page() == 0 && is_fit {
+        let is_only_cell = view.cells().len() == 1 && view.cell() == round.cell;
+        let (mut asked, mut gathered) = if is_only_cell && round.ask.page() == 0 && is_fit {
             (me, round.relay(node, view).await?)
         } else {
             relays.sort_by_cached_key(|&relay| node.net.health(relay) != Health::Up);
@@ -175,7 +186,7 @@ impl Root {
         };
         while !gathered.lost.is_empty() {
             relays.retain(|&relay| relay != asked);
-            let Some(better) = self.relay_that_lacks_nothing(&relays, cell, round, meter).await else {
+            let Some(better) = self.relay_that_lacks_nothing(&relays, round, meter).await else {
                 break;
             };
             relays.sort_by_key(|&relay| relay != better);
@@ -185,16 +196,10 @@ impl Root {
         Ok(gathered)
     }
 
-    async fn ask_relay(
-        &self,
-        relay: PeerId,
-        cell: CellId,
-        round: &Round,
-        meter: &Meter,
-    ) -> Result<Gathered, Failure> {
+    async fn ask_relay(&self, relay: PeerId, round: &Round, meter: &Meter) -> Result<Gathered, Failure> {
         let node = &*self.node;
         match relay == node.net.me() {
-            true => round.relay(node, &node.catalog.cell_view(cell, round.needed_view()).await?).await,
+            true => round.relay(node, &node.catalog.cell_view(round.cell, round.needed_view()).await?).await,
             false => node.net.call_metered(relay, round.clone(), meter).await?,
         }
     }
@@ -203,12 +208,11 @@ impl Root {
     async fn relay_that_lacks_nothing(
         &self,
         relays: &[PeerId],
-        cell: CellId,
         round: &Round,
         meter: &Meter,
     ) -> Option<PeerId> {
         let census = &Round { census_only: true, ..round.clone() };
-        let ask = |&relay: &PeerId| async move { (relay, self.ask_relay(relay, cell, census, meter).await) };
+        let ask = |&relay: &PeerId| async move { (relay, self.ask_relay(relay, census, meter).await) };
         let mut replies: FuturesUnordered<_> = relays.iter().map(ask).collect();
         let first = async {
             loop {
@@ -253,7 +257,7 @@ impl Root {
 
     fn version_of(&self, lookup: &Table) -> Version {
         let snapshot = self.tables.lookup_unchanged_since(lookup.id, self.snapshot);
-        Version { table: lookup.id, columns: lookup.schema.columns().len(), snapshot }
+        Version { table: lookup.id, altered: lookup.schema.altered(), snapshot }
     }
 
     /// The first reason stands, but lost ranges add up.
