@@ -5,6 +5,7 @@
 //! not ordered. This crate knows nothing of what the requests mean, nor of who belongs to the cluster beyond
 //! whose certificate is valid.
 
+mod backlog;
 mod batches;
 mod call;
 mod connection;
@@ -79,6 +80,7 @@ struct Shared {
     observer: RwLock<Option<call::Observer>>,
     /// Locked last, if a link is too.
     estimates: Mutex<flow::Estimates<PeerId>>,
+    backlog: Mutex<backlog::Backlog>,
     stopped: watch::Sender<bool>,
     /// The address of another process that has taken this one's place.
     twin: watch::Sender<Option<String>>,
@@ -106,6 +108,7 @@ impl Net {
             handlers: RwLock::default(),
             observer: RwLock::default(),
             estimates: Mutex::default(),
+            backlog: Mutex::default(),
             stopped: watch::Sender::new(false),
             twin: watch::Sender::default(),
             bytes_sent: AtomicU64::new(0),
