@@ -11,12 +11,14 @@ Most got `bad_sql` and a message of DataFusion's, though nothing was wrong with 
 | `SELECT log.k ... USING (k) GROUP BY k` | The key was a `coalesce` | It is the side's column (bug 33) |
 | `k <> 0 AND x = 10 / k` in a join or under `EXISTS` | The key was computed before its guard, also in joins over the aggregate | A key that can fail is NULL where the tests of its own side fail |
 | `CASE` guarding the key into a look-up table of over 1 MiB | The test of which part a row belongs to computed the key for every row | Rows whose key fails belong to the last part, where the query's own guards apply |
-| A join to a look-up table of over a million rows | The limit of an answer held for all that the root computes | On the way to an answer there may be 16,777,216 rows, in the same 128 MiB |
+| A join to a look-up table of over a million rows | The limit of an answer held for all that the root computes | On the way to an answer there may be 16,777,216 rows, in the same 128 MiB. The join's index takes half the memory, and one of over a million entries is sent in parts |
 | 50 or more `ELSE CASE` | The parser recursed | The chain is read in a loop |
 | `1e4` as an argument, and `-rank() OVER (...)` | A call was typed before the literal or the rank had one of our types | Both have one from the start |
 | A window ordered by an interval, a time of day or an address | DataFusion has no `RANGE` of these | It runs as the equal `GROUPS` frame |
 
 A key is guarded by the tests of its own side. One that only a test of both sides would guard, as in `s.id = log.k AND s.x = 10 / log.k`, is still computed for every row, as it is in PostgreSQL's joins by hashing.
+
+With the default memory, a full look-up table of 4.19 million integers was joined in 2 s. A join that also keeps its unmatched rows got `overloaded`.
 
 Jobs have a new operation, `OrNull`, so the wire's format has changed. It finds the rows to blame by halving a batch, which is slow if many keys fail and they do not come from one coded column.
 

@@ -21,9 +21,6 @@ use crate::{Comparison, Error, Expr, Job, Literal, Node, Op, Result, ValueType};
 /// Each is a scan of the log.
 pub(super) const MAX_BRANCHES: usize = 64;
 
-/// About what a row with a short key takes while the layers are made.
-const ROW_BYTES: usize = 48;
-
 pub(super) fn too_many_matches() -> Error {
     Error::Unsupported(format!(
         "a join in which one row of a log may meet more than {MAX_BRANCHES} others, unless the log is aggregated first,"
@@ -38,6 +35,7 @@ impl Other {
         assert!(!columns.is_empty(), "rows are counted by their columns");
         let typed = |array: &ArrayRef| {
             let ty = ValueType::from_arrow(array.data_type())?;
+            checkpoint(array.len() * size_of::<i64>())?;
             Ok((ty, conform(array, ty)?))
         };
         columns.iter().map(typed).collect::<Result<_>>().map(Self)
@@ -61,6 +59,12 @@ impl Other {
 
     /// For an expression in which its columns come after `width` others.
     fn evaluate(&self, expr: &Expr, width: usize) -> Result<ArrayRef> {
+        if let Some(column) =
+            expr.unwidened().as_column().filter(|_| expr.ty.is_integer() && expr.unwidened().ty.is_integer())
+        {
+            return Ok(self.0[usize::from(column.0) - width].1.clone());
+        }
+        checkpoint(self.rows() * size_of::<i128>())?;
         let unread = std::iter::repeat_n(&self.0[0].1, width);
         let columns: Vec<_> = unread.chain(self.0.iter().map(|(_, values)| values)).cloned().collect();
         conform(&expr.evaluate(&columns, self.rows())?, expr.ty)
@@ -99,35 +103,40 @@ impl Layers {
     /// The left side has `width` columns. If `two_suffice`, a row's matches after its second may be left out.
     pub fn new(other: Other, width: usize, on: &[Expr], two_suffice: bool) -> Result<Self> {
         let condition = Condition::new(on, width)?;
-        checkpoint(other.rows() * ROW_BYTES)?;
         let of = |expr: &Expr| other.evaluate(expr, width);
         let keys = condition.keys.iter().map(|(_, right)| of(right)).collect::<Result<Vec<_>>>()?;
         let mut ends: Vec<_> = keys.iter().map(|key| [key.clone(), key.clone()]).collect();
         let with = |last: &ArrayRef| keys_of(&[&keys[..], std::slice::from_ref(last)].concat(), other.rows());
         let (starts, stops) = match &condition.within {
-            None => keys_of(&keys, other.rows()).map(|keys| (keys.clone(), past(&keys)))?,
-            Some((_, Span::Subnet(subnet))) => of_subnets(&keys_of(&keys, other.rows())?, &of(subnet)?)?,
+            None => (keys_of(&keys, other.rows())?, None),
+            Some((_, Span::Subnet(subnet))) => {
+                let (starts, stops) = of_subnets(&keys_of(&keys, other.rows())?, &of(subnet)?)?;
+                (starts, Some(stops))
+            }
             Some((_, Span::Between(low, high))) => {
                 let [lows, highs] = [of(&low.value)?, of(&high.value)?];
                 let (starts, stops) = (with(&lows)?, with(&highs)?);
                 ends.push([lows, highs]);
                 (
-                    if low.is_included { starts } else { past(&starts) },
-                    if high.is_included { past(&stops) } else { stops },
+                    if low.is_included { starts } else { past(&starts)? },
+                    Some(if high.is_included { past(&stops)? } else { stops }),
                 )
             }
         };
         let two_suffice = two_suffice && condition.within.is_none() && condition.rest.is_empty();
         let layer = |rows: Vec<u32>| {
-            let search = condition.search();
-            let bounds = rows.iter().flat_map(|&row| {
-                let stop = (search != Search::Equal).then(|| stops.value(row as usize));
-                [starts.value(row as usize)].into_iter().chain(stop)
-            });
-            let bounds = BinaryArray::from_iter_values(bounds.collect::<Vec<_>>());
-            Layer { index: Index { search, bounds }, rows: rows.into() }
+            let of_row =
+                |&row: &u32| [&starts].into_iter().chain(&stops).map(move |ends| ends.value(row as usize));
+            let each = || rows.iter().flat_map(of_row);
+            let mut bounds = builder(each().count(), each().map(<[u8]>::len).sum())?;
+            each().for_each(|bound| bounds.append_value(bound));
+            Ok(Layer {
+                index: Index { search: condition.search(), bounds: bounds.finish() },
+                rows: rows.into(),
+            })
         };
-        let layers = deal(&starts, &stops, two_suffice)?.into_iter().map(layer).collect();
+        let layers =
+            deal(&starts, stops.as_ref(), two_suffice)?.into_iter().map(layer).collect::<Result<_>>()?;
         Ok(Self { other, width, condition, ends, layers })
     }
 
@@ -212,16 +221,26 @@ fn range(sought: &Expr, [lows, highs]: &[ArrayRef; 2], rows: &UInt32Array) -> Op
     Job::new(TableId(0), &tests, Vec::new(), Vec::new()).filters.is_empty().then_some(tests)
 }
 
+/// With just the room for so many keys, of so many bytes in all.
+fn builder(keys: usize, bytes: usize) -> Result<BinaryBuilder> {
+    checkpoint(keys * size_of::<i32>() + bytes)?;
+    Ok(BinaryBuilder::with_capacity(keys, bytes))
+}
+
 fn keys_of(columns: &[ArrayRef], rows: usize) -> Result<BinaryArray> {
-    checkpoint(columns.iter().map(|column| 2 * column.get_buffer_memory_size()).sum())?;
-    let (columns, mut keys, mut key) = (KeyColumns::new(columns, false)?, BinaryBuilder::new(), Vec::new());
+    let bytes =
+        columns.iter().map(|column| column.to_data().get_slice_memory_size()).sum::<Result<_, _>>()?;
+    checkpoint(bytes)?;
+    let (columns, mut keys, mut key) = (KeyColumns::new(columns, false)?, builder(rows, bytes)?, Vec::new());
     (0..rows).for_each(|row| keys.append_option(columns.write(row, &mut key).map(|()| &key)));
     Ok(keys.finish())
 }
 
 /// For each key, something greater that is less than any greater key.
-fn past(keys: &BinaryArray) -> BinaryArray {
-    keys.iter().map(|key| key.map(|key| [key, &[0]].concat())).collect()
+fn past(keys: &BinaryArray) -> Result<BinaryArray> {
+    let mut greater = builder(keys.len(), keys.values().len() + keys.len())?;
+    greater.extend(keys.iter().map(|key| key.map(|key| [key, &[0]].concat())));
+    Ok(greater.finish())
 }
 
 fn of_subnets(keys: &BinaryArray, subnets: &ArrayRef) -> Result<(BinaryArray, BinaryArray)> {
@@ -237,25 +256,33 @@ fn of_subnets(keys: &BinaryArray, subnets: &ArrayRef) -> Result<(BinaryArray, Bi
             }));
         }
     }
-    Ok((firsts.finish(), past(&lasts.finish())))
+    Ok((firsts.finish(), past(&lasts.finish())?))
 }
 
 /// Deals the rows, in the order of their starts, each to the first layer that has ended by then. No fewer layers would do.
-fn deal(starts: &BinaryArray, stops: &BinaryArray, two_suffice: bool) -> Result<Vec<Vec<u32>>> {
-    let covers_keys =
-        |&row: &usize| starts.is_valid(row) && stops.is_valid(row) && starts.value(row) < stops.value(row);
-    let mut rows: Vec<usize> = (0..starts.len()).filter(covers_keys).collect();
-    rows.sort_by_key(|&row| starts.value(row));
+/// Without `stops`, each row covers just its start.
+fn deal(starts: &BinaryArray, stops: Option<&BinaryArray>, two_suffice: bool) -> Result<Vec<Vec<u32>>> {
+    let start = |row: u32| starts.value(row as usize);
+    let covers_keys = |&row: &u32| {
+        let is_open =
+            |stops: &BinaryArray| stops.is_valid(row as usize) && start(row) < stops.value(row as usize);
+        starts.is_valid(row as usize) && stops.is_none_or(is_open)
+    };
+    checkpoint(2 * starts.len() * size_of::<u32>())?;
+    let mut rows: Vec<u32> = (0..starts.len() as u32).filter(covers_keys).collect();
+    rows.sort_unstable_by_key(|&row| (start(row), row));
     let mut layers = vec![Vec::new()];
     for row in rows {
-        let has_ended = |layer: &Vec<u32>| {
-            layer.last().is_none_or(|&last| stops.value(last as usize) <= starts.value(row))
+        let is_before = |&last: &u32| match stops {
+            Some(stops) => stops.value(last as usize) <= start(row),
+            None => start(last) < start(row),
         };
+        let has_ended = |layer: &Vec<u32>| layer.last().is_none_or(is_before);
         match (layers.iter().position(has_ended), layers.len()) {
-            (Some(layer), _) => layers[layer].push(row as u32),
+            (Some(layer), _) => layers[layer].push(row),
             (None, 2) if two_suffice => {}
             (None, MAX_BRANCHES) => return Err(too_many_matches()),
-            (None, _) => layers.push(vec![row as u32]),
+            (None, _) => layers.push(vec![row]),
         }
     }
     Ok(layers)

@@ -9,6 +9,8 @@ use crate::{Error, Expr, Job, Map, Node, Op, Result, ValueType};
 const PART_BYTES: usize = 1 << 20;
 /// What they may take if they cannot be split, as when one string is long.
 const MOST_BYTES: usize = 8 << 20;
+/// A longer map is split however well it would compress, since packing and unpacking it would take too much memory.
+const MOST_ENTRIES: usize = 1 << 20;
 /// A split helps only the maps of one join, and only if their values are of even length.
 const SPLITS: usize = 2;
 
@@ -36,7 +38,11 @@ fn lookups(job: &Job) -> Result<Vec<Lookup<'_>>> {
     let (mut pending, mut found) = (job.expressions().collect::<Vec<_>>(), Vec::new());
     while let Some(expr) = pending.pop() {
         if let Node::Apply(Op::Lookup(map), key) = &expr.node {
-            found.push(Lookup { map, key, bytes: map.packed_bytes()? });
+            let bytes = match map.known_len() {
+                Some(entries) if entries > MOST_ENTRIES => entries * (2 * PART_BYTES / MOST_ENTRIES),
+                _ => map.packed_bytes()?,
+            };
+            found.push(Lookup { map, key, bytes });
         }
         pending.extend(expr.operands());
     }

@@ -63,6 +63,11 @@ impl Map {
         Self(Arc::new(Forms { entries: Entries { index, places, values }.into(), ..Forms::default() }))
     }
 
+    /// How many entries it has, unless it has yet to be unpacked.
+    pub(crate) fn known_len(&self) -> Option<usize> {
+        self.0.entries.get().map(|entries| entries.places.len())
+    }
+
     /// Its size on the wire. The first call packs it.
     pub(crate) fn packed_bytes(&self) -> Result<usize> {
         if let (Some(entries), None) = (self.0.entries.get(), self.0.packed.get()) {
@@ -106,7 +111,10 @@ impl Map {
 
 impl PartialEq for Map {
     fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0) || self.packed() == other.packed()
+        // A map that is too long to pack whole is still compared with its parts.
+        let may_be_equal =
+            self.known_len().zip(other.known_len()).is_none_or(|(ours, theirs)| ours == theirs);
+        Arc::ptr_eq(&self.0, &other.0) || may_be_equal && self.packed() == other.packed()
     }
 }
 
