@@ -107,10 +107,12 @@ def operators():
     forms |= {f"({{0}} {op} {{1}})": [ADDRESSES] * 2 for op in [">>", ">>="]}
     # Which way AT TIME ZONE converts depends on whether PostgreSQL's type has a zone.
     times = ["{0}", "({0})::TIMESTAMPTZ", "({0} AT TIME ZONE 'UTC')", "(({0})::TIMESTAMPTZ + INTERVAL '1 day')", "date_trunc('day', {0})",
-             "coalesce({0}, ({0})::TIMESTAMPTZ)", "(({0})::TIMESTAMPTZ)::TIMESTAMP", "(CASE WHEN true THEN {0} ELSE to_timestamp(0) END)"]
+             "coalesce({0}, ({0})::TIMESTAMPTZ)", "nullif({0}, to_timestamp(0))",
+             "(({0})::TIMESTAMPTZ)::TIMESTAMP", "(CASE WHEN true THEN {0} ELSE to_timestamp(0) END)"]
     forms |= {f"({time} AT TIME ZONE {{1}})": [["timestamp", "timestamp", "date"], ["zone"]] for time in times}
     # Spellings that the parser or DataFusion would misread.
     forms |= {"(- {0} ^ 2)": [["few", "money"]], "(~{0})": [INTEGERS], "({0} ISNULL)": [PLAIN], "({0} NOTNULL)": [PLAIN],
+              "trim(TRAILING {0}, {1})": [text] * 2, "greatest({0}, 1e4)": [NUMBERS], "(div({0}, 2) / 2)": [["few"]],
               "trim(LEADING FROM {0})": [text], "substr({0}, '2')": [text], "extract('doy' FROM {0})": [["date"]],
               "({0} <> ALL (ARRAY[{1}, {2}]))": [["few"]] * 3, "({0} = ANY (ARRAY[{1}, {2}]))": [["few"]] * 3,
               "({0} + -INTERVAL '1 day 2 hours')": [["timestamp"]], "({0} - INTERVAL '90' MINUTE)": [["timestamp"]],

@@ -9,6 +9,7 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{self as logical, Expr, JoinType, LogicalPlan, Operator, lit};
+use layout::ColumnId;
 
 use super::{Cutter, Rows, reads_rows};
 use crate::above::flatten_inner_joins;
@@ -185,11 +186,20 @@ pub(super) fn without_unread_columns(mut parts: Parts) -> Result<Parts> {
 }
 
 /// The column of the log that a key shows in full: by itself, or as the column of another table that a join equates with it.
-pub(super) fn whole_column<'a>(key: &'a Expr, joins: &'a [Join]) -> Option<&'a str> {
+/// `input` has the columns that the key reads.
+pub(super) fn whole_column<'a>(key: &'a Expr, input: &DFSchema, joins: &'a [Join]) -> Option<&'a str> {
+    let widens = |cast: &Expr| {
+        let converted = aggregate::Expr::from_logical(cast, input, &|_| Some(ColumnId(0)));
+        converted.is_ok_and(|cast| cast.unwidened().as_column().is_some())
+    };
     let keeps_all = |ty: &DataType| ty.is_string() || is_address(ty) || matches!(ty, DataType::Timestamp(..));
     match (key, joins.split_last()) {
-        (Expr::Cast(cast), _) if keeps_all(cast.field.data_type()) || !joins.is_empty() => {
-            whole_column(&cast.expr, joins)
+        (Expr::Cast(cast), _) if keeps_all(cast.field.data_type()) || !joins.is_empty() || widens(key) => {
+            whole_column(&cast.expr, input, joins)
+        }
+        // `AT TIME ZONE`.
+        (Expr::ScalarFunction(call), _) if matches!(call.name(), "timezone" | "local_time") => {
+            whole_column(call.args.last()?, input, joins)
         }
         (Expr::Column(column), None) => Some(&column.name),
         (Expr::Column(column), Some((join, earlier))) => {
@@ -200,11 +210,11 @@ pub(super) fn whole_column<'a>(key: &'a Expr, joins: &'a [Join]) -> Option<&'a s
                     .flat_map(|[a, b]| [(a, b), (b, a)])
                     .find_map(|(a, b)| ours(b).filter(|_| a == column))
             };
-            whole_column(ours(column).or_else(equated)?, earlier)
+            whole_column(ours(column).or_else(equated)?, &join.input, earlier)
         }
         // The column that `USING` makes.
         (Expr::ScalarFunction(call), Some(_)) if call.name() == "coalesce" => {
-            call.args.iter().find_map(|side| whole_column(side, joins))
+            call.args.iter().find_map(|side| whole_column(side, input, joins))
         }
         _ => None,
     }
