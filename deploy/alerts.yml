@@ -85,7 +85,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.protocol }} listener of {{ $labels.instance }} drops records: {{ $labels.reason }}"}
       - alert: ShardcountRecordsRejected
-        expr: increase(shardcount_listener_dropped_total{reason=~"not_allowed|malformed|no_template"}[10m]) > 0
+        expr: increase(shardcount_listener_dropped_total{reason=~"not_allowed|malformed|no_template|no_rate"}[10m]) > 0
         for: 30m
         labels: {severity: info}
         annotations: {summary: "The {{ $labels.protocol }} listener of {{ $labels.instance }} cannot use what it is sent: {{ $labels.reason }}"}

@@ -16,6 +16,8 @@ pub enum Loss {
     Malformed,
     /// A set of flows whose template has not been seen.
     NoTemplate,
+    /// A flow whose sampler has not announced its rate.
+    NoRate,
     QueueFull,
     /// Datagrams that the kernel dropped before they were read.
     SocketFull,
@@ -24,10 +26,11 @@ pub enum Loss {
     Refused,
 }
 
-const LOSSES: [(Loss, &str); 7] = [
+const LOSSES: [(Loss, &str); 8] = [
     (Loss::NotAllowed, "not_allowed"),
     (Loss::Malformed, "malformed"),
     (Loss::NoTemplate, "no_template"),
+    (Loss::NoRate, "no_rate"),
     (Loss::QueueFull, "queue_full"),
     (Loss::SocketFull, "socket_full"),
     (Loss::TooManyConnections, "too_many_connections"),

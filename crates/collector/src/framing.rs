@@ -5,8 +5,8 @@ use std::io;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
 
 const LONGEST_MESSAGE: u64 = 64 << 10;
-/// Enough for any length that is meant seriously, and the space after it.
-const LENGTH_BYTES: u64 = 10;
+/// Enough for any length that is meant seriously.
+const LENGTH_BYTES: u64 = 9;
 
 #[derive(Debug, PartialEq)]
 pub enum Frame {
@@ -15,24 +15,70 @@ pub enum Frame {
     Broken,
 }
 
-/// `None` at the end of the stream.
-pub async fn next(stream: &mut (impl AsyncBufRead + Unpin)) -> io::Result<Option<Frame>> {
-    let mut bytes = Vec::new();
-    let Some(first) = stream.fill_buf().await?.first() else { return Ok(None) };
-    if first.is_ascii_digit() {
-        while bytes.last().is_none_or(u8::is_ascii_digit) && (bytes.len() as u64) < LENGTH_BYTES {
-            let Ok(byte) = stream.read_u8().await else { return Ok(Some(Frame::Broken)) };
-            bytes.push(byte);
-        }
-        if let Some(length) = bytes.strip_suffix(b" ").and_then(|n| str::from_utf8(n).ok()?.parse().ok()) {
-            return Ok(Some(counted(stream, length).await.unwrap_or(Frame::Broken)));
-        }
-    }
-    Ok(Some(line(stream, bytes).await.unwrap_or(Frame::Broken)))
+/// What a connection's messages so far say of a number at the start of a line.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Framing {
+    #[default]
+    Unknown,
+    Lines,
+    Counted,
 }
 
-async fn counted(stream: &mut (impl AsyncBufRead + Unpin), length: u64) -> io::Result<Frame> {
-    let (mut rest, mut bytes) = (stream.take(length), Vec::new());
+/// `None` at the end of the stream.
+pub async fn next(
+    stream: &mut (impl AsyncBufRead + Unpin),
+    framing: &mut Framing,
+) -> io::Result<Option<Frame>> {
+    if stream.fill_buf().await?.is_empty() {
+        return Ok(None);
+    }
+    Ok(Some(frame(stream, framing).await.unwrap_or(Frame::Broken)))
+}
+
+async fn frame(stream: &mut (impl AsyncBufRead + Unpin), framing: &mut Framing) -> io::Result<Frame> {
+    let mut bytes = Vec::new();
+    while (bytes.len() as u64) < LENGTH_BYTES && take_if(stream, &mut bytes, u8::is_ascii_digit).await? {}
+    let length = str::from_utf8(&bytes).ok().and_then(|digits| digits.parse::<u64>().ok());
+    if let Some(length) = length
+        && take_if(stream, &mut bytes, |&byte| byte == b' ').await?
+    {
+        let start = bytes.len();
+        // A message's second line may begin with a number too, and that must not swallow the messages after it.
+        let is_length = *framing == Framing::Counted
+            || length > 2
+                && (*framing == Framing::Unknown || length <= LONGEST_MESSAGE)
+                && take_if(stream, &mut bytes, |&byte| byte == b'<').await?
+                && take_if(stream, &mut bytes, u8::is_ascii_digit).await?;
+        if is_length {
+            *framing = Framing::Counted;
+            return counted(stream, length, bytes.split_off(start)).await;
+        }
+    }
+    if *framing == Framing::Unknown {
+        *framing = Framing::Lines;
+    }
+    line(stream, bytes).await
+}
+
+/// Moves the stream's next byte to `bytes` if it is wanted.
+async fn take_if(
+    stream: &mut (impl AsyncBufRead + Unpin),
+    bytes: &mut Vec<u8>,
+    is_wanted: fn(&u8) -> bool,
+) -> io::Result<bool> {
+    let Some(byte) = stream.fill_buf().await?.first().copied().filter(is_wanted) else { return Ok(false) };
+    stream.consume(1);
+    bytes.push(byte);
+    Ok(true)
+}
+
+/// `bytes` are the first of the message.
+async fn counted(
+    stream: &mut (impl AsyncBufRead + Unpin),
+    length: u64,
+    mut bytes: Vec<u8>,
+) -> io::Result<Frame> {
+    let mut rest = stream.take(length - bytes.len() as u64);
     if length > LONGEST_MESSAGE {
         return tokio::io::copy_buf(&mut rest, &mut tokio::io::sink()).await.map(|_| Frame::Broken);
     }
@@ -64,7 +110,8 @@ mod tests {
         for buffer in [1, 7, 1 << 20] {
             let (mut stream, mut frames) =
                 (tokio::io::BufReader::with_capacity(buffer, text.as_bytes()), vec![]);
-            while let Some(frame) = next(&mut stream).await.unwrap() {
+            let mut framing = Framing::default();
+            while let Some(frame) = next(&mut stream, &mut framing).await.unwrap() {
                 frames.push(frame);
             }
             let lines = [whole("7\n"), whole("12:00 up\n"), whole("<4>c\n"), Frame::Broken];

@@ -18,7 +18,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::counters::{Counters, Loss};
-use crate::framing::{self, Frame};
+use crate::framing::{self, Frame, Framing};
 use crate::parse::{Arrival, Parser};
 use crate::queue::Queue;
 use crate::record::{Record, Time};
@@ -94,7 +94,8 @@ impl Receiver {
 
     async fn stream(&self, stream: TcpStream, sender: SocketAddr) {
         let (mut parser, mut stream) = (Parser::new(self.listener.protocol), BufReader::new(stream));
-        while let Ok(Some(frame)) = framing::next(&mut stream).await {
+        let mut framing = Framing::default();
+        while let Ok(Some(frame)) = framing::next(&mut stream, &mut framing).await {
             match frame {
                 // Some senders end a counted message with a newline as well.
                 Frame::Whole(bytes) if bytes.trim_ascii().is_empty() => {}

@@ -2,6 +2,7 @@
 //! bound what they may take, and choose the fields.
 
 mod netflow;
+mod sets;
 mod sflow;
 mod syslog;
 #[cfg(test)]
@@ -46,7 +47,25 @@ impl Parser {
     }
 }
 
-/// What a sampled count stands for.
-fn scaled(count: u64, sampling: u32) -> Result<i64, Loss> {
-    count.checked_mul(sampling.into()).and_then(|count| count.try_into().ok()).ok_or(Loss::Malformed)
+/// An exporter looked at so many packets `of` so many.
+#[derive(Clone, Copy)]
+struct Rate {
+    taken: u64,
+    of: u64,
+}
+
+impl Rate {
+    fn new(taken: u64, of: u64) -> Option<Self> {
+        (1..=of).contains(&taken).then_some(Self { taken, of })
+    }
+
+    fn one_in(packets: u32) -> Self {
+        Self { taken: 1, of: packets.into() }
+    }
+
+    /// What a sampled count stands for, to the nearest whole number.
+    fn scale<T: TryFrom<u128>>(self, count: u64) -> Result<T, Loss> {
+        let [count, taken, of] = [count, self.taken, self.of].map(u128::from);
+        ((count * of + taken / 2) / taken).try_into().or(Err(Loss::Malformed))
+    }
 }

@@ -7,33 +7,30 @@ use std::net::{IpAddr, SocketAddr};
 use netflow_parser::variable_versions::field_value::FieldValue;
 use netflow_parser::variable_versions::ipfix::lookup::{IANAIPFixField as Field, IPFixField};
 use netflow_parser::variable_versions::{ipfix, v9};
-use netflow_parser::{NetflowPacket, NetflowParser};
 
-use super::{Arrival, Parsed, scaled};
+use super::sets::{Message, Reader, Set};
+use super::{Arrival, Parsed, Rate};
 use crate::counters::Loss;
 use crate::record::{Content, Flow, Record, Time};
 
 const MAX_EXPORTERS: usize = 256;
-const MAX_TEMPLATES: usize = 32;
-const MAX_FIELDS: usize = 128;
-/// No datagram has more bytes, so only fields of no length can make more values.
-const MAX_VALUES: usize = 1 << 16;
+const MAX_SAMPLERS: usize = 256;
 /// From 1900, where NTP's time starts, to 1970.
 const NTP_TO_UNIX_SECONDS: u32 = 2_208_988_800;
 
 #[derive(Default)]
 pub struct Exporters {
     /// By address, and by the number with which one device tells its parts apart.
-    known: HashMap<(SocketAddr, [u8; 4]), Exporter>,
+    known: HashMap<(SocketAddr, u32), Exporter>,
     datagrams: u64,
 }
 
 struct Exporter {
-    parser: NetflowParser,
+    reader: Reader,
     /// The number of its latest datagram among the listener's.
     last_heard: u64,
-    /// These two come in records of options, and hold for the flows that follow.
-    sampling: Option<u32>,
+    /// These come in records of options, and hold for the flows that follow. Each sampler's rate, the latest last.
+    rates: Vec<(Option<u64>, Rate)>,
     booted_ms: Option<u64>,
 }
 
@@ -45,14 +42,24 @@ struct Clock {
 }
 
 impl Exporters {
-    pub fn parse(&mut self, bytes: &[u8], arrival: Arrival) -> Vec<Parsed> {
-        let domain = match bytes {
-            [0, 9, ..] => bytes.get(16..20),
-            [0, 10, ..] => bytes.get(12..16),
-            _ => None,
-        };
-        let Some(&[a, b, c, d]) = domain else { return vec![Err(Loss::Malformed)] };
-        let key = (arrival.sender, [a, b, c, d]);
+    pub fn parse(&mut self, mut datagram: &[u8], arrival: Arrival) -> Vec<Parsed> {
+        let mut flows = Vec::new();
+        loop {
+            let Some(message) = Message::next(&mut datagram) else {
+                flows.push(Err(Loss::Malformed));
+                break;
+            };
+            self.exporter((arrival.sender, message.domain())).read(&message, &mut flows);
+            if datagram.is_empty() {
+                break;
+            }
+        }
+        let record =
+            |(time, flow)| Record { time, sender: arrival.sender.ip(), content: Content::Flow(flow) };
+        flows.into_iter().map(|flow| flow.map(record)).collect()
+    }
+
+    fn exporter(&mut self, key: (SocketAddr, u32)) -> &mut Exporter {
         if self.known.len() == MAX_EXPORTERS && !self.known.contains_key(&key) {
             let oldest = self.known.values().map(|exporter| exporter.last_heard).min();
             self.known.retain(|_, exporter| Some(exporter.last_heard) != oldest);
@@ -60,19 +67,7 @@ impl Exporters {
         let exporter = self.known.entry(key).or_insert_with(Exporter::new);
         self.datagrams += 1;
         exporter.last_heard = self.datagrams;
-
-        let (result, mut flows) = (exporter.parser.parse_bytes(bytes), Vec::new());
-        for packet in result.packets {
-            match packet {
-                NetflowPacket::V9(packet) => exporter.read_v9(packet, &mut flows),
-                NetflowPacket::IPFix(packet) => exporter.read_ipfix(packet, &mut flows),
-                _ => flows.push(Err(Loss::Malformed)),
-            }
-        }
-        flows.extend(result.error.map(|_| Err(Loss::Malformed)));
-        let record =
-            |(time, flow)| Record { time, sender: arrival.sender.ip(), content: Content::Flow(flow) };
-        flows.into_iter().map(|flow| flow.map(record)).collect()
+        exporter
     }
 }
 
@@ -80,58 +75,43 @@ type TimedFlow = Result<(Time, Flow), Loss>;
 
 impl Exporter {
     fn new() -> Self {
-        let parser = NetflowParser::builder()
-            .with_cache_size(MAX_TEMPLATES)
-            .with_max_field_count(MAX_FIELDS)
-            .with_max_records_per_flowset(MAX_VALUES)
-            .with_max_decoded_field_values_per_message(MAX_VALUES);
-        Self {
-            parser: parser.build().expect("no limit is 0"),
-            last_heard: 0,
-            sampling: None,
-            booted_ms: None,
-        }
+        Self { reader: Reader::new(), last_heard: 0, rates: Vec::new(), booted_ms: None }
     }
 
-    fn read_v9(&mut self, packet: v9::V9, flows: &mut Vec<TimedFlow>) {
-        let clock = Clock { seconds: packet.header.unix_secs, uptime_ms: Some(packet.header.sys_up_time) };
-        for set in packet.flowsets {
-            match set.body {
-                v9::FlowSetBody::Data(data) => {
-                    flows.extend(data.fields.into_iter().map(|fields| self.flow(&Fields::v9(fields), clock)));
+    fn read(&mut self, message: &Message, flows: &mut Vec<TimedFlow>) {
+        let clock = Clock { seconds: message.seconds(), uptime_ms: message.uptime_ms() };
+        for set in self.reader.sets(message) {
+            match set {
+                Ok(Set::Flows(records)) => {
+                    flows.extend(records.iter().map(|fields| self.flow(fields, clock)))
                 }
-                v9::FlowSetBody::OptionsData(data) => {
-                    data.fields.into_iter().for_each(|fields| self.note(&Fields::v9(fields.options_fields)));
-                }
-                v9::FlowSetBody::NoTemplate(_) => flows.push(Err(Loss::NoTemplate)),
-                _ => {}
+                Ok(Set::Options(records)) => records.iter().for_each(|fields| self.note(fields)),
+                Ok(Set::Templates(_)) => {}
+                Err(loss) => flows.push(Err(loss)),
             }
         }
     }
 
-    fn read_ipfix(&mut self, packet: ipfix::IPFix, flows: &mut Vec<TimedFlow>) {
-        let clock = Clock { seconds: packet.header.export_time, uptime_ms: None };
-        for set in packet.flowsets {
-            match set.body {
-                ipfix::FlowSetBody::Data(data) => {
-                    flows.extend(
-                        data.fields.into_iter().map(|fields| self.flow(&Fields::ipfix(fields), clock)),
-                    );
-                }
-                ipfix::FlowSetBody::V9Data(data) => {
-                    flows.extend(data.fields.into_iter().map(|fields| self.flow(&Fields::v9(fields), clock)));
-                }
-                ipfix::FlowSetBody::OptionsData(data) => {
-                    data.fields.into_iter().for_each(|fields| self.note(&Fields::ipfix(fields)));
-                }
-                ipfix::FlowSetBody::NoTemplate(_) => flows.push(Err(Loss::NoTemplate)),
-                _ => {}
-            }
-        }
+    /// `None` if the flow names a sampler whose rate has not come. Exporters that do not sample name none, or 0.
+    fn rate(&self, flow: &Fields) -> Option<Rate> {
+        let of = |sampler| self.rates.iter().find(|(other, _)| *other == sampler).map(|&(_, rate)| rate);
+        let latest = || self.rates.last().map_or(Rate::one_in(1), |&(_, rate)| rate);
+        flow.rate().or_else(|| match flow.sampler() {
+            None => Some(latest()),
+            Some(0) => of(Some(0)).or_else(|| Some(latest())),
+            sampler => of(sampler).or_else(|| of(None)),
+        })
     }
 
     fn note(&mut self, options: &Fields) {
-        self.sampling = options.sampling().or(self.sampling);
+        if let Some(rate) = options.rate() {
+            let sampler = options.sampler();
+            self.rates.retain(|(other, _)| *other != sampler);
+            if self.rates.len() == MAX_SAMPLERS {
+                self.rates.remove(0);
+            }
+            self.rates.push((sampler, rate));
+        }
         self.booted_ms = options.number(&[Field::SystemInitTimeMilliseconds]).or(self.booted_ms);
     }
 
@@ -142,8 +122,8 @@ impl Exporter {
         let (start, end) = (fields.micros(START, clock), fields.micros(END, clock));
         let time = Time::from_micros(end.unwrap_or(i128::from(clock.seconds) * 1_000_000));
 
-        let sampling = fields.sampling().or(self.sampling).unwrap_or(1);
-        let count = |names| fields.number(names).map(|count| scaled(count, sampling)).transpose();
+        let rate = self.rate(fields).ok_or(Loss::NoRate)?;
+        let count = |names| fields.number(names).map(|count| rate.scale(count)).transpose();
         let flow = Flow {
             in_interface: fields.number(&[Field::IngressInterface]),
             out_interface: fields.number(&[Field::EgressInterface]),
@@ -158,7 +138,7 @@ impl Exporter {
             tcp_flags: fields.number(&[Field::TcpControlBits]),
             bytes: count(&[Field::OctetDeltaCount, Field::OctetTotalCount])?,
             packets: count(&[Field::PacketDeltaCount, Field::PacketTotalCount])?,
-            sampling,
+            sampling: rate.scale(1)?,
             duration_ms: start.zip(end).and_then(|(start, end)| ((end - start) / 1000).try_into().ok()),
         };
         Ok((time.ok_or(Loss::Malformed)?, flow))
@@ -182,17 +162,21 @@ const END: [Field; 5] = [
 ];
 
 /// One record's standard fields. IPFIX kept version 9's numbers, so its names serve for both.
-struct Fields(Vec<(Field, FieldValue)>);
+pub struct Fields(Vec<(Field, FieldValue)>);
 
 impl Fields {
-    fn v9(fields: v9::V9FlowRecord) -> Self {
+    pub fn v9(fields: v9::V9FlowRecord) -> Self {
         Self(fields.into_iter().map(|(name, value)| (u16::from(name).into(), value)).collect())
     }
 
-    fn ipfix(fields: ipfix::IPFixFlowRecord) -> Self {
+    pub fn ipfix(fields: ipfix::IPFixFlowRecord) -> Self {
         let standard =
             |(name, value)| if let IPFixField::IANA(name) = name { Some((name, value)) } else { None };
         Self(fields.into_iter().filter_map(standard).collect())
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.len()
     }
 
     /// As it was sent. The library has a type for each kind of value, and not the same in both versions.
@@ -215,13 +199,31 @@ impl Fields {
         v6.filter(|address| !address.is_unspecified()).or(v4).or(v6)
     }
 
-    fn sampling(&self) -> Option<u32> {
-        let taken_and_skipped = || {
-            let taken: u32 = self.number(&[Field::SamplingPacketInterval])?;
-            taken.checked_add(self.number(&[Field::SamplingPacketSpace]).unwrap_or(0))?.checked_div(taken)
+    fn sampler(&self) -> Option<u64> {
+        self.number(&[Field::SelectorId, Field::SamplerId])
+    }
+
+    fn rate(&self) -> Option<Rate> {
+        const CERTAIN: u64 = 1 << 62;
+        let one_in = |name| Rate::new(1, self.number(&[name])?);
+        let taken_and_skipped = |taken, skipped| {
+            let taken: u64 = self.number(&[taken])?;
+            Rate::new(taken, taken.checked_add(self.number(&[skipped]).unwrap_or(0))?)
         };
-        let one_in = self.number(&[Field::SamplingInterval, Field::SamplerRandomInterval]);
-        one_in.or_else(taken_and_skipped).filter(|&one_in| one_in > 0)
+        let probability = || {
+            let bytes = self.bytes(Field::SamplingProbability)?;
+            let single = || Some(f32::from_be_bytes(bytes[..].try_into().ok()?).into());
+            let probability = bytes[..].try_into().ok().map(f64::from_be_bytes).or_else(single)?;
+            Rate::new((probability * CERTAIN as f64) as u64, CERTAIN)
+        };
+        one_in(Field::SamplingInterval)
+            .or_else(|| one_in(Field::SamplerRandomInterval))
+            .or_else(|| taken_and_skipped(Field::SamplingPacketInterval, Field::SamplingPacketSpace))
+            .or_else(|| taken_and_skipped(Field::SamplingTimeInterval, Field::SamplingTimeSpace))
+            .or_else(|| {
+                Rate::new(self.number(&[Field::SamplingSize])?, self.number(&[Field::SamplingPopulation])?)
+            })
+            .or_else(probability)
     }
 
     /// Since 1970.

@@ -8,7 +8,7 @@ use sflow_parser::models::record_flows::{HeaderProtocol, SampledHeader};
 use sflow_parser::models::{FlowData, FlowRecord, Interface, InterfaceExpanded};
 use sflow_parser::{SampleData, parse_datagram};
 
-use super::{Arrival, Parsed, scaled};
+use super::{Arrival, Parsed, Rate};
 use crate::counters::Loss;
 use crate::record::{Content, Flow, Record};
 
@@ -16,10 +16,35 @@ use crate::record::{Content, Flow, Record};
 const LARGEST_DATAGRAM: usize = 9216;
 /// Stands for the device itself. Above it, the top bits say that the rest is not an interface's number.
 const NO_INTERFACE: u32 = (1 << 30) - 1;
+/// The compact kind and the expanded one.
+const FLOW_SAMPLES: [usize; 2] = [1, 3];
 
 pub fn parse(bytes: &[u8], arrival: Arrival) -> Vec<Parsed> {
-    let datagram = Some(bytes).filter(|bytes| bytes.len() <= LARGEST_DATAGRAM).map(parse_datagram);
-    let Some(Ok(datagram)) = datagram else { return vec![Err(Loss::Malformed)] };
+    if bytes.len() > LARGEST_DATAGRAM {
+        return vec![Err(Loss::Malformed)];
+    }
+    let datagrams = one_for_each_flow(bytes).unwrap_or_else(|| vec![bytes.to_vec()]);
+    datagrams.iter().flat_map(|datagram| read(datagram, arrival)).collect()
+}
+
+/// A datagram for each sample of a flow, since the library gives up all of one for a single record that it dislikes.
+fn one_for_each_flow(bytes: &[u8]) -> Option<Vec<Vec<u8>>> {
+    let word = |bytes: &[u8], at: usize| Some(u32::from_be_bytes(*bytes.get(at..)?.first_chunk()?) as usize);
+    // The header's length depends on the kind of the agent's address: none, IPv4 or IPv6.
+    let (header, rest) = bytes.split_at_checked(20 + [0, 4, 16].get(word(bytes, 4)?)?)?;
+    let (count, mut rest, mut datagrams) = (word(rest, 0)?, &rest[4..], Vec::new());
+    for _ in 0..count {
+        let length = word(rest, 4)?.min(LARGEST_DATAGRAM).next_multiple_of(4);
+        let sample = rest.split_off(..8 + length)?;
+        if FLOW_SAMPLES.contains(&word(sample, 0)?) {
+            datagrams.push([header, &1u32.to_be_bytes(), sample].concat());
+        }
+    }
+    (word(bytes, 0)? == 5 && rest.is_empty()).then_some(datagrams)
+}
+
+fn read(bytes: &[u8], arrival: Arrival) -> Vec<Parsed> {
+    let Ok(datagram) = parse_datagram(bytes) else { return vec![Err(Loss::Malformed)] };
     let compact = |Interface(number)| Some(number).filter(|number| (1..NO_INTERFACE).contains(number));
     let expanded = |InterfaceExpanded { format, value }| compact(Interface(value)).filter(|_| format == 0);
     let flows = datagram.samples.into_iter().filter_map(|sample| match sample.sample_data {
@@ -65,7 +90,7 @@ fn flow(sampling: u32, interfaces: [Option<u32>; 2], records: Vec<FlowRecord>) -
             _ => {}
         }
     }
-    flow.bytes = length.map(|length| scaled(length.into(), sampling)).transpose()?;
+    flow.bytes = length.map(|length| Rate::one_in(sampling).scale(length.into())).transpose()?;
     Ok(flow)
 }
 

@@ -10,6 +10,8 @@ use crate::record::{Content, Message, Record, Time};
 /// Any will do, as a time without a year is not used, but the 29th of February must be in it.
 const LEAP_YEAR: i32 = 2000;
 
+type Parts<'a> = syslog_loose::Message<&'a str>;
+
 pub fn parse(bytes: &[u8], arrival: Arrival) -> Option<Record> {
     let text = String::from_utf8_lossy(bytes);
     let text = text.trim_end_matches(['\n', '\r', '\0']);
@@ -18,7 +20,9 @@ pub fn parse(bytes: &[u8], arrival: Arrival) -> Option<Record> {
     let bare = Message { facility: facility?.as_str(), severity: severity?.as_str(), ..Default::default() };
 
     let parsed = parse_message_with_year_exact_tz(text, |_| LEAP_YEAR, Some(Utc), Variant::Either);
-    let Ok(parsed) = parsed else {
+    // The library takes the minus of `-27.5 dBm` for a header without a time.
+    let Some(parsed) = parsed.ok().filter(|it| it.protocol != Protocol::RFC3164 || it.timestamp.is_some())
+    else {
         let content = Content::Message(Message { message: rest.into(), ..bare });
         return Some(Record { time: arrival.time, sender: arrival.sender.ip(), content });
     };
@@ -28,15 +32,44 @@ pub fn parse(bytes: &[u8], arrival: Arrival) -> Option<Record> {
         Some(time) => Time::from_micros(time.timestamp_micros().into())?,
         None => arrival.time,
     };
-    let data: String = parsed.structured_data.iter().map(ToString::to_string).collect();
+    let (data, message) = data_and_text(text.trim_end(), &parsed);
     let message = Message {
         host: parsed.hostname.map(String::from),
         app: parsed.appname.map(String::from),
-        pid: parsed.procid.map(|pid| pid.to_string()),
+        pid: pid(text, &parsed).map(String::from),
         msgid: parsed.msgid.map(String::from),
         data: Some(data).filter(|data| !data.is_empty()),
-        message: parsed.msg.trim_start_matches('\u{feff}').into(),
+        message: message.trim_start_matches('\u{feff}').into(),
         ..bare
     };
     Some(Record { time, sender: arrival.sender.ip(), content: Content::Message(message) })
+}
+
+/// As it was sent: the library makes 7 of `007`.
+fn pid<'a>(text: &'a str, parsed: &Parts) -> Option<&'a str> {
+    parsed.procid.as_ref()?;
+    if parsed.protocol != Protocol::RFC3164 {
+        return after_words(text, 4).split_whitespace().next();
+    }
+    let app = parsed.appname?;
+    let end = app.as_ptr().addr() + app.len() - text.as_ptr().addr();
+    Some(text[end..].strip_prefix('[')?.split_once(']')?.0)
+}
+
+/// The library passes over any minus after the header, and over elements that it cannot read. Those belong to the text.
+fn data_and_text<'a>(text: &'a str, parsed: &Parts<'a>) -> (String, &'a str) {
+    let data: String = parsed.structured_data.iter().map(ToString::to_string).collect();
+    if parsed.protocol == Protocol::RFC3164 {
+        let head = text[..text.len() - parsed.msg.len()].trim_end();
+        let start = head.strip_suffix('-').filter(|before| before.ends_with([' ', '\t', ':']));
+        return (data, start.map_or(parsed.msg, |before| &text[before.len()..]));
+    }
+    let rest = after_words(text, 6);
+    let passed = rest.strip_suffix(parsed.msg).unwrap_or_default();
+    let is_nil = passed.trim_end() == "-" && (passed != "-" || parsed.msg.is_empty());
+    if is_nil || passed.trim_end() == data { (data, parsed.msg) } else { (String::new(), rest) }
+}
+
+fn after_words(text: &str, words: usize) -> &str {
+    (0..words).fold(text, |rest, _| rest.trim_start_matches(|c: char| !c.is_whitespace()).trim_start())
 }

@@ -111,6 +111,57 @@ fn a_datagram_that_is_cut_short_is_counted() {
 }
 
 #[test]
+fn a_template_that_is_refused_beside_a_sound_one_still_ends_its_predecessor() {
+    for (message, set_id) in [(v9 as fn(&[Vec<u8>]) -> Vec<u8>, 0), (ipfix, 2)] {
+        let mut parser = Parser::new(Protocol::Netflow);
+        let mut parse = |sets: &[Vec<u8>]| parser.parse(&message(sets), arrival(1));
+        assert!(only(parse(&[template(set_id), data()])).is_ok());
+        let both = set(set_id, shorts(&[vec![256, 130], [1, 4].repeat(130), vec![257, 1, 1, 4]].concat()));
+        let parsed = parse(&[both, data(), set(257, words(&[1500]))]);
+        assert!(matches!(parsed[..], [Err(Loss::Malformed), Err(Loss::NoTemplate), Ok(_)]), "{parsed:?}");
+    }
+}
+
+#[test]
+fn each_sampler_has_its_own_rate() {
+    let options = set(3, shorts(&[300, 2, 1, 302, 4, 311, 8]));
+    let rate =
+        |sampler, probability: f64| set(300, [words(&[sampler]), probability.to_be_bytes().into()].concat());
+    let flows = [set(2, shorts(&[256, 2, 302, 4, 1, 4])), set(256, words(&[1, 7, 2, 7, 3, 7]))].concat();
+    let parsed = Parser::new(Protocol::Netflow)
+        .parse(&ipfix(&[options, rate(1, 0.001), rate(2, 0.5), flows]), arrival(1));
+    let bytes = |record: Record| if let Content::Flow(flow) = record.content { flow.bytes } else { None };
+    let bytes: Vec<_> = parsed.into_iter().map(|record| record.map(bytes)).collect();
+    assert_eq!(bytes, [Ok(Some(7000)), Ok(Some(14)), Err(Loss::NoRate)]);
+}
+
+#[test]
+fn a_sample_that_cannot_be_read_takes_no_others_with_it() {
+    let (sound, short_counters) = (sflow(sampled_udp()), tagged(2, words(&[1, 3, 1, 1, 4, 0])));
+    let (header, sample) = (&sound[..24], &sound[28..]);
+    let odd = sflow(tagged(1, words(&[999, 1500, 0, 0])));
+    let datagram = [header, &words(&[4]), sample, &short_counters, &odd[28..], sample].concat();
+    assert!(matches!(Parser::Sflow.parse(&datagram, arrival(1))[..], [Ok(_), Err(Loss::Malformed), Ok(_)]));
+}
+
+#[test]
+fn every_part_of_a_message_is_kept_as_it_was_sent() {
+    for (text, expected) in [
+        ("Jan  4 09:15:00 host app[007]: - 5", (Some("007"), None, "- 5")),
+        ("Jan  4 09:15:00 host app- text", (None, None, "text")),
+        ("1 - host app 007 - - -5", (Some("007"), None, "-5")),
+        ("1 - host app - - -5", (None, None, "-5")),
+        ("1 - host app - - -", (None, None, "")),
+        (r#"1 - host app - - [a b="c"][d] text"#, (None, Some(r#"[a b="c"][d]"#), "text")),
+        (r#"1 - host app - - [a b="c"][d e] text"#, (None, None, r#"[a b="c"][d e] text"#)),
+    ] {
+        let record = only(Parser::Syslog.parse(format!("<13>{text}").as_bytes(), arrival(1))).unwrap();
+        let Content::Message(got) = record.content else { panic!("it is a message") };
+        assert_eq!((got.pid.as_deref(), got.data.as_deref(), &*got.message), expected);
+    }
+}
+
+#[test]
 fn a_sampled_packet_stands_for_all_that_were_not() {
     let record = only(Parser::Sflow.parse(&sflow(sampled_udp()), arrival(1))).unwrap();
     let Content::Flow(flow) = record.content else { panic!("it is a flow") };
