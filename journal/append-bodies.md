@@ -44,8 +44,7 @@ Brotli pages to their end.
 
 A child that ran out of memory was reported as `bad_rows`, and nothing bounded how many children there were: a body of 1 KiB took a share of
 5 KiB and could cost 384 MiB. Now one body is unpacked at a time, and keeps that turn until it is answered if it outgrew its share. Each
-kind is measured before the peer keeps any of it: Parquet in the child, gzip and zstd by a first pass into nothing, Arrow's views by their lengths.
+kind is measured before the peer keeps any of it: Parquet in the child, gzip and zstd by a first pass into nothing, Arrow's buffers by their lengths.
 Trusting a footer's sizes would be cheaper, but a dictionary's are honest and still say nothing of the rows.
 
-Still open: an Arrow string-view array may point millions of views at the same long string, and the library checks each
-one's UTF-8 before we count bytes. That costs a compute thread's time, not memory, and needs an append token.
+An Arrow body can also stand for far more than it holds without any compression: see [bug 49](bugs/49-small-arrow-bodies.md).

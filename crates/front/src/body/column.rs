@@ -8,8 +8,8 @@ use arrow::array::{
 };
 use arrow::datatypes::{DataType, Field, TimeUnit};
 
-use super::Flaw;
 use super::text::{self, MICROS_A_DAY, Number};
+use super::{Flaw, MAX_STRING_BYTES};
 
 /// The years 1 to 9999, which are those that RFC 3339 and every client can write.
 const DAYS: RangeInclusive<i64> = -719_162..=2_932_896;
@@ -89,6 +89,7 @@ impl Column {
             Values::Date(values) => values.append_option(value.map(Value::date).transpose()?),
             Values::Timestamp(values) => values.append_option(value.map(Value::timestamp).transpose()?),
             Values::Varchar(values) => match value {
+                Some(Value::Text(text)) if text.len() > MAX_STRING_BYTES => return Err(Flaw::TooLong),
                 Some(Value::Text(text)) => {
                     values.append_value(text);
                     return Ok(text.len());

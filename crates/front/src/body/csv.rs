@@ -10,8 +10,8 @@ use super::column::Value;
 use super::rows::Rows;
 use super::{BodyError, Flaw, Place, newlines};
 
-pub fn decode(text: &str, schema: &SchemaRef) -> Result<RecordBatch, BodyError> {
-    let mut rows = Rows::new(schema, newlines(text.as_bytes()));
+pub fn decode(text: &str, schema: &SchemaRef, room: usize) -> Result<RecordBatch, BodyError> {
+    let mut rows = Rows::new(schema, newlines(text.as_bytes()), room);
     let mut reader = Reader { rest: text, line: 1, line_ended: false };
     let names =
         (1..).map_while(|position: usize| {

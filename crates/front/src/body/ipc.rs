@@ -2,21 +2,26 @@
 //!
 //! The library allocates whatever a stream's lengths ask for, and a failed allocation cannot be caught.
 //! So [`survey`] first holds every length against the bytes that are really there.
+//!
+//! Views and dictionaries let a few bytes stand for many. So the library is never asked to check or convert their
+//! strings: each is checked where a row uses it, and that work is counted.
 
+use std::collections::HashMap;
 use std::fmt::Display;
 use std::io::{self, Read};
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::buffer::Buffer;
 use arrow::compute::{cast, take};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Float64Type, Int64Type, SchemaRef, TimeUnit,
-    UInt64Type,
+    ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Field, Float64Type, Int64Type, Schema,
+    SchemaRef, TimeUnit, UInt64Type,
 };
-use arrow::error::ArrowError;
-use arrow::ipc::reader::StreamDecoder;
+use arrow::ipc::reader::{StreamReader, read_dictionary, read_record_batch};
 use arrow::ipc::{self, CompressionType};
 use bytes::Bytes;
+use flatbuffers::VerifierOptions;
 
 use super::column::Value;
 use super::rows::Rows;
@@ -25,67 +30,136 @@ use super::{BodyError, Flaw, MAX_DECODED_BYTES, Place};
 
 /// Each dictionary delta copies the dictionary so far, so their cost is quadratic.
 const MAX_DELTA_BYTES: usize = 16 * MAX_DECODED_BYTES;
+/// Of all the strings that are read. Those that give a time or a number take far less once they are.
+const MAX_TEXT_BYTES: usize = 4 * MAX_DECODED_BYTES;
+/// A message's parts can share their bytes too. This is for one message, with each part counted as often as it is used.
+const MAX_MESSAGE_BYTES: usize = 16 << 20;
 
 pub fn unreadable(reason: impl Display) -> BodyError {
     BodyError::Unreadable { format: "an Arrow stream", reason: reason.to_string() }
 }
 
-pub fn decode(body: &Bytes, schema: &SchemaRef) -> Result<RecordBatch, BodyError> {
-    let mut rows = Rows::new(schema, survey(body)?);
-    let (mut decoder, mut rest, mut done) = (StreamDecoder::new(), Buffer::from(body.clone()), 0);
-    while !rest.is_empty() {
-        let Some(batch) = decoder.decode(&mut rest).map_err(unreadable)? else { continue };
-        let names = batch.schema_ref().fields().iter().map(|field| Ok(field.name()));
-        let header = rows.header(names, Place::Schema)?;
-        rows.admit(batch.num_rows())?;
-        let mut sink = Sink { rows: &mut rows, column: 0, first_row: done + 1 };
-        for (&column, array) in header.given.iter().zip(batch.columns()) {
-            sink.column = column;
-            sink.copy(array)?;
+pub fn decode(body: &Bytes, schema: &SchemaRef, room: usize) -> Result<RecordBatch, BodyError> {
+    let Survey { given, rows, held_bytes } = survey(body)?;
+    let mut rows = Rows::new(schema, rows, room.checked_sub(held_bytes).ok_or(BodyError::NeedsRoom)?);
+    let mut sink = Sink { rows: &mut rows, column: 0, first_row: 1, text_bytes: 0 };
+    let (mut rest, mut dictionaries, mut header) = (&body[..], HashMap::new(), None);
+    while let Some((message, buffers)) = next_message(&mut rest)? {
+        let (buffers, version) = (Buffer::from(body.slice_ref(buffers)), message.version());
+        if let Some(dictionary) = message.header_as_dictionary_batch() {
+            read_dictionary(&buffers, dictionary, &given, &mut dictionaries, &version).map_err(unreadable)?;
+            dictionaries.get_mut(&dictionary.id()).map_or(Ok(()), |values| sink.compact(values))?;
+        } else if let Some(batch) = message.header_as_record_batch() {
+            let batch = read_record_batch(&buffers, batch, given.clone(), &dictionaries, None, &version);
+            let batch = batch.map_err(unreadable)?;
+            let header = match &header {
+                Some(header) => header,
+                None => header
+                    .insert(sink.rows.header(given.fields().iter().map(|it| Ok(it.name())), Place::Schema)?),
+            };
+            sink.rows.admit(batch.num_rows())?;
+            for (&column, array) in header.given.iter().zip(batch.columns()) {
+                sink.column = column;
+                sink.copy(array)?;
+            }
+            for &column in &header.absent {
+                sink.column = column;
+                sink.extend((0..batch.num_rows()).map(|_| None))?;
+            }
+            sink.first_row += batch.num_rows();
         }
-        for &column in &header.absent {
-            sink.column = column;
-            sink.extend((0..batch.num_rows()).map(|_| None))?;
-        }
-        done += batch.num_rows();
     }
-    decoder.finish().map_err(unreadable)?;
     Ok(rows.finish())
 }
 
-/// Checks the lengths of a whole stream, and counts its rows.
-fn survey(mut rest: &[u8]) -> Result<usize, BodyError> {
-    let (mut rows, mut inflated, mut dictionaries, mut deltas) = (0usize, 0, 0, 0);
-    let mut has_schema = false;
-    while !rest.is_empty() {
-        rest = rest.strip_prefix(&[0xff; 4]).unwrap_or(rest);
-        let length = i32::from_le_bytes(split(&mut rest, 4)?.try_into().expect("four bytes"));
-        if length == 0 {
-            break;
-        }
-        let message = ipc::root_as_message(split(&mut rest, length.into())?)
+/// Takes a message and its buffers off the stream, or gives `None` at its end.
+fn next_message<'a>(rest: &mut &'a [u8]) -> Result<Option<(ipc::Message<'a>, &'a [u8])>, BodyError> {
+    if rest.is_empty() {
+        return Ok(None);
+    }
+    *rest = rest.strip_prefix(&[0xff; 4]).unwrap_or(rest);
+    let length = i32::from_le_bytes(split(rest, 4)?.try_into().expect("four bytes"));
+    if length == 0 {
+        return if rest.is_empty() { Ok(None) } else { Err(unreadable("there is more after its end")) };
+    }
+    let message = split(rest, length.into())?;
+    let max_apparent_size = (16 * message.len()).min(MAX_MESSAGE_BYTES);
+    let message =
+        ipc::root_as_message_with_opts(&VerifierOptions { max_apparent_size, ..Default::default() }, message)
             .map_err(|_| unreadable("a message is malformed"))?;
-        let body = split(&mut rest, message.bodyLength())?;
-        if let Some(schema) = message.header_as_schema() {
-            has_schema = true;
-            let mut fields = schema.fields().into_iter().flatten();
-            if fields.any(|field| field.children().is_some_and(|children| !children.is_empty())) {
-                return Err(unreadable("a table has no nested columns"));
-            }
-        } else if let Some(batch) = message.header_as_record_batch() {
+    Ok(Some((message, split(rest, message.bodyLength())?)))
+}
+
+/// For a stream's first message. The library checks this only in files, and reads such a stream's numbers backwards.
+fn check_byte_order(mut stream: &[u8]) -> Result<(), BodyError> {
+    let schema = next_message(&mut stream)?.and_then(|(message, _)| message.header_as_schema());
+    if schema.is_some_and(|schema| !schema.endianness().equals_to_target_endianness()) {
+        return Err(unreadable("it is big-endian; write it as little-endian"));
+    }
+    Ok(())
+}
+
+/// The library's reader, for a stream too long to be a body. It takes no more of `input` than the library would.
+pub fn open_stream(mut input: impl Read) -> Result<StreamReader<impl Read>, BodyError> {
+    let mut word = [0xff; 4];
+    while word == [0xff; 4] {
+        input.read_exact(&mut word).map_err(unreadable)?;
+    }
+    let mut start = word.to_vec();
+    input.by_ref().take(u32::from_le_bytes(word).into()).read_to_end(&mut start).map_err(unreadable)?;
+    check_byte_order(&start)?;
+    StreamReader::try_new(io::Cursor::new(start).chain(input), None).map_err(unreadable)
+}
+
+struct Survey {
+    given: SchemaRef,
+    rows: usize,
+    /// The most that is in memory at once beside the body, after decompression: the dictionaries and one batch.
+    held_bytes: usize,
+}
+
+/// Checks the lengths of a whole stream.
+fn survey(mut rest: &[u8]) -> Result<Survey, BodyError> {
+    check_byte_order(rest)?;
+    let first = next_message(&mut rest)?.and_then(|(message, _)| message.header_as_schema());
+    let schema = first.ok_or_else(|| unreadable("it has no schema"))?;
+    let mut fields = schema.fields().into_iter().flatten();
+    if fields.any(|field| field.children().is_some_and(|children| !children.is_empty())) {
+        return Err(unreadable("a table has no nested columns"));
+    }
+    let (mut rows, mut inflated, mut dictionaries, mut deltas, mut largest) = (0usize, 0, 0, 0, 0);
+    while let Some((message, body)) = next_message(&mut rest)? {
+        let before = inflated;
+        if let Some(batch) = message.header_as_record_batch() {
             rows = rows.saturating_add(inspect(batch, body, &mut inflated)?);
+            largest = largest.max((inflated - before).saturating_sub(body.len()));
         } else if let Some(dictionary) = message.header_as_dictionary_batch() {
-            let before = inflated;
             let batch = dictionary.data().ok_or_else(|| unreadable("a dictionary has no values"))?;
             inspect(batch, body, &mut inflated)?;
             dictionaries += inflated - before;
             deltas += if dictionary.isDelta() { dictionaries } else { 0 };
+        } else if message.header_type() != ipc::MessageHeader::NONE {
+            return Err(unreadable("only batches may follow its schema"));
         }
         if deltas > MAX_DELTA_BYTES {
             return Err(BodyError::TooLarge);
         }
     }
-    if has_schema { Ok(rows) } else { Err(unreadable("it has no schema")) }
+    let unchecked =
+        |field: &Arc<Field>| Field::clone(field).with_data_type(without_string_views(field.data_type()));
+    let given: Vec<_> = ipc::convert::fb_to_schema(schema).fields().iter().map(unchecked).collect();
+    Ok(Survey { given: Arc::new(Schema::new(given)), rows, held_bytes: dictionaries + largest })
+}
+
+/// The library would check each view's UTF-8, though millions may share one long string.
+fn without_string_views(ty: &DataType) -> DataType {
+    match ty {
+        DataType::Utf8View => DataType::BinaryView,
+        DataType::Dictionary(keys, values) => {
+            DataType::Dictionary(keys.clone(), without_string_views(values).into())
+        }
+        other => other.clone(),
+    }
 }
 
 /// Adds the size of a batch's buffers, once decompressed, to `inflated`. Returns its rows.
@@ -131,6 +205,7 @@ struct Sink<'a> {
     rows: &'a mut Rows,
     column: usize,
     first_row: usize,
+    text_bytes: usize,
 }
 
 impl Sink<'_> {
@@ -152,22 +227,58 @@ impl Sink<'_> {
             DataType::Date64 => self.time(array, TimeUnit::Millisecond),
             DataType::Timestamp(unit, _) => self.time(array, unit),
             DataType::Utf8 => self.extend(array.as_string::<i32>().iter().map(|v| v.map(Value::Text))),
-            // Many views may share one long string, so they are measured before any is copied.
-            DataType::Utf8View if array.as_string_view().total_buffer_bytes_used() > MAX_DECODED_BYTES => {
-                Err(BodyError::TooLarge)
-            }
-            DataType::Utf8View => self.extend(array.as_string_view().iter().map(|v| v.map(Value::Text))),
-            ref ty if is_bytes(ty) => self.copy(&views(array).map_err(unreadable)?),
-            ref ty if ty.is_decimal() => self.copy(&views(array).map_err(unreadable)?),
-            DataType::Dictionary(_, ref ty) if is_bytes(ty) || ty.is_primitive() => {
-                // Views share their bytes, so one long value repeated is not yet copied for each row.
+            ref ty if is_bytes(ty) => self.texts(array, (0..array.len()).map(Some)),
+            ref ty if ty.is_decimal() => self.copy(&cast(array, &DataType::Utf8View).map_err(unreadable)?),
+            DataType::Dictionary(_, ref ty) if is_bytes(ty) => {
                 let dictionary = array.as_any_dictionary();
-                let values = dictionary.values();
-                let values = if is_bytes(ty) { views(values).map_err(unreadable)? } else { values.clone() };
-                self.copy(&take(&values, dictionary.keys(), None).map_err(unreadable)?)
+                let keys = cast(dictionary.keys(), &DataType::UInt64).map_err(unreadable)?;
+                let keys = keys.as_primitive::<UInt64Type>().iter();
+                self.texts(dictionary.values(), keys.map(|key| key.map(|key| key as usize)))
+            }
+            DataType::Dictionary(_, ref ty) if ty.is_primitive() => {
+                let dictionary = array.as_any_dictionary();
+                self.copy(&take(dictionary.values(), dictionary.keys(), None).map_err(unreadable)?)
             }
             ref other => Err(self.rows.blame(Place::Schema, self.column, Flaw::Type(other.to_string()))),
         }
+    }
+
+    /// The strings at those places of `array`.
+    fn texts(
+        &mut self,
+        array: &ArrayRef,
+        places: impl Iterator<Item = Option<usize>>,
+    ) -> Result<(), BodyError> {
+        for (row, place) in (self.first_row..).map(Place::Row).zip(places) {
+            let bytes = place.filter(|&place| array.is_valid(place)).map(|place| bytes_at(array, place));
+            self.count_text(bytes.map_or(0, <[u8]>::len))?;
+            let text = bytes.map(str::from_utf8).transpose();
+            let text = text.map_err(|_| self.rows.blame(row, self.column, Flaw::Expected("UTF-8")))?;
+            self.rows.push(row, self.column, text.map_or(Value::Null, Value::Text))?;
+        }
+        Ok(())
+    }
+
+    /// Each batch copies its dictionary's list of buffers, and one of views may have a million.
+    fn compact(&mut self, dictionary: &mut ArrayRef) -> Result<(), BodyError> {
+        const FEW_BUFFERS: usize = 64;
+        if let Some(views) =
+            dictionary.as_binary_view_opt().filter(|it| it.data_buffers().len() > FEW_BUFFERS)
+        {
+            // Views that share no bytes take no more afterwards.
+            let bytes = views.total_buffer_bytes_used();
+            if bytes > views.data_buffers().iter().map(Buffer::len).sum() {
+                return Err(unreadable("the strings of a dictionary of views overlap"));
+            }
+            self.count_text(bytes)?;
+            *dictionary = Arc::new(views.gc());
+        }
+        Ok(())
+    }
+
+    fn count_text(&mut self, bytes: usize) -> Result<(), BodyError> {
+        self.text_bytes += bytes;
+        if self.text_bytes > MAX_TEXT_BYTES { Err(BodyError::TooLarge) } else { Ok(()) }
     }
 
     /// Arrow's timestamps count from 1970 in UTC, whatever zone they name.
@@ -204,8 +315,14 @@ fn is_bytes(ty: &DataType) -> bool {
     ty.is_string() || matches!(ty, DataType::Binary | DataType::LargeBinary | DataType::BinaryView)
 }
 
-/// Fails on invalid UTF-8, which a plain cast would turn into NULL.
-fn views(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
-    let strict = arrow::compute::CastOptions { safe: false, ..Default::default() };
-    arrow::compute::cast_with_options(array, &DataType::Utf8View, &strict)
+/// For an array whose type [`is_bytes`].
+fn bytes_at(array: &ArrayRef, place: usize) -> &[u8] {
+    match array.data_type() {
+        DataType::Utf8 => array.as_string::<i32>().value(place).as_bytes(),
+        DataType::LargeUtf8 => array.as_string::<i64>().value(place).as_bytes(),
+        DataType::Utf8View => array.as_string_view().value(place).as_bytes(),
+        DataType::Binary => array.as_binary::<i32>().value(place),
+        DataType::LargeBinary => array.as_binary::<i64>().value(place),
+        _ => array.as_binary_view().value(place),
+    }
 }

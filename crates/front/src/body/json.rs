@@ -12,8 +12,8 @@ use super::column::Value;
 use super::rows::Rows;
 use super::{BodyError, Flaw, Place, newlines};
 
-pub fn decode(text: &str, schema: &SchemaRef) -> Result<RecordBatch, BodyError> {
-    let rows = Rows::new(schema, newlines(text.as_bytes()) + 1);
+pub fn decode(text: &str, schema: &SchemaRef, room: usize) -> Result<RecordBatch, BodyError> {
+    let rows = Rows::new(schema, newlines(text.as_bytes()) + 1, room);
     let mut objects = Objects { rows, line: 0, given_on: vec![0; schema.fields().len()], refusal: None };
     for line in text.lines() {
         objects.line += 1;

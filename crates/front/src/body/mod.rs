@@ -24,11 +24,17 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 pub use compression::Compression;
+pub use ipc::open_stream;
 
 /// The longest body, also once it is decompressed.
 pub const MAX_BODY_BYTES: usize = 64 << 20;
 /// The most that one append's rows may take in memory, however small its body.
 const MAX_DECODED_BYTES: usize = 128 << 20;
+/// Encoding takes memory for each row, however narrow. The longest body of lines like `1,2` has no more.
+const MAX_ROWS: usize = 1 << 24;
+/// An operation of a query makes at most 4 MiB, and no row can be deleted. So a longer string would break queries on
+/// its column for good.
+const MAX_STRING_BYTES: usize = 4_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -62,8 +68,11 @@ pub enum BodyError {
     Value { place: Place, column: String, flaw: Flaw },
     #[error("the body cannot be read as {format}: {reason}")]
     Unreadable { format: &'static str, reason: String },
-    #[error("the rows take over {} MiB in memory; send them in smaller appends", MAX_DECODED_BYTES >> 20)]
+    #[error("the rows take over {} MiB in memory, or are over {MAX_ROWS}; send them in smaller appends", MAX_DECODED_BYTES >> 20)]
     TooLarge,
+    /// Only from [`decode_within`].
+    #[error("the rows take more memory than was set aside for them")]
+    NeedsRoom,
     #[error("the body unpacks to over {} MiB; send less at a time", MAX_BODY_BYTES >> 20)]
     UnpacksTooLarge,
 }
@@ -79,6 +88,8 @@ pub enum Flaw {
     OutOfRange,
     #[error("the value has more decimal places than the column's type")]
     Inexact,
+    #[error("the string is over {MAX_STRING_BYTES} bytes long")]
+    TooLong,
     #[error("the table has no such column")]
     Unknown,
     #[error("the column is given twice")]
@@ -89,11 +100,22 @@ pub enum Flaw {
 
 /// Hostile bytes make this fail, but never panic or exhaust memory.
 pub fn decode(format: Format, body: &Bytes, schema: &SchemaRef) -> Result<RecordBatch, BodyError> {
+    decode_within(format, body, schema, usize::MAX)
+}
+
+/// Like [`decode`], but stops once the rows would take more than `room` bytes to hold and to encode. A body of a few
+/// bytes can stand for millions of rows, or for hundreds of columns that it leaves out.
+pub fn decode_within(
+    format: Format,
+    body: &Bytes,
+    schema: &SchemaRef,
+    room: usize,
+) -> Result<RecordBatch, BodyError> {
     match format {
-        Format::Csv => csv::decode(as_text(body)?, schema),
-        Format::Ndjson => json::decode(as_text(body)?, schema),
+        Format::Csv => csv::decode(as_text(body)?, schema, room),
+        Format::Ndjson => json::decode(as_text(body)?, schema, room),
         // The library asserts much of what it should check.
-        Format::Arrow => catch_unwind(AssertUnwindSafe(|| ipc::decode(body, schema)))
+        Format::Arrow => catch_unwind(AssertUnwindSafe(|| ipc::decode(body, schema, room)))
             .unwrap_or_else(|_| Err(ipc::unreadable("its buffers do not fit its schema"))),
     }
 }

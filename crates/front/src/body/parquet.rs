@@ -8,16 +8,25 @@
 use std::io::{self, Read, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Stdio, exit};
+use std::sync::Arc;
+use std::time::Duration;
 
+use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
 use arrow::record_batch::RecordBatchReader;
 use bytes::Bytes;
 use nix::sys::resource::{Resource, setrlimit};
 use nix::sys::signal::Signal;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
+};
+use parquet::basic::Type;
+use parquet::errors::ParquetError;
+use parquet::file::reader::ChunkReader;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Command;
+use tokio::time::timeout;
 
 use super::{BodyError, MAX_DECODED_BYTES};
 
@@ -26,6 +35,8 @@ pub const SUBCOMMAND: &str = "parquet-to-arrow";
 
 const MAX_MEMORY_BYTES: u64 = 384 << 20;
 const MAX_CPU_SECONDS: u64 = 30;
+/// For a child that has been stopped, or gets no processor.
+const LONGEST_WAIT: Duration = Duration::from_secs(4 * MAX_CPU_SECONDS);
 const MAX_COMPLAINT_BYTES: u64 = 300;
 const BATCH_ROWS: usize = 8192;
 const OUT_OF_MEMORY: &str = "out of memory";
@@ -45,7 +56,7 @@ pub async fn to_arrow(file: Bytes) -> io::Result<Result<Bytes, BodyError>> {
         .kill_on_drop(true)
         .spawn()?;
     let pipes = (child.stdin.take(), child.stdout.take(), child.stderr.take());
-    let (Some(mut stdin), Some(mut stdout), Some(stderr)) = pipes else {
+    let (Some(mut stdin), Some(mut stdout), Some(mut stderr)) = pipes else {
         unreachable!("all three are piped")
     };
 
@@ -53,11 +64,17 @@ pub async fn to_arrow(file: Bytes) -> io::Result<Result<Bytes, BodyError>> {
     stdin.write_all(&file).await?;
     drop((stdin, file));
     let (mut stream, mut complaint) = (Vec::new(), Vec::new());
-    if let Ok(length) = stdout.read_u32().await {
+    let read_rows = async {
+        let Ok(length) = stdout.read_u32().await else { return Ok(0) };
         stream.resize(length as usize, 0);
-        stdout.read_exact(&mut stream).await?;
-    }
-    stderr.take(MAX_COMPLAINT_BYTES).read_to_end(&mut complaint).await?;
+        stdout.read_exact(&mut stream).await
+    };
+    // To its end, and beside the rows: a child that waits at a full pipe uses no time, so its limit would never end it.
+    let read_complaint = async {
+        (&mut stderr).take(MAX_COMPLAINT_BYTES).read_to_end(&mut complaint).await?;
+        tokio::io::copy(&mut stderr, &mut tokio::io::sink()).await
+    };
+    timeout(LONGEST_WAIT, async { tokio::try_join!(read_rows, read_complaint) }).await??;
     let (status, complaint) = (child.wait().await?, String::from_utf8_lossy(&complaint));
     let out_of_time = status.signal() == Some(Signal::SIGKILL as i32);
     let reason = match status.code() {
@@ -69,6 +86,28 @@ pub async fn to_arrow(file: Bytes) -> io::Result<Result<Bytes, BodyError>> {
         _ => "it is damaged".to_owned(),
     };
     Ok(Err(BodyError::Unreadable { format: "Parquet", reason }))
+}
+
+/// Times of 96 bits are read as microseconds. Left to itself the library makes nanoseconds of them, which wrap
+/// outside the years 1677 to 2262.
+pub fn open<T: ChunkReader + 'static>(file: T) -> Result<ParquetRecordBatchReaderBuilder<T>, ParquetError> {
+    let mut metadata = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?;
+    let stored = metadata.parquet_schema().root_schema().get_fields();
+    let widened = |(field, stored): (&Arc<Field>, &Arc<parquet::schema::types::Type>)| match field.data_type()
+    {
+        DataType::Timestamp(TimeUnit::Nanosecond, zone)
+            if stored.is_primitive() && stored.get_physical_type() == Type::INT96 =>
+        {
+            Field::clone(field).with_data_type(DataType::Timestamp(TimeUnit::Microsecond, zone.clone()))
+        }
+        _ => Field::clone(field),
+    };
+    let schema = Schema::new(metadata.schema().fields().iter().zip(stored).map(widened).collect::<Vec<_>>());
+    if schema.fields() != metadata.schema().fields() {
+        let options = ArrowReaderOptions::new().with_schema(Arc::new(schema));
+        metadata = ArrowReaderMetadata::try_new(metadata.metadata().clone(), options)?;
+    }
+    Ok(ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata))
 }
 
 /// The child's `main`.
@@ -91,7 +130,7 @@ fn confine() -> io::Result<()> {
 fn convert() -> Result<(), ArrowError> {
     let mut file = Vec::new();
     io::stdin().read_to_end(&mut file)?;
-    let batches = ParquetRecordBatchReader::try_new(Bytes::from(file), BATCH_ROWS)?;
+    let batches = open(Bytes::from(file))?.with_batch_size(BATCH_ROWS).build()?;
     let mut writer = StreamWriter::try_new(Vec::new(), &batches.schema())?;
     let (mut parts, mut length) = (Vec::new(), 0);
     for batch in batches {

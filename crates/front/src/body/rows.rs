@@ -4,16 +4,21 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 
 use super::column::{Column, Value};
-use super::{BodyError, Flaw, MAX_DECODED_BYTES, Place};
+use super::{BodyError, Flaw, MAX_DECODED_BYTES, MAX_ROWS, Place};
 
 /// A name from a body is quoted in an error only this far.
 const MAX_QUOTED_CHARS: usize = 64;
+/// About what sorting and dealing a row take.
+const ENCODING_BYTES: usize = 24;
 
 pub struct Rows {
     schema: SchemaRef,
     columns: Vec<Column>,
     row_width: usize,
+    rows: usize,
     bytes: usize,
+    /// See [`super::decode_within`].
+    room: usize,
 }
 
 /// How a body's columns, in their order, map to the table's.
@@ -24,12 +29,12 @@ pub struct Header {
 }
 
 impl Rows {
-    pub fn new(schema: &SchemaRef, expected_rows: usize) -> Self {
+    pub fn new(schema: &SchemaRef, expected_rows: usize, room: usize) -> Self {
         let widths = schema.fields().iter().map(|field| field.data_type().primitive_width().unwrap_or(4));
         let row_width: usize = widths.sum();
-        let capacity = expected_rows.min(MAX_DECODED_BYTES / 2 / row_width);
+        let capacity = expected_rows.min(room.min(MAX_DECODED_BYTES / 2) / row_width);
         let columns = schema.fields().iter().map(|field| Column::new(field, capacity)).collect();
-        Self { schema: schema.clone(), columns, row_width, bytes: 0 }
+        Self { schema: schema.clone(), columns, row_width, rows: 0, bytes: 0, room }
     }
 
     /// The column of that name. `guess` is tried first, as names mostly come in the table's order.
@@ -70,6 +75,10 @@ impl Rows {
 
     /// Must come before those rows' values are pushed.
     pub fn admit(&mut self, rows: usize) -> Result<(), BodyError> {
+        self.rows = self.rows.saturating_add(rows);
+        if self.rows > MAX_ROWS {
+            return Err(BodyError::TooLarge);
+        }
         self.charge(rows.saturating_mul(self.row_width))
     }
 
@@ -84,7 +93,13 @@ impl Rows {
     #[inline]
     fn charge(&mut self, bytes: usize) -> Result<(), BodyError> {
         self.bytes = self.bytes.saturating_add(bytes);
-        if self.bytes > MAX_DECODED_BYTES { Err(BodyError::TooLarge) } else { Ok(()) }
+        if self.bytes > MAX_DECODED_BYTES {
+            Err(BodyError::TooLarge)
+        } else if self.bytes + self.rows * ENCODING_BYTES > self.room {
+            Err(BodyError::NeedsRoom)
+        } else {
+            Ok(())
+        }
     }
 
     #[cold]

@@ -20,13 +20,18 @@ use super::error::Refusal;
 use super::intake::SMALL_BODY_BYTES;
 use super::{Bearer, Front};
 use crate::FREE_BYTES;
-use crate::body::{self, BodyError, Compression, Format, parquet};
+use crate::body::{self, BodyError, Compression, Flaw, Format, MAX_BODY_BYTES, parquet};
 use crate::connections::{Connection, Stage};
 
 /// Text this short is read in about the time that handing it to another thread would take.
 const INLINE_BYTES: usize = 32 << 10;
 /// Larchmont's logs take about this much more room as CSV than as Parquet, or compressed.
 const GROWTH: usize = 5;
+/// Rows may take this, and so many times their body, without a share of the room to grow.
+const FREE_ROOM: usize = 512 << 10;
+const USUAL_ROOM: usize = 4;
+/// Those that need more are read again with so many times as much.
+const ROOM_STEP: usize = 4;
 /// The catalog keeps every producer's name.
 const MAX_PRODUCER_BYTES: usize = 200;
 
@@ -105,12 +110,26 @@ impl Append {
 
     async fn attempt(self, front: &Front, admission: &Admission, table: &Arc<Table>) -> Result<Ack, Error> {
         let Self { permit, format, bytes, producer } = self;
-        // A short Arrow stream may still hold many rows.
-        let inline = format != Format::Arrow && bytes.len() <= INLINE_BYTES;
-        let schema = table.schema.arrow();
+        let (mut room, mut share) = (FREE_ROOM + USUAL_ROOM * bytes.len(), None);
         front.peer.room_for_append(bytes.len()).await;
-        let decode = move || body::decode(format, &bytes, &schema);
-        let rows = if inline { decode() } else { front.host.compute(Priority::Normal, decode).await }?;
+        let rows = loop {
+            // A short Arrow stream may take long all the same.
+            let inline = format != Format::Arrow && bytes.len() <= INLINE_BYTES && share.is_none();
+            let (bytes, schema) = (bytes.clone(), table.schema.arrow());
+            let decode = move || body::decode_within(format, &bytes, &schema, room);
+            match if inline { decode() } else { front.host.compute(Priority::Normal, decode).await } {
+                Err(BodyError::NeedsRoom) => room = room.saturating_mul(ROOM_STEP),
+                rows => break rows?,
+            }
+            // Nobody waits for a share while holding one.
+            drop(share.take());
+            share = Some(front.intake.room_to_grow(permit, room).await?);
+            front.peer.room_for_append(room).await;
+            if room >= MAX_BODY_BYTES {
+                room = usize::MAX;
+            }
+        };
+        drop(bytes);
         front.peer.append_admitted(admission, Some(permit), table, rows, producer).await
     }
 }
@@ -118,7 +137,9 @@ impl Append {
 impl From<BodyError> for Error {
     fn from(error: BodyError) -> Self {
         match error {
-            BodyError::TooLarge | BodyError::UnpacksTooLarge => Self::TooLarge(error.to_string()),
+            BodyError::TooLarge
+            | BodyError::UnpacksTooLarge
+            | BodyError::Value { flaw: Flaw::TooLong, .. } => Self::TooLarge(error.to_string()),
             _ => Self::BadRows(error.to_string()),
         }
     }

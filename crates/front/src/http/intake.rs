@@ -38,6 +38,8 @@ pub struct Intake<K = Permit> {
     small: Budget<K>,
     large: Budget<K>,
     unpacking: Budget<K>,
+    /// For rows that take far more than their body.
+    grown: Budget<K>,
 }
 
 /// Keep the share for as long as the body, or what was made of it, is in memory.
@@ -47,12 +49,25 @@ impl<K: PartialEq> Intake<K> {
     pub fn new(memory: Memory) -> Self {
         let [questions, small, large] =
             [SMALL_BUDGET_BYTES, SMALL_BUDGET_BYTES, MAX_BODY_BYTES].map(Budget::new);
-        Self { memory, questions, small, large, unpacking: Budget::new(1) }
+        Self {
+            memory,
+            questions,
+            small,
+            large,
+            unpacking: Budget::new(1),
+            grown: Budget::new(MAX_BODY_BYTES),
+        }
     }
 
     /// What a body unpacks to is not known beforehand, so one is unpacked at a time.
     pub async fn turn_to_unpack(&self, token: K) -> Result<OwnedSemaphorePermit, Error> {
         timeout(WAIT_FOR_ROOM, self.unpacking.take(token, 1)).await.ok().flatten().ok_or(Error::Overloaded)
+    }
+
+    /// One who asks for [`MAX_BODY_BYTES`] or more is alone.
+    pub async fn room_to_grow(&self, token: K, bytes: usize) -> Result<OwnedSemaphorePermit, Error> {
+        let share = self.grown.take(token, bytes.min(MAX_BODY_BYTES));
+        timeout(WAIT_FOR_ROOM, share).await.ok().flatten().ok_or(Error::Overloaded)
     }
 
     pub async fn question(&self, token: K, body: Body, limit: usize) -> Result<(Bytes, Share), Refusal> {

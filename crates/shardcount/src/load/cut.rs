@@ -6,13 +6,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use arrow::datatypes::Schema;
-use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use arrow::record_batch::RecordBatchReader;
 use bytes::Bytes;
 use front::body::{self, Compression};
 use indicatif::ProgressBar;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
 /// A body ends once it has this many bytes, well short of the 64 MiB that a peer takes.
 const FULL_BODY: usize = 16 << 20;
@@ -108,8 +106,7 @@ pub fn cut(path: &Path, format: Format, most_rows: usize, bar: &ProgressBar, sin
         ensure!(!piped, "Parquet cannot be read from a pipe");
         let file = File::open(path)?;
         let size = file.metadata()?.len();
-        let reader =
-            ParquetRecordBatchReaderBuilder::try_new(file).context("it is not a plain Parquet file")?;
+        let reader = body::parquet::open(file).context("it is not a plain Parquet file")?;
         let bytes_a_row = size as f64 / reader.metadata().file_metadata().num_rows() as f64;
         let mut rows_shown = 0;
         return batches(&name, reader.with_batch_size(ROWS_IN_A_STEP).build()?, most_rows, &mut |chunk| {
@@ -130,7 +127,7 @@ pub fn cut(path: &Path, format: Format, most_rows: usize, bar: &ProgressBar, sin
         let padding = input.buffer()[ARROW_FILE.len()..].iter().take_while(|&&byte| byte == 0).count();
         input.consume(ARROW_FILE.len() + padding);
     }
-    batches(&name, StreamReader::try_new(input, None)?, most_rows, sink)
+    batches(&name, body::open_stream(input)?, most_rows, sink)
 }
 
 /// Compression is known by the first bytes, so it is found in a pipe as well.

@@ -1,0 +1,12 @@
+# 25. Parquet and Arrow values were stored changed
+
+**Fixed.**
+
+Over HTTP and with `load`: a time of 96 bits outside the years 1677 to 2262 wrapped, a big-endian Arrow stream was read backwards, and a Parquet page that
+failed its own checksum was stored. All three were defaults of the libraries.
+
+Both ways in now open Parquet with `body::parquet::open`, which asks for microseconds, and check a stream's byte order. The feature `crc` is on.
+
+**Cost.** A big-endian stream is `bad_rows`. Pages with checksums are hashed.
+
+**Tests.** The first three of `test_body_values.py`.
