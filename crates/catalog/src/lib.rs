@@ -17,6 +17,7 @@ mod feeders;
 mod files;
 mod handle;
 mod join;
+mod labels;
 mod latest;
 mod lookups;
 mod node;

@@ -12,8 +12,9 @@ use crate::piece::ContentHash;
 use crate::zoning::{Zoning, bounds};
 use crate::{ColumnId, Diagonal, Error, Family, Lane, Piece, Slot, Summary, Table, Values, heap};
 
-/// A lane must fit in one message, or it could not be repaired. One string of 64 MiB does.
-const MOST_HEAP_WORDS: usize = 10_000_000;
+/// For one slice, whose strings a member holds several times over when it seals, repairs or scans them. It is about
+/// 16 MiB, and a tenth of the largest append is less.
+const MOST_HEAP_WORDS: usize = 2_400_000;
 
 pub struct Encoded {
     /// By slot.
@@ -37,7 +38,7 @@ pub fn encode(table: &Table, batch: RecordBatch) -> Result<Encoded, Error> {
     let read = |column: ColumnId| Values::from_arrow(table, column, batch.column(column.0.into()));
     let time = schema.time().map(read).transpose()?;
     let index = schema.index().iter().copied().map(read).collect::<Result<Vec<_>, _>>()?;
-    let mut zoning = Zoning::new(batch.num_rows(), time.as_ref(), &index, &Weights::of(&batch));
+    let mut zoning = Zoning::new(batch.num_rows(), time.as_ref(), &index, &Weights::of(&batch))?;
     for (&column, values) in schema.index().iter().zip(&index) {
         let of_zone = |rows: &[u32]| {
             let words = rows.iter().map(|&row| values.word(row as usize));

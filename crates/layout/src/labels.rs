@@ -16,6 +16,8 @@ use crate::{ColumnId, Table, TextKey};
 pub const MAX_LABELS: usize = 2048;
 pub(crate) const MAX_LABEL_BYTES: usize = 120;
 const MAX_DICTIONARY_BYTES: usize = 48 << 10;
+/// About what a label takes in memory, besides its text.
+const LABEL_OVERHEAD: usize = 160;
 
 /// One column's labels.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +81,16 @@ impl Labels {
     pub fn of(&self, column: ColumnId) -> &Dictionary {
         static EMPTY: LazyLock<Dictionary> = LazyLock::new(Dictionary::default);
         self.0.get(&column).map_or(&*EMPTY, |dictionary| dictionary)
+    }
+
+    /// About how much memory they take.
+    pub fn bytes(&self) -> usize {
+        self.0.values().map(|dictionary| dictionary.bytes + dictionary.len() * LABEL_OVERHEAD).sum()
+    }
+
+    /// Takes what one more label would need out of `room`, if it is there.
+    pub fn charge(text: &str, room: &mut usize) -> bool {
+        room.checked_sub(text.len() + LABEL_OVERHEAD).map(|left| *room = left).is_some()
     }
 
     /// Adds a label, unless it is known, unsuitable, or there is no room. Says whether it did.

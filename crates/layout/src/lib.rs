@@ -52,6 +52,8 @@ pub enum Error {
     NoRows,
     #[error("the strings are too large to handle at once")]
     TooLarge,
+    #[error("the rows lie in over {} different hours", zoning::MOST_HOURS)]
+    TooManyHours,
     #[error("a label is newer than this peer's copy of the table")]
     UnknownLabel,
     #[error("the symbols are not those of any column")]

@@ -8,12 +8,14 @@ use std::ops::Range;
 use code::DATA;
 
 use crate::balance::Weights;
-use crate::{Directory, HOUR, MAX_ZONE_LINES, Values};
+use crate::{Directory, Error, HOUR, MAX_ZONE_LINES, Values};
 
 /// An append may always spend this many lines on keeping its hours apart, or a quarter more if larger.
 const SPARE_LINES: usize = 4;
 /// With this many rows, a zone's padding is under a quarter.
 const WIDE_ZONE_ROWS: usize = 4 * DATA;
+/// An append is never split among stripes, and its rollups take memory for each hour. This is every hour of 28 years.
+pub(crate) const MOST_HOURS: usize = 250_000;
 
 pub(crate) struct Zoning {
     /// The rows in sorted order, line by line.
@@ -24,7 +26,12 @@ pub(crate) struct Zoning {
 }
 
 impl Zoning {
-    pub fn new(rows: usize, time: Option<&Values>, index: &[Values], weights: &Weights) -> Zoning {
+    pub fn new(
+        rows: usize,
+        time: Option<&Values>,
+        index: &[Values],
+        weights: &Weights,
+    ) -> Result<Zoning, Error> {
         let time_of = |row: u32| time.and_then(|time| time.word(row as usize));
         let hours: Vec<_> =
             (0..rows as u32).map(|row| time_of(row).map(|time| time.div_euclid(HOUR))).collect();
@@ -36,6 +43,9 @@ impl Zoning {
         });
 
         let runs = order.chunk_by(|&a, &b| hours[a as usize] == hours[b as usize]);
+        if runs.clone().count() > MOST_HOURS {
+            return Err(Error::TooManyHours);
+        }
         let runs = widen(runs.map(|run| (hours[run[0] as usize].is_some(), run.len())).collect());
         let (mut zones, mut start) = (Vec::new(), 0);
         for (_, rows) in runs {
@@ -48,7 +58,7 @@ impl Zoning {
             weights.balance(&mut order[zone.clone()]);
             directory.push(zone.len(), bounds(order[zone.clone()].iter().filter_map(|&row| time_of(row))));
         }
-        Zoning { order, zones, directory }
+        Ok(Zoning { order, zones, directory })
     }
 
     /// The rows of each zone.

@@ -15,6 +15,8 @@ use crate::{Bucket, Definition, Error, Names, Result, Sheet};
 
 /// Bytes of keys in one symbol.
 const WORD: usize = 7;
+/// In a new sheet. A line takes its builder about 200 bytes however few cells it has, and a usual stripe has fewer rows.
+const MOST_LINES: usize = 400_000;
 
 /// A cell is one key in one bucket. Its counters are never all zero.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -80,28 +82,30 @@ impl Cells {
         let mut order: Vec<usize> = (0..self.count()).collect();
         order.sort_unstable_by_key(|&cell| block(cell));
         let lines: Vec<&[usize]> = order.chunk_by(|&a, &b| block(a) == block(b)).collect();
+        if lines.len() > MOST_LINES {
+            return Err(Error::TooLong);
+        }
 
-        let mut shape = Sheet::default();
+        let mut buckets = Vec::new();
         for (end, line) in (1..).zip(&lines) {
             let bucket = self.buckets[line[0]];
-            shape.buckets.pop_if(|(last, _)| *last == bucket);
-            shape.buckets.push((bucket, end));
+            buckets.pop_if(|(last, _)| *last == bucket);
+            buckets.push((bucket, end));
         }
+        let mut shape = Sheet::default();
+        shape.buckets = buckets.into();
         shape.blocks = Packed::encode(&lines.iter().map(|line| block(line[0]).1 as i64).collect::<Vec<_>>());
         let mut sheets: [Sheet; WIDTH] = std::array::from_fn(|_| shape.clone());
 
         for counter in &self.counters {
-            let mut limbs: [[Vec<i64>; DATA]; LIMBS] =
-                std::array::from_fn(|_| std::array::from_fn(|_| vec![0; lines.len()]));
-            for (line, cells) in lines.iter().enumerate() {
-                for &cell in *cells {
-                    for (lane, limb) in limbs.iter_mut().zip(split(counter[cell])?) {
-                        lane[self.numbers[cell] as usize % DATA][line] += limb;
+            for limb in 0..LIMBS {
+                let mut lane: [Vec<i64>; DATA] = std::array::from_fn(|_| vec![0; lines.len()]);
+                for (line, cells) in lines.iter().enumerate() {
+                    for &cell in *cells {
+                        lane[self.numbers[cell] as usize % DATA][line] += split(counter[cell])?[limb];
                     }
                 }
-            }
-            for lane in &limbs {
-                sheets.iter_mut().zip(codeword(lane)).for_each(|(sheet, packed)| sheet.lanes.push(packed));
+                sheets.iter_mut().zip(codeword(&lane)).for_each(|(sheet, packed)| sheet.lanes.push(packed));
             }
         }
 

@@ -34,6 +34,8 @@ pub type Bucket = Option<i64>;
 pub enum Error {
     #[error("the rollup has too many keys to be worth keeping")]
     TooWide,
+    #[error("one stripe has rows in too many of the rollup's buckets")]
+    TooLong,
     #[error("a counter is too large to code")]
     Overflow,
     #[error("the sheets do not belong together")]

@@ -5,6 +5,7 @@
 //! are again a codeword. The keys themselves are coded as opaque words: no member can read them.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use code::{DATA, Decoder, Position};
 use layout::HOUR;
@@ -22,8 +23,8 @@ pub(crate) const LIMBS: usize = 4;
 pub struct Sheet {
     /// Runs of keys in order of number: each one's length in bytes, and this position's words.
     pub(crate) names: Vec<(u32, Packed)>,
-    /// In order, each with the line at which it ends.
-    pub(crate) buckets: Vec<(Bucket, u32)>,
+    /// In order, each with the line at which it ends. A builder's 14 sheets share them.
+    pub(crate) buckets: Arc<Vec<(Bucket, u32)>>,
     /// Each line's block, ascending within a bucket.
     pub(crate) blocks: Packed,
     /// [`LIMBS`] for each counter.
@@ -172,7 +173,7 @@ fn sum(excerpts: &[Excerpt], lanes: &[usize], into: impl Fn(Bucket) -> Bucket) -
     runs.sort_by_key(|run| run.0);
     let (buckets, blocks) = aim(&runs, &mut sources);
     let lanes = lanes.iter().map(|&lane| add(&sources, lane, blocks.len())).collect::<Result<_>>()?;
-    Ok(Sheet { lanes, blocks: Packed::encode(&blocks), buckets, ..Sheet::default() })
+    Ok(Sheet { lanes, blocks: Packed::encode(&blocks), buckets: buckets.into(), ..Sheet::default() })
 }
 
 /// The lines that a fold takes from one sheet.

@@ -1,6 +1,6 @@
 //! Commits, producers, and the life of a stripe from its first append until all 14 have sealed it.
 
-use layout::{Entry, GroupId, Snapshot, StripeId, TableId};
+use layout::{Entry, GroupId, Snapshot, StripeId, Summary, TableId};
 use net::PeerId;
 
 use super::producers::Producer;
@@ -15,6 +15,9 @@ const MOST_APPENDS: u32 = 4096;
 /// Repair and stand-ins send a lane whole, so long strings close a stripe early: at 7 MiB of them in a slice.
 /// An append that is heavier by itself is a stripe by itself.
 pub(super) const MOST_WEIGHT: u64 = 1 << 17;
+/// Sealing and repair hold a whole fragment several times over, so a wide table's stripes close early too: at so many
+/// lines times columns, which is 8 MiB of doubles.
+const MOST_SYMBOLS: u64 = 1 << 20;
 
 impl State {
     pub(super) fn stripe(&self, id: StripeId) -> Result<&Stripe, Refusal> {
@@ -56,7 +59,9 @@ impl State {
     pub(super) fn commit(&mut self, commit: Commit) -> Decision {
         let Commit { table, group, append, born, summary, lookup_bytes, outlasts, producer, author, digest } =
             commit;
-        self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
+        let columns = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?.schema.columns().len();
+        // There are no more lines than either.
+        let symbols = |summary: &Summary| summary.weight.min(summary.rows) * columns as u64;
         let mut new_producer = None;
         if let Some((name, sequence)) = &producer {
             match self.producers.get(table, name) {
@@ -88,7 +93,9 @@ impl State {
                 self.grow_lookup(table, lookup_bytes)?;
             }
             if let Some(&filling) = self.filling.get(&(group, table, outlasts))
-                && self.stripe(filling)?.summary.weight + summary.weight > MOST_WEIGHT
+                && let before = self.stripe(filling)?.summary
+                && (before.weight + summary.weight > MOST_WEIGHT
+                    || symbols(&before) + symbols(&summary) > MOST_SYMBOLS)
             {
                 self.close_stripe(filling)?;
             }
@@ -103,6 +110,7 @@ impl State {
             let grown = self.stripe(stripe)?;
             if grown.summary.rows >= self.settings.stripe_rows
                 || grown.summary.weight >= MOST_WEIGHT
+                || symbols(&grown.summary) >= MOST_SYMBOLS
                 || grown.appends >= MOST_APPENDS
             {
                 self.close_stripe(stripe)?;

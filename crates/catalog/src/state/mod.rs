@@ -228,7 +228,8 @@ impl State {
     fn admit_labels(&mut self, table: TableId, column: ColumnId, mut labels: Vec<String>) -> Decision {
         let known = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
         known.schema.columns().get(usize::from(column.0)).ok_or(Refusal::Outdated)?;
-        labels.retain(|label| known.labels.id(column, label).is_none());
+        let mut room = self.common.room_for_labels(table);
+        labels.retain(|label| known.labels.id(column, label).is_none() && Labels::charge(label, &mut room));
         if !labels.is_empty() {
             self.change_common(CommonChange::Labels { table, column, labels });
         }

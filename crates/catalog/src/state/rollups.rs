@@ -9,11 +9,18 @@ use super::{Decision, State};
 use crate::change::{CellChange, CommonChange};
 use crate::{CellId, Outcome, Rechain, Refusal, Rollup, RollupId};
 
+/// Every peer holds all the definitions. A usual one has under 1 KiB.
+const MOST_BYTES: usize = 16 << 20;
+
 impl State {
     pub(super) fn create_rollup(&mut self, table: TableId, name: String, definition: Vec<u8>) -> Decision {
         self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
         if self.common.rollups.values().any(|rollup| rollup.name == name) {
             return Err(Refusal::RollupExists);
+        }
+        let others: usize = self.common.rollups.values().map(|rollup| rollup.definition.len()).sum();
+        if others + definition.len() > MOST_BYTES {
+            return Err(Refusal::TooMany);
         }
         let rollup = Rollup { id: RollupId(self.next_serial()), table, name, definition, abandoned: None };
         self.change_common(CommonChange::Rollup(Arc::new(rollup)));

@@ -204,6 +204,18 @@ fn long_strings_close_a_stripe_before_its_lanes_outgrow_a_message() {
 }
 
 #[test]
+fn the_definitions_of_rollups_do_not_fill_every_peer() {
+    let mut script = Script::small(14);
+    let (table, definition) = (script.table, vec![0; 1 << 20]);
+    let create = |number: u32| Command::CreateRollup {
+        table,
+        name: number.to_string(),
+        definition: definition.clone(),
+    };
+    assert_eq!((0..20).filter(|&number| script.run(create(number)) == Outcome::Done).count(), 16);
+}
+
+#[test]
 fn no_cell_is_too_small_for_a_group() {
     for peers in 14..70 {
         let mut script = Script::new(peers, peers, Settings { cell_size: 14, ..Settings::default() });

@@ -31,6 +31,8 @@ const BUILD_ROWS: u64 = 2_000_000;
 /// It may have up to this many, if the last build shows that they will make no more than [`NEW_LINES`].
 const MOST_BUILD_ROWS: u64 = 16_000_000;
 const NEW_LINES: u64 = 80_000;
+/// Each bucket is a line at least, so stripes that may have more between them are not built together.
+const BUILD_BUCKETS: u64 = 250_000;
 /// The most lines in a merged build, which bounds a member's.
 const MERGED_LINES: u64 = 250_000;
 /// The most lines that go into a merge. Late rows make builds overlap, so these can be many more than come out.
@@ -70,9 +72,11 @@ impl Chain<'_> {
         let mut waiting: Vec<&Stripe> = self.view.unrolled(self.rollup).filter(is_in_reach).collect();
         let mut most = next_rows(self.builds());
         while !waiting.is_empty() {
-            let mut rows = 0;
+            let (mut rows, mut together) = (0, Summary::default());
             let fits = |stripe: &&&Stripe| {
-                let fits = rows == 0 || rows + stripe.summary.rows <= most;
+                together.merge(&stripe.summary);
+                let buckets = most_buckets(&together, definition.width).min(together.rows);
+                let fits = rows == 0 || together.rows <= most && buckets <= BUILD_BUCKETS;
                 rows += if fits { stripe.summary.rows } else { 0 };
                 fits
             };
@@ -140,13 +144,16 @@ impl Chain<'_> {
         gathered.merge(self.node).await?;
         let reply = gathered.replies.pop().ok_or(Failure::Unable)?;
 
-        let job = round.job.clone();
+        let (job, are_several) = (round.job.clone(), stripes.len() > 1);
         let encode = move || {
             let known = match known {
                 Some(quorum) => decode(&quorum)?.into_iter().map(|cells| cells.names).collect(),
                 None => vec![Names::default(); definition.sheets()],
             };
-            let unfit = |error: rollup::Error| Failure::Data(aggregate::Error::Invalid(error.to_string()));
+            let unfit = |error| match error {
+                rollup::Error::TooLong if are_several => Failure::Data(aggregate::Error::TooLarge),
+                _ => Failure::Data(aggregate::Error::Invalid(error.to_string())),
+            };
             let sheets = Cells::of(&definition, reply.into_partial(&job)?, &job, &known).map_err(unfit)?;
             let coded = sheets.iter().map(Cells::encode).collect::<Result<Vec<_>, _>>().map_err(unfit)?;
             Ok::<_, Failure>((
@@ -286,6 +293,11 @@ fn lines_of(build: &Build) -> u64 {
     build.sheets.iter().map(|sheet| u64::from(sheet.lines)).sum()
 }
 
+/// With one for the rows that have no time.
+fn most_buckets(summary: &Summary, width: i64) -> u64 {
+    summary.time.map_or(0, |(lo, hi)| hi.abs_diff(lo) / width as u64 + 2) + 1
+}
+
 /// How many rows the next build may have.
 fn next_rows(chain: &[Arc<Build>]) -> u64 {
     let last = chain.last().filter(|build| lines_of(build) <= NEW_LINES);
@@ -302,7 +314,7 @@ fn merge_from(chain: &[Arc<Build>], width: i64) -> usize {
     for (place, build) in chain.iter().enumerate().rev() {
         lines += lines_of(build);
         together.merge(&build.summary);
-        let buckets = together.time.map_or(0, |(lo, hi)| hi.abs_diff(lo) / width as u64 + 2) + 1;
+        let buckets = most_buckets(&together, width);
         if lines > MERGING_LINES || lines.min(buckets.saturating_mul(blocks)) > MERGED_LINES {
             break;
         }

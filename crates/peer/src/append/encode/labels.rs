@@ -6,7 +6,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use catalog::Command;
 use futures::future::join_all;
-use layout::{ColumnId, LabelCounter, Table, TableId};
+use layout::{ColumnId, LabelCounter, Labels, Table, TableId};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -39,10 +39,15 @@ impl Peer {
         let newest =
             || self.0.catalog.view().table_by_id(table.id).filter(has_same_columns).unwrap_or(table).clone();
         let (known, mut counter) = (newest(), admitter.counter.lock().take().unwrap_or_default());
-        let (common, counter) =
+        let (mut common, counter) =
             self.work_on(rows.clone(), move |rows| (counter.observe(&known, &rows), counter)).await;
         *admitter.counter.lock() = Some(counter);
 
+        if !common.is_empty() {
+            // The catalog decides. This only spares it proposals that it would refuse at every append.
+            let mut room = self.0.catalog.view().room_for_labels(table.id);
+            common.retain(|(_, text)| Labels::charge(text, &mut room));
+        }
         if !common.is_empty()
             && let Ok(place) = admitter.proposals.clone().try_acquire_owned()
         {

@@ -28,7 +28,9 @@ impl Peer {
             layout::encode(&labelled, rows).map(|encoded| (Parcel::all(encoded.pieces), encoded.summary))
         };
         self.work_on(rows, encode).await.map_err(|error| match error {
-            layout::Error::TooLarge => Error::TooLarge(format!("{error}; send them in several appends")),
+            layout::Error::TooLarge | layout::Error::TooManyHours => {
+                Error::TooLarge(format!("{error}; send them in several appends"))
+            }
             _ => Error::BadRows(error.to_string()),
         })
     }
