@@ -8,7 +8,7 @@
 
 use std::collections::HashMap;
 use std::fmt::Display;
-use std::io::{self, Read};
+use std::io::{self, Chain, Cursor, Read};
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
@@ -18,7 +18,7 @@ use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Decimal128Type, Field, Float64Type, Int64Type, Schema,
     SchemaRef, TimeUnit, UInt64Type,
 };
-use arrow::ipc::reader::{StreamReader, read_dictionary, read_record_batch};
+use arrow::ipc::reader::{read_dictionary, read_record_batch};
 use arrow::ipc::{self, CompressionType};
 use bytes::Bytes;
 use flatbuffers::VerifierOptions;
@@ -99,16 +99,16 @@ fn check_byte_order(mut stream: &[u8]) -> Result<(), BodyError> {
     Ok(())
 }
 
-/// The library's reader, for a stream too long to be a body. It takes no more of `input` than the library would.
-pub fn open_stream(mut input: impl Read) -> Result<StreamReader<impl Read>, BodyError> {
-    let mut word = [0xff; 4];
-    while word == [0xff; 4] {
+/// Gives back a stream that is too long to be a body, if its numbers can be read.
+pub fn little_endian<R: Read>(mut input: R) -> Result<Chain<Cursor<Vec<u8>>, R>, BodyError> {
+    let (mut start, mut word) = (Vec::new(), [0xff; 4]);
+    while word == [0xff; 4] && start.len() < 8 {
         input.read_exact(&mut word).map_err(unreadable)?;
+        start.extend(word);
     }
-    let mut start = word.to_vec();
     input.by_ref().take(u32::from_le_bytes(word).into()).read_to_end(&mut start).map_err(unreadable)?;
     check_byte_order(&start)?;
-    StreamReader::try_new(io::Cursor::new(start).chain(input), None).map_err(unreadable)
+    Ok(Cursor::new(start).chain(input))
 }
 
 struct Survey {

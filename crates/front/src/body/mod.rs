@@ -24,7 +24,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 pub use compression::Compression;
-pub use ipc::open_stream;
+pub use ipc::little_endian;
 
 /// The longest body, also once it is decompressed.
 pub const MAX_BODY_BYTES: usize = 64 << 20;

@@ -53,8 +53,9 @@ impl Peer {
         let (me, now) = (self.0.config.id, Instant::now());
         let (sender, called) = watch::channel(Called { by_any: now, by_senior: now });
         let readings = self.start_probing();
-        let (told, host) = (readings.clone(), self.0.host.clone());
+        let (told, host, catalog) = (readings.clone(), self.0.host.clone(), self.0.catalog.clone());
         self.0.net.serve(move |detector: PeerId, Heartbeat| {
+            catalog.was_called_by(detector);
             sender.send_modify(|called| {
                 called.by_any = Instant::now();
                 called.by_senior =
@@ -96,7 +97,9 @@ impl Peer {
         let mut expiry = Expiry::new(Duration::from_millis(settings.expiry_delay_ms));
         let (mut heartbeats, mut unheard, me) = (Heartbeats::default(), 0, self.0.config.id);
         let mut proposing: Option<tokio::task::JoinHandle<bool>> = None;
-        while called.borrow().by_senior <= began && self.0.catalog.view().peer(self.0.config.id).is_some() {
+        let watched = self.0.catalog.view().cell();
+        let belongs = || self.0.catalog.view().peer(me).is_some_and(|me| me.cell == watched);
+        while called.borrow().by_senior <= began && belongs() {
             let next = Instant::now() + ROUND;
             let view = self.0.catalog.view();
             let cell: Vec<_> = view.peers_of(view.cell()).map(|peer| peer.id).collect();

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use client::{Client, Policy, Script};
+use client::{Client, Policy};
 use rustyline::error::ReadlineError;
 use rustyline::history::FileHistory;
 use rustyline::{CompletionType, Config, Editor};
 use tokio::runtime::Runtime;
 
 use super::editor::{Sql, is_shell_command};
+use super::render::printable_lines;
 use super::{Args, execute};
 
 const HISTORY_FILE: &str = ".shardcount_history";
@@ -48,7 +49,7 @@ pub fn run(runtime: &Runtime, client: &Client, args: &Args) -> anyhow::Result<()
 /// What the text asks for. `None` is to leave.
 fn statements(text: &str) -> Option<Vec<String>> {
     if !is_shell_command(text) {
-        return Some(Script::statements(text));
+        return Some(script::trimmed_statements(text).map(String::from).collect());
     }
     let text = text.trim_end_matches(';');
     Some(match text.split_once(' ').unwrap_or((text, "")) {
@@ -72,7 +73,7 @@ async fn execute_until_stopped(client: &Client, args: &Args, statements: &[Strin
             biased;
             // Dropping the request closes its connection, which stops the query on every peer.
             _ = tokio::signal::ctrl_c() => return eprintln!(" stopped"),
-            outcome = execute(client, args, sql) => outcome.unwrap_or_else(|error| eprintln!("{error}")),
+            outcome = execute(client, args, sql) => outcome.unwrap_or_else(|error| eprintln!("{}", printable_lines(&error.to_string()))),
         }
     }
 }

@@ -77,9 +77,30 @@ pub(crate) fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
     borrowed.chain(ours).chain([string_agg::string_agg()]).collect()
 }
 
-pub(crate) fn named(name: &str) -> Arc<AggregateUDF> {
+fn find(name: &str) -> Option<&'static Arc<AggregateUDF>> {
     static ALL: LazyLock<Vec<Arc<AggregateUDF>>> = LazyLock::new(aggregate_functions);
-    ALL.iter().find(|function| function.name() == name).expect("it is built in").clone()
+    ALL.iter().find(|function| function.name() == name)
+}
+
+pub(crate) fn named(name: &str) -> Arc<AggregateUDF> {
+    find(name).expect("it is built in").clone()
+}
+
+pub(crate) fn is_aggregate(name: &str) -> bool {
+    find(name).is_some()
+}
+
+/// Whether an `ORDER BY` among the aggregate's arguments can mean nothing. In a quantile, a reader would take it to
+/// say from which end to count.
+pub(crate) fn ignores_order(name: &str) -> bool {
+    use Function::{Avg, Count, Max, Min, Regression, StddevPop, StddevSamp, Sum, VarPop, VarSamp};
+    match find(name).and_then(|function| function.inner().downcast_ref::<Ours>()) {
+        Some(ours) => matches!(
+            ours.function,
+            Count | Sum | Avg | Min | Max | VarPop | VarSamp | StddevPop | StddevSamp | Regression(_)
+        ),
+        None => matches!(name, "bit_and" | "bit_or"),
+    }
 }
 
 /// `count(*)`.
@@ -145,12 +166,7 @@ fn fraction(value: Option<&ScalarValue>) -> Result<Fraction, SqlError> {
     let (digits, scale) = match value {
         Some(&ScalarValue::Decimal128(Some(digits), _, scale)) => (digits, scale.unsigned_abs()),
         Some(&ScalarValue::Int64(Some(whole))) => (whole.into(), 0),
-        // A double means its shortest decimal digits: 0.1, not the binary fraction just above it.
-        Some(ScalarValue::Float64(Some(double))) => {
-            let text = double.to_string();
-            let places = text.split_once('.').map_or(0, |(_, places)| places.len());
-            (text.replace('.', "").parse().map_err(|_| wrong())?, places.try_into().map_err(|_| wrong())?)
-        }
+        Some(&ScalarValue::Float64(Some(double))) => return Ok(Fraction::of_double(double)?),
         None => return Err(SqlError::unsupported("a quantile that is not a constant")),
         _ => return Err(wrong()),
     };
