@@ -8,6 +8,7 @@ the lines of a build but its rows, and nothing at all those of a single stripe.
 - The 14 sheets share their buckets, and limbs are coded one at a time.
 - Stripes that may have over 250,000 buckets between them are not built together.
 - A new sheet has at most 400,000 lines. Beyond that fewer stripes are taken, and if it is one stripe the rollup is abandoned, with that reason.
+  A stripe whose rows and times allow for more buckets has them counted first, by a sketch.
 - An append, which is never split among stripes, is `too_large` if its rows lie in over 250,000 different hours.
 
 **Cost.** The last two limits. A stripe with a row from a very wrong clock is built by itself.

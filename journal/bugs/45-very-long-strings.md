@@ -5,6 +5,7 @@
 An append took a string of 64 MiB, though an operation of a query makes at most 4 MiB, and a member holds its slice's strings several times over to seal or scan them.
 
 A string of over 4,000,000 bytes is now `too_large`, with its line and column. So is an append that gives one slice over 16 MiB of strings, where it was 67.
+A scan asks for room before it reads more strings than a usual stripe has.
 
 **Cost.** Those two limits. Strings that were stored before stay as they are. An expression that doubles a string near the limit still gets `too_large`.
 

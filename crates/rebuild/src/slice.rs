@@ -14,6 +14,11 @@ use crate::lanes::Width;
 use crate::show::{Show, Shown, is_dense};
 use crate::{BATCHES_AT_ONCE, Context, Local, ReadError, Reader, Result, Scan, WAIT_FOR_ROOM, lacking};
 
+/// The catalog closes a stripe at this, and a task begins only with room for it. One append of long strings may have more.
+const USUAL_HEAP_WORDS: usize = 1 << 20;
+/// A heap is held packed, unpacked, as bytes and as strings.
+const BYTES_TO_READ_A_WORD: usize = 32;
+
 /// A batch ends at this many stripes, or once it has this many symbols. A stand-in receives ten times those.
 pub(crate) const BATCH_STRIPES: usize = 64;
 const BATCH_SYMBOLS: usize = 1 << 16;
@@ -317,6 +322,12 @@ impl SliceData {
         // A directory may have to be read and unpacked, and most columns have no use for it.
         let by_zone = self.table.schema.is_read_by_zone(column);
         let directory = if by_zone { self.directory(stripe)? } else { NO_ZONES.clone() };
+        if directory.has_heap(column) && directory.heap_words() > USUAL_HEAP_WORDS {
+            let words = directory.lane_len(Lane { column, part: Part::High });
+            if host::checkpoint(words * BYTES_TO_READ_A_WORD) == Err(host::Stop::NoRoom) {
+                return Err(ReadError::NoRoom);
+            }
+        }
         if let Some(Shown::Lanes(symbols)) = self.fetched.get(&(stripe, column)) {
             return Ok((symbols.clone(), directory));
         }

@@ -16,7 +16,7 @@ use crate::{Bucket, Definition, Error, Names, Result, Sheet};
 /// Bytes of keys in one symbol.
 const WORD: usize = 7;
 /// In a new sheet. A line takes its builder about 200 bytes however few cells it has, and a usual stripe has fewer rows.
-const MOST_LINES: usize = 400_000;
+pub const MOST_LINES: usize = 400_000;
 
 /// A cell is one key in one bucket. Its counters are never all zero.
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -104,6 +104,12 @@ impl Definition {
         Job::new(table.id, &[], keys, self.measures.clone())
     }
 
+    /// Estimates in how many buckets there are rows, which takes no memory for each.
+    pub fn counting_job(&self, table: &Table) -> Job {
+        let buckets = Measure { kind: Kind::HyperLogLog, argument: bucket(table, self.width), filter: None };
+        Job::new(table.id, &[], Vec::new(), vec![buckets])
+    }
+
     /// The whole buckets within a span of time, ends included.
     pub fn buckets_within(&self, (lo, hi): (i64, i64)) -> Option<(i64, i64)> {
         let width = i128::from(self.width);

@@ -18,7 +18,7 @@ mod keys;
 mod names;
 mod sheet;
 
-pub use cells::Cells;
+pub use cells::{Cells, MOST_LINES};
 pub use defaults::defaults;
 pub use definition::{Definition, Refusal, bucket};
 pub use fit::Fit;
@@ -32,9 +32,9 @@ pub type Bucket = Option<i64>;
 /// Every error means the same to the caller: do without the rollup.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("the rollup has too many keys to be worth keeping")]
+    #[error("a rollup with too many keys")]
     TooWide,
-    #[error("one stripe has rows in too many of the rollup's buckets")]
+    #[error("a rollup with too many buckets in one stripe")]
     TooLong,
     #[error("a counter is too large to code")]
     Overflow,

@@ -69,6 +69,12 @@ impl States {
         Ok(Self(State::Tally(tallier.finish())))
     }
 
+    /// About how many distinct values the first group has.
+    pub fn estimate(&self) -> Result<u64> {
+        let State::Sketches(sketches) = &self.0 else { return Err(Error::Mismatch) };
+        Ok(sketches.first().map_or(0, HyperLogLog::estimate))
+    }
+
     pub fn bytes(&self) -> usize {
         self.0.bytes()
     }

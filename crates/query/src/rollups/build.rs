@@ -4,15 +4,15 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use aggregate::Ask;
+use aggregate::{Ask, Job, Reply};
 use catalog::{Build, BuildId, Command, Group, Rollup, SheetSize, Stripe, View};
 use code::{DATA, PARITY};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use host::Priority;
-use layout::{Slot, StripeId, Summary};
+use layout::{Slot, StripeId, Summary, Table};
 use net::{Health, Meter, Request};
-use rollup::{Cells, Definition, Names, Sheet};
+use rollup::{Cells, Definition, MOST_LINES, Names, Sheet};
 use tokio::time::{Instant, timeout};
 
 use super::cover::{NO_TIME, codeword, decode, position};
@@ -116,18 +116,26 @@ impl Chain<'_> {
     /// Adds a build of `stripes`, unless it returns some of them that are lost.
     async fn extend(&self, definition: Definition, stripes: &[&Stripe]) -> Result<Vec<StripeId>, Failure> {
         let table = self.view.table_by_id(self.rollup.table).ok_or(Failure::Dropped)?;
-        let claim = flow::Claim { query: self.node.host.random(), ..<_>::default() };
-        let options = Options { no_rollups: true, background: true, ..Options::default() };
-        let round = Round {
-            origin: Origin { claim, round: 0, options },
-            cell: self.view.cell(),
-            snapshot: self.view.snapshot(),
-            altered: table.schema.altered(),
-            job: Arc::new(definition.job(table)),
-            ask: Arc::new(Ask::All),
-            earlier: None,
-            census_only: false,
+        let (summary, are_several) = (total(stripes.iter().map(|stripe| stripe.summary)), stripes.len() > 1);
+        let unfit = move |error| match error {
+            rollup::Error::TooLong if are_several => Failure::Data(aggregate::Error::TooLarge),
+            // These quote no value, so status may show them.
+            rollup::Error::TooLong | rollup::Error::TooWide => {
+                Failure::Data(aggregate::Error::Unsupported(error.to_string()))
+            }
+            _ => Failure::Data(aggregate::Error::Invalid(error.to_string())),
         };
+        // Merely gathering so many buckets could fail for want of memory, and be tried again for ever.
+        if most_buckets(&summary, definition.width).min(summary.rows) > MOST_LINES as u64 {
+            let job = Arc::new(definition.counting_job(table));
+            let states = match self.gather(table, &job, stripes).await? {
+                Ok(reply) => reply.into_partial(&job)?.into_parts().1,
+                Err(lost) => return Ok(lost),
+            };
+            if states.first().ok_or(Failure::Unable)?.estimate()? > MOST_LINES as u64 {
+                return Err(unfit(rollup::Error::TooLong));
+            }
+        }
         let known = match self.builds() {
             [] => None,
             builds => {
@@ -138,24 +146,16 @@ impl Chain<'_> {
                 Some(self.read(Read::all_sheets(self.group.id, &named, Some(NO_TIME))).await?)
             }
         };
-        let wanted = stripes.iter().filter_map(|stripe| Wanted::at(stripe, round.snapshot)).collect();
-        let relay = Relay::new(self.node, &round, self.view, table);
-        let mut gathered = relay.scan(self.view, wanted).await?;
-        if !gathered.lost.is_empty() {
-            return Ok(gathered.lost_stripes);
-        }
-        gathered.merge(self.node).await?;
-        let reply = gathered.replies.pop().ok_or(Failure::Unable)?;
+        let job = Arc::new(definition.job(table));
+        let reply = match self.gather(table, &job, stripes).await? {
+            Ok(reply) => reply,
+            Err(lost) => return Ok(lost),
+        };
 
-        let (job, are_several) = (round.job.clone(), stripes.len() > 1);
         let encode = move || {
             let known = match known {
                 Some(quorum) => decode(&quorum)?.into_iter().map(|cells| cells.names).collect(),
                 None => vec![Names::default(); definition.sheets()],
-            };
-            let unfit = |error| match error {
-                rollup::Error::TooLong if are_several => Failure::Data(aggregate::Error::TooLarge),
-                _ => Failure::Data(aggregate::Error::Invalid(error.to_string())),
             };
             let sheets = Cells::of(&definition, reply.into_partial(&job)?, &job, &known).map_err(unfit)?;
             let coded = sheets.iter().map(Cells::encode).collect::<Result<Vec<_>, _>>().map_err(unfit)?;
@@ -176,13 +176,42 @@ impl Chain<'_> {
             id,
             builder: self.node.net.me(),
             stripes: stripes.iter().map(|stripe| stripe.id).collect(),
-            summary: total(stripes.iter().map(|stripe| stripe.summary)),
+            summary,
             last: stripes.iter().map(|stripe| stripe.last).max().unwrap_or_default(),
             sheets: names.into_iter().zip(lines).map(|(names, lines)| SheetSize { names, lines }).collect(),
             trimmed: false,
         };
         let end = self.builds().len();
         self.rechain(end..end, Some(build)).await.map(|()| Vec::new())
+    }
+
+    /// The inner error names the stripes that are lost.
+    async fn gather(
+        &self,
+        table: &Arc<Table>,
+        job: &Arc<Job>,
+        stripes: &[&Stripe],
+    ) -> Result<Result<Reply, Vec<StripeId>>, Failure> {
+        let claim = flow::Claim { query: self.node.host.random(), ..<_>::default() };
+        let options = Options { no_rollups: true, background: true, ..Options::default() };
+        let round = Round {
+            origin: Origin { claim, round: 0, options },
+            cell: self.view.cell(),
+            snapshot: self.view.snapshot(),
+            altered: table.schema.altered(),
+            job: job.clone(),
+            ask: Arc::new(Ask::All),
+            earlier: None,
+            census_only: false,
+        };
+        let wanted = stripes.iter().filter_map(|stripe| Wanted::at(stripe, round.snapshot)).collect();
+        let relay = Relay::new(self.node, &round, self.view, table);
+        let mut gathered = relay.scan(self.view, wanted).await?;
+        if !gathered.lost.is_empty() {
+            return Ok(Err(gathered.lost_stripes));
+        }
+        gathered.merge(self.node).await?;
+        gathered.replies.pop().map(Ok).ok_or(Failure::Unable)
     }
 
     async fn trim(&self, Trim { parts, span, stripes, summary }: Trim) -> Result<(), Failure> {
