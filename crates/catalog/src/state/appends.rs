@@ -57,8 +57,19 @@ impl State {
     }
 
     pub(super) fn commit(&mut self, commit: Commit) -> Decision {
-        let Commit { table, group, append, born, summary, lookup_bytes, outlasts, producer, author, digest } =
-            commit;
+        let Commit {
+            table,
+            group,
+            append,
+            born,
+            summary,
+            lookup_bytes,
+            outlasts,
+            no_rows_in,
+            producer,
+            author,
+            digest,
+        } = commit;
         let columns = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?.schema.columns().len();
         // There are no more lines than either.
         let symbols = |summary: &Summary| summary.weight.min(summary.rows) * columns as u64;
@@ -89,6 +100,7 @@ impl State {
             if !self.group(group).is_ok_and(|group| group.open && group.floor <= born) {
                 return Err(Refusal::GroupClosed);
             }
+            self.check_times(table, &no_rows_in)?;
             if lookup_bytes > 0 {
                 self.grow_lookup(table, lookup_bytes)?;
             }
