@@ -22,7 +22,7 @@ use crate::{ColumnId, Digest, Lane, Part, Snapshot, Summary};
 
 pub const MAX_ZONE_LINES: usize = 512;
 /// This many words of strings weigh as much as a line.
-const WORDS_TO_A_LINE: usize = 8;
+pub const WORDS_TO_A_LINE: usize = 8;
 pub const MINUTE: i64 = 60_000_000;
 pub const HOUR: i64 = 60 * MINUTE;
 

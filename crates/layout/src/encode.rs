@@ -12,9 +12,9 @@ use crate::piece::ContentHash;
 use crate::zoning::{Zoning, bounds};
 use crate::{ColumnId, Diagonal, Error, Family, Lane, Piece, Slot, Summary, Table, Values, heap};
 
-/// For one slice, whose strings a member holds several times over when it seals, repairs or scans them. It is about
-/// 16 MiB, and a tenth of the largest append is less.
-const MOST_HEAP_WORDS: usize = 2_400_000;
+/// For one slice, whose strings a member holds several times over when it seals, repairs or scans them. A stand-in
+/// holds ten. It is 11 MB, which is a tenth of the longest body and one more of the longest strings.
+const MOST_HEAP_WORDS: usize = 1_600_000;
 
 pub struct Encoded {
     /// By slot.

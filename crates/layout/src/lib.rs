@@ -25,7 +25,9 @@ mod zoning;
 pub use code::{DATA, PARITY, Position, Slice, WIDTH};
 
 pub use diagonal::{Diagonal, MAX_FAMILIES};
-pub use directory::{Directory, HOUR, MAX_ZONE_LINES, MINUTE, Period, StoredDirectory, Zone};
+pub use directory::{
+    Directory, HOUR, MAX_ZONE_LINES, MINUTE, Period, StoredDirectory, WORDS_TO_A_LINE, Zone,
+};
 pub use encode::{Encoded, encode};
 pub use ids::{AppendId, ColumnId, Family, FamilySet, GroupId, Slot, SlotSet, Snapshot, StripeId, TableId};
 pub use labels::{Dictionary, LabelCounter, Labels, MAX_LABELS};

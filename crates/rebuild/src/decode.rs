@@ -6,13 +6,14 @@
 use std::sync::Arc;
 
 use code::{DATA, Decoder, Recipe};
-use layout::{Family, Part, Position, Slice, Slot, Symbols};
+use layout::{ColumnId, Family, Part, Position, Slice, Slot, Symbols, Type, WORDS_TO_A_LINE};
 use pack::Packed;
 
 use crate::describe::Shape;
 use crate::gather::{Errand, Purpose};
 use crate::lanes::{Lanes, Pick, Want, Width};
 use crate::scan::{ByStripe, Stamp, digest_of};
+use crate::slice::USUAL_HEAP_WORDS;
 use crate::{Context, ReadError, Reader, Result};
 
 /// Symbols decoded at a time: ten inputs of this many fit a core's cache.
@@ -39,6 +40,19 @@ impl Order {
             lines * Width::guess(&self.context.table.schema, &want.columns).bytes
         };
         DATA * self.wants.iter().zip(&self.shapes).map(of_stripe).sum::<usize>()
+    }
+
+    /// What the ten replies take for a stripe that has more strings than usual. The guess is far too low for those.
+    pub fn bytes_of_long_strings(&self) -> usize {
+        let Context { view, scan, table, .. } = &self.context;
+        let is_text = |&id: &ColumnId| table.schema.column(id).ty == Type::Varchar;
+        let stripes =
+            scan.stripes.iter().zip(&self.wants).filter(|(_, want)| want.columns.iter().any(is_text));
+        let summaries = stripes.filter_map(|(name, _)| Some(view.stripe(name.id)?.summary));
+        // Otherwise its weight may be that of its lines.
+        let of_strings = summaries.filter(|summary| summary.weight > summary.rows / 4);
+        let words = of_strings.map(|summary| summary.weight as usize * WORDS_TO_A_LINE);
+        DATA * size_of::<i64>() * words.filter(|&words| words > USUAL_HEAP_WORDS).sum::<usize>()
     }
 
     /// Data first, as it is narrower than parity, and last the target, whose holder is out.

@@ -15,7 +15,7 @@ use crate::show::{Show, Shown, is_dense};
 use crate::{BATCHES_AT_ONCE, Context, Local, ReadError, Reader, Result, Scan, WAIT_FOR_ROOM, lacking};
 
 /// The catalog closes a stripe at this, and a task begins only with room for it. One append of long strings may have more.
-const USUAL_HEAP_WORDS: usize = 1 << 20;
+pub(crate) const USUAL_HEAP_WORDS: usize = 1 << 20;
 /// A heap is held packed, unpacked, as bytes and as strings.
 const BYTES_TO_READ_A_WORD: usize = 32;
 

@@ -135,18 +135,21 @@ impl Reader {
         excepted: bool,
     ) -> Result<Vec<Vec<Symbols>>> {
         // Background work is throttled by its caller, and must not hold a turn while it waits behind queries.
-        let bytes = order.bytes_in_flight();
+        let long_strings = if errand.purpose == Purpose::Repair { 0 } else { order.bytes_of_long_strings() };
+        let bytes = order.bytes_in_flight() + long_strings;
         let turns = bytes.div_ceil(TURN_BYTES).clamp(1, BATCHES_AT_ONCE) as u32;
         let _turns = if errand.purpose != Purpose::Query || bytes < SMALL_BYTES {
             None
         } else {
             self.batches.acquire_many(turns).await.ok()
         };
-        let room = self.host.memory().room(bytes.min(TURN_BYTES / 2), WAIT_FOR_ROOM).await;
+        let room = self.host.memory().room(bytes.min(TURN_BYTES / 2) + long_strings, WAIT_FOR_ROOM).await;
         // No load of queries may stop repair.
         if room.is_err() && errand.purpose != Purpose::Repair {
             return Err(ReadError::NoRoom);
         }
+        // The replies come in one piece, and scans must not take their room meanwhile.
+        let _reserved = self.host.memory().reserve(long_strings);
         match order.context.table.schema.diagonal().families() {
             2 => self.ring(order, errand, excepted).await,
             _ => self.decode(order, errand).await,

@@ -24,7 +24,7 @@ pub struct Sheet {
     /// Runs of keys in order of number: each one's length in bytes, and this position's words.
     pub(crate) names: Vec<(u32, Packed)>,
     /// In order, each with the line at which it ends. A builder's 14 sheets share them.
-    pub(crate) buckets: Arc<Vec<(Bucket, u32)>>,
+    pub(crate) buckets: Arc<[(Bucket, u32)]>,
     /// Each line's block, ascending within a bucket.
     pub(crate) blocks: Packed,
     /// [`LIMBS`] for each counter.
