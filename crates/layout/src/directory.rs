@@ -22,7 +22,7 @@ use crate::{ColumnId, Digest, Lane, Part, Snapshot, Summary};
 
 pub const MAX_ZONE_LINES: usize = 512;
 /// This many words of strings weigh as much as a line.
-const WORDS_TO_A_LINE: usize = 8;
+pub const WORDS_TO_A_LINE: usize = 8;
 pub const MINUTE: i64 = 60_000_000;
 pub const HOUR: i64 = 60 * MINUTE;
 
@@ -149,6 +149,11 @@ impl Directory {
     /// Whether the column's High lane is a heap, with words in it.
     pub fn has_heap(&self, column: ColumnId) -> bool {
         self.heap_ends(column).is_some()
+    }
+
+    /// Of all columns.
+    pub fn heap_words(&self) -> usize {
+        self.heaps.iter().map(|(_, ends)| ends.before(self.len()) as usize).sum()
     }
 
     /// Where each zone's heap words end.
