@@ -185,7 +185,7 @@ impl Planner {
             (place, if arrays.contains(&place) { name + "[]" } else { name })
         };
         Ok(Description {
-            parameters: unbound.0.take().into_iter().map(name).collect(),
+            parameters: unbound.types.take().into_iter().map(name).collect(),
             columns: Some(columns),
         })
     }

@@ -199,6 +199,11 @@ impl Session<'_> {
         let (text, None) = (statements.next().unwrap_or_default(), statements.next()) else {
             return refuse(state::SYNTAX_ERROR, "prepare one statement at a time");
         };
+        let simpler = values::question_about_arrays(text);
+        if simpler.is_some() {
+            parameter_types = vec![Type::OID_ARRAY.oid()];
+        }
+        let text = simpler.as_deref().unwrap_or(text);
         parameter_types.resize(parameter_types.len().max(script::parameter_count(text)), 0);
         let statement =
             Prepared { text: text.into(), parameter_types, promised: None, announced: Arc::default() };

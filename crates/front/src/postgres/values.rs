@@ -60,6 +60,23 @@ pub fn postgres_type(name: &str) -> &'static Type {
     }
 }
 
+/// Before it sends a list, asyncpg asks what the array's elements are, in a recursive query that our SQL cannot run.
+/// If this is that query, here is one with the same answer. Its parameter is an array of OIDs.
+pub fn question_about_arrays(statement: &str) -> Option<String> {
+    if !statement.starts_with("WITH RECURSIVE typeinfo_tree(") {
+        return None;
+    }
+    let row = |(ty, array, _): &(Type, Type, _)| {
+        format!("({}, '{}', {}, '{}')", array.oid(), array.name(), ty.oid(), ty.name())
+    };
+    Some(format!(
+        "SELECT oid, 'pg_catalog' AS ns, name, 'b' AS kind, elemtype, elemtype_name, ',' AS elemdelim, \
+         NULL::INT AS basetype, NULL::INT AS range_subtype, NULL::INT AS attrtypoids \
+         FROM (VALUES {}) AS arrays (oid, name, elemtype, elemtype_name) WHERE oid = ANY($1)",
+        TYPES.iter().map(row).collect::<Vec<_>>().join(", ")
+    ))
+}
+
 pub fn is_unspecified(oid: u32) -> bool {
     oid == 0 || oid == Type::UNKNOWN.oid()
 }

@@ -15,6 +15,7 @@ use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, VisitMut, VisitorMut,
 };
 
+use super::parameters::Surroundings;
 use super::scope::Scope;
 use super::{Binder, unsupported, window, wrong};
 use crate::Mistake;
@@ -43,7 +44,8 @@ impl Binder<'_> {
         let mut operations =
             SqlToRel::new(&self.context).sql_to_expr(written, &schema, &mut PlannerContext::new())?;
         if let Some(unbound) = self.unbound {
-            operations = unbound.stand_in(operations, wanted)?;
+            let around = Surroundings { schema: &schema, leaves: &leaves.found, budget: self.budget };
+            operations = unbound.stand_in(operations, wanted, &around)?;
         }
         let whole = operations.transform_up(|node| match node {
             Expr::Column(leaf) => self.budget.copy(&leaves.found[&leaf.name].0).map(Transformed::yes),

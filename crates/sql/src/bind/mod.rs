@@ -113,7 +113,9 @@ impl Binder<'_> {
     }
 
     fn typed(&self, operator: LogicalPlan) -> Result<LogicalPlan> {
-        type_operator(operator, self.now, self.budget)
+        let plan = type_operator(operator, self.now, self.budget)?;
+        self.unbound.iter().try_for_each(|unbound| unbound.note_columns(&plan, self.budget))?;
+        Ok(plan)
     }
 
     fn filter(&self, input: LogicalPlan, mut test: Expr) -> Result<LogicalPlan> {

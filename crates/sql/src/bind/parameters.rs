@@ -1,49 +1,191 @@
 //! Finds the types that parameters need, for a client that asks before it sends their values.
+//!
+//! A client converts its values to the types that it is told, and cuts off the fraction of what it is told is an integer.
+//! So a parameter is an integer only where PostgreSQL's would be.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use aggregate::argument_type;
 use arrow::datatypes::DataType;
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::{Expr, lit};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, lit};
 
 use crate::syntax::parameter_place;
+use crate::typing::{Budget, HUGEINT, Tracer};
 
-/// By their places. Of two uses of one parameter, the first that calls for a type decides.
+/// It stands for a `NUMERIC`, which takes its digits from its value.
+const NUMERIC: DataType = DataType::Decimal128(2, 1);
+
 #[derive(Default)]
-pub(crate) struct Unbound(pub RefCell<BTreeMap<usize, DataType>>);
+pub(crate) struct Unbound {
+    /// By their places. Of two uses of one parameter, the first that calls for a type decides.
+    pub types: RefCell<BTreeMap<usize, DataType>>,
+    /// The columns so far that are integers here, and can have fractions in PostgreSQL.
+    fractional: RefCell<BTreeSet<String>>,
+}
+
+/// What the names in one expression stand for.
+pub(super) struct Surroundings<'a> {
+    pub schema: &'a DFSchema,
+    pub leaves: &'a BTreeMap<String, (Expr, DataType)>,
+    pub budget: &'a Budget,
+}
+
+fn is_parameter(expr: &Expr) -> bool {
+    matches!(expr, Expr::Placeholder(_))
+}
 
 impl Unbound {
+    /// For each operator, once it has been typed.
+    pub(super) fn note_columns(&self, plan: &LogicalPlan, budget: &Budget) -> Result<()> {
+        let LogicalPlan::Projection(_) = plan else { return Ok(()) };
+        for (qualifier, field) in plan.schema().iter().filter(|(_, field)| field.data_type().is_integer()) {
+            if Tracer::new(&[plan], budget).has_fractions(&Expr::Column(Column::from((qualifier, field))))? {
+                self.fractional.borrow_mut().insert(field.name().clone());
+            }
+        }
+        Ok(())
+    }
+
     /// Gives each parameter a value of the type that its place calls for. `whole` is that of `expr` itself.
-    pub(super) fn stand_in(&self, expr: Expr, whole: Option<&DataType>) -> Result<Expr> {
-        let filled = self.fill(expr, whole)?.transform_down(|node| {
-            let wanted = match &node {
-                Expr::Cast(cast) => Some(cast.field.data_type().clone()),
-                Expr::ScalarFunction(call) if call.name() == "numeric" => Some(DataType::Decimal128(2, 1)),
-                Expr::ScalarFunction(call) if matches!(call.name(), "round" | "trunc") => {
-                    Some(DataType::Int32)
-                }
-                // The fraction of a quantile.
-                Expr::AggregateFunction(call) if call.func.name().contains("ntile") => {
-                    Some(DataType::Float64)
-                }
-                _ => None,
-            };
-            node.map_children(|operand| self.fill(operand, wanted.as_ref()).map(Transformed::yes))
+    pub(super) fn stand_in(
+        &self,
+        expr: Expr,
+        whole: Option<&DataType>,
+        around: &Surroundings,
+    ) -> Result<Expr> {
+        let filled = self.fill(expr, whole)?.transform_up(|node| {
+            let mut operands = Vec::new();
+            node.apply_children(|operand| {
+                operands.push(operand);
+                Ok(TreeNodeRecursion::Continue)
+            })?;
+            if !operands.iter().any(|operand| is_parameter(operand)) {
+                return Ok(Transformed::no(node));
+            }
+            let mut wanted = self.wanted_by(&node, &operands, around)?.into_iter();
+            node.map_children(|operand| {
+                self.fill(operand, wanted.next().flatten().as_ref()).map(Transformed::yes)
+            })
         })?;
         Ok(filled.data)
+    }
+
+    /// For each of its operands in turn. Where it is `None`, a parameter has the type of what it is compared with.
+    fn wanted_by(
+        &self,
+        node: &Expr,
+        operands: &[&Expr],
+        around: &Surroundings,
+    ) -> Result<Vec<Option<DataType>>> {
+        let all = |ty: Option<DataType>| vec![ty; operands.len()];
+        let second = |ty| vec![None, Some(ty)];
+        Ok(match node {
+            Expr::Cast(cast) => all(Some(cast.field.data_type().clone())),
+            Expr::Not(_) => all(Some(DataType::Boolean)),
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, .. })
+                if is_sum_of_ints(left, around) =>
+            {
+                second(DataType::Int64)
+            }
+            Expr::BinaryExpr(BinaryExpr { op: Operator::Modulo, .. }) => all(self
+                .type_among(operands, around)?
+                .map(|ty| if ty == DataType::Float64 { NUMERIC } else { ty })),
+            Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => {
+                all(self.type_among(&operands[..operands.len().min(2)], around)?.filter(DataType::is_numeric))
+            }
+            Expr::Case(case) => {
+                let (tests, values): (Vec<_>, Vec<_>) =
+                    case.when_then_expr.iter().map(|(a, b)| (&**a, &**b)).unzip();
+                let test = match case.expr.as_deref() {
+                    Some(subject) => self.type_among(&[&[subject], &tests[..]].concat(), around)?,
+                    None => Some(DataType::Boolean),
+                };
+                let values: Vec<_> = values.into_iter().chain(case.else_expr.as_deref()).collect();
+                let value = self.type_among(&values, around)?;
+                let arms = tests.iter().flat_map(|_| [test.clone(), value.clone()]);
+                case.expr.iter().map(|_| test.clone()).chain(arms).chain([value.clone()]).collect()
+            }
+            Expr::ScalarFunction(call) => match call.name() {
+                "numeric" => all(Some(NUMERIC)),
+                "coalesce" | "nvl" | "nullif" | "greatest" | "least" => {
+                    all(self.type_among(operands, around)?)
+                }
+                name if name.starts_with(char::is_alphabetic) => {
+                    let argument = |place| argument_type(name, place, operands.len()).map(|ty| ty.arrow());
+                    (0..operands.len()).map(argument).collect()
+                }
+                _ => all(None),
+            },
+            // The fraction of a quantile.
+            Expr::AggregateFunction(call) if call.func.name().contains("ntile") => {
+                all(Some(DataType::Float64))
+            }
+            Expr::AggregateFunction(call) if call.func.name() == "approx_top_k" => second(DataType::Int32),
+            Expr::WindowFunction(call) => match call.fun.name() {
+                "ntile" => vec![Some(DataType::Int32)],
+                "lag" | "lead" | "nth_value" => {
+                    vec![None, Some(DataType::Int32), self.type_among(&operands[..1], around)?]
+                }
+                _ => all(None),
+            },
+            _ => all(None),
+        })
+    }
+
+    /// The type for a parameter beside these.
+    fn type_among(&self, values: &[&Expr], around: &Surroundings) -> Result<Option<DataType>> {
+        let mut found = None;
+        for value in values.iter().filter(|value| !is_parameter(value)) {
+            let Some(ty) = value.get_type(around.schema).ok().filter(|ty| !ty.is_null()) else { continue };
+            if !ty.is_integer() {
+                return Ok(Some(ty));
+            }
+            // Not a NUMERIC, as which a client would send 0.1 with all the 55 digits of its double.
+            if self.has_fractions(value, around)? {
+                return Ok(Some(DataType::Float64));
+            }
+            found = found.into_iter().chain([ty]).max_by_key(DataType::primitive_width);
+        }
+        Ok(found)
+    }
+
+    fn has_fractions(&self, value: &Expr, around: &Surroundings) -> Result<bool> {
+        let with_leaves = around.budget.copy(value)?.transform_up(|node| match node {
+            Expr::Column(leaf) => around.budget.copy(&around.leaves[&leaf.name].0).map(Transformed::yes),
+            other => Ok(Transformed::no(other)),
+        })?;
+        let traced = with_leaves.data.transform_up(|node| match &node {
+            Expr::Column(column) | Expr::OuterReferenceColumn(_, column)
+                if self.fractional.borrow().contains(&column.name) =>
+            {
+                Ok(Transformed::yes(lit(1.0)))
+            }
+            _ => Ok(Transformed::no(node)),
+        })?;
+        Tracer::new(&[], around.budget).has_fractions(&traced.data)
     }
 
     fn fill(&self, expr: Expr, wanted: Option<&DataType>) -> Result<Expr> {
         let Expr::Placeholder(parameter) = &expr else { return Ok(expr) };
         let Some(place) = parameter_place(&parameter.id) else { return Ok(expr) };
-        let mut types = self.0.borrow_mut();
+        let mut types = self.types.borrow_mut();
         let found = wanted.or(parameter.field.as_ref().map(|field| field.data_type()));
         let ty = match found.filter(|ty| !ty.is_null()) {
             Some(ty) => types.entry(place).or_insert_with(|| ty.clone()),
             None => types.get(&place).unwrap_or(&DataType::Utf8),
         };
+        // It will be sent as a NUMERIC, and the columns must be described as they will be then.
+        let ty = if *ty == HUGEINT { &NUMERIC } else { ty };
         Ok(lit(if ty.is_numeric() { ScalarValue::new_one(ty)? } else { ScalarValue::try_from(ty)? }))
     }
+}
+
+/// Such a sum is a `bigint` in PostgreSQL, so dividing it drops the fraction.
+fn is_sum_of_ints(expr: &Expr, around: &Surroundings) -> bool {
+    let Expr::AggregateFunction(call) = expr else { return false };
+    let ty = call.params.args.first().and_then(|argument| argument.get_type(around.schema).ok());
+    call.func.name() == "sum" && matches!(ty, Some(DataType::Int16 | DataType::Int32))
 }

@@ -32,7 +32,7 @@ const PLAIN: [(&str, &str); 7] = [
     ),
 ];
 const COMPUTED: &str = "version current_setting current_snapshot format_type quote_ident to_regclass to_regtype regclass regtype \
-    pg_get_viewdef";
+    pg_get_viewdef set_config";
 
 /// The words that cannot name a column without quotes.
 const RESERVED: &str = "all|analyse|analyze|and|any|array|as|asc|asymmetric|authorization|between|bigint|binary|bit|\
@@ -209,6 +209,19 @@ impl Rewriter<'_> {
                 None if arguments.len() > 1 => "NULL::text".into(),
                 None => return Err(SqlError::BadSql(format!("there is no setting {setting:.60}"))),
             },
+            // asyncpg turns off what is off already.
+            ("set_config", setting) => {
+                let now = setting.and_then(|setting| self.session.settings.get(&setting.to_lowercase()));
+                let wanted = arguments.get(1).and_then(|value| constant(value));
+                match now.filter(|&now| Some(now) == wanted.as_ref()) {
+                    Some(value) => quoted(value),
+                    None => {
+                        return Err(SqlError::Unsupported(
+                            "set_config cannot change a setting; use SET".into(),
+                        ));
+                    }
+                }
+            }
             ("format_type", _) => format!(
                 "{} || CASE WHEN $2::int >= 4 THEN '(' || ($2::int - 4) / 65536 || ',' || ($2::int - 4) % 65536 || ')' ELSE '' END",
                 type_name()

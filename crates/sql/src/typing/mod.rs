@@ -23,6 +23,7 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use crate::SqlError;
 pub(crate) use fold::fold_all;
+pub(crate) use numeric::Tracer;
 pub(crate) use rules::read_literal;
 
 /// An integer of 38 digits. A decimal with no fraction has at most 37, so the type tells the two apart.

@@ -32,7 +32,7 @@ impl Kind {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Tracer<'a> {
+pub(crate) struct Tracer<'a> {
     inputs: &'a [&'a LogicalPlan],
     budget: &'a Budget,
     /// Whether it has gone down into the inputs.
@@ -47,6 +47,11 @@ impl<'a> Tracer<'a> {
 
     pub fn keep_numeric(self, expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Ok(expr.transform_up(|node| self.respell(node, schema).map(Transformed::yes))?.data)
+    }
+
+    /// Whether it can have a fraction in PostgreSQL.
+    pub fn has_fractions(self, expr: &Expr) -> Result<bool> {
+        Ok(self.kind(expr)? >= Kind::Numeric)
     }
 
     fn respell(self, expr: Expr, schema: &DFSchema) -> Result<Expr> {

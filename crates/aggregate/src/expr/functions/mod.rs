@@ -85,6 +85,20 @@ pub(super) fn bind(name: &str, operands: Vec<Expr>) -> Result<Expr> {
     Ok(Expr::apply((overload.result)(&operands), Op::Call(name.to_owned()), operands))
 }
 
+/// What an argument should be sent as, if nothing else is known of it. Where overloads differ, it is the type that
+/// loses no fraction. `None` for text.
+pub fn argument_type(name: &str, place: usize, arguments: usize) -> Option<ValueType> {
+    let overloads = OVERLOADS.get(name)?.iter().filter(|overload| overload.parameters.len() == arguments);
+    let taken: Vec<Parameter> = overloads.map(|overload| overload.parameters[place]).collect();
+    let preferred = [Parameter::Of(ValueType::Varchar), Parameter::Of(ValueType::Double), Parameter::Numeric];
+    match preferred.into_iter().find(|it| taken.contains(it)).or(taken.first().copied())? {
+        Parameter::Rest | Parameter::Of(ValueType::Varchar) => None,
+        Parameter::Integer => Some(ValueType::Int),
+        Parameter::Numeric => Some(ValueType::HUGEINT),
+        Parameter::Of(ty) => Some(ty),
+    }
+}
+
 fn choice(name: &str, op: Op, operands: Vec<Expr>) -> Result<Expr> {
     if operands.is_empty() || op == Op::NullIf && operands.len() != 2 {
         return Err(Error::Invalid(format!("{name} cannot take {} arguments", operands.len())));
