@@ -81,6 +81,8 @@ pub enum AccessChange {
         ticket: Fingerprint,
         invitation: Invitation,
         now: u64,
+        /// The first id after those of its peers.
+        next_peer: u32,
     },
     /// Succeeds once.
     Redeem {
@@ -95,6 +97,8 @@ pub struct Access {
     root_revoked: bool,
     revoked: OrdSet<PeerId>,
     invitations: OrdMap<Fingerprint, Invitation>,
+    /// No invitation has ever had this id, or a higher one.
+    next_peer: u32,
 }
 
 impl Access {
@@ -149,6 +153,10 @@ impl Access {
         self.revoked.iter().copied()
     }
 
+    pub fn first_uninvited(&self) -> u32 {
+        self.next_peer
+    }
+
     pub fn invitation(&self, ticket: Fingerprint, now: u64) -> Option<&Invitation> {
         self.invitations.get(&ticket).filter(|invitation| now < invitation.expires)
     }
@@ -190,7 +198,8 @@ impl Access {
                     self.tokens.clone().into_iter().filter(|(_, (other, ..))| *other != name).collect();
             }
             AccessChange::RevokePeer(peer) => drop(self.revoked.insert(peer)),
-            AccessChange::Invite { ticket, invitation, now } => {
+            AccessChange::Invite { ticket, invitation, now, next_peer } => {
+                self.next_peer = self.next_peer.max(next_peer);
                 let open = self.invitations.clone().into_iter().filter(|(_, open)| now < open.expires);
                 self.invitations = open.chain([(ticket, invitation)]).collect();
             }

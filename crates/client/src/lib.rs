@@ -151,6 +151,11 @@ impl Client {
         self.send(&Request::get(&format!("/v1/tables/{}", escape(name)))).await.0
     }
 
+    /// The first id that the cluster knows of no peer to have, or to have been invited with.
+    pub async fn next_peer(&self) -> Result<u32, Failure> {
+        field(self.get("/v1/invitations").await?, "next_peer")
+    }
+
     /// Returns how many were forgotten.
     pub async fn forget_producers(&self, table: &str, prefix: &str) -> Result<u64, Failure> {
         let path = format!("/v1/tables/{}/producers/forget", escape(table));

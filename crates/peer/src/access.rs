@@ -162,11 +162,22 @@ impl Peer {
         ticket: Fingerprint,
         sealed: &str,
         lifetime: Duration,
+        next_peer: u32,
     ) -> Result<(), Error> {
         let now = self.seconds();
         let invitation =
             Invitation { expires: now.saturating_add(lifetime.as_secs()), sealed: sealed.into() };
-        self.change_access(permit, AccessChange::Invite { ticket, invitation, now }).await
+        self.change_access(permit, AccessChange::Invite { ticket, invitation, now, next_peer }).await
+    }
+
+    /// The first id above those of all members, and of all who were ever invited.
+    pub async fn next_peer(&self, permit: Permit) -> Result<u32, Error> {
+        self.administer(permit).await?;
+        let view = self.0.catalog.view();
+        Ok(view
+            .peers()
+            .map(|peer| peer.id.0.saturating_add(1))
+            .fold(view.access().first_uninvited(), u32::max))
     }
 
     /// A wrong ticket never reaches the catalog's log.

@@ -2,6 +2,7 @@
 //!
 //! All of them hold secrets, so only their owner may read them. Each appears whole or not at all.
 
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
 use std::io::Write;
 use std::net::{IpAddr, SocketAddr};
@@ -30,6 +31,7 @@ const ISSUED: &str = "issued.json";
 const JOIN_TOKENS: &str = "join-tokens.json";
 /// Under which directory the peers' own were last put.
 const DATA: &str = "data.json";
+const ADMITTED: &str = "admitted.json";
 const VERSION: u32 = 3;
 /// While one seed keeps its disk, no second cluster can be founded.
 const SEEDS: usize = 28;
@@ -290,11 +292,15 @@ impl Site {
     }
 }
 
+/// The ids that `host` has given to each machine, by the name of its application.
+pub type Admitted = BTreeMap<String, Vec<PeerId>>;
+
 /// A new cluster's secrets, and the files of its first peers.
 pub struct Charter {
     authority: Authority,
     token: String,
     pub files: Vec<PeerFile>,
+    pub admitted: Admitted,
 }
 
 impl Charter {
@@ -344,7 +350,7 @@ impl Charter {
         };
         tuning.apply(&mut pattern);
         let files = peers().map(|(id, site)| pattern.sibling(id, site, &authority)).try_collect()?;
-        Ok(Self { authority, token, files })
+        Ok(Self { authority, token, files, admitted: Admitted::new() })
     }
 }
 
@@ -363,21 +369,40 @@ impl ConfigDir {
             write_secret(&draft.0.join(AUTHORITY), &charter.authority)?;
             write_secret(&draft.0.join(ROOT_TOKEN), &charter.token)?;
             write_secret(&draft.0.join(ISSUED), &charter.files.len())?;
+            if !charter.admitted.is_empty() {
+                draft.note_admitted(&charter.admitted)?;
+            }
             fs::write(draft.0.join("authority.pem"), &charter.authority.certificate)?;
             let files = charter.files.iter().filter(|file| kept(file));
             draft.tune(stored_under(data, files.cloned().collect()), data, &Tuning::default())
         })
     }
 
-    /// Makes the files of further peers, with ids that are never given out again, and keeps no copy.
-    pub fn enrol(&self, sites: Vec<Site>) -> anyhow::Result<Vec<PeerFile>> {
+    /// Ids for further peers, which are never given out again. This directory may be a backup that has missed some, so
+    /// they begin no lower than the cluster's `next_peer`.
+    pub fn take_ids(&self, count: usize, next_peer: u32) -> anyhow::Result<Vec<PeerId>> {
         let turn = File::open(&self.0).with_context(|| format!("cannot open {}", self.0.display()))?;
         turn.lock()?;
-        let (authority, pattern) = (self.secret(AUTHORITY)?, PeerFile::read(&self.path(PeerId(0)))?);
-        let issued: u32 = self.secret(ISSUED)?;
-        write_secret(&self.0.join(ISSUED), &(issued + sites.len() as u32))?;
+        let first = next_peer.max(self.secret(ISSUED)?);
+        let end = first.checked_add(count.try_into()?).context("the ids have run out")?;
+        write_secret(&self.0.join(ISSUED), &end)?;
         turn.sync_all()?;
-        (issued..).zip(&sites).map(|(id, site)| pattern.sibling(PeerId(id), site, &authority)).collect()
+        Ok((first..end).map(PeerId).collect())
+    }
+
+    /// Makes the files of these peers, and keeps no copy.
+    pub fn issue(&self, ids: &[PeerId], sites: &[Site]) -> anyhow::Result<Vec<PeerFile>> {
+        let (authority, pattern) = (self.secret(AUTHORITY)?, PeerFile::read(&self.path(PeerId(0)))?);
+        ids.iter().zip(sites).map(|(&id, site)| pattern.sibling(id, site, &authority)).collect()
+    }
+
+    pub fn admitted(&self) -> anyhow::Result<Admitted> {
+        if self.0.join(ADMITTED).exists() { self.secret(ADMITTED) } else { Ok(Admitted::new()) }
+    }
+
+    pub fn note_admitted(&self, admitted: &Admitted) -> anyhow::Result<()> {
+        write_secret(&self.0.join(ADMITTED), admitted)?;
+        Ok(File::open(&self.0)?.sync_all()?)
     }
 
     /// Writes the files that a machine was sent. Its peers will keep their directories under `data`.
@@ -477,7 +502,7 @@ fn stored_under(data: &Path, mut files: Vec<PeerFile>) -> Vec<PeerFile> {
     files
 }
 
-fn write_secret(path: &Path, content: &impl Serialize) -> anyhow::Result<()> {
+pub fn write_secret(path: &Path, content: &impl Serialize) -> anyhow::Result<()> {
     let draft = path.with_extension("draft");
     let write = || {
         let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;

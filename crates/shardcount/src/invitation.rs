@@ -8,10 +8,11 @@
 use std::net::IpAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
-use client::{Client, Failure};
+use client::{Client, Failure, Policy};
 use itertools::Itertools;
 use rand::seq::IndexedRandom;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
@@ -25,6 +26,7 @@ const PREFIX: &str = "join1";
 /// How many peers' addresses a token carries, in case some are down.
 const CONTACTS: usize = 5;
 const MAX_FILES_BYTES: usize = 16 << 20;
+const BRIEF: Policy = Policy { retry_for: Duration::from_secs(10), ..Policy::RELAXED };
 
 struct Secret(String);
 
@@ -88,15 +90,18 @@ pub fn invite(args: InviteArgs) -> anyhow::Result<()> {
     cluster.token = args.token.unwrap_or(cluster.token);
     let domain = args.domain.unwrap_or_else(|| args.machine.to_string());
     let sites = Site::several(args.machine, args.first_port, args.peers, &domain)?;
-    let files = ConfigDir(args.dir.join("config")).enrol(sites)?;
+    let client = || cluster.client().anywhere();
+    let next_peer = block_on(async { Ok(client().with(BRIEF).next_peer().await?) })?;
+    let dir = ConfigDir(args.dir.join("config"));
+    let ids = dir.take_ids(sites.len(), next_peer)?;
+    let files = dir.issue(&ids, &sites)?;
 
     let secret = Secret(BASE64.encode(rand::random::<[u8; 24]>()));
     let ticket = peer::fingerprint(&secret.ticket());
-    let offer = json!({"ticket": ticket, "sealed": secret.seal(&files)?, "seconds": args.expires_in});
-    block_on(async {
-        let client = cluster.client().at(rand::random_range(0..cluster.peers.len()));
-        Ok(client.post_once("/v1/invitations", &offer).await?)
-    })?;
+    let (sealed, next_peer) = (secret.seal(&files)?, ids.last().map(|last| last.0 + 1));
+    let offer =
+        json!({"ticket": ticket, "sealed": sealed, "seconds": args.expires_in, "next_peer": next_peer});
+    block_on(async { Ok(client().post_once("/v1/invitations", &offer).await?) })?;
     let contacts = cluster.peers.sample(&mut rand::rng(), CONTACTS).map(|peer| &peer.http).join(",");
     eprintln!(
         "For {}. On {}, run `shardcount join --dir DIR` with:",

@@ -25,6 +25,8 @@ pub struct Supervisor {
     pub dir: ConfigDir,
     /// Whether the directory had no peers when this process began.
     pub fresh: bool,
+    /// Whether other machines must come before the peers are ready, which may take any time.
+    pub awaits_others: bool,
     /// The peers that still run. Each ends with its index, and with how it died unless we stopped it.
     running: JoinSet<(usize, Option<ExitStatus>)>,
     stop: CancellationToken,
@@ -39,8 +41,14 @@ impl Supervisor {
         // One thread: the kernel ends a peer when the thread that started it ends.
         crate::connect::block_on(async {
             let (dir, stop) = (ConfigDir(home.join("config")), bench::cluster::interruption());
-            let mut this =
-                Self { home, fresh: !dir.0.exists(), dir, running: JoinSet::new(), stop: stop.clone() };
+            let mut this = Self {
+                home,
+                fresh: !dir.0.exists(),
+                awaits_others: false,
+                dir,
+                running: JoinSet::new(),
+                stop: stop.clone(),
+            };
             let outcome = stop.run_until_cancelled(work(&mut this)).await;
             stop.cancel();
             this.running.join_all().await;
@@ -68,6 +76,10 @@ impl Supervisor {
         loop {
             tokio::select! {
                 ready = tokio::time::timeout(limit, ready(alive.clone())), if waiting => {
+                    if ready.is_err() && fresh && self.awaits_others {
+                        eprintln!("Still waiting for the cluster to form; see {}/logs.", home.display());
+                        continue;
+                    }
                     if ready.is_err() {
                         ensure!(!fresh, "the peers formed no cluster; see {}/logs", home.display());
                         // Whoever is to mend it needs the addresses and the token.

@@ -27,7 +27,7 @@ pub fn routes() -> Router<Arc<Front>> {
     Router::new()
         .route("/v1/tokens", get(tokens).post(create_token))
         .route("/v1/tokens/revoke", post(revoke_token))
-        .route("/v1/invitations", post(invite))
+        .route("/v1/invitations", get(next_peer).post(invite))
 }
 
 fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Refusal> {
@@ -64,15 +64,21 @@ async fn revoke_token(State(front): State<Arc<Front>>, Bearer(permit): Bearer, b
     Ok(Json(json!({})))
 }
 
+async fn next_peer(State(front): State<Arc<Front>>, Bearer(permit): Bearer) -> Reply {
+    Ok(Json(json!({"next_peer": front.peer.next_peer(permit).await?})))
+}
+
 async fn invite(State(front): State<Arc<Front>>, Bearer(permit): Bearer, body: Body) -> Reply {
     #[derive(Deserialize)]
     struct Offer {
         ticket: Fingerprint,
         sealed: String,
         seconds: u64,
+        #[serde(default)]
+        next_peer: u32,
     }
-    let Offer { ticket, sealed, seconds } = read(&front, permit, body).await?;
-    front.peer.invite(permit, ticket, &sealed, Duration::from_secs(seconds)).await?;
+    let Offer { ticket, sealed, seconds, next_peer } = read(&front, permit, body).await?;
+    front.peer.invite(permit, ticket, &sealed, Duration::from_secs(seconds), next_peer).await?;
     Ok(Json(json!({})))
 }
 

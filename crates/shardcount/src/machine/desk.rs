@@ -4,11 +4,13 @@
 //! So the token never travels, neither end talks to one who lacks it, and learning it later opens no recording.
 //! The desk is no peer: the cluster's own authority stays with the process that supervises them.
 
-use std::collections::BTreeMap;
+use std::fs::{self, File};
 use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use host::Host;
 use itertools::Itertools;
 use net::identity::Authority;
@@ -17,25 +19,30 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
-use crate::config::{ConfigDir, PeerFile, Site};
+use crate::config::{Admitted, ConfigDir, PeerFile, Site, write_secret};
 
 const DESK: PeerId = PeerId(0);
 /// The seeds and the first voters are spread over so many machines. The cluster is founded once they have come.
 const FOUNDERS: usize = 14;
 const RETRY: Duration = Duration::from_millis(500);
-const PATIENCE: Duration = Duration::from_secs(300);
+const WARN_EVERY: Duration = Duration::from_secs(300);
+/// In a machine's directory, until it has its files.
+const NUMBER: &str = "application.json";
 const MOST_WAITING: usize = 1024;
 
 /// A machine's request for its peers' files.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Application {
-    /// Sent again, it gets the same files.
+    /// Sent again, it gets the same ids. Otherwise the cluster would wait for peers that never start.
     number: u64,
     sites: Vec<Site>,
 }
 
-/// The files in JSON, as they will be stored, or why there are none.
-type Decision = Result<String, String>;
+/// The files in JSON, as they will be stored, or why there are none. `None` is to ask again.
+type Decision = Option<Result<String, String>>;
+
+/// The lowest id that may be given out, or why that cannot be learned. It is empty until the cluster has said.
+pub type NextPeer = Arc<OnceLock<Result<u32, String>>>;
 
 impl Request for Application {
     type Reply = Decision;
@@ -49,22 +56,52 @@ async fn meet(token: &str, id: PeerId, listen: String) -> anyhow::Result<Net> {
 }
 
 impl Application {
-    pub fn new(sites: Vec<Site>) -> Self {
-        Self { number: rand::random(), sites }
+    /// It is the same after a restart.
+    pub fn new(sites: Vec<Site>, home: &Path) -> anyhow::Result<Self> {
+        let path = home.join(NUMBER);
+        if !path.exists() {
+            write_secret(&path, &rand::random::<u64>())?;
+            File::open(home)?.sync_all()?;
+        }
+        Ok(Self { number: serde_json::from_slice(&fs::read(path)?)?, sites })
     }
 
-    /// Machines start in any order, so the desk may not be there yet.
-    pub async fn submit(self, seed: SocketAddr, token: &str) -> anyhow::Result<Vec<PeerFile>> {
+    /// Whoever knew its number could ask for the same ids.
+    pub fn forget(home: &Path) {
+        _ = fs::remove_file(home.join(NUMBER));
+    }
+
+    /// A copy of a machine's directory has the same number, but not the same address.
+    fn name(&self) -> String {
+        let first = self.sites.first().map(|site| site.first.to_string()).unwrap_or_default();
+        format!("{:016x} {first} {}", self.number, self.sites.len())
+    }
+
+    /// Machines start in any order, so the desk may not be there yet. It is looked for until `patience` runs out.
+    pub async fn submit(
+        self,
+        seed: SocketAddr,
+        token: &str,
+        patience: Duration,
+    ) -> anyhow::Result<Vec<PeerFile>> {
         let net = meet(token, PeerId(rand::random_range(1..=u32::MAX)), "127.0.0.1:0".into()).await?;
         net.learn(DESK, seed);
         eprintln!("Asking {seed} to be admitted.");
-        let began = Instant::now();
+        let (mut waited, mut warned) = (Duration::ZERO, Instant::now());
         let decision = loop {
-            match net.call(DESK, self.clone()).await {
-                Ok(decision) => break decision,
-                Err(_) if began.elapsed() < PATIENCE => sleep(RETRY).await,
-                Err(_) => anyhow::bail!("nobody at {seed} admits machines with this join token"),
+            let why = match net.call(DESK, self.clone()).await {
+                Ok(Some(decision)) => break decision,
+                Ok(None) => format!("{seed} admits no machine until it reaches its cluster"),
+                Err(_) => format!("nobody at {seed} admits machines with this join token"),
+            };
+            // Time in the desk's queue does not count: the founder may restart after any of it.
+            ensure!(waited < patience.max(WARN_EVERY), why);
+            if warned.elapsed() >= WARN_EVERY {
+                eprintln!("Still asking: {why}.");
+                warned = Instant::now();
             }
+            sleep(RETRY).await;
+            waited += RETRY;
         };
         net.shutdown();
         Ok(serde_json::from_str(&decision.map_err(|why| anyhow!("{seed} refused: {why}"))?)?)
@@ -73,8 +110,6 @@ impl Application {
 
 pub struct Desk {
     queue: mpsc::Receiver<(Application, oneshot::Sender<Decision>)>,
-    /// In case a reply is lost: the cluster would wait for peers that never start.
-    given: BTreeMap<u64, String>,
 }
 
 impl Desk {
@@ -84,10 +119,10 @@ impl Desk {
             let (applications, (reply, decision)) = (applications.clone(), oneshot::channel());
             async move {
                 _ = applications.send((application, reply)).await;
-                decision.await.unwrap_or_else(|_| Err("it admits no more machines".into()))
+                decision.await.ok().flatten()
             }
         });
-        Ok(Self { queue, given: BTreeMap::new() })
+        Ok(Self { queue })
     }
 
     /// Waits for the first few of `machines`, and answers them with the files that `found` makes for their sites.
@@ -95,13 +130,16 @@ impl Desk {
         &mut self,
         own: Application,
         machines: usize,
-        found: impl FnOnce(Vec<Site>) -> anyhow::Result<Vec<PeerFile>>,
+        found: impl FnOnce(Vec<Site>, Admitted) -> anyhow::Result<Vec<PeerFile>>,
     ) -> anyhow::Result<()> {
         let mut founders = vec![(own, None)];
         while founders.len() < machines.min(FOUNDERS) {
             let (application, reply) = self.queue.recv().await.context("the desk has closed")?;
             // One that has gone would be a seed that never answers. If it comes back, it applies again.
-            founders.retain(|(_, reply)| !reply.as_ref().is_some_and(oneshot::Sender::is_closed));
+            founders.retain(|(earlier, reply)| {
+                !reply.as_ref().is_some_and(oneshot::Sender::is_closed)
+                    && earlier.name() != application.name()
+            });
             founders.push((application, Some(reply)));
         }
         // Machine by machine in turn, since the first peers are the seeds.
@@ -110,42 +148,49 @@ impl Desk {
         });
         let (owners, sites): (Vec<_>, Vec<_>) =
             turns.sorted_by_key(|&(turn, ..)| turn).map(|(_, founder, site)| (founder, site)).unzip();
-        let files = owners.into_iter().zip(found(sites)?).into_group_map();
-        for (founder, (application, reply)) in founders.into_iter().enumerate() {
+        let names = owners.iter().map(|&founder| founders[founder].0.name());
+        let admitted = names.zip((0..).map(PeerId)).into_group_map().into_iter().collect();
+        let files = owners.into_iter().zip(found(sites, admitted)?).into_group_map();
+        for (founder, (_, reply)) in founders.into_iter().enumerate() {
             let files = serde_json::to_string(&files.get(&founder))?;
-            self.given.insert(application.number, files.clone());
-            reply.map(|reply| reply.send(Ok(files)));
+            reply.map(|reply| reply.send(Some(Ok(files))));
         }
         Ok(())
     }
 
     /// Admits all who come until `token` has been honoured for `lifetime`, counting earlier runs.
-    pub fn keep_open(mut self, dir: &ConfigDir, token: &str, lifetime: Duration) -> anyhow::Result<()> {
+    pub fn keep_open(
+        mut self,
+        dir: &ConfigDir,
+        token: &str,
+        lifetime: Duration,
+        next_peer: NextPeer,
+    ) -> anyhow::Result<()> {
         let (expires, dir) = (dir.expiry_of(token, lifetime)?, ConfigDir(dir.0.clone()));
         // Issuing is slow work for the thread that watches the peers.
         std::thread::spawn(move || {
             while let Some((application, reply)) = self.queue.blocking_recv() {
                 let decision = match SystemTime::now() < expires {
-                    true => self.admit(&dir, application).map_err(|error| format!("{error:#}")),
+                    true => admit(&dir, application, &next_peer).map_err(|error| format!("{error:#}")),
                     false => Err("the join token has expired".into()),
                 };
-                _ = reply.send(decision);
+                _ = reply.send(decision.transpose());
             }
         });
         Ok(())
     }
+}
 
-    fn admit(
-        &mut self,
-        dir: &ConfigDir,
-        Application { number, sites }: Application,
-    ) -> anyhow::Result<String> {
-        if let Some(files) = self.given.get(&number) {
-            return Ok(files.clone());
-        }
-        let files = dir.enrol(sites)?;
-        let (first, last) = files.first().zip(files.last()).context("it names no peer")?;
-        eprintln!("Admitted {} to {} at {}.", first.name(), last.name(), first.reached_at(first.http).ip());
-        Ok(self.given.entry(number).or_insert(serde_json::to_string(&files)?).clone())
+fn admit(dir: &ConfigDir, application: Application, next_peer: &NextPeer) -> anyhow::Result<Option<String>> {
+    let (mut admitted, name) = (dir.admitted()?, application.name());
+    if !admitted.contains_key(&name) {
+        let Some(next_peer) = next_peer.get().cloned() else { return Ok(None) };
+        let ids = dir.take_ids(application.sites.len(), next_peer.map_err(anyhow::Error::msg)?)?;
+        admitted.insert(name.clone(), ids);
+        dir.note_admitted(&admitted)?;
     }
+    let files = dir.issue(&admitted[&name], &application.sites)?;
+    let (first, last) = files.first().zip(files.last()).context("it names no peer")?;
+    eprintln!("Admitted {} to {} at {}.", first.name(), last.name(), first.reached_at(first.http).ip());
+    Ok(Some(serde_json::to_string(&files)?))
 }

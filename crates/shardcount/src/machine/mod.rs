@@ -11,10 +11,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use client::{Client, Failure, Trust};
 
-use self::desk::{Application, Desk};
+use self::desk::{Application, Desk, NextPeer};
 use crate::config::{Charter, PeerFile, Site, Tuning};
-use crate::supervisor::{Supervisor, placed};
+use crate::supervisor::{ONCE, POLL, Supervisor, placed};
 
 /// As many characters of base64 hold 128 bits.
 const SHORTEST_SECRET: usize = 22;
@@ -81,14 +82,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             true => args.first_files(supervisor).await?,
             false => dir.read()?,
         };
+        Application::forget(home);
         files.iter_mut().for_each(|file| file.may_drag = args.drag);
         let files = dir.tune(files, home, &args.tuning)?;
-        if let (false, true, Some(seed), Some(token)) =
+        let token = args.token.clone().or_else(|| dir.root_token().ok()).unwrap_or_default();
+        if let (false, true, Some(seed), Some(join_token)) =
             (supervisor.fresh, dir.has_authority(), args.seed, &args.join_token)
         {
-            args.desk(seed, token).await?.keep_open(dir, token, args.join_time())?;
+            let next_peer = ask_for_next_peer(&files, &token)?;
+            args.desk(seed, join_token).await?.keep_open(dir, join_token, args.join_time(), next_peer)?;
         }
-        let token = args.token.or_else(|| dir.root_token().ok()).unwrap_or_default();
+        supervisor.awaits_others = true;
         supervisor.keep(&files, (&token, args.drag), placed).await
     })
 }
@@ -102,24 +106,26 @@ impl Args {
         let mut sites = Site::several(address, self.first_port, self.peers, &domain)?;
         sites.iter_mut().for_each(|site| site.listen = self.listen);
         let (own, tuning) =
-            (Application::new(sites), self.tuning.sharing_this_machine(self.peers.get().into()));
+            (Application::new(sites, home)?, self.tuning.sharing_this_machine(self.peers.get().into()));
         if address != seed.ip() {
-            return dir.install(own.submit(seed, token).await?, home, &tuning);
+            return dir.install(own.submit(seed, token, self.join_time()).await?, home, &tuning);
         }
 
         let machines = self.machines.context("this is the founding machine: give --machines")?.get();
         let expected = machines * usize::from(self.peers.get());
         let mut desk = self.desk(seed, token).await?;
         eprintln!("Founding a cluster of {machines} machines; they are admitted at {seed}.");
-        let found = |sites: Vec<Site>| {
-            let charter = Charter::new(&sites, expected, Default::default(), &tuning, self.token.clone())?;
+        let found = |sites: Vec<Site>, admitted| {
+            let mut charter =
+                Charter::new(&sites, expected, Default::default(), &tuning, self.token.clone())?;
+            charter.admitted = admitted;
             dir.found(&charter, |file| file.reached_at(file.http).ip() == address, home)?;
             Ok(charter.files)
         };
         tokio::time::timeout(self.join_time(), desk.gather_founders(own, machines, found))
             .await
             .context("too few machines came before the join token expired")??;
-        desk.keep_open(dir, token, self.join_time())?;
+        desk.keep_open(dir, token, self.join_time(), NextPeer::new(Ok(0).into()))?;
         dir.read()
     }
 
@@ -131,6 +137,28 @@ impl Args {
     fn join_time(&self) -> Duration {
         Duration::from_secs(self.join_seconds)
     }
+}
+
+/// The founder's directory may have been put back from a backup, which has missed the ids that were given out since.
+fn ask_for_next_peer(files: &[PeerFile], token: &str) -> anyhow::Result<NextPeer> {
+    let trust = Trust::try_from(files[0].authority()?.to_owned())?;
+    let addresses = files.iter().map(|file| file.reached_at(file.http).to_string()).collect();
+    let (client, next_peer) =
+        (Client::trusting(Some(trust), addresses, token).with(ONCE), NextPeer::default());
+    let learned = next_peer.clone();
+    tokio::spawn(async move {
+        let answer = loop {
+            match client.anywhere().next_peer().await {
+                Ok(next) => break Ok(next),
+                Err(Failure::Refused { status: 401 | 403, .. }) => {
+                    break Err("give the founding machine an administrator's --token".into());
+                }
+                Err(_) => tokio::time::sleep(POLL).await,
+            }
+        };
+        learned.set(answer)
+    });
+    Ok(next_peer)
 }
 
 /// Connecting a datagram socket chooses a route, and sends nothing.
