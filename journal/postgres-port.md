@@ -43,7 +43,7 @@ Plain text on the peer's own machine still sends the token itself: nobody can ov
 ## DDL in transactions
 
 It cannot be rolled back. Refusing it all would fail psycopg's default mode, where everything is in a transaction. Allowing it all
-lets `BEGIN; DROP TABLE traffic; ROLLBACK` lose a table. So `CREATE` is allowed, with a warning on rollback, and `DROP` is refused.
+lets `BEGIN; DROP TABLE traffic; ROLLBACK` lose a table. So `CREATE` is allowed, with a warning on rollback, and `DROP` and a retention are refused ([bug 13](bugs/13-deleted-despite-a-rollback.md)).
 
 ## Wrong guesses
 
