@@ -89,6 +89,8 @@ pub enum Command {
         peer: PeerId,
         address: String,
         domain: String,
+        /// The cell that it has fragments of. If it is not listed, it goes there.
+        cell: Option<CellId>,
     },
     /// Puts each of these peers, if it is still waiting, into its cell. The leader sends this by itself.
     Admit(Vec<(PeerId, CellId)>),
@@ -205,6 +207,8 @@ pub struct Commit {
     /// A producer's name and sequence.
     pub producer: Option<(String, u64)>,
     pub author: Author,
+    /// Of a producer's rows. It tells a retry from other rows once the producer's token has been replaced.
+    pub digest: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -259,6 +263,8 @@ pub enum Refusal {
     ViewColumnsDiffer,
     #[error("the view would read itself")]
     ViewReadsItself,
+    #[error("the producer belongs to another token")]
+    ForeignProducer,
 }
 
 /// A command as it is stored in the log.

@@ -1,6 +1,6 @@
 //! The few peers of each cell that deal with the voters for all the others.
 //!
-//! Nine voters cannot serve thousands of peers, or even shake hands with them all. So changes, proposals and reads go
+//! Thirteen voters cannot serve thousands of peers, or even shake hands with them all. So changes, proposals and reads go
 //! through a cell's *feeders*. The hard part is to keep it so under load, when everyone looks stalled now and then:
 //! peers that then went round their feeders would bring the voters down, and keep them down.
 
@@ -81,7 +81,7 @@ impl Node {
     pub fn feeders(&self) -> Vec<PeerId> {
         let view = self.feed.view();
         let feeders: Vec<PeerId> = match &*self.feed.place.borrow() {
-            _ if view.snapshot.0 > 0 => view.feeders(view.cell),
+            _ if view.snapshot.0 > 0 => view.feeders(view.peer(self.me()).map_or(view.cell, |me| me.cell)),
             // Its feeders may be waiting for it to tell them their cell.
             _ if self.is_seed() => Vec::new(),
             Some(place) => place.feeders.iter().map(|&(feeder, _)| feeder).collect(),

@@ -11,6 +11,7 @@ mod error;
 mod explain;
 mod membership;
 mod metrics;
+mod names;
 mod producers;
 mod running;
 pub mod scram;
@@ -54,6 +55,8 @@ struct Parts {
     reader: Reader,
     engine: Engine,
     writer: append::Writer,
+    intake: upkeep::Intake,
+    looks: status::Looks,
     statements: Semaphore,
     running: running::Running,
     /// Held while a whole fragment is sent to another peer.
@@ -74,9 +77,10 @@ impl Peer {
         let Config { id, listen, advertise, credentials, domain, seeds, settings, .. } = config.clone();
         let revoked = access::read_revoked(&host).await;
         let net = Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await?;
-        revoked.into_iter().for_each(|peer| net.revoke(peer));
+        revoked.iter().for_each(|&peer| net.revoke(peer));
         let writer = append::Writer::new(net.clone(), &store);
-        let catalog = catalog::Config { domain, seeds, settings: settings.catalog };
+        let cell = upkeep::cell_of_most(&store.stripes());
+        let catalog = catalog::Config { domain, cell, seeds, settings: settings.catalog };
         let catalog = Catalog::start(catalog, host.clone(), net.clone()).await?;
         let stash_bytes = u64::from(settings.stash_mib) << 20;
         let reader = Reader::start(host.clone(), net.clone(), catalog.clone(), store.clone(), stash_bytes);
@@ -90,6 +94,8 @@ impl Peer {
             reader,
             engine,
             writer,
+            intake: Default::default(),
+            looks: Default::default(),
             statements: Semaphore::new(statement::MAX_RUNNING),
             running: Default::default(),
             handing_over: Default::default(),
@@ -101,12 +107,17 @@ impl Peer {
         peer.serve_kills();
         peer.start_upkeep();
         peer.start_detector();
-        tokio::spawn(host::vital(peer.clone().enforce_revocations()));
+        tokio::spawn(host::vital(peer.clone().keep_revocations(revoked)));
         Ok(peer)
     }
 
     pub fn id(&self) -> net::PeerId {
         self.0.config.id
+    }
+
+    /// See [`Catalog::superseded`].
+    pub async fn superseded(&self) -> String {
+        self.0.catalog.superseded().await
     }
 
     /// For tests that watch what this peer receives.
@@ -122,7 +133,8 @@ impl Peer {
 
     /// Whether it has reached the cluster since it started, knows its cell and, if it is a voter, votes again.
     pub fn is_ready(&self) -> bool {
-        self.0.catalog.view().peer(self.0.config.id).is_some() && self.0.catalog.is_caught_up()
+        let view = self.0.catalog.view();
+        view.peer(self.0.config.id).is_some_and(|me| me.cell == view.cell()) && self.0.catalog.is_caught_up()
     }
 
     /// The table as this peer last heard of it, without waiting if it has. It may since have been altered, or

@@ -34,7 +34,7 @@ const DATA: &str = "data.json";
 const ADMITTED: &str = "admitted.json";
 const VERSION: u32 = 3;
 /// While one seed keeps its disk, no second cluster can be founded.
-const SEEDS: usize = 28;
+pub const SEEDS: usize = 28;
 const MEMORY_MIB: u32 = 256;
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -118,6 +118,8 @@ pub enum Op {
     },
     /// Whether a [`Op::Row`] equals one of those in the second operand, where they stand one after the other.
     InRows,
+    /// Its operand, or NULL in the rows whose values make that fail.
+    OrNull,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -221,11 +223,23 @@ impl Expr {
                 let lossy_but_total = self.ty == ValueType::Double && from.ty.scale().is_some();
                 !(*or_null || lossy_but_total || from.ty.widens_to(self.ty))
             }
+            (Op::OrNull, _) => return false,
             (Op::Arithmetic(_) | Op::Negate | Op::Floor { .. } | Op::Only, _) => true,
             (Op::Call(name), _) => !matches!(&**name, "lower" | "upper" | "starts_with" | "<<" | "<<="),
             _ => false,
         };
         itself || operands.iter().any(Self::can_fail)
+    }
+
+    /// False only if its outermost operation gives equal values for an operand of 0.0 and one of -0.0.
+    pub fn may_tell_zeros_apart(&self) -> bool {
+        const BLIND: &str = "abs acos asin atan cbrt ceil cos cosh degrees exp float4 floor ln log log10 log2 numeric \
+            power radians round sign sin sinh sqrt tan tanh to_timestamp trunc width_bucket * /";
+        let is_blind = match &self.node {
+            Node::Apply(Op::Call(name), _) => BLIND.split(' ').any(|blind| blind == name),
+            _ => self.ty != ValueType::Varchar,
+        };
+        !is_blind && self.operands().iter().any(|operand| operand.ty == ValueType::Double)
     }
 
     /// Whether its value stays the same when the column `time` is floored to the hour.

@@ -148,13 +148,13 @@ fn sqlstate(error: &Error) -> &'static str {
         },
         Error::Unsupported(_) | Error::RawRows(_) => "0A000",
         Error::Unauthorized => "28P01",
-        Error::Forbidden => "42501",
-        Error::UnknownTable(_) => "42P01",
+        Error::Forbidden | Error::ForeignProducer => "42501",
+        Error::UnknownTable(_) | Error::MadeLater { .. } => "42P01",
         Error::TooLarge(_) | Error::TooManyProducers => "54000",
         Error::Overloaded => "53000",
         Error::RangeUnavailable(_) => "58030",
         Error::Expired(_) => "72000",
-        Error::TooFewPeers | Error::NoMeetingPlace | Error::NoQuorum => "57P03",
+        Error::TooFewPeers | Error::DisksFull | Error::NoMeetingPlace | Error::NoQuorum => "57P03",
         Error::Timeout | Error::Killed => "57014",
     }
 }

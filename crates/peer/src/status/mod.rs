@@ -18,6 +18,7 @@ use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+pub(crate) use self::holders::Looks;
 pub use self::map::Map;
 use self::map::Repairs;
 use crate::{Error, Peer};
@@ -83,6 +84,8 @@ pub struct CatalogStatus {
     pub voters: Vec<String>,
     /// Whether a majority of the voters answered. If not, no query can be.
     pub reachable: bool,
+    /// Whether 9 of the 13 answered. If not, nothing can be committed: no append, no statement and no repair.
+    pub writable: bool,
     /// Whether it could survive four more losses.
     pub robust: bool,
     /// An alarm: commits up to this snapshot were acknowledged and then lost.
@@ -90,7 +93,7 @@ pub struct CatalogStatus {
 }
 
 #[derive(Serialize, Deserialize)]
-struct SurveyCell(Snapshot);
+struct SurveyCell(CellId, Snapshot);
 
 #[derive(Default, Serialize, Deserialize)]
 struct Survey {
@@ -110,14 +113,16 @@ impl Peer {
     pub(crate) fn serve_status(&self) {
         self.serve_what_is_lacking();
         let peer = self.clone();
-        self.0.net.serve(move |asker, SurveyCell(snapshot)| {
+        self.0.net.serve(move |asker, SurveyCell(cell, snapshot)| {
             let peer = peer.clone();
-            async move { Some(peer.survey(&*peer.view_soon(snapshot, asker).await?).await) }
+            async move { Some(peer.survey(&*peer.view_soon(cell, snapshot, asker).await?).await) }
         });
     }
 
-    async fn view_soon(&self, snapshot: Snapshot, hint: PeerId) -> Option<Arc<View>> {
-        timeout(PATIENCE / 2, self.0.catalog.view_at(snapshot, Some(hint))).await.ok()?.ok()
+    /// `None` if this peer is behind, or follows another cell.
+    async fn view_soon(&self, cell: CellId, snapshot: Snapshot, hint: PeerId) -> Option<Arc<View>> {
+        let view = timeout(PATIENCE / 2, self.0.catalog.view_at(snapshot, Some(hint))).await.ok()?.ok();
+        view.filter(|view| view.cell() == cell)
     }
 
     async fn survey(&self, view: &View) -> Survey {
@@ -151,7 +156,7 @@ impl Peer {
         let mut relays: Vec<_> = view.peers_of(cell).collect();
         relays.sort_by_cached_key(|peer| (!peer.up, self.0.net.health(peer.id), seniority(peer.id)));
         for relay in relays.iter().take(RELAYS_TRIED) {
-            let call = self.0.net.call(relay.id, SurveyCell(view.snapshot()));
+            let call = self.0.net.call(relay.id, SurveyCell(cell, view.snapshot()));
             tokio::select! {
                 biased;
                 reply = timeout(holders::LONG_PATIENCE + RELAY_PATIENCE, call) => if let Ok(Ok(Some(survey))) = reply {
@@ -175,8 +180,10 @@ impl Peer {
         let view = fresh.clone().unwrap_or_else(|| catalog.view());
         let surveys = join_all(view.cells().map(|cell| self.survey_of(&view, cell)));
         let lost = timeout(PATIENCE, catalog.survey_lost_snapshot());
-        let (surveys, robust, lost) = tokio::join!(surveys, timeout(PATIENCE * 2, catalog.robust()), lost);
-        let robust = fresh.is_some() && robust == Ok(true);
+        let (robust, writable) =
+            (timeout(PATIENCE * 2, catalog.robust()), timeout(PATIENCE * 2, catalog.writable()));
+        let (surveys, robust, writable, lost) = tokio::join!(surveys, robust, writable, lost);
+        let [robust, writable] = [robust, writable].map(|it| fresh.is_some() && it == Ok(true));
         let mut all = Survey::default();
         let surveys = surveys.into_iter().collect::<Result<Vec<_>, _>>()?;
         for Survey { silent, groups, stripes, pending_rollups, .. } in &surveys {
@@ -223,6 +230,7 @@ impl Peer {
                 leader: catalog.leader().map(|id| id.to_string()),
                 voters: catalog.voters().iter().map(PeerId::to_string).collect(),
                 reachable: fresh.is_some(),
+                writable,
                 robust,
                 lost_snapshot: lost.unwrap_or_else(|_| catalog.lost_snapshot()).map(|snapshot| snapshot.0),
             },

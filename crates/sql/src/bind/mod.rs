@@ -5,6 +5,7 @@
 //! that is like no other (see [`crate::algebra`]), and each operator is typed before anything is built on it.
 
 mod expr;
+mod frame;
 mod from;
 mod group;
 mod parameters;
@@ -113,9 +114,7 @@ impl Binder<'_> {
     }
 
     fn typed(&self, operator: LogicalPlan) -> Result<LogicalPlan> {
-        let plan = type_operator(operator, self.now, self.budget)?;
-        self.unbound.iter().try_for_each(|unbound| unbound.note_columns(&plan, self.budget))?;
-        Ok(plan)
+        type_operator(operator, self.now, &self.names.numerics, self.budget)
     }
 
     fn filter(&self, input: LogicalPlan, mut test: Expr) -> Result<LogicalPlan> {

@@ -4,16 +4,16 @@
 //! So a parameter is an integer only where PostgreSQL's would be.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use aggregate::argument_type;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, lit};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, lit};
 
 use crate::syntax::parameter_place;
-use crate::typing::{Budget, HUGEINT, Tracer};
+use crate::typing::{Budget, HUGEINT, Numerics, Tracer};
 
 /// It stands for a `NUMERIC`, which takes its digits from its value.
 const NUMERIC: DataType = DataType::Decimal128(2, 1);
@@ -22,15 +22,34 @@ const NUMERIC: DataType = DataType::Decimal128(2, 1);
 pub(crate) struct Unbound {
     /// By their places. Of two uses of one parameter, the first that calls for a type decides.
     pub types: RefCell<BTreeMap<usize, DataType>>,
-    /// The columns so far that are integers here, and can have fractions in PostgreSQL.
-    fractional: RefCell<BTreeSet<String>>,
 }
 
 /// What the names in one expression stand for.
 pub(super) struct Surroundings<'a> {
     pub schema: &'a DFSchema,
     pub leaves: &'a BTreeMap<String, (Expr, DataType)>,
+    pub numerics: &'a Numerics,
     pub budget: &'a Budget,
+}
+
+impl Surroundings<'_> {
+    /// Whether it is a `numeric` in PostgreSQL.
+    fn is_numeric(&self, value: &Expr) -> Result<bool> {
+        let traced = self.budget.copy(value)?.transform_up(|node| match node {
+            Expr::Column(leaf) => Ok(Transformed::yes(match &self.leaves[&leaf.name].0 {
+                Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
+                    match self.numerics.has(column) {
+                        true => lit(ScalarValue::new_one(&NUMERIC)?),
+                        false => Expr::Column(leaf),
+                    }
+                }
+                other => self.budget.copy(other)?,
+            })),
+            other => Ok(Transformed::no(other)),
+        })?;
+        Tracer { schema: self.schema, numerics: self.numerics, budget: self.budget }
+            .are_numeric([&traced.data])
+    }
 }
 
 fn is_parameter(expr: &Expr) -> bool {
@@ -38,17 +57,6 @@ fn is_parameter(expr: &Expr) -> bool {
 }
 
 impl Unbound {
-    /// For each operator, once it has been typed.
-    pub(super) fn note_columns(&self, plan: &LogicalPlan, budget: &Budget) -> Result<()> {
-        let LogicalPlan::Projection(_) = plan else { return Ok(()) };
-        for (qualifier, field) in plan.schema().iter().filter(|(_, field)| field.data_type().is_integer()) {
-            if Tracer::new(&[plan], budget).has_fractions(&Expr::Column(Column::from((qualifier, field))))? {
-                self.fractional.borrow_mut().insert(field.name().clone());
-            }
-        }
-        Ok(())
-    }
-
     /// Gives each parameter a value of the type that its place calls for. `whole` is that of `expr` itself.
     pub(super) fn stand_in(
         &self,
@@ -144,28 +152,12 @@ impl Unbound {
                 return Ok(Some(ty));
             }
             // Not a NUMERIC, as which a client would send 0.1 with all the 55 digits of its double.
-            if self.has_fractions(value, around)? {
+            if around.is_numeric(value)? {
                 return Ok(Some(DataType::Float64));
             }
             found = found.into_iter().chain([ty]).max_by_key(DataType::primitive_width);
         }
         Ok(found)
-    }
-
-    fn has_fractions(&self, value: &Expr, around: &Surroundings) -> Result<bool> {
-        let with_leaves = around.budget.copy(value)?.transform_up(|node| match node {
-            Expr::Column(leaf) => around.budget.copy(&around.leaves[&leaf.name].0).map(Transformed::yes),
-            other => Ok(Transformed::no(other)),
-        })?;
-        let traced = with_leaves.data.transform_up(|node| match &node {
-            Expr::Column(column) | Expr::OuterReferenceColumn(_, column)
-                if self.fractional.borrow().contains(&column.name) =>
-            {
-                Ok(Transformed::yes(lit(1.0)))
-            }
-            _ => Ok(Transformed::no(node)),
-        })?;
-        Tracer::new(&[], around.budget).has_fractions(&traced.data)
     }
 
     fn fill(&self, expr: Expr, wanted: Option<&DataType>) -> Result<Expr> {
