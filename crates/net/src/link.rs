@@ -41,6 +41,8 @@ pub(crate) struct State {
     address: Option<String>,
     /// The address that a caller's own replaced. That caller may have been a second process with this id, which has ended.
     former: Option<String>,
+    /// Where it said that it is, when it last connected.
+    stated: Option<String>,
     incarnation: Option<u64>,
     dialled: Option<Instant>,
     wanted: Instant,
@@ -89,6 +91,13 @@ impl Net {
         }
     }
 
+    /// Where a peer says that it is, if it is connected now. What was [learned](Self::learn) may be out of date.
+    pub fn connected_at(&self, peer: PeerId) -> Option<String> {
+        let link = self.0.links.read().get(&peer).cloned()?;
+        let state = link.state.lock();
+        state.stated.clone().filter(|_| state.is_connected())
+    }
+
     /// Cuts `peer` off for as long as this process lives, whatever certificate it shows.
     pub fn revoke(&self, peer: PeerId) {
         let link = self.link(peer);
@@ -117,6 +126,7 @@ impl Link {
             open: Vec::new(),
             address,
             former: None,
+            stated: None,
             incarnation: None,
             dialled: None,
             wanted: Instant::now(),
@@ -229,6 +239,7 @@ impl Attempt {
             if state.incarnation.replace(hello.incarnation) != Some(hello.incarnation) {
                 state.open.drain(..).for_each(|dead| dead.close(NetError::Lost(link.peer)));
             }
+            state.stated = Some(hello.address.clone());
             if !dialled_here && state.address.as_ref() != Some(&hello.address) {
                 state.former = state.address.replace(hello.address);
             }

@@ -40,6 +40,9 @@ pub(crate) struct Standing {
     pub leads: bool,
     /// A committed snapshot that it knows to be lost.
     pub alarm: Option<Snapshot>,
+    /// Members of its roster that it has met at another address than the roster's. Only a leader can correct that, and
+    /// voters that have all moved need to find each other before there is one.
+    pub moved: Vec<(PeerId, String)>,
 }
 
 /// Answered only by a peer that runs Raft.
@@ -142,12 +145,21 @@ impl Node {
             domain: self.config.domain.clone(),
             roster: self.roster(),
             leads: voter.as_ref().is_some_and(|voter| voter.leads()),
+            moved: self.moved_members(),
             alarm: *self.seat.alarm.lock(),
             ledger: voter.map(|voter| voter.ledger()).or_else(|| self.seat.stored.lock().clone()),
         }
     }
 
-    /// Asks all at once, and takes any newer roster. Peers of another cluster count as silent.
+    fn moved_members(&self) -> Vec<(PeerId, String)> {
+        let Some(roster) = self.roster() else { return Vec::new() };
+        let moved = |(&peer, listed): (&PeerId, &String)| {
+            Some((peer, self.net.connected_at(peer).filter(|address| address != listed)?))
+        };
+        roster.members.iter().filter_map(moved).collect()
+    }
+
+    /// Asks all at once, and takes any newer roster and addresses. Peers of another cluster count as silent.
     pub async fn survey(&self, peers: impl IntoIterator<Item = PeerId>) -> Heard {
         let ask = |peer| async move {
             let standing = tokio::select! {
@@ -156,11 +168,15 @@ impl Node {
             };
             standing.roster.iter().for_each(|roster| self.hear(roster.clone()));
             let ours = self.roster().map(|roster| roster.cluster);
-            standing
-                .roster
-                .as_ref()
-                .is_none_or(|theirs| Some(theirs.cluster) == ours)
-                .then_some((peer, standing))
+            if standing.roster.as_ref().is_some_and(|theirs| Some(theirs.cluster) != ours) {
+                return None;
+            }
+            for (member, address) in &standing.moved {
+                if *member != self.me() && self.net.connected_at(*member).is_none() {
+                    self.net.learn(*member, address);
+                }
+            }
+            Some((peer, standing))
         };
         let peers: BTreeSet<PeerId> = peers.into_iter().collect();
         join_all(peers.into_iter().map(ask)).await.into_iter().flatten().collect()

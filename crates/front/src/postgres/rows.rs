@@ -161,7 +161,7 @@ fn data_row(batch: &RecordBatch, row: usize, binary_types: &[Option<&Type>]) -> 
         let (Some(cell), start) = (Cell::at(array, row), data.len()) else { continue };
         // Clients in C would stop at it, and show another string.
         if matches!(cell, Cell::Text(text) if text.contains('\0')) {
-            let advice = "a string holds a NUL, which this protocol cannot carry; ask over HTTP, or for regexp_replace(string, '[[:cntrl:]]', '?', 'g')";
+            let advice = "a string holds a NUL, which this protocol cannot carry; ask over HTTP, or for regexp_replace(string, '[^ -~]', '?', 'g')";
             return refuse(state::CHARACTER_NOT_IN_REPERTOIRE, advice);
         }
         match binary_type {
