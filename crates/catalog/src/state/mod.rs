@@ -124,7 +124,10 @@ impl State {
         }
         let outcome = self.decide(command).unwrap_or_else(Outcome::Refused);
         // These leave no record, and their reasons can pass before another delivery comes.
-        let may_pass = matches!(outcome, Outcome::Refused(Refusal::ForeignProducer | Refusal::TooMany));
+        let may_pass = matches!(
+            outcome,
+            Outcome::Refused(Refusal::ForeignProducer | Refusal::TooMany | Refusal::ClosedTimes)
+        );
         if remembered && (!sequenced || may_pass) {
             self.recent.remember(id, self.snapshot, outcome);
         }
