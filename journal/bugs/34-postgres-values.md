@@ -14,6 +14,7 @@ question about array types is recursive, so the port recognises it and asks a si
 differ from those of the last that was. An answer with a NUL fails with 22021.
 
 **Cost.** One stored NUL fails every answer over this port that has that string, until the query replaces it. Another version of asyncpg may
-ask its question in other words. Where PostgreSQL too says `integer`, as in `n > $1`, asyncpg still cuts fractions off.
+ask its question in other words. Where PostgreSQL too says `integer`, as in `n > $1`, asyncpg still cuts fractions off. A few places, such as
+`ts - $1` and `FILTER (WHERE $1)`, are still described as text, so asyncpg refuses other values there until they are cast.
 
 **Tests.** `test_postgres_answers.py`.

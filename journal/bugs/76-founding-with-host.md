@@ -18,3 +18,4 @@ With a copy of `config/`, however old, the founder returns (bug 77).
 **Cost.** The desk's reply has a new form, so all machines need the same version.
 
 **Tests.** `test_founding_with_host.py`.
+`test_a_founder_returns_from_an_empty_directory` is expected to fail.

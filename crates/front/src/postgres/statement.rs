@@ -101,10 +101,7 @@ impl Session<'_> {
     fn change(&mut self, command: Command) -> Result<&'static str> {
         let (state, kept) = (&mut self.state, &mut self.kept);
         let (tag, warning) = match command {
-            Command::Begin(modes) => {
-                let warning = state.begin();
-                state.set(&modes, true).map(|()| ("BEGIN", warning))?
-            }
+            Command::Begin(modes) => state.set(&modes, true).map(|()| ("BEGIN", state.begin()))?,
             Command::Commit | Command::Rollback => {
                 kept.close_portals();
                 let commit = command == Command::Commit && !state.has_failed();

@@ -6,14 +6,14 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use aggregate::argument_type;
+use aggregate::{ValueType, argument_type};
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, lit};
 
 use crate::syntax::parameter_place;
-use crate::typing::{Budget, HUGEINT, Numerics, Tracer};
+use crate::typing::{Budget, HUGEINT, Numerics, TIMESTAMP, Tracer};
 
 /// It stands for a `NUMERIC`, which takes its digits from its value.
 const NUMERIC: DataType = DataType::Decimal128(2, 1);
@@ -102,7 +102,7 @@ impl Unbound {
                 .type_among(operands, around)?
                 .map(|ty| if ty == DataType::Float64 { NUMERIC } else { ty })),
             Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => {
-                all(self.type_among(&operands[..operands.len().min(2)], around)?.filter(DataType::is_numeric))
+                all(self.type_among(operands, around)?.filter(DataType::is_numeric))
             }
             Expr::Case(case) => {
                 let (tests, values): (Vec<_>, Vec<_>) =
@@ -120,6 +120,9 @@ impl Unbound {
                 "numeric" => all(Some(NUMERIC)),
                 "coalesce" | "nvl" | "nullif" | "greatest" | "least" => {
                     all(self.type_among(operands, around)?)
+                }
+                "+" if self.type_among(operands, around)? == Some(TIMESTAMP) => {
+                    all(Some(ValueType::Interval.arrow()))
                 }
                 name if name.starts_with(char::is_alphabetic) => {
                     let argument = |place| argument_type(name, place, operands.len()).map(|ty| ty.arrow());
