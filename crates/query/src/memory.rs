@@ -17,6 +17,8 @@ const STEP_BYTES: usize = 96 << 20;
 /// The most strings that one stripe may add to a step's tables. Only an expression makes so many. The ten steps of such
 /// a stripe can be cut no shorter, and would fill their peers between them however idle those were.
 const STRIPE_TEXT_BYTES: usize = 32 << 20;
+/// So many keys and measures of rows may go into a step's tables before those are weighed again. Each adds some tens of bytes.
+pub(crate) const UNWEIGHED_VALUES: usize = 1 << 18;
 /// A large task begins only with this much to spare, so that few have to be given up halfway.
 const TASK_BYTES: usize = 24 << 20;
 /// How many pages of long answers a peer relays at once. Replies arrive unasked for room, and a page's are tens of MiB.
@@ -46,27 +48,59 @@ pub(crate) fn to_receive(
     groups: usize,
     stripes: usize,
 ) -> Result<Reservation, Failure> {
-    let bytes = groups * measures.iter().map(Measure::group_bytes).sum::<usize>();
+    let bytes = least_bytes(measures, groups);
+    at_most_a_step(bytes, stripes)?;
     node.host.memory().try_reserve(3 * bytes).map_err(|_| Failure::Lengthy { stripes })
 }
 
-/// The strings that the stripe at hand has added to a step's tables.
-#[derive(Default)]
-pub(crate) struct NewText(usize);
+/// What the states take before any row has gone into them.
+pub(crate) fn least_bytes(measures: &[Measure], groups: usize) -> usize {
+    groups.saturating_mul(measures.iter().map(Measure::group_bytes).sum::<usize>().max(size_of::<u64>()))
+}
 
-impl NewText {
-    /// After each batch that a table has taken in.
-    pub fn add(&mut self, before: usize, after: usize) -> Result<(), Failure> {
-        self.0 = (self.0 + after).saturating_sub(before);
-        if self.0 > STRIPE_TEXT_BYTES { Err(aggregate::Error::TooLarge.into()) } else { Ok(()) }
+/// Follows how one stripe makes a step's tables grow. Weighing them takes a walk over all groups, so it is not done for
+/// each batch, but whenever enough has gone into them.
+pub(crate) struct Growth<'a> {
+    memory: &'a Memory,
+    stripe: usize,
+    /// The bytes of strings that the stripe has added.
+    text: usize,
+    unweighed: usize,
+}
+
+impl<'a> Growth<'a> {
+    pub fn of_stripe(stripe: usize, memory: &'a Memory) -> Self {
+        Self { memory, stripe, text: 0, unweighed: 0 }
+    }
+
+    /// After a table has taken in a batch, with the bytes of its strings before and after.
+    pub fn add_text(&mut self, before: usize, after: usize) -> Result<(), Failure> {
+        self.text = (self.text + after).saturating_sub(before);
+        if self.text > STRIPE_TEXT_BYTES { Err(aggregate::Error::TooLarge.into()) } else { Ok(()) }
+    }
+
+    /// Likewise, with the number of its values. `bytes` weighs all tables.
+    pub fn add_values(&mut self, values: usize, bytes: impl FnOnce() -> usize) -> Result<(), Failure> {
+        self.unweighed += values;
+        if self.unweighed < UNWEIGHED_VALUES { Ok(()) } else { self.weigh(bytes()) }
+    }
+
+    pub fn weigh(&mut self, bytes: usize) -> Result<(), Failure> {
+        self.unweighed = 0;
+        to_grow(self.memory, bytes, self.stripe + 1)
     }
 }
 
 /// For a step whose tables take `bytes` after so many `stripes`. They grow by doubling, though seldom all at once.
 pub(crate) fn to_grow(memory: &Memory, bytes: usize, stripes: usize) -> Result<(), Failure> {
+    at_most_a_step(bytes, stripes)?;
+    memory.try_room(bytes / 2).map_err(|_| Failure::Lengthy { stripes })
+}
+
+fn at_most_a_step(bytes: usize, stripes: usize) -> Result<(), Failure> {
     match bytes > STEP_BYTES {
+        false => Ok(()),
         true if stripes <= 1 => Err(aggregate::Error::TooLarge.into()),
-        false if memory.try_room(bytes / 2).is_ok() => Ok(()),
         _ => Err(Failure::Lengthy { stripes }),
     }
 }

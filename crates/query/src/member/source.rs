@@ -9,6 +9,7 @@ use rebuild::{Opened, SliceData};
 
 use super::pace::Pace;
 use crate::error::Failure;
+use crate::memory::UNWEIGHED_VALUES;
 use crate::plan::hour_of;
 
 /// A whole stripe's vectors would push the table of groups out of the cache.
@@ -34,16 +35,19 @@ pub(crate) fn read_by<'e>(expressions: impl IntoIterator<Item = &'e Expr>) -> Ve
 }
 
 impl Source {
-    /// Shows `visit` the `wanted` columns of some rows of a stripe, in order, a few thousand at a time.
+    /// Shows `visit` the `wanted` columns of some rows of a stripe, in order, a few thousand at a time. It
+    /// computes all `keys` of a batch at once, so if those are many it gets fewer rows.
     pub fn batches(
         &self,
         stripe: usize,
         rows: &Selection,
         wanted: &[ColumnId],
+        keys: usize,
         mut visit: impl FnMut(&Batch) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
         let columns = self.open(stripe, rows, wanted)?;
-        rows.parts(BATCH_ROWS).try_for_each(|part| visit(&self.batch(stripe, &part, &columns)?))
+        rows.parts(BATCH_ROWS.min(UNWEIGHED_VALUES.div_ceil(keys.max(1))))
+            .try_for_each(|part| visit(&self.batch(stripe, &part, &columns)?))
     }
 
     /// Deselects the rows of a stripe that fail a test. Its sieve judges those that it can while they are packed.

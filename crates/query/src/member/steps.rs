@@ -13,7 +13,7 @@ use pack::{Packed, Selection};
 
 use super::source::{Source, read_by};
 use crate::error::{Failure, unable};
-use crate::memory::NewText;
+use crate::memory::Growth;
 use crate::plan::Reach;
 use crate::protocol::{Done, Effort, Filter, Fold, Number, Numbered, Prepare, Rows, Trim};
 use crate::{Node, memory};
@@ -154,23 +154,25 @@ impl Number {
             let (wanted, mut numbers) = (read_by(keys.iter().chain(arguments(&measures))), Vec::new());
             for (stripe, lines) in rows.iter().enumerate().filter(|(_, lines)| !lines.is_empty()) {
                 numbers.clear();
-                let mut text = NewText::default();
-                source.batches(stripe, lines, &wanted, |batch| {
+                let mut growth = Growth::of_stripe(stripe, &memory);
+                source.batches(stripe, lines, &wanted, keys.len(), |batch| {
                     let start = if for_fold { numbers.len() } else { 0 };
                     numbers.truncate(start);
                     if keyed {
                         let before = grouper.text_bytes();
                         grouper.number(batch, &mut numbers)?;
-                        text.add(before, grouper.text_bytes())?;
+                        growth.add_text(before, grouper.text_bytes())?;
+                        growth.add_values(batch.rows * keys.len(), || {
+                            grouper.bytes() + bytes_of(&accumulators)
+                        })?;
                     }
                     let numbers = keyed.then(|| &numbers[start..]);
-                    update(&mut accumulators, batch, numbers, grouper.len(), &mut text)
+                    update(&mut accumulators, batch, numbers, grouper.len(), &mut growth, || grouper.bytes())
                 })?;
                 if keyed && for_fold {
                     packed[stripe] = Packed::encode_narrow(&numbers);
                 }
-                let states: usize = accumulators.iter().map(Accumulator::bytes).sum();
-                memory::to_grow(&memory, grouper.bytes() + states, stripe + 1)?;
+                growth.weigh(grouper.bytes() + bytes_of(&accumulators))?;
             }
             let groups = grouper.len();
             let states = accumulators.into_iter().map(|accumulator| accumulator.finish(groups)).collect();
@@ -195,7 +197,7 @@ impl Fold {
         let Fold { portion, rows, numbers, groups, measures } = self;
         // States are sized by this number before they are weighed.
         let memory = node.host.memory().clone();
-        memory::to_grow(&memory, groups.saturating_mul(size_of::<u64>()), rows.len())?;
+        memory::to_grow(&memory, memory::least_bytes(&measures, groups), rows.len())?;
         let table = node.table(&portion.share.scan, asker).await?;
         portion.check(&table, arguments(&measures), &[])?;
         let numbered = |numbers: &Arc<Vec<Packed>>| {
@@ -209,8 +211,8 @@ impl Fold {
             let mut accumulators = accumulators(&measures, &source.table)?;
             let (wanted, mut of_batch) = (read_by(arguments(&measures)), Vec::new());
             for (stripe, lines) in rows.iter().enumerate().filter(|(_, lines)| !lines.is_empty()) {
-                let (mut done, mut text) = (0, NewText::default());
-                source.batches(stripe, lines, &wanted, |batch| {
+                let (mut done, mut growth) = (0, Growth::of_stripe(stripe, &memory));
+                source.batches(stripe, lines, &wanted, 0, |batch| {
                     if let Some(numbers) = &numbers {
                         of_batch.clear();
                         numbers[stripe].decode_narrow(done..done + batch.rows, &mut of_batch);
@@ -220,9 +222,9 @@ impl Fold {
                         done += batch.rows;
                     }
                     let numbers = numbers.is_some().then_some(&of_batch[..]);
-                    update(&mut accumulators, batch, numbers, groups, &mut text)
+                    update(&mut accumulators, batch, numbers, groups, &mut growth, || 0)
                 })?;
-                memory::to_grow(&memory, accumulators.iter().map(Accumulator::bytes).sum(), stripe + 1)?;
+                growth.weigh(bytes_of(&accumulators))?;
             }
             Ok(accumulators.into_iter().map(|accumulator| accumulator.finish(groups)).collect())
         };
@@ -235,13 +237,20 @@ fn update(
     batch: &Batch,
     numbers: Option<&[u32]>,
     groups: usize,
-    text: &mut NewText,
+    growth: &mut Growth,
+    key_bytes: impl Fn() -> usize,
 ) -> Result<(), Failure> {
-    accumulators.iter_mut().try_for_each(|accumulator| {
+    (0..accumulators.len()).try_for_each(|place| {
+        let accumulator = &mut accumulators[place];
         let before = accumulator.text_bytes();
         accumulator.update(batch, numbers, groups)?;
-        text.add(before, accumulator.text_bytes())
+        growth.add_text(before, accumulator.text_bytes())?;
+        growth.add_values(batch.rows, || key_bytes() + bytes_of(accumulators))
     })
+}
+
+fn bytes_of(accumulators: &[Accumulator]) -> usize {
+    accumulators.iter().map(Accumulator::bytes).sum()
 }
 
 pub(crate) fn arguments(measures: &[Measure]) -> impl Iterator<Item = &Expr> {
