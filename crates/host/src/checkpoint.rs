@@ -7,7 +7,7 @@
 use std::cell::RefCell;
 use std::sync::{Arc, Weak};
 
-use crate::Memory;
+use crate::{Memory, Reservation};
 
 /// Work asks for room each time that it has made so much.
 const STRIDE_BYTES: usize = 2 << 20;
@@ -59,6 +59,13 @@ pub fn checkpoint(bytes: usize) -> Result<(), Stop> {
         }
         Ok(())
     })
+}
+
+/// Keeps room for what the job on this thread is about to take with no [`checkpoint`] between. Drop it afterwards.
+pub fn reserve(bytes: usize) -> Result<Option<Reservation>, Stop> {
+    checkpoint(0)?;
+    let reserved = RUNNING.with_borrow(|running| Some(running.as_ref()?.memory.try_reserve(bytes)));
+    reserved.transpose().map_err(|_| Stop::NoRoom)
 }
 
 #[cfg(test)]

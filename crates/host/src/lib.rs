@@ -27,7 +27,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 pub use capped::CappedDisk;
-pub use checkpoint::{Stop, checkpoint};
+pub use checkpoint::{Stop, checkpoint, reserve};
 pub use disk::{Disk, File, LocalDisk};
 pub use flow::{Priority, Timetable};
 pub use machine::{Job, LocalMachine, Machine};

@@ -11,7 +11,6 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, NullEquality, Result};
 use datafusion::functions_window::row_number::row_number_udwf;
 use datafusion::logical_expr::expr::{WindowFunction, WindowFunctionDefinition};
-use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
     Aggregate, Expr, Filter, Join, JoinConstraint, JoinType, LogicalPlan, Projection, SortExpr, Union,
     Window, WindowFrame,
@@ -65,6 +64,15 @@ pub(crate) fn project(input: LogicalPlan, exprs: Vec<Expr>) -> Result<LogicalPla
 pub(crate) fn extend(input: LogicalPlan, exprs: Vec<Expr>) -> Result<LogicalPlan> {
     let all = [columns(&input), exprs].concat();
     project(input, all)
+}
+
+/// The tests in their order, in a balanced tree. DataFusion's is as deep as they are many, and every walk of it recurses.
+pub(crate) fn conjunction(mut tests: Vec<Expr>) -> Option<Expr> {
+    if tests.len() <= 1 {
+        return tests.pop();
+    }
+    let later = tests.split_off(tests.len().div_ceil(2));
+    Some(conjunction(tests)?.and(conjunction(later)?))
 }
 
 /// Keeps the rows that pass all of the tests, of which there may be none.

@@ -123,6 +123,12 @@ impl From<aggregate::Error> for SqlError {
     }
 }
 
+impl From<host::Stop> for SqlError {
+    fn from(_: host::Stop) -> Self {
+        Self::Aborted
+    }
+}
+
 impl From<ArrowError> for SqlError {
     fn from(error: ArrowError) -> Self {
         DataFusionError::from(error).into()

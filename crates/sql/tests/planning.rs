@@ -121,6 +121,11 @@ fn filtered(test: String) -> String {
     format!("SELECT count(*) FROM t WHERE {test}")
 }
 
+/// Each pair of brackets is within the limit on one chain, but later steps take them all apart.
+fn many_tests() -> String {
+    vec![format!("({}b)", "b AND ".repeat(2_000)); 10].join(" AND ")
+}
+
 /// Without its guard, each of these overflows the stack or takes hours.
 #[test]
 fn hostile_statements_are_refused() {
@@ -134,6 +139,8 @@ fn hostile_statements_are_refused() {
         vec!["SELECT 1, 2"; 20_000].join(" UNION "),
         "SELECT count(*) FROM t".to_owned() + &", t".repeat(20_000),
         chain("SELECT 1 AS n", |link| format!("SELECT n FROM c{link} UNION ALL SELECT n FROM c{link}"), 40),
+        filtered("n".to_owned() + &" ISNULL".repeat(50_000) + " BETWEEN true AND true"),
+        "SELECT ".to_owned() + &"(".repeat(30) + "true" + &") < ANY (SELECT true)".repeat(30),
         chain("SELECT n FROM t", |link| format!("SELECT n + n AS n FROM c{link}"), 60),
         chain("SELECT n FROM t", |link| format!("SELECT n{} AS n FROM c{link}", " + 1".repeat(30)), 60),
     ] {
@@ -149,6 +156,13 @@ fn the_largest_statements_that_are_allowed_run() {
         filtered((0..2_500).map(|n| format!("n = {n}")).collect::<Vec<_>>().join(" OR ")),
         filtered(format!("n IN ({}0)", "1, ".repeat(50_000))),
         filtered("n + ".repeat(60) + "1 > 0"),
+        format!("SELECT 1 FROM (SELECT true AS b) AS one WHERE EXISTS (SELECT 1) AND {}", many_tests()),
+        format!("SELECT 1 FROM (SELECT true AS b) AS one WHERE {} AND EXISTS (SELECT 1)", many_tests()),
+        format!("SELECT count(*) FROM t JOIN (SELECT true AS b) AS one ON {}", many_tests()),
+        format!(
+            "SELECT count(*) FROM (SELECT b FROM t, (SELECT true AS b) AS one) AS pairs JOIN (SELECT 1) AS two ON {}",
+            many_tests()
+        ),
         filtered("CASE WHEN n > 0 THEN true ELSE ".repeat(30) + "false" + &" END".repeat(30)),
         filtered("n > (SELECT max(n) FROM t WHERE ".repeat(12) + "true" + &")".repeat(12)),
         vec!["SELECT count(*) FROM t"; 60].join(" UNION "),

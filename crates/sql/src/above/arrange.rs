@@ -7,10 +7,11 @@
 use std::fmt;
 use std::sync::Arc;
 
-use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchemaRef, Result};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::logical_expr::{Expr, Extension, LogicalPlan, UserDefinedLogicalNodeCore};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::AggregateExec;
@@ -55,15 +56,55 @@ fn arrange(mut operator: Operator) -> Result<Operator> {
     Ok(if operator.output_partitioning().partition_count() == 1 { operator } else { Plain::over(operator) })
 }
 
+/// Likewise for the inputs of a union, but before its operator is made. Finding the orders that they have in common
+/// takes time and memory that double with each sorted column.
+pub(super) fn hide_orders(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Union(union) = &mut plan else { return Ok(Transformed::no(plan)) };
+    for input in &mut union.inputs {
+        *input = Arc::new(LogicalPlan::Extension(Extension { node: Arc::new(Hidden(input.clone())) }));
+    }
+    Ok(Transformed::yes(plan))
+}
+
+/// It becomes a [`Plain`].
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Hash)]
+pub(super) struct Hidden(Arc<LogicalPlan>);
+
+impl UserDefinedLogicalNodeCore for Hidden {
+    fn name(&self) -> &str {
+        "Hidden"
+    }
+
+    fn inputs(&self) -> Vec<&LogicalPlan> {
+        vec![&self.0]
+    }
+
+    fn schema(&self) -> &DFSchemaRef {
+        self.0.schema()
+    }
+
+    fn expressions(&self) -> Vec<Expr> {
+        Vec::new()
+    }
+
+    fn fmt_for_explain(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Hidden")
+    }
+
+    fn with_exprs_and_inputs(&self, _: Vec<Expr>, mut inputs: Vec<LogicalPlan>) -> Result<Self> {
+        Ok(Self(Arc::new(inputs.swap_remove(0))))
+    }
+}
+
 /// Its input's partitions, one after the other, with nothing known of their rows.
 #[derive(Debug)]
-struct Plain {
+pub(super) struct Plain {
     input: Operator,
     properties: Arc<PlanProperties>,
 }
 
 impl Plain {
-    fn over(input: Operator) -> Operator {
+    pub fn over(input: Operator) -> Operator {
         let (unknown, one) =
             (EquivalenceProperties::new(input.schema()), Partitioning::UnknownPartitioning(1));
         let properties =

@@ -3,6 +3,8 @@
 //! DataFusion's arithmetic wraps and its casts truncate, so it evaluates no scalar expression of ours. Each is
 //! handed to it as one opaque function, behind which is the evaluator that the peers use.
 
+use std::collections::BTreeMap;
+
 use arrow::array::new_null_array;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, Schema};
@@ -20,6 +22,9 @@ use super::guard::{BATCHES_BYTES, is_text, longest_text, oversized};
 use super::keys::{canonical, settle_keys};
 use crate::SqlError;
 use crate::gather::subquery;
+use crate::typing::text_bytes;
+
+const SHORT_TEXT_BYTES: usize = 256;
 
 /// Whether the node computes one value from the values of its operands, row by row.
 pub(crate) fn is_scalar_operation(expr: &Expr) -> bool {
@@ -40,9 +45,13 @@ pub(super) fn check_operator(plan: LogicalPlan) -> Result<Transformed<LogicalPla
 }
 
 fn check_expressions(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    // DataFusion would keep a copy of a long string for each column that repeats it, before any guard has seen one.
+    let is_projection = matches!(plan, LogicalPlan::Projection(_));
+    let is_opaque =
+        |node: &Expr| is_scalar_operation(node) || is_projection && text_bytes(node) > SHORT_TEXT_BYTES;
     let mut computes = false;
     plan.apply_expressions(|expr| {
-        computes = computes || expr.exists(|node| Ok(is_scalar_operation(node)))?;
+        computes = computes || expr.exists(|node| Ok(is_opaque(node)))?;
         Ok(TreeNodeRecursion::Continue)
     })?;
     if !computes {
@@ -55,7 +64,7 @@ fn check_expressions(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         let name = names.save(&expr);
         let checked = expr.transform_down(|node| match node {
             Expr::ScalarFunction(ref call) if call.name() == "random" => Ok(Transformed::no(node)),
-            _ if is_scalar_operation(&node) => checked(node, &schema, most_bytes).map(Transformed::yes),
+            _ if is_opaque(&node) => checked(node, &schema, most_bytes).map(Transformed::yes),
             _ => Ok(Transformed::no(node)),
         })?;
         Ok(checked.update_data(|expr| name.restore(expr)))
@@ -66,7 +75,7 @@ fn texts_computed(plan: &LogicalPlan, schema: &DFSchema) -> Result<usize> {
     let mut texts = 0;
     plan.apply_expressions(|expr| {
         expr.apply(|node| {
-            if !is_scalar_operation(node) {
+            if !is_scalar_operation(node) && text_bytes(node) <= SHORT_TEXT_BYTES {
                 return Ok(TreeNodeRecursion::Continue);
             }
             texts += usize::from(is_text(&node.get_type(schema)?));
@@ -79,7 +88,7 @@ fn texts_computed(plan: &LogicalPlan, schema: &DFSchema) -> Result<usize> {
 /// A call of [`Checked`], whose arguments are the leaves of the expression.
 fn checked(expr: Expr, schema: &DFSchema, most_bytes: usize) -> Result<Expr> {
     let ty = expr.get_type(schema)?;
-    let (mut leaves, mut fields) = (Vec::new(), Vec::new());
+    let (mut leaves, mut fields, mut places) = (Vec::new(), Vec::new(), BTreeMap::new());
     let body = expr.transform_down(|node| {
         // A column that is NULL and has no type can be cast to any.
         if let Expr::Cast(cast) = &node
@@ -91,9 +100,16 @@ fn checked(expr: Expr, schema: &DFSchema, most_bytes: usize) -> Result<Expr> {
         if !is_random && (is_scalar_operation(&node) || matches!(node, Expr::Literal(..) | Expr::Alias(_))) {
             return Ok(Transformed::no(node));
         }
-        let name = leaves.len().to_string();
-        fields.push(Field::new(&name, node.get_type(schema)?, true));
-        leaves.push(node);
+        // A column is one argument however often it is read, since each is looked up among them all.
+        let place = match &node {
+            Expr::Column(column) => *places.entry(column.clone()).or_insert(leaves.len()),
+            _ => leaves.len(),
+        };
+        let name = place.to_string();
+        if place == leaves.len() {
+            fields.push(Field::new(&name, node.get_type(schema)?, true));
+            leaves.push(node);
+        }
         Ok(Transformed::new(Expr::Column(Column::new_unqualified(name)), true, TreeNodeRecursion::Jump))
     })?;
     let arguments = DFSchema::try_from(Schema::new(fields))?;

@@ -18,6 +18,7 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties,
@@ -32,6 +33,8 @@ use crate::SqlError;
 pub(super) const BATCHES_BYTES: usize = 32 << 20;
 /// What an array takes when it is empty.
 const ARRAY_BYTES: usize = 512;
+/// What an aggregate may take for a new group. DataFusion accounts for it only after the batch.
+const STATE_BYTES: usize = 512;
 /// After so many batches the plan gives up its thread.
 const BATCHES_PER_TURN: usize = 256;
 
@@ -69,6 +72,9 @@ impl Limits {
 
     fn guard_below(self: &Arc<Self>, mut operator: Operator, window: Option<Window>) -> Result<Operator> {
         self.widen(size_of::<i128>() * operator.schema().fields().len())?;
+        self.widen(
+            operator.downcast_ref().map_or(0, |node| STATE_BYTES * AggregateExec::aggr_expr(node).len()),
+        )?;
         let own = Window::of(&operator);
         let inputs =
             operator.children().into_iter().map(|input| self.guard_below(input.clone(), own.clone()));

@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{NullEquality, Result};
-use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
+use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Expr, Join, JoinConstraint, JoinType, LogicalPlan, Operator};
 
-use crate::algebra::{self, Names};
+use crate::algebra::{self, Names, conjunction};
 
 pub(super) fn plan_joins(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan> {
     if is_inner_join(&plan) {

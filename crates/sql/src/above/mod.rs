@@ -11,6 +11,7 @@ mod keys;
 mod pool;
 mod reach;
 mod series;
+mod shape;
 mod stage;
 mod unnest;
 mod window;
@@ -41,6 +42,7 @@ use crate::SqlError;
 use crate::algebra::Names;
 use crate::context::Operators;
 use crate::gather::Leaf;
+use crate::typing::Budget;
 pub(crate) use checked::is_scalar_operation;
 pub(crate) use execute::compute;
 pub(crate) use guard::used_bytes;
@@ -100,13 +102,15 @@ impl Above {
 
     /// Turns a plan whose tables have been cut out into stages that [`Self::execute`] can run.
     pub fn prepare(&self, plan: LogicalPlan) -> Result<Vec<LogicalPlan>> {
-        let names = Names::after_binding();
+        let (names, budget) = (Names::after_binding(), Budget::for_rewriting());
         let settle = |stage| calls::settle_calls(joins::plan_joins(stage, &names)?, &names);
         let stages = match is_pipeline(&plan) {
             true => vec![plan],
-            false => unnest::unnest(plan, &names)?.into_iter().map(settle).collect::<Result<_>>()?,
+            false => unnest::unnest(plan, &names, &budget)?.into_iter().map(settle).collect::<Result<_>>()?,
         };
-        stages.into_iter().map(|stage| Ok(stage.transform_up(checked::check_operator)?.data)).collect()
+        shape::check(&stages)?;
+        let finish = |operator| checked::check_operator(operator)?.transform_data(arrange::hide_orders);
+        stages.into_iter().map(|stage| Ok(stage.transform_up(finish)?.data)).collect()
     }
 
     /// The rows of the last stage.
@@ -166,6 +170,8 @@ impl ExtensionPlanner for Leaves {
             batches.map(|rows| batch(schema, rows.columns(), rows.num_rows())).collect::<Result<_>>()?
         } else if node.as_any().is::<Series>() {
             return Ok(Some(series::SeriesExec::over(inputs[0].clone())));
+        } else if node.as_any().is::<arrange::Hidden>() {
+            return Ok(Some(arrange::Plain::over(inputs[0].clone())));
         } else {
             return Ok(None);
         };

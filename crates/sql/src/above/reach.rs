@@ -8,6 +8,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Case, Expr, Operator, lit};
 
 use crate::gather::subquery;
+use crate::typing::Budget;
 
 /// A test that is true for the rows that evaluate some part of an expression, or `None` if all do. It never fails for a
 /// row for which the expression does not.
@@ -21,6 +22,7 @@ pub(super) fn has_subquery(expr: &Expr) -> bool {
 pub(super) fn replace_subqueries(
     expr: Expr,
     reach: Reach,
+    budget: &Budget,
     each: &mut dyn FnMut(Expr, Reach) -> Result<Expr>,
 ) -> Result<Expr> {
     let (guard, mut earlier) = (Guard::of(&expr), Vec::new());
@@ -28,7 +30,8 @@ pub(super) fn replace_subqueries(
         if has_subquery(&operand) {
             let own = guard.and_then(|guard| guard.after(&earlier));
             let both = reach.clone().into_iter().chain(own).reduce(Expr::and);
-            operand = replace_subqueries(operand, both, each)?;
+            both.iter().try_for_each(|test| budget.spend_on_all(test))?;
+            operand = replace_subqueries(operand, both, budget, each)?;
         }
         earlier.extend(guard.map(|_| operand.clone()));
         Ok(Transformed::yes(operand))

@@ -29,16 +29,18 @@ use crate::SqlError;
 use crate::algebra::{self, Names, columns, columns_read, outer_columns};
 use crate::functions::{any_value, count_rows, gives_rows, in_rows, named, only_value};
 use crate::gather::subquery;
+use crate::typing::Budget;
 
 /// The plan's stages, in the order in which they must run. The last gives its rows.
-pub(super) fn unnest(plan: LogicalPlan, names: &Names) -> Result<Vec<LogicalPlan>> {
-    let mut unnester = Unnester { names, stages: Vec::new() };
+pub(super) fn unnest(plan: LogicalPlan, names: &Names, budget: &Budget) -> Result<Vec<LogicalPlan>> {
+    let mut unnester = Unnester { names, budget, stages: Vec::new() };
     unnester.store(plan)?;
     Ok(unnester.stages)
 }
 
 struct Unnester<'a> {
     names: &'a Names,
+    budget: &'a Budget,
     stages: Vec<LogicalPlan>,
 }
 
@@ -63,6 +65,7 @@ impl Unnester<'_> {
     }
 
     fn operator(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        aggregate::checkpoint(0)?;
         let kept = columns(&plan);
         let rewritten = match plan {
             LogicalPlan::Distinct(Distinct::All(input)) => {
@@ -95,9 +98,13 @@ impl Unnester<'_> {
         // All rows that are left reach the next test, but there may be none.
         let mut reach = (!tests.is_empty()).then(|| lit(true));
         input = algebra::filter(input, tests)?;
-        for test in rest {
+        let mut rest = rest.into_iter().peekable();
+        while let Some(test) = rest.next() {
             let test = self.expr(test, reach.replace(lit(true)), &mut input)?;
             input = algebra::filter(input, vec![test])?;
+            // Plain tests share one operator, however many they are. A NULL must still keep a row from the next.
+            let plain = std::iter::from_fn(|| rest.next_if(|test| !has_subquery(test)));
+            input = algebra::filter(input, plain.map(Expr::is_true).collect())?;
         }
         Ok(input)
     }
@@ -117,7 +124,7 @@ impl Unnester<'_> {
             let [left, right] = sides;
             return self.filter(algebra::join(left, JoinType::Inner, right, Vec::new())?, test);
         }
-        let test = replace_subqueries(test, None, &mut |node, reach| {
+        let test = replace_subqueries(test, None, self.budget, &mut |node, reach| {
             let read = columns_read(&node);
             let side =
                 sides.iter_mut().find(|side| read.iter().all(|column| side.schema().has_column(column)));
@@ -131,10 +138,11 @@ impl Unnester<'_> {
 
     /// Restates an expression without its subqueries, and adds to `outer` the columns that it then needs.
     fn expr(&mut self, expr: Expr, reach: Reach, outer: &mut LogicalPlan) -> Result<Expr> {
-        replace_subqueries(expr, reach, &mut |node, reach| self.subquery(node, reach, outer))
+        replace_subqueries(expr, reach, self.budget, &mut |node, reach| self.subquery(node, reach, outer))
     }
 
     fn subquery(&mut self, node: Expr, reach: Reach, outer: &mut LogicalPlan) -> Result<Expr> {
+        self.budget.spend_on_columns(outer.schema())?;
         let plan = subquery(&node).expect("the node is one").subquery.clone();
         let is_known = |test: &Expr| {
             !test.is_volatile() && test.column_refs().iter().all(|column| outer.schema().has_column(column))
@@ -281,8 +289,8 @@ impl Unnester<'_> {
         } else {
             let calls = [count_rows(), of_values("count"), of_values("min"), of_values("max")];
             let [rows, known, least, greatest] = self.summarise(inner, calls, outer)?;
-            let holds = |extreme| binary_expr((*test.expr).clone(), op, extreme);
-            (holds(least).or(holds(greatest)), rows, known)
+            let holds = |extreme| self.budget.copy(&test.expr).map(|value| binary_expr(value, op, extreme));
+            (holds(least)?.or(holds(greatest)?), rows, known)
         };
         let any = any(found, *test.expr, rows, known)?;
         Ok(if is_all { !any } else { any })

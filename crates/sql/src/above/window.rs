@@ -2,16 +2,29 @@
 
 use std::sync::Arc;
 
+use aggregate::checkpoint;
 use arrow::array::RecordBatch;
+use arrow::compute::partition;
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits};
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_expr::window::{PlainAggregateWindowExpr, SlidingAggregateWindowExpr};
+use datafusion::physical_expr::window::{
+    PlainAggregateWindowExpr, SlidingAggregateWindowExpr, StandardWindowExpr, WindowExpr,
+};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 
 use super::guard::{is_text, longest_text, used_bytes};
 use crate::SqlError;
 
+/// For the rows that are kept, and the results.
 const MOST_BYTES: usize = 96 << 20;
+/// For all rows, the results, and what it takes to compute those.
+const MOST_WORKING_BYTES: usize = 160 << 20;
+/// Results are first listed one by one, and a sliding extreme lists its frame's values with their own.
+const LISTED_BYTES: usize = 2 * size_of::<ScalarValue>();
+/// An operator that keeps all rows also keeps an array for each function and partition.
+const PARTITION_BYTES: usize = 400;
 
 /// One operator's window functions, and what they have been given so far.
 #[derive(Clone, Debug, Default)]
@@ -19,8 +32,12 @@ pub(super) struct Window {
     texts: Vec<TextFunction>,
     others: usize,
     rows: usize,
-    /// The bytes of its input, if it is an operator that keeps them all.
-    kept: Option<usize>,
+    input_bytes: usize,
+    keeps_all: bool,
+    /// For each row at once, at the worst.
+    listed_bytes: usize,
+    partition_by: Vec<Arc<dyn PhysicalExpr>>,
+    partitions: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -35,7 +52,14 @@ impl Window {
     pub fn of(operator: &Arc<dyn ExecutionPlan>) -> Option<Self> {
         let bounded = || operator.downcast_ref().map(BoundedWindowAggExec::window_expr);
         let functions = operator.downcast_ref().map(WindowAggExec::window_expr).or_else(bounded)?;
-        let mut window = Self { kept: operator.is::<WindowAggExec>().then_some(0), ..Self::default() };
+        let mut window = Self { keeps_all: operator.is::<WindowAggExec>(), ..Self::default() };
+        // The functions list their results one after the other, but may slide side by side.
+        let lists = usize::from(functions.iter().any(|function| lists_results(&**function)))
+            + functions.iter().filter(|function| lists_frame(&***function)).count();
+        window.listed_bytes = LISTED_BYTES * lists;
+        if window.keeps_all {
+            window.partition_by = functions.first()?.partition_by().to_vec();
+        }
         for function in functions {
             if !function.field().is_ok_and(|field| is_text(field.data_type())) {
                 window.others += 1;
@@ -54,8 +78,10 @@ impl Window {
     /// Fails if the results could be too large once the operator has this batch too.
     pub fn admit(&mut self, batch: &RecordBatch) -> Result<(), SqlError> {
         self.rows += batch.num_rows();
-        if let Some(kept) = &mut self.kept {
-            *kept += used_bytes(batch)?;
+        self.input_bytes += used_bytes(batch)?;
+        if !self.partition_by.is_empty() {
+            let keys = self.partition_by.iter().map(|key| key.evaluate(batch)?.into_array(batch.num_rows()));
+            self.partitions += partition(&keys.collect::<Result<Vec<_>, _>>()?)?.len();
         }
         let mut row_bytes = self.others * size_of::<i64>();
         for function in &mut self.texts {
@@ -66,11 +92,46 @@ impl Window {
             function.widest = function.widest.max(width);
             row_bytes += function.widest * if function.joins_rows { self.rows } else { 1 };
         }
-        if self.rows.saturating_mul(row_bytes).saturating_add(self.kept.unwrap_or(0)) > MOST_BYTES {
+        let results = self.rows.saturating_mul(row_bytes);
+        let working = self.rows * self.listed_bytes
+            + self.partitions * (self.others + self.texts.len()) * PARTITION_BYTES;
+        if results.saturating_add(if self.keeps_all { self.input_bytes } else { 0 }) > MOST_BYTES
+            || results + self.input_bytes + working > MOST_WORKING_BYTES
+        {
             return Err(SqlError::TooLarge(
                 "the window functions need too much memory; give them fewer rows".into(),
             ));
         }
-        Ok(())
+        Ok(checkpoint(working)?)
     }
+}
+
+/// Whether the bound is sure to lie within one batch of the current row.
+fn is_near(frame: &WindowFrame, bound: &WindowFrameBound) -> bool {
+    use WindowFrameBound::{CurrentRow, Following, Preceding};
+    frame.units == WindowFrameUnits::Rows
+        && matches!(
+            bound,
+            CurrentRow
+                | Preceding(ScalarValue::UInt64(Some(..=8192)))
+                | Following(ScalarValue::UInt64(Some(..=8192)))
+        )
+}
+
+/// Whether the function may wait for the end of a partition, and then compute each row's result by itself.
+fn lists_results(function: &dyn WindowExpr) -> bool {
+    let (frame, any) = (function.get_window_frame(), function.as_any());
+    let has_one_result = any.is::<PlainAggregateWindowExpr>() && frame.end_bound.is_unbounded();
+    let evaluator =
+        any.downcast_ref::<StandardWindowExpr>().map(|call| call.get_standard_func_expr().create_evaluator());
+    let has_no_frame = matches!(evaluator, Some(Ok(evaluator)) if !evaluator.uses_window_frame());
+    !has_one_result && !has_no_frame && !is_near(frame, &frame.end_bound)
+}
+
+/// Whether the function keeps the values of a frame that may be as long as a partition.
+fn lists_frame(function: &dyn WindowExpr) -> bool {
+    let frame = function.get_window_frame();
+    let call = function.as_any().downcast_ref().map(SlidingAggregateWindowExpr::get_aggregate_expr);
+    call.is_some_and(|call| call.is_distinct() || !matches!(call.fun().name(), "sum" | "count" | "avg"))
+        && !(is_near(frame, &frame.start_bound) && is_near(frame, &frame.end_bound))
 }

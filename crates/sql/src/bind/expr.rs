@@ -123,12 +123,13 @@ impl Leaves<'_> {
 
     fn bind(&mut self, written: ast::Expr) -> Result<ast::Expr> {
         use ast::Expr as Sql;
+        aggregate::checkpoint(size_of::<Expr>())?;
         let is_query = |operand: &Sql| matches!(operand, Sql::Subquery(_));
         let test = match written {
             Sql::Identifier(name) => return self.column(&[name]),
             Sql::CompoundIdentifier(path) => return self.column(&path),
             Sql::Function(mut call) => {
-                window::spell_out(&mut call, self.scope)?;
+                window::spell_out(&mut call, self.scope, self.binder.budget)?;
                 return Ok(Sql::Function(call));
             }
             Sql::Tuple(_) => return unsupported("a row value such as (a, b)"),
@@ -180,7 +181,7 @@ impl Leaves<'_> {
             let fields =
                 self.scope.attributes.iter().map(|at| (at.column.relation.clone(), at.field.clone()));
             let ty = expr.get_type(&DFSchema::new_with_metadata(fields.collect(), Default::default())?)?;
-            return Ok(self.leaf(written, expr.clone(), ty));
+            return Ok(self.leaf(written, self.binder.budget.copy(expr)?, ty));
         }
         let place = path[0].span.start;
         match table {

@@ -16,7 +16,7 @@ use super::{Binder, outputs, shown_names, unsupported, wrong};
 use crate::algebra;
 use crate::context::{Source, own_name};
 use crate::syntax::folded;
-use crate::typing::{built_in, read_literal};
+use crate::typing::{built_in, check_name, read_literal};
 
 pub(super) struct Relation {
     pub plan: LogicalPlan,
@@ -43,6 +43,8 @@ pub(super) fn renamed(mut names: Vec<String>, alias: &TableAlias) -> Result<Vec<
     if alias.columns.len() > names.len() {
         return wrong(format!("{} has only {} column(s) to name", alias.name, names.len()));
     }
+    let given = alias.columns.iter().map(|column| &column.name);
+    given.chain([&alias.name]).try_for_each(|name| check_name(&name.value))?;
     names.iter_mut().zip(&alias.columns).for_each(|(name, column)| *name = folded(&column.name));
     Ok(names)
 }

@@ -23,6 +23,7 @@ use crate::algebra::{self, Names};
 use crate::cut::reads_rows;
 use crate::functions::count_rows;
 use crate::syntax::folded;
+use crate::typing::check_width;
 
 const MAX_SETS: usize = 64;
 
@@ -38,11 +39,12 @@ impl Computed {
         self.0.iter().position(|(known, _)| known == expr)
     }
 
-    fn add(&mut self, expr: Expr, names: &Names) -> usize {
-        self.find(&expr).unwrap_or_else(|| {
+    fn add(&mut self, expr: Expr, names: &Names) -> Result<usize> {
+        check_width(self.0.len())?;
+        Ok(self.find(&expr).unwrap_or_else(|| {
             self.0.push((expr, names.fresh("")));
             self.0.len() - 1
-        })
+        }))
     }
 
     fn column(&self, place: usize) -> Column {
@@ -136,7 +138,7 @@ impl Binder<'_> {
         };
         let key = output.map_or_else(|| self.expr(written, scope), |expr| self.budget.copy(expr))?;
         refuse_calls(&key, "GROUP BY")?;
-        Ok(grouping.keys.add(key, self.names))
+        grouping.keys.add(key, self.names)
     }
 
     fn aggregate(&self, input: LogicalPlan, set: &Set, grouping: &Grouping) -> Result<LogicalPlan> {
@@ -193,6 +195,7 @@ impl Grouping<'_> {
             .filter_map(|(place, (key, _))| Some((key.try_as_col()?.clone(), self.keys.column(place))))
             .collect();
         let restated = expr.transform_down(|node| {
+            aggregate::checkpoint(0)?;
             let column = match (self.keys.find(&node), &node) {
                 // A constant that is also a key stays a constant, as some functions require.
                 (_, Expr::Literal(..)) => return Ok(Transformed::no(node)),
@@ -201,7 +204,7 @@ impl Grouping<'_> {
                     node.apply_children(|part| {
                         refuse_calls(part, "an aggregate").map(|()| TreeNodeRecursion::Continue)
                     })?;
-                    let place = self.calls.add(node, self.names);
+                    let place = self.calls.add(node, self.names)?;
                     self.calls.column(place)
                 }
                 _ => return algebra::redirect_subquery(node, &plain_keys).map(Transformed::yes),

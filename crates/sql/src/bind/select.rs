@@ -11,6 +11,7 @@ use super::scope::{Attribute, Scope};
 use super::{Binder, outputs, series, shown_names, unsupported, window, wrong};
 use crate::algebra;
 use crate::syntax::{default_name, folded};
+use crate::typing::{check_name, check_width};
 
 /// The select list, and after it whatever else the later clauses need to have computed.
 struct Outputs {
@@ -52,7 +53,7 @@ impl Binder<'_> {
         if let Some(test) = select.selection {
             plan = self.filter(plan, self.row_expr(test, &scope, "WHERE")?)?;
         }
-        window::define_all(select.named_window, &mut scope)?;
+        window::define_all(select.named_window, &mut scope, self.budget)?;
         scope.aliases = self.select_list(select.projection, &scope)?;
 
         let mut outputs = Outputs::new(scope.aliases.clone());
@@ -113,7 +114,9 @@ impl Binder<'_> {
                 }
                 other => return unsupported(other),
             }
+            check_width(list.len())?;
         }
+        list.iter().try_for_each(|(name, _)| check_name(name))?;
         if list.is_empty() { unsupported("an empty select list") } else { Ok(list) }
     }
 
@@ -137,6 +140,7 @@ impl Binder<'_> {
             other => numbered(other, scope)?,
         };
         let expr = output.map_or_else(|| self.expr(key, scope), |expr| self.budget.copy(expr))?;
+        check_width(outputs.columns.len())?;
         Ok(outputs.place_of(expr))
     }
 

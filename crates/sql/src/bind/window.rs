@@ -1,6 +1,7 @@
 //! Window functions, and the `WINDOW` clause.
 
 use std::mem::take;
+use std::ops::ControlFlow;
 
 use arrow::datatypes::DataType;
 use datafusion::common::Result;
@@ -15,13 +16,22 @@ use super::scope::Scope;
 use super::{Binder, unsupported, wrong};
 use crate::algebra;
 use crate::syntax::folded;
+use crate::typing::Budget;
 
-pub(super) fn define_all(definitions: Vec<NamedWindowDefinition>, scope: &mut Scope) -> Result<()> {
+pub(super) fn define_all(
+    definitions: Vec<NamedWindowDefinition>,
+    scope: &mut Scope,
+    budget: &Budget,
+) -> Result<()> {
     for NamedWindowDefinition(name, definition) in definitions {
         let window = match definition {
-            NamedWindowExpr::NamedWindow(other) => named(&other, scope)?,
-            NamedWindowExpr::WindowSpec(window) => inherit(window, scope)?,
+            NamedWindowExpr::NamedWindow(other) => named(&other, scope, budget)?,
+            NamedWindowExpr::WindowSpec(window) => inherit(window, scope, budget)?,
         };
+        // It could name this very window, which would then be written into itself for ever.
+        if has_window_function(&window) {
+            return wrong(format!("the window {name} cannot hold a window function"));
+        }
         if scope.windows.insert(folded(&name), window).is_some() {
             return wrong(format!("WINDOW defines {name} twice"));
         }
@@ -29,11 +39,19 @@ pub(super) fn define_all(definitions: Vec<NamedWindowDefinition>, scope: &mut Sc
     Ok(())
 }
 
+fn has_window_function(window: &WindowSpec) -> bool {
+    let found = ast::visit_expressions(window, |expr| match expr {
+        ast::Expr::Function(call) if call.over.is_some() => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    found.is_break()
+}
+
 /// Writes the window that a call names into the call.
-pub(super) fn spell_out(call: &mut Function, scope: &Scope) -> Result<()> {
+pub(super) fn spell_out(call: &mut Function, scope: &Scope, budget: &Budget) -> Result<()> {
     let window = match call.over.take() {
-        Some(WindowType::NamedWindow(name)) => named(&name, scope)?,
-        Some(WindowType::WindowSpec(window)) => inherit(window, scope)?,
+        Some(WindowType::NamedWindow(name)) => named(&name, scope, budget)?,
+        Some(WindowType::WindowSpec(window)) => inherit(window, scope, budget)?,
         None => return Ok(()),
     };
     if window.window_frame.as_ref().is_some_and(has_odd_count) {
@@ -58,14 +76,17 @@ fn has_odd_count(frame: &ast::WindowFrame) -> bool {
         && [&frame.start_bound].into_iter().chain(&frame.end_bound).any(is_odd)
 }
 
-fn named(name: &Ident, scope: &Scope) -> Result<WindowSpec> {
-    scope.windows.get(&folded(name)).cloned().map_or_else(|| wrong(format!("there is no window {name}")), Ok)
+fn named(name: &Ident, scope: &Scope, budget: &Budget) -> Result<WindowSpec> {
+    let Some(window) = scope.windows.get(&folded(name)) else {
+        return wrong(format!("there is no window {name}"));
+    };
+    budget.spend_on_syntax(window).map(|()| window.clone())
 }
 
 /// A window that starts with another's name may add an order, if that has none, and a frame.
-fn inherit(window: WindowSpec, scope: &Scope) -> Result<WindowSpec> {
+fn inherit(window: WindowSpec, scope: &Scope, budget: &Budget) -> Result<WindowSpec> {
     let Some(name) = &window.window_name else { return Ok(window) };
-    let base = named(name, scope)?;
+    let base = named(name, scope, budget)?;
     let two_orders = !base.order_by.is_empty() && !window.order_by.is_empty();
     if two_orders || base.window_frame.is_some() || !window.partition_by.is_empty() {
         return wrong(format!("a window may add to {name}, but change nothing of it"));

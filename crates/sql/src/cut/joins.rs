@@ -1,18 +1,18 @@
 //! Joins under an aggregate: of one log with whatever the root can compute by itself, such as a look-up table.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use aggregate::JoinKind;
 use arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
+use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{self as logical, Expr, JoinType, LogicalPlan, Operator, lit};
 
 use super::{Cutter, Rows, reads_rows};
 use crate::above::flatten_inner_joins;
-use crate::algebra::{self, columns_read, outer_columns};
+use crate::algebra::{self, columns_read, conjunction, outer_columns};
 use crate::gather::{Join, Parts, subquery};
 use crate::typing::is_address;
 
@@ -103,17 +103,25 @@ impl Cutter<'_> {
 
     /// Keeps the rows that pass the tests. Those of an inner join's other side make that side smaller instead.
     pub(super) fn narrow(&self, rows: &mut Rows, tests: Vec<Expr>) -> Result<()> {
+        // By join. Each gets one filter, since one for each test would make its plan as deep as they are many.
+        let mut theirs = BTreeMap::<usize, Vec<Expr>>::new();
         for test in tests {
             let test = self.unnest(vec![test], rows)?.remove(0);
             let test = self.restate(&test, rows)?;
-            let Some(join) = rows.joins.last_mut().filter(|join| join.kind == JoinKind::Inner) else {
+            let Some(join) = rows.joins.last().filter(|join| join.kind == JoinKind::Inner) else {
                 rows.filter.push(test);
                 continue;
             };
             let mut tests = split_conjunction_owned(test);
-            let theirs = take_tests(&mut tests, &[join.other.schema()]);
-            join.other = Arc::new(algebra::filter((*join.other).clone(), theirs)?);
+            theirs
+                .entry(rows.joins.len() - 1)
+                .or_default()
+                .extend(take_tests(&mut tests, &[join.other.schema()]));
             rows.filter.extend(tests);
+        }
+        for (place, tests) in theirs {
+            let other = &mut rows.joins[place].other;
+            *other = Arc::new(algebra::filter((**other).clone(), tests)?);
         }
         Ok(())
     }

@@ -6,14 +6,14 @@ use std::sync::Arc;
 use aggregate::JoinKind;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result};
-use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
+use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
     Expr, ExprSchemable, FetchType, JoinType, LogicalPlan, SkipType, Sort, SortExpr, lit, when,
 };
 
 use super::joins::take_tests;
 use super::{Cutter, Rows, correlated, reads_rows};
-use crate::algebra::{self, outer_columns};
+use crate::algebra::{self, conjunction, outer_columns};
 use crate::functions::only_value;
 use crate::gather::subquery;
 use crate::typing::check_depth;

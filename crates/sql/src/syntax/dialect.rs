@@ -19,11 +19,20 @@ const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
 pub(super) struct Bounded {
     /// How many more times the parser may start on an expression.
     attempts: Cell<usize>,
+    /// How many more bytes of syntax, as it prints, may be copied.
+    copies: Cell<usize>,
 }
 
 impl Bounded {
     pub fn for_tokens(tokens: usize) -> Self {
-        Self { attempts: Cell::new(1000 + 4 * tokens) }
+        Self { attempts: Cell::new(1000 + 4 * tokens), copies: Cell::new(4 << 20) }
+    }
+
+    /// The parser only lends us an operator's left side. In a chain that is all which came before, at every link.
+    fn copy(&self, left: &Expr) -> Result<Box<Expr>, ParserError> {
+        let rest = self.copies.get().checked_sub(left.to_string().len());
+        self.copies.set(rest.ok_or(ParserError::RecursionLimitExceeded)?);
+        Ok(Box::new(left.clone()))
     }
 }
 
@@ -81,11 +90,11 @@ fn is_other_operator(token: &Token) -> bool {
 }
 
 /// Nothing but its `AND` ends the lower bound, so that may be a comparison.
-fn between(parser: &mut Parser, subject: &Expr, negated: bool) -> Result<Expr, ParserError> {
+fn between(parser: &mut Parser, subject: Box<Expr>, negated: bool) -> Result<Expr, ParserError> {
     let low = Box::new(parser.parse_subexpr(POSTGRES.prec_value(Precedence::And))?);
     parser.expect_keyword(Keyword::AND)?;
     let high = Box::new(parser.parse_subexpr(POSTGRES.prec_value(Precedence::Between))?);
-    Ok(Expr::Between { expr: Box::new(subject.clone()), negated, low, high })
+    Ok(Expr::Between { expr: subject, negated, low, high })
 }
 
 macro_rules! as_postgres {
@@ -96,7 +105,7 @@ macro_rules! as_postgres {
 
 impl Dialect for Bounded {
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
-        let Some(left) = self.attempts.get().checked_sub(1) else {
+        let Some(left) = self.attempts.get().checked_sub(1).filter(|_| host::checkpoint(0).is_ok()) else {
             return Some(Err(ParserError::RecursionLimitExceeded));
         };
         self.attempts.set(left);
@@ -117,16 +126,23 @@ impl Dialect for Bounded {
     /// The parser would take all that follows `IS DISTINCT FROM` for its operand, an `AND` included.
     fn parse_infix(&self, parser: &mut Parser, left: &Expr, rank: u8) -> Option<Result<Expr, ParserError>> {
         use Keyword::{BETWEEN, DISTINCT, FROM, IS, NOT};
+        let left = || self.copy(left);
         let test = match () {
-            () if take_spelled_operator(parser) => return Some(parser.parse_infix(left.clone(), rank)),
-            () if parser.parse_keyword(BETWEEN) => return Some(between(parser, left, false)),
-            () if parser.parse_keywords(&[NOT, BETWEEN]) => return Some(between(parser, left, true)),
+            () if take_spelled_operator(parser) => {
+                return Some(left().and_then(|left| parser.parse_infix(*left, rank)));
+            }
+            () if parser.parse_keyword(BETWEEN) => {
+                return Some(left().and_then(|left| between(parser, left, false)));
+            }
+            () if parser.parse_keywords(&[NOT, BETWEEN]) => {
+                return Some(left().and_then(|left| between(parser, left, true)));
+            }
             () if parser.parse_keywords(&[IS, DISTINCT, FROM]) => Expr::IsDistinctFrom,
             () if parser.parse_keywords(&[IS, NOT, DISTINCT, FROM]) => Expr::IsNotDistinctFrom,
             () => return None,
         };
         let right = parser.parse_subexpr(self.prec_value(Precedence::Is));
-        Some(right.map(|right| test(Box::new(left.clone()), Box::new(right))))
+        Some(right.and_then(|right| Ok(test(left()?, Box::new(right)))))
     }
 
     as_postgres! {

@@ -13,6 +13,7 @@ mod names;
 mod parameters;
 mod respell;
 mod scalars;
+mod size;
 mod tidy;
 mod tokens;
 mod view;
@@ -23,7 +24,7 @@ use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 use crate::{Session, SqlError, Statement, Tables, system};
 pub(crate) use dialect::spelled_operator;
@@ -55,17 +56,18 @@ pub(crate) fn parse(
         return Err(SqlError::TooLarge("the statement is longer than 1 MiB; shorten it".into()));
     }
 
-    let tokens =
-        Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().map_err(ParserError::from)?;
+    let tokens = tokenize(text)?;
     let parameters::Filled { mut tokens, arrays, .. } = parameters::fill(tokens, &session.parameters)?;
     let names_system = system::is_named_in(&tokens);
     if names_system {
         tokens = system::unqualify(tokens);
     }
-    let tokens = joins::bracket_nested(tokens);
+    let _room = host::reserve(size::of_tree(&tokens))?;
+    let tokens = tokens::spell_out(joins::bracket_nested(tokens));
+    // Last, so that it sees the very tokens that the parser does.
     depth::check(&tokens)?;
     let dialect = dialect::Bounded::for_tokens(tokens.len());
-    let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens::spell_out(tokens));
+    let mut parser = Parser::new(&dialect).with_tokens_with_locations(tokens);
     let mut parsed = whole_statement(&mut parser, text).map_err(|error| match error {
         SqlError::BadSql(_) => beyond::construct(&parser.into_tokens()).map_or(error, SqlError::unsupported),
         other => other,
@@ -77,6 +79,17 @@ pub(crate) fn parse(
         tidy::tidy(query)?;
     }
     Ok((parsed, arrays))
+}
+
+fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>, SqlError> {
+    let _room = host::reserve(size::of_tokens(text))?;
+    let mut tokens =
+        Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().map_err(ParserError::from)?;
+    // Each blank is a token by itself.
+    tokens.dedup_by(|a, b| matches!((&a.token, &b.token), (Token::Whitespace(_), Token::Whitespace(_))));
+    size::check(&tokens)?;
+    tokens.shrink_to_fit();
+    Ok(tokens)
 }
 
 fn whole_statement(parser: &mut Parser, text: &str) -> Result<Parsed, SqlError> {

@@ -49,6 +49,25 @@ pub(crate) fn check_depth(expr: &Expr) -> Result<()> {
     within(expr, 1, 0).map(drop)
 }
 
+/// Of any operator's columns, and of a list's items. It is PostgreSQL's limit on a select list.
+const MAX_WIDTH: usize = 1_664;
+/// A name is copied wherever its column goes.
+const MAX_NAME_BYTES: usize = 1_024;
+
+pub(crate) fn check_width(width: usize) -> Result<(), SqlError> {
+    if width <= MAX_WIDTH {
+        return Ok(());
+    }
+    Err(SqlError::TooLarge(format!("a list or a row has more than {MAX_WIDTH} items; shorten it")))
+}
+
+pub(crate) fn check_name(name: &str) -> Result<(), SqlError> {
+    if name.len() <= MAX_NAME_BYTES {
+        return Ok(());
+    }
+    Err(SqlError::TooLarge(format!("a name is longer than {MAX_NAME_BYTES} bytes; shorten it")))
+}
+
 pub(crate) fn built_in(name: &str) -> &'static ScalarUDF {
     aggregate::functions().iter().find(|function| function.name() == name).expect("it is built in")
 }
@@ -78,6 +97,11 @@ impl Budget {
         Self(Cell::new(Self::NODES))
     }
 
+    /// For a plan that has been bound, parts of which are then copied a few times.
+    pub fn for_rewriting() -> Self {
+        Self(Cell::new(2 * Self::NODES))
+    }
+
     fn spend(&self, nodes: usize) -> Result<()> {
         aggregate::checkpoint(nodes * size_of::<Expr>())?;
         self.0.set(self.0.get().checked_sub(nodes).ok_or_else(SqlError::too_complex)?);
@@ -85,7 +109,23 @@ impl Budget {
     }
 
     fn spend_on(&self, node: &Expr) -> Result<()> {
-        self.spend(1 + text_bytes(node) / Self::TEXT_BYTES)
+        let bytes = node.try_as_col().map_or_else(|| text_bytes(node), |column| column.name.len());
+        self.spend(1 + bytes / Self::TEXT_BYTES)
+    }
+
+    pub fn spend_on_all(&self, expr: &Expr) -> Result<()> {
+        expr.apply(|node| self.spend_on(node).map(|()| TreeNodeRecursion::Continue)).map(drop)
+    }
+
+    /// For an operator that passes these columns on.
+    pub fn spend_on_columns(&self, schema: &DFSchema) -> Result<()> {
+        let fields = schema.fields().iter();
+        self.spend(fields.map(|field| 1 + field.name().len() / Self::TEXT_BYTES).sum())
+    }
+
+    /// For a copy of some syntax, whose nodes are several times as large as a plan's.
+    pub fn spend_on_syntax(&self, written: &impl std::fmt::Display) -> Result<()> {
+        self.spend(written.to_string().len() / 2)
     }
 
     pub fn spend_on_text(&self, text: &str) -> Result<()> {
@@ -93,16 +133,13 @@ impl Budget {
     }
 
     pub fn copy(&self, expr: &Expr) -> Result<Expr> {
-        expr.apply(|node| self.spend_on(node).map(|()| TreeNodeRecursion::Continue))?;
-        Ok(expr.clone())
+        self.spend_on_all(expr).map(|()| expr.clone())
     }
 
     pub fn copy_plan(&self, plan: &LogicalPlan) -> Result<LogicalPlan> {
         plan.apply_with_subqueries(|node| {
             self.spend(Self::OPERATOR)?;
-            node.apply_expressions(|expr| {
-                expr.apply(|node| self.spend_on(node).map(|()| TreeNodeRecursion::Continue))
-            })
+            node.apply_expressions(|expr| self.spend_on_all(expr).map(|()| TreeNodeRecursion::Continue))
         })?;
         Ok(plan.clone())
     }
@@ -128,6 +165,7 @@ pub(crate) fn constants(column: Vec<Expr>, now: i64, budget: &Budget) -> Result<
 
 /// Types an operator whose inputs and subqueries have been typed. `now` is in microseconds since 1970.
 pub(crate) fn type_operator(plan: LogicalPlan, now: i64, budget: &Budget) -> Result<LogicalPlan> {
+    check_width(plan.schema().fields().len())?;
     budget.spend(Budget::OPERATOR)?;
     let schema = match (&plan, &plan.inputs()[..]) {
         (LogicalPlan::TableScan(_), _) => return Ok(plan),
