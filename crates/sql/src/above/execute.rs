@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use aggregate::Scatter;
 use arrow::array::RecordBatch;
@@ -17,6 +18,7 @@ use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, Phy
 use futures::channel::oneshot;
 use futures::{FutureExt, TryStreamExt};
 use host::Priority;
+use tokio::time::{sleep, timeout};
 
 use super::guard::{Limits, oversized, used_bytes};
 use super::pool::QueryPool;
@@ -32,6 +34,12 @@ const BATCH_ROWS: [usize; 5] = [8192, 1024, 128, 16, 1];
 /// asks no more: it may fill the peer by itself, and would then be refused however idle that was.
 const STEP_BYTES: usize = 8 << 20;
 
+/// A plan that waits keeps its inputs.
+const WAIT_FOR_TURN: Duration = Duration::from_secs(10);
+/// For the plans that are still at their first try.
+const WAIT_FOR_OTHERS: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(10);
+
 /// The room that work needs before its next turn.
 type Wanted = Arc<AtomicUsize>;
 
@@ -40,6 +48,9 @@ pub(super) type Inputs = Arc<dyn ExtensionPlanner + Send + Sync>;
 
 impl Above {
     /// Its rows may take `room` bytes.
+    ///
+    /// Plans that grow side by side run out of memory at the same moment, and all give theirs back. So they try again
+    /// one at a time. Every wait ends, in [`SqlError::Aborted`] at the worst.
     pub(super) async fn run(
         &'static self,
         plan: &LogicalPlan,
@@ -47,15 +58,37 @@ impl Above {
         room: usize,
         scatter: &dyn Scatter,
     ) -> Result<Vec<RecordBatch>, SqlError> {
+        let outcome = self.run_once(plan, inputs.clone(), room, scatter).await?;
+        if outcome.as_ref().err() != Some(&SqlError::Aborted) {
+            return outcome;
+        }
+        let _turn = timeout(WAIT_FOR_TURN, self.second_try.lock()).await.map_err(|_| SqlError::Aborted)?;
+        let others_end = async {
+            while self.state.runtime_env().memory_pool.reserved() > STEP_BYTES {
+                sleep(POLL).await;
+            }
+        };
+        _ = timeout(WAIT_FOR_OTHERS, others_end).await;
+        self.run_once(plan, inputs, room, scatter).await?
+    }
+
+    /// The outer error is the scatter's, which has given up.
+    async fn run_once(
+        &'static self,
+        plan: &LogicalPlan,
+        inputs: Inputs,
+        room: usize,
+        scatter: &dyn Scatter,
+    ) -> Result<Result<Vec<RecordBatch>, SqlError>, SqlError> {
         for batch_rows in BATCH_ROWS {
             let wanted = Wanted::default();
             let attempt = self.attempt(plan.clone(), inputs.clone(), room, batch_rows, wanted.clone());
             match in_turns(scatter, attempt, &wanted).await? {
                 Err(error) if error == oversized() => {}
-                settled => return settled,
+                settled => return Ok(settled),
             }
         }
-        Err(oversized())
+        Ok(Err(oversized()))
     }
 
     async fn attempt(

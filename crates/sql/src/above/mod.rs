@@ -60,6 +60,8 @@ const MEMORY_BYTES: usize = 128 << 20;
 pub(crate) struct Above {
     pub state: SessionState,
     physical_rules: Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>>,
+    /// The turn of one of the plans that have been refused memory because of others.
+    second_try: tokio::sync::Mutex<()>,
 }
 
 impl Above {
@@ -97,7 +99,7 @@ impl Above {
             Arc::new(physical::combine_partial_final_agg::CombinePartialFinalAggregate::new()),
             Arc::new(arrange::Arrange),
         ];
-        Self { state, physical_rules }
+        Self { state, physical_rules, second_try: Default::default() }
     }
 
     /// Turns a plan whose tables have been cut out into stages that [`Self::execute`] can run.
