@@ -22,11 +22,10 @@ use tokio::time::{sleep, timeout};
 
 use super::guard::{Limits, oversized, used_bytes};
 use super::pool::QueryPool;
-use super::{Above, MEMORY_BYTES, is_pipeline};
+use super::{ANSWER_ROWS, Above, MEMORY_BYTES, is_pipeline};
 use crate::SqlError;
 use crate::typing::text_bytes;
 
-const MAX_ROWS: usize = 1_000_000;
 /// Tried in turn.
 const BATCH_ROWS: [usize; 5] = [8192, 1024, 128, 16, 1];
 
@@ -46,16 +45,21 @@ type Wanted = Arc<AtomicUsize>;
 /// Plans the operators that read what has been computed already.
 pub(super) type Inputs = Arc<dyn ExtensionPlanner + Send + Sync>;
 
+/// How much a plan may give.
+#[derive(Clone, Copy)]
+pub(super) struct Room {
+    pub rows: usize,
+    pub bytes: usize,
+}
+
 impl Above {
-    /// Its rows may take `room` bytes.
-    ///
     /// Plans that grow side by side run out of memory at the same moment, and all give theirs back. So they try again
     /// one at a time. Every wait ends, in [`SqlError::Aborted`] at the worst.
     pub(super) async fn run(
         &'static self,
         plan: &LogicalPlan,
         inputs: Inputs,
-        room: usize,
+        room: Room,
         scatter: &dyn Scatter,
     ) -> Result<Vec<RecordBatch>, SqlError> {
         let outcome = self.run_once(plan, inputs.clone(), room, scatter).await?;
@@ -77,7 +81,7 @@ impl Above {
         &'static self,
         plan: &LogicalPlan,
         inputs: Inputs,
-        room: usize,
+        room: Room,
         scatter: &dyn Scatter,
     ) -> Result<Result<Vec<RecordBatch>, SqlError>, SqlError> {
         for batch_rows in BATCH_ROWS {
@@ -95,7 +99,7 @@ impl Above {
         &self,
         plan: LogicalPlan,
         inputs: Inputs,
-        room: usize,
+        room: Room,
         batch_rows: usize,
         wanted: Wanted,
     ) -> Result<Vec<RecordBatch>, SqlError> {
@@ -115,10 +119,13 @@ impl Above {
         let (mut batches, mut rows, mut bytes) = (Vec::new(), 0, 0);
         while let Some(batch) = stream.try_next().await.map_err(blame)? {
             (rows, bytes) = (rows + batch.num_rows(), bytes + used_bytes(&batch)?);
-            if rows > MAX_ROWS || bytes > room {
-                return Err(SqlError::TooLarge(
-                    "the answer has more than a million rows or 128 MiB; add a LIMIT".into(),
-                ));
+            if rows > room.rows || bytes > room.bytes {
+                return Err(SqlError::TooLarge(match room.rows {
+                    ANSWER_ROWS => "the answer has more than a million rows or 128 MiB; add a LIMIT".into(),
+                    most => format!(
+                        "a subquery or a joined table has more than {most} rows or 128 MiB; narrow it"
+                    ),
+                }));
             }
             batches.push(batch);
             if bytes >= STEP_BYTES / 2 && bytes + pool.reserved() <= MEMORY_BYTES / 2 {

@@ -9,7 +9,8 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRewriter};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
-    Between, BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, Subquery, binary_expr, lit,
+    Between, BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, Subquery, WindowFrameUnits,
+    binary_expr, lit,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
@@ -128,6 +129,14 @@ impl Typer<'_> {
                 Err(SqlError::BadSql("a number cannot be cast to a time; use to_timestamp".into()).into())
             }
             Expr::Cast(cast) if cast.field.data_type().is_string() => self.as_text(*cast.expr),
+            // DataFusion has no `RANGE` of these. It has no distances by now, and so takes the rows that `GROUPS` does.
+            Expr::WindowFunction(mut call) if call.params.window_frame.units == WindowFrameUnits::Range => {
+                let key = call.params.order_by.first().map(|key| self.type_of(&key.expr)).transpose()?;
+                if key.is_some_and(|ty| matches!(ty, INTERVAL | DataType::Time64(_)) || is_address(&ty)) {
+                    call.params.window_frame.units = WindowFrameUnits::Groups;
+                }
+                self.coerce(Expr::WindowFunction(call))
+            }
             Expr::Placeholder(parameter) => {
                 Err(SqlError::BadSql(format!("{} has no value", parameter.id)).into())
             }
@@ -233,7 +242,11 @@ impl Typer<'_> {
     }
 
     fn case(&self, mut case: Case) -> Result<Expr> {
-        if let Some(subject) = case.expr.take() {
+        if let Some(subject) = case.expr.as_deref_mut().filter(|subject| algebra::has_volatile(subject)) {
+            // Each copy would have another value.
+            let whens = case.when_then_expr.iter_mut().map(|(when, _)| &mut **when);
+            self.unify([subject].into_iter().chain(whens).collect())?;
+        } else if let Some(subject) = case.expr.take() {
             for (when, _) in &mut case.when_then_expr {
                 **when = self.binary(self.budget.copy(&subject)?, Operator::Eq, take(when))?;
             }
@@ -288,7 +301,8 @@ impl Typer<'_> {
             // It is not folded, since `IN` may yet cast its fields.
             (ROW, _) => return Ok(Expr::ScalarFunction(call)),
             ("current_date", []) => return self.cast(now(), &DataType::Date32),
-            ("nullif", [date, _]) if self.type_of(date)? == DataType::Date32 => {}
+            // The result is of the first's type, so it gains neither an hour nor a zone.
+            ("nullif", [time, _]) if matches!(self.type_of(time)?, DataType::Date32 | TIMESTAMP) => {}
             ("coalesce" | "greatest" | "least" | "nullif" | "nvl", all) => {
                 self.unify(all.iter_mut().collect())?
             }
