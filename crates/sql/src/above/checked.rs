@@ -46,9 +46,9 @@ pub(super) fn check_operator(plan: LogicalPlan) -> Result<Transformed<LogicalPla
 
 fn check_expressions(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     // DataFusion would keep a copy of a long string for each column that repeats it, before any guard has seen one.
-    let is_projection = matches!(plan, LogicalPlan::Projection(_));
+    let makes_columns = matches!(plan, LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_));
     let is_opaque =
-        |node: &Expr| is_scalar_operation(node) || is_projection && text_bytes(node) > SHORT_TEXT_BYTES;
+        |node: &Expr| is_scalar_operation(node) || makes_columns && text_bytes(node) > SHORT_TEXT_BYTES;
     let mut computes = false;
     plan.apply_expressions(|expr| {
         computes = computes || expr.exists(|node| Ok(is_opaque(node)))?;
@@ -62,8 +62,11 @@ fn check_expressions(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let names = NamePreserver::new(&plan);
     plan.map_expressions(|expr| {
         let name = names.save(&expr);
+        // Some of an aggregate's arguments must stay constants, and its result is none.
+        let is_call = expr.exists(|node| Ok(matches!(node, Expr::AggregateFunction(_))))?;
         let checked = expr.transform_down(|node| match node {
             Expr::ScalarFunction(ref call) if call.name() == "random" => Ok(Transformed::no(node)),
+            Expr::Literal(..) if is_call => Ok(Transformed::no(node)),
             _ if is_opaque(&node) => checked(node, &schema, most_bytes).map(Transformed::yes),
             _ => Ok(Transformed::no(node)),
         })?;

@@ -25,6 +25,7 @@ const MOST_WORKING_BYTES: usize = 160 << 20;
 const LISTED_BYTES: usize = 2 * size_of::<ScalarValue>();
 /// An operator that keeps all rows also keeps an array for each function and partition.
 const PARTITION_BYTES: usize = 400;
+const NEAR_ROWS: u64 = 8192;
 
 /// One operator's window functions, and what they have been given so far.
 #[derive(Clone, Debug, Default)]
@@ -106,15 +107,15 @@ impl Window {
     }
 }
 
-/// Whether the bound is sure to lie within one batch of the current row.
+/// Whether the bound is sure to lie close to the current row.
 fn is_near(frame: &WindowFrame, bound: &WindowFrameBound) -> bool {
     use WindowFrameBound::{CurrentRow, Following, Preceding};
     frame.units == WindowFrameUnits::Rows
         && matches!(
             bound,
             CurrentRow
-                | Preceding(ScalarValue::UInt64(Some(..=8192)))
-                | Following(ScalarValue::UInt64(Some(..=8192)))
+                | Preceding(ScalarValue::UInt64(Some(..=NEAR_ROWS)))
+                | Following(ScalarValue::UInt64(Some(..=NEAR_ROWS)))
         )
 }
 
@@ -124,8 +125,13 @@ fn lists_results(function: &dyn WindowExpr) -> bool {
     let has_one_result = any.is::<PlainAggregateWindowExpr>() && frame.end_bound.is_unbounded();
     let evaluator =
         any.downcast_ref::<StandardWindowExpr>().map(|call| call.get_standard_func_expr().create_evaluator());
-    let has_no_frame = matches!(evaluator, Some(Ok(evaluator)) if !evaluator.uses_window_frame());
-    !has_one_result && !has_no_frame && !is_near(frame, &frame.end_bound)
+    match evaluator {
+        // Only `lead` looks ahead without a frame.
+        Some(Ok(evaluator)) if !evaluator.uses_window_frame() => {
+            evaluator.get_range(0, usize::MAX).is_ok_and(|rows| rows.end as u64 > NEAR_ROWS)
+        }
+        _ => !has_one_result && !is_near(frame, &frame.end_bound),
+    }
 }
 
 /// Whether the function keeps the values of a frame that may be as long as a partition.
