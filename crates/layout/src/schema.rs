@@ -148,10 +148,17 @@ impl Schema {
         let mut schema = Schema::in_one_family(columns)?;
         schema.time = schema.ids().find(|&id| schema.column(id).ty == Type::Timestamp);
         schema.set_index(index)?;
-        let families = match families {
+        let mut families: Vec<_> = match families {
             Some(named) => named.into_iter().map(|names| schema.resolve(names)).collect::<Result<_, _>>()?,
             None => families::choose(&schema)?,
         };
+        // Of three families, one slot stores a lone row's first and the parity of its second, which is as good. So the
+        // third must not be one that every directory shows, as it does the time to the minute.
+        if let [_, second, third] = &mut families[..]
+            && third.iter().all(|id| schema.time == Some(*id) || schema.index.contains(id))
+        {
+            std::mem::swap(second, third);
+        }
         schema.set_families(&families)?;
         Ok(schema)
     }

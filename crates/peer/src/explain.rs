@@ -158,7 +158,9 @@ impl Routing<'_> {
                 Ok(true) => return self.statement(&job.keys).ok_or(Obstacle::Unwritable),
                 Ok(false) => {}
                 Err(Refusal::NotLinear) => return Err(self.not_linear()),
-                Err(Refusal::CompleteRecords | Refusal::ShortBuckets) => obstacle = Obstacle::Privacy,
+                Err(Refusal::CompleteRecords | Refusal::ShortBuckets | Refusal::EveryColumn) => {
+                    obstacle = Obstacle::Privacy
+                }
                 Err(refusal) => obstacle = Obstacle::Refused(refusal),
             }
         }

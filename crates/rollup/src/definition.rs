@@ -36,6 +36,10 @@ pub enum Refusal {
     ShortBuckets,
     #[error("these keys name every family, so a peer could see complete records: leave one family out")]
     CompleteRecords,
+    #[error(
+        "these keys and aggregates name every column, so groups of one row would be complete records: leave a column out"
+    )]
+    EveryColumn,
     #[error("a rollup keeps at most {MAX_MEASURES} measures: declare two")]
     TooManyMeasures,
 }
@@ -90,10 +94,17 @@ impl Definition {
             return Err(Refusal::TooManyMeasures);
         }
         let measured = measures.iter().flat_map(|measure| measure.argument.iter().chain(&measure.filter));
-        if width < HOUR
-            && !hides_part_of_every_family(table, keyed().chain(measured.flat_map(Expr::columns)).collect())
-        {
+        let read = || keys.iter().chain(measured.clone());
+        let named = read().flat_map(Expr::columns).chain(exact_time).collect();
+        if width < HOUR && families_in_part_hidden(table, named) != table.schema.diagonal().all() {
             return Err(Refusal::ShortBuckets);
+        }
+        // A test of a column does not show its value.
+        let values = read().filter(|expr| expr.ty != ValueType::Boolean || expr.as_column().is_some());
+        if families_in_part_hidden(table, values.flat_map(Expr::columns).chain(exact_time).collect())
+            .is_empty()
+        {
+            return Err(Refusal::EveryColumn);
         }
         Ok(Definition { width, keys, measures })
     }
@@ -148,12 +159,12 @@ impl Definition {
     }
 }
 
-/// If so, a cell of one row completes no record, whichever family its reader is blind to. Directories show the index,
-/// and everyone knows that an added column is NULL in older rows.
-fn hides_part_of_every_family(table: &Table, shown: Vec<ColumnId>) -> bool {
+/// If these are none, a cell of one row is a complete record. If they are all, it completes no record, whichever family
+/// its reader is blind to. Directories show the index, and everyone knows that an added column is NULL in older rows.
+fn families_in_part_hidden(table: &Table, shown: Vec<ColumnId>) -> FamilySet {
     let is_known = |id| table.schema.index().contains(&id) || table.schema.column(id).added;
     let hidden = table.schema.ids().filter(|id| !shown.contains(id) && !is_known(*id));
-    hidden.map(|id| table.schema.column(id).family).collect::<FamilySet>() == table.schema.diagonal().all()
+    hidden.map(|id| table.schema.column(id).family).collect()
 }
 
 /// The start of a row's bucket.

@@ -9,6 +9,7 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{self as logical, Expr, JoinType, LogicalPlan, Operator, lit};
+use layout::{Schema, Type};
 
 use super::{Cutter, Rows, reads_rows};
 use crate::above::flatten_inner_joins;
@@ -193,11 +194,17 @@ pub(super) fn without_unread_columns(mut parts: Parts) -> Result<Parts> {
 }
 
 /// The column of the log that a key shows in full: by itself, or as the column of another table that a join equates with it.
-pub(super) fn whole_column<'a>(key: &'a Expr, joins: &'a [Join]) -> Option<&'a str> {
-    let keeps_all = |ty: &DataType| ty.is_string() || is_address(ty) || matches!(ty, DataType::Timestamp(..));
+pub(super) fn whole_column<'a>(key: &'a Expr, joins: &'a [Join], log: &Schema) -> Option<&'a str> {
+    let cast_to = |ty, from| {
+        let is_whole = |name: &&str| log.find(name).is_some_and(|id| keeps_all(log.column(id).ty, ty));
+        whole_column(from, joins, log).filter(|name| !joins.is_empty() || is_whole(name))
+    };
     match (key, joins.split_last()) {
-        (Expr::Cast(cast), _) if keeps_all(cast.field.data_type()) || !joins.is_empty() => {
-            whole_column(&cast.expr, joins)
+        (Expr::Cast(cast), _) => cast_to(cast.field.data_type(), &cast.expr),
+        (Expr::TryCast(cast), _) => cast_to(cast.field.data_type(), &cast.expr),
+        // `AT TIME ZONE`, and a cast to `NUMERIC` with no precision.
+        (Expr::ScalarFunction(call), _) if matches!(call.name(), "timezone" | "local_time" | "numeric") => {
+            whole_column(call.args.last()?, joins, log)
         }
         (Expr::Column(column), None) => Some(&column.name),
         (Expr::Column(column), Some((join, earlier))) => {
@@ -208,13 +215,30 @@ pub(super) fn whole_column<'a>(key: &'a Expr, joins: &'a [Join]) -> Option<&'a s
                     .flat_map(|[a, b]| [(a, b), (b, a)])
                     .find_map(|(a, b)| ours(b).filter(|_| a == column))
             };
-            whole_column(ours(column).or_else(equated)?, earlier)
+            whole_column(ours(column).or_else(equated)?, earlier, log)
         }
         // The column that `USING` makes.
         (Expr::ScalarFunction(call), Some(_)) if call.name() == "coalesce" => {
-            call.args.iter().find_map(|side| whole_column(side, joins))
+            call.args.iter().find_map(|side| whole_column(side, joins, log))
         }
         _ => None,
+    }
+}
+
+/// Whether the cast keeps a column's values apart. One to a narrower number does, or else it fails.
+fn keeps_all(from: Type, to: &DataType) -> bool {
+    let places = if let DataType::Decimal128(_, scale) = to { *scale } else { 0 };
+    match from {
+        _ if to.is_string()
+            || is_address(to)
+            || matches!(to, DataType::Timestamp(..) | DataType::Float64) =>
+        {
+            true
+        }
+        Type::Varchar | Type::Boolean | Type::Date => true,
+        Type::SmallInt | Type::Int | Type::BigInt => to.is_numeric(),
+        Type::Decimal { scale, .. } => to.is_numeric() && i16::from(places) >= scale.into(),
+        Type::Double | Type::Timestamp => false,
     }
 }
 

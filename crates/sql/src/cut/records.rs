@@ -12,7 +12,9 @@ use crate::functions::{function_of, row_fields};
 
 /// Beside the keys, a few aggregates bring several values of one row to the root, or every value of a column.
 pub(super) fn refuse_whole(keys: &[Expr], aggregates: &[Expr], rows: &Rows) -> Result<(), SqlError> {
-    let columns = |exprs: Vec<_>| exprs.into_iter().filter_map(|expr| whole_column(expr, &rows.joins));
+    let columns = |exprs: Vec<_>| {
+        exprs.into_iter().filter_map(|expr| whole_column(expr, &rows.joins, &rows.table.schema))
+    };
     let keys: BTreeSet<_> = columns(keys.iter().collect()).collect();
     // The older rows are whole without the columns that were added.
     let original =
