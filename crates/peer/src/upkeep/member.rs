@@ -77,14 +77,14 @@ impl Member {
                 views.changed().await
             };
             tokio::select! {
-<<<<<<< HEAD
                 biased;
                 () = sleep_until(tick) => {
                     tick = self.peer.0.host.next_tick();
                     self.follow();
                     let commands = abandoned.sweep(&store, &self.view, Instant::now());
                     if tidying.is_empty() {
-                        let has_all = is_settled && self.tasks.is_empty();
+                        let can_tell = is_settled && !self.view.lists_elsewhere(self.peer.id());
+                        let has_all = can_tell && self.tasks.is_empty();
                         tidying.push(self.peer.clone().tidy(commands, has_all));
                     }
                 }
@@ -111,43 +111,6 @@ impl Member {
                     }
                 }
             }
-=======
-                           biased;
-                           () = sleep_until(tick) => {
-                               tick = self.peer.0.host.next_tick();
-                               self.follow();
-                               let commands = abandoned.sweep(&store, &self.view, Instant::now());
-                               if tidying.is_empty() {
-                                   let lacks = |task: &Task| matches!(task.chore, Chore::Close | Chore::Acquire);
-                                   let can_tell = is_settled && !self.view.lists_elsewhere(self.peer.id());
-            let has_all = can_tell && !self.tasks.values().any(lacks);
-                                   tidying.push(self.peer.clone().tidy(commands, has_all));
-                               }
-                           }
-                           () = &mut settling, if !is_settled => {
-                               self.follow();
-                               is_settled = true;
-                           }
-                           Some(()) = tidying.next() => {}
-                           Some(()) = looking.next() => {}
-                           Some(()) = warming.next() => {}
-                           Some((stripe, outcome)) = self.running.next() => self.finished(stripe, outcome),
-                           Ok(()) = damage.changed() => {
-                               self.review_store();
-                               // It may be the whole disk.
-                               if looking.is_empty() {
-                                   looking.push(store.notice_missing());
-                               }
-                           }
-                           Ok(()) = new_view => {
-                               looked = Instant::now();
-                               self.follow();
-                               if warming.is_empty() {
-                                   warming.push(store.warm());
-                               }
-                           }
-                       }
->>>>>>> main
             if is_settled {
                 self.peer.0.intake.set(self.gaps());
             }
