@@ -14,6 +14,11 @@ use crate::lanes::Width;
 use crate::show::{Show, Shown, is_dense};
 use crate::{BATCHES_AT_ONCE, Context, Local, ReadError, Reader, Result, Scan, WAIT_FOR_ROOM, lacking};
 
+/// The catalog closes a stripe at this, and a task begins only with room for it. One append of long strings may have more.
+pub(crate) const USUAL_HEAP_WORDS: usize = 1 << 20;
+/// A heap is held packed, unpacked, as bytes and as strings.
+const BYTES_TO_READ_A_WORD: usize = 32;
+
 /// A batch ends at this many stripes, or once it has this many symbols. A stand-in receives ten times those.
 pub(crate) const BATCH_STRIPES: usize = 64;
 const BATCH_SYMBOLS: usize = 1 << 16;
@@ -162,7 +167,6 @@ impl SliceData {
         batch: &'b Batch,
         excepted: bool,
     ) -> Result<(&'b Batch, Vec<Vec<Shown>>, bool)> {
-        let since = context.since();
         let context = context.of_stripes(batch.stripes.iter().copied());
         let shapes: Vec<_> = batch.stripes.iter().filter_map(|&stripe| self.shapes[stripe].clone()).collect();
         let request = Show {
@@ -173,7 +177,6 @@ impl SliceData {
             excepted,
             avoid: errand.avoid,
             purpose: errand.purpose,
-            since,
         };
         let (stripes, rebuilt) = reader.show(&context, errand, request, &shapes).await?;
         Ok((batch, stripes, rebuilt))
@@ -317,6 +320,12 @@ impl SliceData {
         // A directory may have to be read and unpacked, and most columns have no use for it.
         let by_zone = self.table.schema.is_read_by_zone(column);
         let directory = if by_zone { self.directory(stripe)? } else { NO_ZONES.clone() };
+        if directory.has_heap(column) && directory.heap_words() > USUAL_HEAP_WORDS {
+            let words = directory.lane_len(Lane { column, part: Part::High });
+            if host::checkpoint(words * BYTES_TO_READ_A_WORD) == Err(host::Stop::NoRoom) {
+                return Err(ReadError::NoRoom);
+            }
+        }
         if let Some(Shown::Lanes(symbols)) = self.fetched.get(&(stripe, column)) {
             return Ok((symbols.clone(), directory));
         }

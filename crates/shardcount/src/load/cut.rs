@@ -11,7 +11,6 @@ use arrow::record_batch::RecordBatchReader;
 use bytes::Bytes;
 use front::body::{self, Compression};
 use indicatif::ProgressBar;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
 use super::arrow_input::ArrowInput;
 
@@ -114,8 +113,7 @@ pub fn cut(path: &Path, format: Format, most_rows: usize, bar: &ProgressBar, sin
         ensure!(!piped, "Parquet cannot be read from a pipe");
         let file = File::open(path)?;
         let size = file.metadata()?.len();
-        let reader =
-            ParquetRecordBatchReaderBuilder::try_new(file).context("it is not a plain Parquet file")?;
+        let reader = body::parquet::open(file).context("it is not a plain Parquet file")?;
         let bytes_a_row = size as f64 / reader.metadata().file_metadata().num_rows() as f64;
         let mut rows_shown = 0;
         return batches(&name, reader.with_batch_size(ROWS_IN_A_STEP).build()?, most_rows, &mut |chunk| {

@@ -15,6 +15,7 @@ use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, VisitMut, VisitorMut,
 };
 
+use super::parameters::Surroundings;
 use super::scope::Scope;
 use super::{Binder, unsupported, window, wrong};
 use crate::Mistake;
@@ -44,7 +45,13 @@ impl Binder<'_> {
         let mut operations =
             SqlToRel::new(&self.context).sql_to_expr(written, &schema, &mut PlannerContext::new())?;
         if let Some(unbound) = self.unbound {
-            operations = unbound.stand_in(operations, wanted)?;
+            let around = Surroundings {
+                schema: &schema,
+                leaves: &leaves.found,
+                numerics: &self.names.numerics,
+                budget: self.budget,
+            };
+            operations = unbound.stand_in(operations, wanted, &around)?;
         }
         let whole = operations.transform_up(|node| match node {
             Expr::Column(leaf) => self.budget.copy(&leaves.found[&leaf.name].0).map(Transformed::yes),
@@ -144,12 +151,13 @@ impl Leaves<'_> {
 
     fn bind(&mut self, written: ast::Expr) -> Result<ast::Expr> {
         use ast::Expr as Sql;
+        aggregate::checkpoint(size_of::<Expr>())?;
         let is_query = |operand: &Sql| matches!(operand, Sql::Subquery(_));
         let test = match written {
             Sql::Identifier(name) => return self.column(&[name]),
             Sql::CompoundIdentifier(path) => return self.column(&path),
             Sql::Function(mut call) => {
-                window::spell_out(&mut call, self.scope)?;
+                window::spell_out(&mut call, self.scope, self.binder.budget)?;
                 return Ok(Sql::Function(call));
             }
             Sql::Tuple(_) => return unsupported("a row value such as (a, b)"),
@@ -201,7 +209,7 @@ impl Leaves<'_> {
             let fields =
                 self.scope.attributes.iter().map(|at| (at.column.relation.clone(), at.field.clone()));
             let ty = expr.get_type(&DFSchema::new_with_metadata(fields.collect(), Default::default())?)?;
-            return Ok(self.leaf(written, expr.clone(), ty));
+            return Ok(self.leaf(written, self.binder.budget.copy(expr)?, ty));
         }
         let place = path[0].span.start;
         match table {
