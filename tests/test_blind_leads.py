@@ -1,4 +1,4 @@
-"""A lead that is blind to a measure is the last resort (docs/privacy.md), but it must be taken in the end."""
+"""No lead may be blind to a measure (docs/privacy.md), but the query must be answered without one."""
 
 
 def test_a_query_is_answered_when_all_who_may_see_its_families_are_frozen(cluster):

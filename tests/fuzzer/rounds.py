@@ -3,7 +3,7 @@ import random
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import Refused, eventually, refused
+from cluster import Refused, eventually
 from reference import Mismatch, Reference
 
 from .queries import Queries
@@ -63,11 +63,8 @@ class Round:
         self.cluster.ask(f"DROP TABLE {self.table.name}")
 
 
-def fuzz(cluster, seed, queries, threads=4, confined=None, make=Queries):
+def fuzz(cluster, seed, queries, threads=4, make=Queries):
     """Asks half of the queries of a healthy cluster, and half with up to 4 peers frozen.
-
-    `confined` is the beginning of a query that only some of the frozen peers may evaluate, and those peers (see "Every
-    expression on barely 14 peers" in docs/promises.md).
 
     Returns the failures, and how many answers used each route.
     """
@@ -76,28 +73,7 @@ def fuzz(cluster, seed, queries, threads=4, confined=None, make=Queries):
     failures = current.ask(current.cases(queries // 2), threads)
     frozen = current.rng.sample(range(len(cluster.peers)), current.rng.choice([1, 2, 4, 4]))
     cases = current.cases(queries - queries // 2)
-    beginning, places = confined or ((), ())
-    apart = [case for case in cases if case[0].sql.startswith(beginning)]
-    assert len(apart) == bool(confined) and set(places) <= set(frozen)
     with cluster.while_frozen(*frozen):
-        failures += current.ask([case for case in cases if case not in apart], threads)
-    for case in apart:
-        failures += ask_confined(current, case, frozen, places)
+        failures += current.ask(cases, threads)
     current.drop()
     return failures, current.routes
-
-
-def ask_confined(current, case, frozen, places):
-    """Any one of the `places` is enough, with as many peers frozen as before. Without them all it is refused."""
-    cluster, sql, failures = current.cluster, case[0].sql, []
-    another = min(set(cluster.healthy()) - set(frozen))
-    for place in places:
-        with cluster.while_frozen(*({another, *frozen} - {place})):
-            failures += current.ask([case])
-    with cluster.while_frozen(*frozen):
-        assert refused(cluster.ask, sql, timeout_ms=10_000).code == "too_few_peers"
-    cluster.kill(*places)
-    eventually(lambda: refused(cluster.ask, sql).code == "too_few_peers", "a refusal that says why")
-    cluster.restart(*places)
-    cluster.await_whole()
-    return failures
