@@ -18,6 +18,7 @@ mod feeders;
 mod files;
 mod handle;
 mod join;
+mod labels;
 mod latest;
 mod lookups;
 mod node;

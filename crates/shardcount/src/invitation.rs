@@ -8,10 +8,11 @@
 use std::net::IpAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
-use client::{Client, Failure};
+use client::{Client, Failure, Policy};
 use itertools::Itertools;
 use net::PeerId;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -26,6 +27,7 @@ const PREFIX: &str = "join1";
 /// How many peers' addresses a token carries, in case some are down.
 const CONTACTS: usize = 5;
 const MAX_FILES_BYTES: usize = 16 << 20;
+const BRIEF: Policy = Policy { retry_for: Duration::from_secs(10), ..Policy::RELAXED };
 
 struct Secret(String);
 
@@ -89,8 +91,12 @@ pub fn invite(args: InviteArgs) -> anyhow::Result<()> {
     cluster.token = args.token.unwrap_or(cluster.token);
     let domain = args.domain.unwrap_or_else(|| args.machine.to_string());
     let sites = Site::several(args.machine, args.first_port, args.peers, &domain)?;
-    let living = block_on(async { living_peers(&cluster.client().anywhere()).await })?;
-    let mut files = ConfigDir(args.dir.join("config")).enrol(sites)?;
+    let client = || cluster.client().anywhere();
+    let next_peer = block_on(async { Ok(client().with(BRIEF).next_peer().await?) })?;
+    let living = block_on(async { living_peers(&client()).await })?;
+    let dir = ConfigDir(args.dir.join("config"));
+    let ids = dir.take_ids(sites.len(), next_peer)?;
+    let mut files = dir.issue(&ids, &sites)?;
     // The founders may all have been retired, and nobody calls a peer that has yet to join.
     for file in &mut files {
         file.peer.seeds = living.sample(&mut rand::rng(), SEEDS).cloned().collect();
@@ -98,11 +104,10 @@ pub fn invite(args: InviteArgs) -> anyhow::Result<()> {
 
     let secret = Secret(BASE64.encode(rand::random::<[u8; 24]>()));
     let ticket = peer::fingerprint(&secret.ticket());
-    let offer = json!({"ticket": ticket, "sealed": secret.seal(&files)?, "seconds": args.expires_in});
-    block_on(async {
-        let client = cluster.client().at(rand::random_range(0..cluster.peers.len()));
-        Ok(client.post_once("/v1/invitations", &offer).await?)
-    })?;
+    let (sealed, next_peer) = (secret.seal(&files)?, ids.last().map(|last| last.0 + 1));
+    let offer =
+        json!({"ticket": ticket, "sealed": sealed, "seconds": args.expires_in, "next_peer": next_peer});
+    block_on(async { Ok(client().post_once("/v1/invitations", &offer).await?) })?;
     cluster.peers.shuffle(&mut rand::rng());
     cluster.peers.sort_by_cached_key(|peer| living.iter().all(|(id, _)| id.to_string() != peer.id));
     let contacts = cluster.peers.iter().take(CONTACTS).map(|peer| &peer.http).join(",");

@@ -40,6 +40,9 @@ pub(crate) struct Standing {
     pub leads: bool,
     /// A committed snapshot that it knows to be lost.
     pub alarm: Option<Snapshot>,
+    /// Members of its roster that it has met at another address than the roster's. Only a leader can correct that, and
+    /// voters that have all moved need to find each other before there is one.
+    pub moved: Vec<(PeerId, String)>,
 }
 
 /// Answered only by a peer that runs Raft.
@@ -60,13 +63,15 @@ pub(crate) struct Ledger {
     pub committed: LogId,
     /// The voters by the log's last membership, committed or not: two sets during a change.
     pub voters: Vec<BTreeSet<PeerId>>,
+    /// Whether it once went further. It may still be the best, but it counts as a lost disk.
+    pub damaged: bool,
 }
 
 impl Ledger {
     pub(super) fn new(vote: Vote, last: LogId, committed: LogId, membership: &MembershipOf<Types>) -> Ledger {
         let voters =
             membership.get_joint_config().iter().map(|set| set.iter().copied().map(PeerId).collect());
-        Ledger { vote, last, committed, voters: voters.collect() }
+        Ledger { vote, last, committed, voters: voters.collect(), damaged: false }
     }
 }
 
@@ -79,7 +84,7 @@ pub(super) enum Doubt {
     NoLog,
     #[error("the best log is older than a known list of voters")]
     Outdated,
-    #[error("too many voters are lost: {silent} are silent and {empty} have no log")]
+    #[error("too many voters are lost: {silent} are silent and {empty} have no sound log")]
     TooManyLost { silent: usize, empty: usize },
 }
 
@@ -92,6 +97,12 @@ pub(super) fn best(heard: &Heard) -> Option<(PeerId, &Ledger, Vote)> {
     Some((peer, ledger, vote))
 }
 
+/// The peers whose logs end in `last`, and so are all the same.
+pub(super) fn holders(heard: &Heard, last: LogId) -> impl Iterator<Item = PeerId> {
+    let holds = move |standing: &Standing| standing.ledger.as_ref().is_some_and(|ledger| ledger.last == last);
+    heard.iter().filter(move |(_, standing)| holds(standing)).map(|(&peer, _)| peer)
+}
+
 impl Ledger {
     /// The voters that it names and that did not answer.
     pub(super) fn silent(&self, heard: &Heard) -> BTreeSet<PeerId> {
@@ -102,7 +113,7 @@ impl Ledger {
 /// [`best`], if it holds every entry committed so far. Silent voters may commit more unless they are fenced off.
 ///
 /// A committed entry was on 9 of 13 disks, so on five of any nine that answer. While at most 4 disks are bad, one of
-/// the five is heard with the entry. Old disks cannot be seen, but five empty ones show that more are bad. If the
+/// the five is heard with the entry. Old disks cannot be seen, but five empty or damaged ones show that more are bad. If the
 /// voters have changed since the best log, that change was itself such an entry.
 pub(super) fn surely_best(heard: &Heard) -> Result<(PeerId, &Ledger, Vote), Doubt> {
     let (peer, ledger, vote) = best(heard).ok_or(Doubt::NoLog)?;
@@ -111,8 +122,11 @@ pub(super) fn surely_best(heard: &Heard) -> Result<(PeerId, &Ledger, Vote), Doub
     }
     for voters in &ledger.voters {
         let silent = voters.iter().filter(|voter| !heard.contains_key(voter)).count();
-        let empty =
-            voters.iter().filter_map(|voter| heard.get(voter)).filter(|it| it.ledger.is_none()).count();
+        let empty = voters
+            .iter()
+            .filter_map(|voter| heard.get(voter))
+            .filter(|it| it.ledger.as_ref().is_none_or(|log| log.damaged))
+            .count();
         // At the founding only the founder has a log, and nothing has been committed.
         let founding = ledger.last.index == 0 && silent == 0;
         let too_few = voters.len() - silent < quorum(voters.len());
@@ -142,12 +156,21 @@ impl Node {
             domain: self.config.domain.clone(),
             roster: self.roster(),
             leads: voter.as_ref().is_some_and(|voter| voter.leads()),
+            moved: self.moved_members(),
             alarm: *self.seat.alarm.lock(),
             ledger: voter.map(|voter| voter.ledger()).or_else(|| self.seat.stored.lock().clone()),
         }
     }
 
-    /// Asks all at once, and takes any newer roster. Peers of another cluster count as silent.
+    fn moved_members(&self) -> Vec<(PeerId, String)> {
+        let Some(roster) = self.roster() else { return Vec::new() };
+        let moved = |(&peer, listed): (&PeerId, &String)| {
+            Some((peer, self.net.connected_at(peer).filter(|address| address != listed)?))
+        };
+        roster.members.iter().filter_map(moved).collect()
+    }
+
+    /// Asks all at once, and takes any newer roster and addresses. Peers of another cluster count as silent.
     pub async fn survey(&self, peers: impl IntoIterator<Item = PeerId>) -> Heard {
         let ask = |peer| async move {
             let standing = tokio::select! {
@@ -156,11 +179,15 @@ impl Node {
             };
             standing.roster.iter().for_each(|roster| self.hear(roster.clone()));
             let ours = self.roster().map(|roster| roster.cluster);
-            standing
-                .roster
-                .as_ref()
-                .is_none_or(|theirs| Some(theirs.cluster) == ours)
-                .then_some((peer, standing))
+            if standing.roster.as_ref().is_some_and(|theirs| Some(theirs.cluster) != ours) {
+                return None;
+            }
+            for (member, address) in &standing.moved {
+                if *member != self.me() && self.net.connected_at(*member).is_none() {
+                    self.net.learn(*member, address);
+                }
+            }
+            Some((peer, standing))
         };
         let peers: BTreeSet<PeerId> = peers.into_iter().collect();
         join_all(peers.into_iter().map(ask)).await.into_iter().flatten().collect()
