@@ -38,6 +38,8 @@ run. So each bug found has a small test of its own, and seed numbers are not kep
 
 The last went unseen in 41 seeds while the losses fell at any time in the 2 s after a drain began.
 
+With 13 voters, chance no longer finds an old voter voting, nor a missing fence. `nemesis/old_logs.rs` has a script for each, and one run in 16 plays it.
+
 Once the relay did all the hedging, the three bugs in queries were planted anew, and caught by seeds 6, 1 and 0. Three more came with
 [recovery](lost-log.md) and [ownership](ownership.md):
 
@@ -111,7 +113,7 @@ stepping idle peers is about 15% of it, so it was left alone. `tests/run` runs 2
 | | | shown able to fail by |
 | --- | --- | --- |
 | commits against repair | `peer/src/upkeep/model.rs`, 639,780 states | four planted bugs |
-| returning voters | `catalog/src/voter/model/`, 22,081,840 states with three voters and 6,907,301 with five | seven planted bugs |
+| returning voters | `catalog/src/voter/model/`, 6,262,611 states with four voters and 6,907,301 with five | seven planted bugs |
 
 The fuzzers mutate sound inputs at random, with no guidance by coverage: stored files in `store/tests/faults/fuzz.rs`, append
 bodies in `front/src/body/tests.rs` and `tests/test_appends.py`, and peers' requests in `peer/tests/privacy/fuzz.rs` and

@@ -96,7 +96,7 @@ BUGS = {
     ),
     # A voter resumes from whatever its disk holds, as Raft libraries expect.
     "old-voter-votes": (
-        {"durable", "fresh", "monotonic"},
+        {"durable", "fresh", "monotonic", "never-partial"},
         [
             (
                 "catalog/src/voter/seat.rs",
@@ -104,6 +104,12 @@ BUGS = {
                 "if ON && let Ok(Some(image)) = self.own_image().await { return Permit { image, barrier: None }; } @",
             )
         ],
+    ),
+    # Voters go on without the silent ones, and do not fence them off. The lost commit has no rows. It shows in the
+    # alarm, and in peers that stop because their views have it.
+    "no-fence": (
+        {"durable", "fresh", "monotonic", "live"},
+        [("catalog/src/voter/rejoin.rs", "let fenced = self.fence(", "if ON { return self.copy_best(&heard, vote).await; } @")],
     ),
     # A member that is being replaced deletes its fragment when the move begins.
     "deleted-early": (

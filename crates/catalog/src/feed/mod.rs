@@ -11,6 +11,7 @@
 //! A peer follows the cell that its newest view lists it in. That changes if it is removed and joins again, or if `recover`
 //! undoes as much. Its next view is then a whole one, of the other cell.
 
+mod fork;
 mod history;
 mod pull;
 
@@ -23,6 +24,7 @@ use net::{Net, PeerId};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::history::{History, Update};
 use self::pull::Pull;
@@ -56,6 +58,8 @@ pub(crate) struct Feed {
     pub let_down: Notify,
     /// Somebody found the view behind, so the upstream may be frozen.
     doubted: Notify,
+    /// Set for good once the view and another's have different histories.
+    forked: CancellationToken,
     /// Held by the one who pulls for all who are waiting.
     pulling: tokio::sync::Mutex<()>,
 }
@@ -85,6 +89,9 @@ impl Feed {
     fn absorb(&self, cell: CellId, update: Update, net: &Net) {
         let mut history = self.history.lock();
         let old = self.view();
+        if self.forked.is_cancelled() || old.forks_from(&update) {
+            return self.forked.cancel();
+        }
         if self.place.borrow().as_ref().is_none_or(|place| place.cell != cell) {
             return;
         }
@@ -100,8 +107,8 @@ impl Feed {
                 *history = History::after(view.snapshot);
                 view
             }
-            Update::Changes { since, to, leader, changes } if since <= old.snapshot && old.snapshot < to => {
-                let mut view = View { snapshot: to, leader, ..View::clone(&old) };
+            Update::Changes { since, to, ends, changes } if since <= old.snapshot && old.snapshot < to => {
+                let mut view = old.advanced(&ends);
                 for (snapshot, change) in changes.into_iter().filter(|&(snapshot, _)| snapshot > old.snapshot)
                 {
                     if let Change::Common(CommonChange::Peer(peer)) = &change {
@@ -164,6 +171,7 @@ impl Node {
                     self.feed.bypassed.store(!feeders.is_empty() && !feeders.contains(&upstream), Relaxed);
                     let is_news = !matches!(update, Update::Changes { since, to, .. } if since == to);
                     self.feed.absorb(cell, update, &self.net);
+                    self.feed.halt_if_forked().await;
                     if is_news {
                         self.rest(!feeders.is_empty()).await;
                     }

@@ -43,6 +43,8 @@ pub(crate) struct State {
     holdings: OrdMap<CellId, Holdings>,
     /// Peers that have joined and have no cell yet.
     pub waiting: OrdMap<PeerId, Applicant>,
+    /// The voters and the learners, as of this entry.
+    pub seated: Vec<PeerId>,
     /// The open stripes, by group, table and [`crate::Commit::outlasts`].
     filling: OrdMap<(GroupId, TableId, bool), StripeId>,
     producers: Producers,
@@ -64,7 +66,7 @@ impl State {
 
     pub fn view(&self, cell: CellId) -> View {
         let holdings = self.holdings.get(&cell).cloned().unwrap_or_default();
-        View { snapshot: self.snapshot, leader: None, cell, common: self.common.clone(), holdings }
+        View { snapshot: self.snapshot, cell, common: self.common.clone(), holdings, ..View::default() }
     }
 
     /// About how much memory it takes.
@@ -250,7 +252,8 @@ impl State {
     fn admit_labels(&mut self, table: TableId, column: ColumnId, mut labels: Vec<String>) -> Decision {
         let known = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
         known.schema.columns().get(usize::from(column.0)).ok_or(Refusal::Outdated)?;
-        labels.retain(|label| known.labels.id(column, label).is_none());
+        let mut room = self.common.room_for_labels(table);
+        labels.retain(|label| known.labels.id(column, label).is_none() && Labels::charge(label, &mut room));
         if !labels.is_empty() {
             self.change_common(CommonChange::Labels { table, column, labels });
         }

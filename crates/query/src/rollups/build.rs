@@ -4,15 +4,15 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use aggregate::Ask;
+use aggregate::{Ask, Job, Reply};
 use catalog::{Build, BuildId, Command, Group, Rollup, SheetSize, Stripe, View};
 use code::{DATA, PARITY};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use host::Priority;
-use layout::{Slot, StripeId, Summary};
+use layout::{Slot, StripeId, Summary, Table};
 use net::{Health, Meter, Request};
-use rollup::{Cells, Definition, Names, Sheet};
+use rollup::{Cells, Definition, MOST_LINES, Names, Sheet};
 use tokio::time::{Instant, timeout};
 
 use super::cover::{NO_TIME, codeword, decode, position};
@@ -31,6 +31,8 @@ const BUILD_ROWS: u64 = 2_000_000;
 /// It may have up to this many, if the last build shows that they will make no more than [`NEW_LINES`].
 const MOST_BUILD_ROWS: u64 = 16_000_000;
 const NEW_LINES: u64 = 80_000;
+/// Each bucket is a line at least, so stripes that may have more between them are not built together.
+const BUILD_BUCKETS: u64 = 250_000;
 /// The most lines in a merged build, which bounds a member's.
 const MERGED_LINES: u64 = 250_000;
 /// The most lines that go into a merge. Late rows make builds overlap, so these can be many more than come out.
@@ -70,9 +72,11 @@ impl Chain<'_> {
         let mut waiting: Vec<&Stripe> = self.view.unrolled(self.rollup).filter(is_in_reach).collect();
         let mut most = next_rows(self.builds());
         while !waiting.is_empty() {
-            let mut rows = 0;
+            let (mut rows, mut together) = (0, Summary::default());
             let fits = |stripe: &&&Stripe| {
-                let fits = rows == 0 || rows + stripe.summary.rows <= most;
+                together.merge(&stripe.summary);
+                let buckets = most_buckets(&together, definition.width).min(together.rows);
+                let fits = rows == 0 || together.rows <= most && buckets <= BUILD_BUCKETS;
                 rows += if fits { stripe.summary.rows } else { 0 };
                 fits
             };
@@ -112,18 +116,26 @@ impl Chain<'_> {
     /// Adds a build of `stripes`, unless it returns some of them that are lost.
     async fn extend(&self, definition: Definition, stripes: &[&Stripe]) -> Result<Vec<StripeId>, Failure> {
         let table = self.view.table_by_id(self.rollup.table).ok_or(Failure::Dropped)?;
-        let claim = flow::Claim { query: self.node.host.random(), ..<_>::default() };
-        let options = Options { no_rollups: true, background: true, ..Options::default() };
-        let round = Round {
-            origin: Origin { claim, round: 0, options },
-            cell: self.view.cell(),
-            snapshot: self.view.snapshot(),
-            altered: table.schema.altered(),
-            job: Arc::new(definition.job(table)),
-            ask: Arc::new(Ask::All),
-            earlier: None,
-            census_only: false,
+        let (summary, are_several) = (total(stripes.iter().map(|stripe| stripe.summary)), stripes.len() > 1);
+        let unfit = move |error| match error {
+            rollup::Error::TooLong if are_several => Failure::Data(aggregate::Error::TooLarge),
+            // These quote no value, so status may show them.
+            rollup::Error::TooLong | rollup::Error::TooWide => {
+                Failure::Data(aggregate::Error::Unsupported(error.to_string()))
+            }
+            _ => Failure::Data(aggregate::Error::Invalid(error.to_string())),
         };
+        // Merely gathering so many buckets could fail for want of memory, and be tried again for ever.
+        if most_buckets(&summary, definition.width).min(summary.rows) > MOST_LINES as u64 {
+            let job = Arc::new(definition.counting_job(table));
+            let states = match self.gather(table, &job, stripes).await? {
+                Ok(reply) => reply.into_partial(&job)?.into_parts().1,
+                Err(lost) => return Ok(lost),
+            };
+            if states.first().ok_or(Failure::Unable)?.estimate()? > MOST_LINES as u64 {
+                return Err(unfit(rollup::Error::TooLong));
+            }
+        }
         let known = match self.builds() {
             [] => None,
             builds => {
@@ -134,22 +146,17 @@ impl Chain<'_> {
                 Some(self.read(Read::all_sheets(self.group.id, &named, Some(NO_TIME))).await?)
             }
         };
-        let wanted = stripes.iter().filter_map(|stripe| Wanted::at(stripe, round.snapshot)).collect();
-        let relay = Relay::new(self.node, &round, self.view, table);
-        let mut gathered = relay.scan(self.view, wanted).await?;
-        if !gathered.lost.is_empty() {
-            return Ok(gathered.lost_stripes);
-        }
-        gathered.merge(self.node).await?;
-        let reply = gathered.replies.pop().ok_or(Failure::Unable)?;
+        let job = Arc::new(definition.job(table));
+        let reply = match self.gather(table, &job, stripes).await? {
+            Ok(reply) => reply,
+            Err(lost) => return Ok(lost),
+        };
 
-        let job = round.job.clone();
         let encode = move || {
             let known = match known {
                 Some(quorum) => decode(&quorum)?.into_iter().map(|cells| cells.names).collect(),
                 None => vec![Names::default(); definition.sheets()],
             };
-            let unfit = |error: rollup::Error| Failure::Data(aggregate::Error::Invalid(error.to_string()));
             let sheets = Cells::of(&definition, reply.into_partial(&job)?, &job, &known).map_err(unfit)?;
             let coded = sheets.iter().map(Cells::encode).collect::<Result<Vec<_>, _>>().map_err(unfit)?;
             Ok::<_, Failure>((
@@ -169,13 +176,42 @@ impl Chain<'_> {
             id,
             builder: self.node.net.me(),
             stripes: stripes.iter().map(|stripe| stripe.id).collect(),
-            summary: total(stripes.iter().map(|stripe| stripe.summary)),
+            summary,
             last: stripes.iter().map(|stripe| stripe.last).max().unwrap_or_default(),
             sheets: names.into_iter().zip(lines).map(|(names, lines)| SheetSize { names, lines }).collect(),
             trimmed: false,
         };
         let end = self.builds().len();
         self.rechain(end..end, Some(build)).await.map(|()| Vec::new())
+    }
+
+    /// The inner error names the stripes that are lost.
+    async fn gather(
+        &self,
+        table: &Arc<Table>,
+        job: &Arc<Job>,
+        stripes: &[&Stripe],
+    ) -> Result<Result<Reply, Vec<StripeId>>, Failure> {
+        let claim = flow::Claim { query: self.node.host.random(), ..<_>::default() };
+        let options = Options { no_rollups: true, background: true, ..Options::default() };
+        let round = Round {
+            origin: Origin { claim, round: 0, options },
+            cell: self.view.cell(),
+            snapshot: self.view.snapshot(),
+            altered: table.schema.altered(),
+            job: job.clone(),
+            ask: Arc::new(Ask::All),
+            earlier: None,
+            census_only: false,
+        };
+        let wanted = stripes.iter().filter_map(|stripe| Wanted::at(stripe, round.snapshot)).collect();
+        let relay = Relay::new(self.node, &round, self.view, table);
+        let mut gathered = relay.scan(self.view, wanted).await?;
+        if !gathered.lost.is_empty() {
+            return Ok(Err(gathered.lost_stripes));
+        }
+        gathered.merge(self.node).await?;
+        gathered.replies.pop().map(Ok).ok_or(Failure::Unable)
     }
 
     async fn trim(&self, Trim { parts, span, stripes, summary }: Trim) -> Result<(), Failure> {
@@ -289,6 +325,11 @@ fn lines_of(build: &Build) -> u64 {
     build.sheets.iter().map(|sheet| u64::from(sheet.lines)).sum()
 }
 
+/// With one for the rows that have no time.
+fn most_buckets(summary: &Summary, width: i64) -> u64 {
+    summary.time.map_or(0, |(lo, hi)| hi.abs_diff(lo) / width as u64 + 2) + 1
+}
+
 /// How many rows the next build may have.
 fn next_rows(chain: &[Arc<Build>]) -> u64 {
     let last = chain.last().filter(|build| lines_of(build) <= NEW_LINES);
@@ -305,7 +346,7 @@ fn merge_from(chain: &[Arc<Build>], width: i64) -> usize {
     for (place, build) in chain.iter().enumerate().rev() {
         lines += lines_of(build);
         together.merge(&build.summary);
-        let buckets = together.time.map_or(0, |(lo, hi)| hi.abs_diff(lo) / width as u64 + 2) + 1;
+        let buckets = most_buckets(&together, width);
         if lines > MERGING_LINES || lines.min(buckets.saturating_mul(blocks)) > MERGED_LINES {
             break;
         }

@@ -3,7 +3,7 @@
 //! The library stops without a word at an end marker, at zeros, and where the input is cut between two messages. Whatever
 //! follows would be left out, and a decompressor would never come to its checksum.
 
-use std::io::{self, BufRead, Read};
+use std::io::{self, BufRead, Chain, Cursor, Read};
 
 use anyhow::{Result, ensure};
 use arrow::array::{RecordBatch, RecordBatchReader};
@@ -18,7 +18,7 @@ const ALIGNMENT: usize = 64;
 const LONGEST_INDEX: u64 = 256 << 20;
 
 pub struct ArrowInput<R> {
-    reader: StreamReader<Watched<R>>,
+    reader: StreamReader<Watched<Chain<Cursor<Vec<u8>>, R>>>,
     is_file: bool,
 }
 
@@ -47,6 +47,7 @@ impl<R: BufRead> ArrowInput<R> {
         let after_magic = input.fill_buf()?.strip_prefix(MAGIC);
         let padding = after_magic.map(|rest| rest.iter().take_while(|&&byte| byte == 0).count());
         input.consume(padding.map_or(0, |padding| MAGIC.len() + padding));
+        let input = front::body::little_endian(input)?;
         let mut reader = StreamReader::try_new(Watched { input, begun: 0, has_ended: false }, None)?;
         reader.get_mut().begun = 0;
         Ok(Self { reader, is_file: padding.is_some() })
