@@ -247,11 +247,17 @@ impl Sink<'_> {
     fn texts(
         &mut self,
         array: &ArrayRef,
-        places: impl Iterator<Item = Option<usize>>,
+        places: impl Iterator<Item = Option<usize>> + Clone,
     ) -> Result<(), BodyError> {
-        for (row, place) in (self.first_row..).map(Place::Row).zip(places) {
-            let bytes = place.filter(|&place| array.is_valid(place)).map(|place| bytes_at(array, place));
-            self.count_text(bytes.map_or(0, <[u8]>::len))?;
+        let strings =
+            places.map(|place| place.filter(|&it| array.is_valid(it)).map(|it| bytes_at(array, it)));
+        // Many rows may share one long string, so they are measured before any is copied.
+        let total = strings.clone().flatten().map(<[u8]>::len).sum();
+        if total > MAX_DECODED_BYTES {
+            return Err(BodyError::TooLarge);
+        }
+        self.count_text(total)?;
+        for (row, bytes) in (self.first_row..).map(Place::Row).zip(strings) {
             let text = bytes.map(str::from_utf8).transpose();
             let text = text.map_err(|_| self.rows.blame(row, self.column, Flaw::Expected("UTF-8")))?;
             self.rows.push(row, self.column, text.map_or(Value::Null, Value::Text))?;
