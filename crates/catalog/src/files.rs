@@ -1,7 +1,7 @@
 //! The catalog's files: a header with the version and the file's name, then records, each with its length and checksum.
 //!
 //! Reading stops at the first damaged record. A torn write and bit rot therefore both look like an older
-//! file, which is safe because no voter trusts its own disk to be new (see `voter::rejoin`).
+//! file, which is safe because no voter trusts its own disk to be new (see `voter::rejoin`). The log tells them apart.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const DIRECTORY: &str = "catalog";
 /// It rises when a command's shape changes, or the way in which it is applied. Placement policy is no part of that.
-pub(crate) const VERSION: u32 = 16;
+pub(crate) const VERSION: u32 = 17;
 /// Far above the state of 9,000 peers and 300,000 stripes.
 pub(crate) const MOST_BYTES: u64 = 1 << 31;
 
@@ -37,7 +37,7 @@ fn next_payload<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
 }
 
 /// A file is given up only if it fails on a disk that works. Otherwise a passing fault could cost every voter its log.
-fn read_bytes(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
+pub(crate) fn read_bytes(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
     let read = || match disk.open(&format!("{DIRECTORY}/{name}")) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
         opened => opened.and_then(|file| file.read(file.len()?.min(MOST_BYTES) as usize, 0)),
@@ -65,19 +65,28 @@ fn read_bytes(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
 
 /// The sound records at the start of a file. One that is missing, or for ever unreadable, has none.
 pub(crate) fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<Vec<T>> {
-    let bytes = read_bytes(disk, name)?;
-    let mut rest = bytes.as_slice();
+    Ok(parse(&read_bytes(disk, name)?, name)?.0)
+}
+
+/// The sound records at the start of a file, and where they end.
+pub(crate) fn parse<T: DeserializeOwned>(bytes: &[u8], name: &str) -> io::Result<(Vec<T>, usize)> {
+    let mut rest = bytes;
     // Another file's records might decode to something that never was. So might those of a file that was emptied
     // while it was being written, and has no header. Early versions have no name.
     let header = next_payload(&mut rest).and_then(|header| postcard::take_from_bytes::<u32>(header).ok());
     match header.filter(|&(_, own)| own.is_empty() || own == encode(&name)) {
         Some((VERSION, _)) => {
-            Ok(std::iter::from_fn(|| postcard::from_bytes(next_payload(&mut rest)?).ok()).collect())
+            let (mut records, mut end) = (Vec::new(), bytes.len() - rest.len());
+            while let Some(record) = next_payload(&mut rest).and_then(|it| postcard::from_bytes(it).ok()) {
+                records.push(record);
+                end = bytes.len() - rest.len();
+            }
+            Ok((records, end))
         }
         Some((other, _)) => Err(io::Error::other(format!(
             "{DIRECTORY}/{name} has version {other}, and this program reads only {VERSION}"
         ))),
-        None => Ok(Vec::new()),
+        None => Ok((Vec::new(), 0)),
     }
 }
 

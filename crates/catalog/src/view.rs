@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::dates::Dates;
 use crate::lookups::Contents;
 use crate::rollups::Chain;
-use crate::voter::LeaderId;
+use crate::voter::{LeaderId, TermEnds};
 use crate::{CellId, Group, PeerInfo, Rollup, RollupId, Stripe, seats};
 
 /// The part that every peer follows.
@@ -50,6 +50,8 @@ pub struct View {
     pub(crate) snapshot: Snapshot,
     /// Who wrote the entry at `snapshot`. With it the voters can tell whether they still have that entry.
     pub(crate) leader: Option<LeaderId>,
+    /// And who wrote the entries before it.
+    pub(crate) term_ends: TermEnds,
     pub(crate) cell: CellId,
     pub(crate) common: Common,
     pub(crate) holdings: Holdings,
@@ -111,6 +113,11 @@ impl View {
     /// the cell that the view lists this peer in.
     pub fn cell(&self) -> CellId {
         self.cell
+    }
+
+    /// Whether it lists the peer in another cell than its own, and so cannot tell what that peer should hold.
+    pub fn lists_elsewhere(&self, peer: PeerId) -> bool {
+        self.peer(peer).is_some_and(|peer| peer.cell != self.cell)
     }
 
     pub fn cells(&self) -> impl ExactSizeIterator<Item = CellId> + '_ {

@@ -43,6 +43,8 @@ pub(crate) struct State {
     holdings: OrdMap<CellId, Holdings>,
     /// Peers that have joined and have no cell yet.
     pub waiting: OrdMap<PeerId, Applicant>,
+    /// The voters and the learners, as of this entry.
+    pub seated: Vec<PeerId>,
     /// The open stripes, by group, table and [`crate::Commit::outlasts`].
     filling: OrdMap<(GroupId, TableId, bool), StripeId>,
     producers: Producers,
@@ -64,7 +66,7 @@ impl State {
 
     pub fn view(&self, cell: CellId) -> View {
         let holdings = self.holdings.get(&cell).cloned().unwrap_or_default();
-        View { snapshot: self.snapshot, leader: None, cell, common: self.common.clone(), holdings }
+        View { snapshot: self.snapshot, cell, common: self.common.clone(), holdings, ..View::default() }
     }
 
     /// About how much memory it takes.

@@ -42,6 +42,10 @@ impl Numerics {
         self.0.borrow_mut().insert(column);
     }
 
+    pub fn has(&self, column: &Column) -> bool {
+        self.0.borrow().contains(column)
+    }
+
     pub fn has_any_of(&self, plan: &LogicalPlan) -> bool {
         (0..plan.schema().fields().len()).any(|place| self.of_output(plan, place) == Kind::Numeric)
     }
@@ -57,7 +61,7 @@ impl Numerics {
     }
 
     fn of_column(&self, column: &Column, ty: &DataType) -> Kind {
-        if ty.is_numeric() && self.0.borrow().contains(column) { Kind::Numeric } else { Kind::of(ty) }
+        if ty.is_numeric() && self.has(column) { Kind::Numeric } else { Kind::of(ty) }
     }
 
     fn of_output(&self, plan: &LogicalPlan, place: usize) -> Kind {
@@ -68,7 +72,7 @@ impl Numerics {
 
 /// For expressions that have not been typed, over columns that have.
 #[derive(Clone, Copy)]
-pub(super) struct Tracer<'a> {
+pub(crate) struct Tracer<'a> {
     pub schema: &'a DFSchema,
     pub numerics: &'a Numerics,
     pub budget: &'a Budget,
