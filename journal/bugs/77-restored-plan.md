@@ -6,7 +6,7 @@
 
 **Cause.** Only `issued.json` counted the ids.
 
-**Fix.** An invitation tells the catalog its highest id. `GET /v1/invitations` gives the first id above those and above all members.
+**Fix.** An invitation tells the catalog its highest id, and so does a removal. `GET /v1/invitations` gives the first id above those and above all members.
 `invite` begins no lower, and nor does a founder under `host` that has restarted.
 
 **Cost.** The catalog's state and its command for an invitation have one more field. A restarted founder admits no new machine until it

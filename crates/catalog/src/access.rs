@@ -97,7 +97,7 @@ pub struct Access {
     root_revoked: bool,
     revoked: OrdSet<PeerId>,
     invitations: OrdMap<Fingerprint, Invitation>,
-    /// No invitation has ever had this id, or a higher one.
+    /// No invitation and no removed peer has had this id, or a higher one.
     next_peer: u32,
 }
 
@@ -153,8 +153,13 @@ impl Access {
         self.revoked.iter().copied()
     }
 
-    pub fn first_uninvited(&self) -> u32 {
+    /// Members may have this id, and higher ones.
+    pub fn next_peer(&self) -> u32 {
         self.next_peer
+    }
+
+    pub(crate) fn note_removed(&mut self, peer: PeerId) {
+        self.next_peer = self.next_peer.max(peer.0.saturating_add(1));
     }
 
     pub fn invitation(&self, ticket: Fingerprint, now: u64) -> Option<&Invitation> {

@@ -119,6 +119,7 @@ impl Common {
             CommonChange::PeerRemoved(id) => {
                 let peer = self.peers.remove(id).expect("only known peers are removed");
                 self.cells[&peer.cell].remove(id);
+                self.access.note_removed(*id);
                 self.lines = Arc::default();
             }
         }

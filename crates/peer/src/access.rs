@@ -182,14 +182,11 @@ impl Peer {
         self.change_access(permit, AccessChange::Invite { ticket, invitation, now, next_peer }).await
     }
 
-    /// The first id above those of all members, and of all who were ever invited.
+    /// The first id above those of all members, and of all who were ever invited or removed.
     pub async fn next_peer(&self, permit: Permit) -> Result<u32, Error> {
         self.administer(permit).await?;
         let view = self.0.catalog.view();
-        Ok(view
-            .peers()
-            .map(|peer| peer.id.0.saturating_add(1))
-            .fold(view.access().first_uninvited(), u32::max))
+        Ok(view.peers().map(|peer| peer.id.0.saturating_add(1)).fold(view.access().next_peer(), u32::max))
     }
 
     /// A wrong ticket never reaches the catalog's log.
