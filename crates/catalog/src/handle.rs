@@ -90,12 +90,19 @@ impl Catalog {
     /// At least every snapshot that anyone was given before the call. It needs a majority of the voters, but
     /// no leader.
     pub async fn latest(&self) -> Result<Snapshot, CatalogError> {
-        self.0
-            .within(READ_LIMIT, async {
-                self.0.caught_up().await;
-                Snapshot(self.0.latest().await.index)
-            })
-            .await
+        let read = async {
+            self.0.caught_up().await;
+            self.0.latest().await
+        };
+        let latest = self.0.within(READ_LIMIT, read).await?;
+        self.0.feed.check_against(latest)?;
+        Ok(Snapshot(latest.index))
+    }
+
+    /// Resolves if this peer has followed commits that the voters have lost. It then serves nothing until its process
+    /// has been started anew.
+    pub async fn forked(&self) {
+        self.0.forked().await;
     }
 
     /// What this peer knows now, which is the empty view until it has been placed in a cell.
@@ -129,6 +136,7 @@ impl Catalog {
 
     /// A view at least as new as `snapshot`, which must have been given out. `hint` is a peer that has one.
     pub async fn view_at(&self, snapshot: Snapshot, hint: Option<PeerId>) -> Result<Arc<View>, CatalogError> {
+        self.0.feed.check_unforked()?;
         let (view, snapshot) = (self.view(), snapshot.max(Snapshot(1)));
         if view.snapshot >= snapshot {
             return Ok(view);
@@ -147,6 +155,7 @@ impl Catalog {
 
     /// On return, [`Catalog::latest`] on any peer covers the snapshot. This peer's view may not yet.
     pub async fn propose(&self, command: Command) -> Result<(Snapshot, Outcome), CatalogError> {
+        self.0.feed.check_unforked()?;
         let (id, born) = match &command {
             Command::Commit(commit) => (commit.append.0, commit.born),
             _ => (self.0.host.random(), self.view_at(Snapshot(1), None).await?.snapshot),
@@ -158,9 +167,10 @@ impl Catalog {
         }
     }
 
-    /// Whether the catalog would survive 4 more losses: all 13 voters answer, and have caught up.
+    /// Whether the catalog would survive 4 more losses: all 13 voters answer, have caught up, and share no
+    /// failure domain without need.
     pub async fn robust(&self) -> bool {
-        self.0.all_voters_ready().await
+        !self.view().common.are_needlessly_crowded(&self.voters()) && self.0.all_voters_ready().await
     }
 
     /// Whether enough voters answer for a commit. Reads need fewer.
@@ -191,6 +201,11 @@ impl Catalog {
     /// The voters as this peer last knew them.
     pub fn voters(&self) -> Vec<PeerId> {
         self.0.roster().map(|roster| roster.voters.clone()).unwrap_or_default()
+    }
+
+    /// Whether `peer` is a voter or about to become one, as this peer last knew it.
+    pub fn is_seated(&self, peer: PeerId) -> bool {
+        self.0.roster().is_some_and(|roster| roster.members.contains_key(&peer))
     }
 
     /// The operator's word that the voters who do not answer are gone for good. The catalog restarts on this

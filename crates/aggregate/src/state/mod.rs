@@ -37,6 +37,15 @@ use crate::{Error, Kind, Measure, Result, ValueType};
 pub struct States(pub(crate) State);
 
 impl States {
+    /// The same states. Those that list values no longer do so in the order of their rows.
+    pub fn without_row_order(self) -> Self {
+        Self(match self.0 {
+            State::Ranks(ranks) => State::Ranks(ranks.sorted()),
+            State::Tally(tally) => State::Tally(tally.sorted()),
+            other => other,
+        })
+    }
+
     pub fn counts(counts: Vec<u64>) -> Self {
         Self(State::Counts(counts))
     }
@@ -67,6 +76,12 @@ impl States {
             _ => return Err(Error::Mismatch),
         }
         Ok(Self(State::Tally(tallier.finish())))
+    }
+
+    /// About how many distinct values the first group has.
+    pub fn estimate(&self) -> Result<u64> {
+        let State::Sketches(sketches) = &self.0 else { return Err(Error::Mismatch) };
+        Ok(sketches.first().map_or(0, HyperLogLog::estimate))
     }
 
     pub fn bytes(&self) -> usize {

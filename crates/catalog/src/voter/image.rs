@@ -33,12 +33,13 @@ pub(crate) struct Checkpoint {
     pub last: LogId,
     pub membership: Membership,
     pub state: State,
-    term_ends: TermEnds,
+    pub term_ends: TermEnds,
 }
 
 impl Checkpoint {
     /// The start of a log that `voters` will continue.
-    pub fn first(last: LogId, voters: BTreeMap<PeerId, String>, state: State) -> Checkpoint {
+    pub fn first(last: LogId, voters: BTreeMap<PeerId, String>, mut state: State) -> Checkpoint {
+        state.seated = voters.keys().copied().collect();
         let nodes: BTreeMap<_, _> = voters.into_iter().map(|(id, addr)| (id.0, BasicNode { addr })).collect();
         Checkpoint {
             last,
@@ -57,6 +58,7 @@ impl Checkpoint {
                 proposals = postcard::from_bytes(&batch.0).map_err(io::Error::other)?
             }
             EntryPayload::Membership(members) => {
+                self.state.seated = members.nodes().map(|(&id, _)| PeerId(id)).collect();
                 self.membership = Membership::new(Some(entry.log_id), members)
             }
         }
@@ -98,6 +100,9 @@ pub(crate) struct Image {
     pub entries: Vec<Entry>,
     /// The last entry that is known to be committed.
     pub committed: LogId,
+    /// Whether it was read from a log that is seen to have lost some of what it had.
+    #[serde(skip)]
+    pub damaged: bool,
 }
 
 impl Image {
@@ -117,6 +122,7 @@ impl Image {
             checkpoint,
             entries,
             committed: last,
+            damaged: false,
         }
     }
 
@@ -124,7 +130,8 @@ impl Image {
         let Some(checkpoint) = files::read(disk, FILE)?.pop() else { return Ok(None) };
         let ((vote, entries), committed) = (log::load(disk)?, log::load_committed(disk)?);
         let image = Image::new(vote, checkpoint, entries);
-        Ok(Some(Image { committed: committed.into_iter().fold(image.committed, LogId::max), ..image }))
+        let committed = committed.into_iter().fold(image.committed, LogId::max);
+        Ok(Some(Image { committed, damaged: log::is_damaged(disk)?, ..image }))
     }
 
     /// The state after the entries that are known to be committed, here or `elsewhere`. The leader learns of a commit
@@ -153,12 +160,8 @@ impl Image {
             EntryPayload::Membership(members) => Some(members),
             _ => None,
         });
-        Ledger::new(
-            self.vote,
-            self.last(),
-            self.committed,
-            latest.unwrap_or(self.checkpoint.membership.membership()),
-        )
+        let membership = latest.unwrap_or(self.checkpoint.membership.membership());
+        Ledger { damaged: self.damaged, ..Ledger::new(self.vote, self.last(), self.committed, membership) }
     }
 }
 
@@ -212,6 +215,26 @@ impl Node {
         }
         parcels.insert(from, (parcel, bytes));
         Some((rest.slice(..CHUNK_BYTES), false))
+    }
+
+    /// An image that goes as far as `at_least`: its own if that is among the sources, or else each one's in turn.
+    pub(super) async fn fetch_any(
+        &self,
+        sources: impl IntoIterator<Item = PeerId>,
+        at_least: LogId,
+    ) -> Option<Image> {
+        let mut sources: Vec<_> = sources.into_iter().collect();
+        sources.sort_by_key(|&source| source != self.me());
+        for source in sources {
+            let image = match source == self.me() {
+                true => self.own_image().await.ok().flatten(),
+                false => self.fetch_image(source).await,
+            };
+            if let Some(image) = image.filter(|image| image.last() >= at_least) {
+                return Some(image);
+            }
+        }
+        None
     }
 
     pub(super) async fn fetch_image(&self, from: PeerId) -> Option<Image> {
