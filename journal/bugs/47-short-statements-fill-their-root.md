@@ -11,8 +11,9 @@ the rewriting of subqueries had none. A window counted 8 bytes a result, and not
 
 `syntax/size.rs` now weighs a statement by its tokens, and room is reserved before it is tokenized and before it is parsed (`host::reserve`). Lists, rows and names have limits.
 All those copies are paid for from a budget. DataFusion no longer sees long constants in a select list, an aggregate of many calls gets shorter batches, and a window counts its lists and partitions.
+Room is reserved too for making a plan's operators, and for what a window computes in one go, so that statements that each fit also do so together.
 
 The new limits are in docs/sql.md. A statement of 1 MiB of very short parts is now refused: about 140,000 values under `IN` fit. A window whose frame may span its
 partition takes about a million rows, and half as many with a sliding extreme. Large statements that come together may be told `overloaded`.
 
-Tests: `test_hostile_statements.py::test_one_statement_keeps_its_root_within_its_memory`, `test_statements_that_end_a_peer.py::test_nested_any_keeps_to_the_memory_limit`.
+Tests: `test_hostile_statements.py::test_one_statement_keeps_its_root_within_its_memory` and the test after it, `test_statements_that_end_a_peer.py::test_nested_any_keeps_to_the_memory_limit`.

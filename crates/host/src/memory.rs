@@ -51,6 +51,12 @@ struct Shared {
 /// Counts as in use until it is dropped.
 pub struct Reservation(Memory, usize);
 
+impl std::fmt::Debug for Reservation {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "Reservation({})", self.1)
+    }
+}
+
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.0.0.reserved.fetch_sub(self.1, Relaxed);

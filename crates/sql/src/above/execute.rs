@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use super::guard::{Limits, oversized, used_bytes};
 use super::pool::QueryPool;
-use super::{ANSWER_ROWS, Above, MEMORY_BYTES, is_pipeline};
+use super::{ANSWER_ROWS, Above, MEMORY_BYTES, is_pipeline, shape};
 use crate::SqlError;
 use crate::typing::text_bytes;
 
@@ -104,6 +104,7 @@ impl Above {
         wanted: Wanted,
     ) -> Result<Vec<RecordBatch>, SqlError> {
         let limits = Limits::new(batch_rows, constant_bytes(&plan)?);
+        let for_operators = host::reserve(shape::bytes(&plan))?;
         let planner = DefaultPhysicalPlanner::with_extension_planners(vec![inputs]);
         let mut operators = planner.create_physical_plan(&plan, &self.state).await?;
         if !is_pipeline(&plan) {
@@ -116,6 +117,7 @@ impl Above {
             |error| if pool.are_others_to_blame() { SqlError::Aborted } else { SqlError::from(error) };
         let mut stream =
             limits.guard(operators)?.execute(0, self.task(batch_rows, pool.clone())).map_err(blame)?;
+        drop(for_operators);
         let (mut batches, mut rows, mut bytes) = (Vec::new(), 0, 0);
         while let Some(batch) = stream.try_next().await.map_err(blame)? {
             (rows, bytes) = (rows + batch.num_rows(), bytes + used_bytes(&batch)?);

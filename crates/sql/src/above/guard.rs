@@ -83,7 +83,7 @@ impl Limits {
             operator = operator
                 .replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep))?;
         }
-        Ok(Guard::over(operator, self, window))
+        Ok(Arc::new(Guard { input: operator, limits: self.clone(), window, own }))
     }
 }
 
@@ -93,17 +93,16 @@ struct Guard {
     limits: Arc<Limits>,
     /// Of the operator that reads from this guard.
     window: Option<Window>,
+    /// Of its input.
+    own: Option<Window>,
 }
 
 impl Guard {
-    fn over(input: Operator, limits: &Arc<Limits>, window: Option<Window>) -> Operator {
-        Arc::new(Self { input, limits: limits.clone(), window })
-    }
-
     /// Checks each batch before the operator above sees it.
     fn inspect(mut self) -> impl FnMut(RecordBatch) -> Result<RecordBatch, SqlError> {
         let mut widest = 0;
         move |batch| {
+            self.own.iter().for_each(Window::release);
             let width = batch.columns().iter().map(|column| longest_text(column)).sum::<usize>();
             self.limits.widen(width.saturating_sub(widest))?;
             widest = widest.max(width);
@@ -140,7 +139,7 @@ impl ExecutionPlan for Guard {
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Operator>) -> Result<Operator> {
-        Ok(Self::over(children.swap_remove(0), &self.limits, self.window.clone()))
+        Ok(Arc::new(Self { input: children.swap_remove(0), ..Self::clone(&self) }))
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {

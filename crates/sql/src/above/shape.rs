@@ -15,6 +15,8 @@ const MAX_OPERATOR_DEPTH: usize = 1_024;
 const MAX_EXPRESSION_DEPTH: usize = 256;
 /// The sum of all operators' [`work`]. So much takes one or two seconds.
 const MAX_WORK: usize = 30_000_000;
+/// For each column of each operator.
+const COLUMN_BYTES: usize = 1_024;
 
 pub(super) fn check(stages: &[LogicalPlan]) -> Result<()> {
     let mut waiting: Vec<_> = stages.iter().map(|stage| (stage, 1)).collect();
@@ -30,6 +32,11 @@ pub(super) fn check(stages: &[LogicalPlan]) -> Result<()> {
     Ok(())
 }
 
+/// About what the plan's operators will take, before any row has passed through them.
+pub(super) fn bytes(plan: &LogicalPlan) -> usize {
+    COLUMN_BYTES * plan.schema().fields().len() + plan.inputs().into_iter().map(bytes).sum::<usize>()
+}
+
 /// What it takes DataFusion to make the operator. The powers and the factors were measured.
 fn work(operator: &LogicalPlan) -> usize {
     let columns = operator.schema().fields().len();
@@ -38,7 +45,7 @@ fn work(operator: &LogicalPlan) -> usize {
         LogicalPlan::Window(window) => window_work(&window.window_expr),
         _ => 0,
     };
-    columns.pow(2) + own
+    columns * (columns + 200) + own
 }
 
 fn window_work(calls: &[Expr]) -> usize {

@@ -1,8 +1,7 @@
 //! Bounds the rows and results of window functions, which DataFusion may hold all at once and does not account for.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
-use aggregate::checkpoint;
 use arrow::array::RecordBatch;
 use arrow::compute::partition;
 use datafusion::common::ScalarValue;
@@ -13,6 +12,7 @@ use datafusion::physical_expr::window::{
 };
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use host::Reservation;
 
 use super::guard::{is_text, longest_text, used_bytes};
 use crate::SqlError;
@@ -39,6 +39,8 @@ pub(super) struct Window {
     listed_bytes: usize,
     partition_by: Vec<Arc<dyn PhysicalExpr>>,
     partitions: usize,
+    /// For what the operator will take in one go. The guards below and above it share this.
+    room: Arc<Mutex<Option<Reservation>>>,
 }
 
 #[derive(Clone, Debug)]
@@ -103,7 +105,20 @@ impl Window {
                 "the window functions need too much memory; give them fewer rows".into(),
             ));
         }
-        Ok(checkpoint(working)?)
+        // An operator that keeps all rows copies them at the end. Another's frames fill as the rows come, and are measured.
+        let at_once = if self.keeps_all {
+            results + self.input_bytes + working
+        } else {
+            self.rows * self.listed_bytes.min(LISTED_BYTES)
+        };
+        self.release();
+        *self.room.lock().expect("nothing panics under this lock") = host::reserve(at_once)?;
+        Ok(())
+    }
+
+    /// When the operator has given rows, it has taken the room that was kept for them.
+    pub fn release(&self) {
+        self.room.lock().expect("nothing panics under this lock").take();
     }
 }
 
