@@ -25,7 +25,9 @@ mod zoning;
 pub use code::{DATA, PARITY, Position, Slice, WIDTH};
 
 pub use diagonal::{Diagonal, MAX_FAMILIES};
-pub use directory::{Directory, HOUR, MAX_ZONE_LINES, MINUTE, Period, StoredDirectory, Zone};
+pub use directory::{
+    Directory, HOUR, MAX_ZONE_LINES, MINUTE, Period, StoredDirectory, WORDS_TO_A_LINE, Zone,
+};
 pub use encode::{Encoded, encode};
 pub use ids::{AppendId, ColumnId, Family, FamilySet, GroupId, Slot, SlotSet, Snapshot, StripeId, TableId};
 pub use labels::{Dictionary, LabelCounter, Labels, MAX_LABELS};
@@ -52,6 +54,8 @@ pub enum Error {
     NoRows,
     #[error("the strings are too large to handle at once")]
     TooLarge,
+    #[error("the rows lie in over {} different hours", zoning::MOST_HOURS)]
+    TooManyHours,
     #[error("a label is newer than this peer's copy of the table")]
     UnknownLabel,
     #[error("the symbols are not those of any column")]
