@@ -43,6 +43,8 @@ struct Shared {
     /// Held while they shrink, so that two threads do not both make the same room.
     caches: Mutex<Vec<Weak<dyn Cache>>>,
     reserved: AtomicUsize,
+    /// Held from finding room to reserving it, so that two threads do not both get the same.
+    reserving: Mutex<()>,
     exempt: AtomicUsize,
     shed: AtomicU64,
     refusals: AtomicU64,
@@ -76,12 +78,13 @@ pub struct MemoryUsage {
 
 impl Memory {
     pub fn new(budget: usize, in_use: impl Fn() -> usize + Send + Sync + 'static) -> Memory {
-        let (caches, reserved, exempt, shed, refusals) = Default::default();
+        let (caches, reserved, reserving, exempt, shed, refusals) = Default::default();
         Memory(Arc::new(Shared {
             budget,
             in_use: Box::new(in_use),
             caches,
             reserved,
+            reserving,
             exempt,
             shed,
             refusals,
@@ -112,6 +115,7 @@ impl Memory {
 
     /// Like [`Memory::try_room`], and keeps the room from others. Drop the result once the memory has been taken.
     pub fn try_reserve(&self, bytes: usize) -> Result<Reservation, NoRoom> {
+        let _alone = (bytes >= TRIFLE).then(|| self.0.reserving.lock());
         self.try_room(bytes).map(|()| self.reserve(bytes))
     }
 
