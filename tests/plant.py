@@ -155,7 +155,7 @@ ALTERING_BUGS = {
     # An old snapshot is answered from the rows that are left.
     "expired-unnoticed": (
         {"exact"},
-        [("catalog/src/retention.rs", "from <= to && first <= snapshot", "@ && !ON")],
+        [("catalog/src/retention.rs", "from <= to && is_outlived", "@ && !ON")],
     ),
     # A rollup is trimmed of a bucket that is still retained.
     "trimmed-too-far": (

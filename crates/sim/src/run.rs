@@ -23,7 +23,7 @@ impl World {
         let outcome = async {
             let stumble = OptionFuture::from(self.dice.one_in(4).then(|| nemesis.stumble()));
             join(self.found(), stumble).await.0?;
-            self.whole().await?;
+            let founded = self.whole().await?;
             nemesis.forgive();
             // A long run outlasts the peers' slower timers, which fold detours and drop unclaimed pieces.
             let until = self.now() + if self.dice.one_in(12) { 70_000 } else { 16_000 };
@@ -47,7 +47,7 @@ impl World {
             if self.dice.one_in(6) {
                 nemesis.cut_power(&self.running()).await;
             }
-            self.read_back().await?;
+            self.read_back(founded).await?;
             OptionFuture::from(self.clocks.is_some().then(|| self.let_all_expire())).await.unwrap_or(Ok(()))
         };
         let stuck = outcome.await.err();
@@ -78,9 +78,11 @@ impl World {
         Ok(())
     }
 
-    pub async fn whole(&self) -> Result<(), String> {
-        let lost = self.settled("whole", |_| 0).await?.catalog.lost_snapshot;
-        lost.map_or(Ok(()), |snapshot| Err(format!("the catalog's alarm says that {snapshot} was lost")))
+    pub async fn whole(&self) -> Result<Snapshot, String> {
+        let status = self.settled("whole", |_| 0).await?;
+        status.catalog.lost_snapshot.map_or(Ok(Snapshot(status.snapshot)), |snapshot| {
+            Err(format!("the catalog's alarm says that {snapshot} was lost"))
+        })
     }
 
     /// Waits until nothing is left to do, and only the stripes that `excused` counts are degraded.
@@ -184,7 +186,7 @@ impl World {
         self.eventually("an append is acknowledged", append).await
     }
 
-    async fn read_back(&self) -> Result<(), String> {
+    async fn read_back(&self, founded: Snapshot) -> Result<(), String> {
         let shapes = Question::SHAPES.into_iter().cycle();
         let answers = self
             .running()
@@ -198,7 +200,7 @@ impl World {
         // Where rows expire, the old snapshots cannot be searched.
         for batch in (0..batches).filter(|&batch| census.rows_of(batch) > 0 && self.clocks.is_none()) {
             if self.history.borrow().batches[batch].snapshot.is_none() {
-                let snapshot = self.first_snapshot_with(batch).await?;
+                let snapshot = self.first_snapshot_with(batch, founded).await?;
                 self.history.borrow_mut().batches[batch].snapshot = Some(snapshot);
             }
         }
@@ -207,9 +209,10 @@ impl World {
     }
 
     /// For a batch that was committed but never acknowledged. The answers on the way are checked like any other.
-    async fn first_snapshot_with(&self, batch: usize) -> Result<Snapshot, String> {
+    /// Before `founded` there may be no table to ask.
+    async fn first_snapshot_with(&self, batch: usize, founded: Snapshot) -> Result<Snapshot, String> {
         loop {
-            let (mut without, mut with) = (0, u64::MAX);
+            let (mut without, mut with) = (founded.0, u64::MAX);
             for (query, answer) in self.history.borrow().answers() {
                 match answer.rows_of(batch) {
                     _ if query.request.question != Question::CENSUS => {}
