@@ -1,7 +1,7 @@
 //! What `--alter` adds to a run: an operator who changes the table's retention under load, and adds a column.
 
 use futures::future::join;
-use layout::{MINUTE, PARITY};
+use layout::MINUTE;
 
 use crate::table::{ADD_COLUMN, NAME, Question};
 use crate::world::{Millis, World};
@@ -44,11 +44,6 @@ impl World {
     /// Nothing may be left of the table, in the catalog or on any disk.
     pub async fn let_all_expire(&self) -> Result<(), String> {
         self.eventually("the retention is short", async || self.set_retention(1).await.then_some(())).await?;
-        // Rows expire by most of a cell's clocks. Four may be missing, but an operator has to remove any more that are gone.
-        let gone: Vec<_> = self.peers().filter(|peer| !self.running().contains(peer)).collect();
-        for &peer in gone.iter().filter(|_| gone.len() > PARITY) {
-            self.remove(self.any_running(), peer).await;
-        }
         let no_stripes = async || self.status(self.any_running()).await.filter(|it| it.stripes.total == 0);
         self.eventually("the catalog has no stripes", no_stripes).await?;
         self.answer(self.any_running(), Question::CENSUS, None).await?;

@@ -146,7 +146,8 @@ impl World {
             return Ok(());
         }
         let lost = self.dice.pick(&[1, 1, 2, 3, PARITY as u64]);
-        nemesis.destroy(&self.dice.some(lost, self.peers()));
+        let gone = self.dice.some(lost, self.peers());
+        nemesis.destroy(&gone);
         if self.running().len() >= WIDTH {
             self.append_once().await?;
         }
@@ -156,6 +157,11 @@ impl World {
             (0..lost).for_each(|_| self.enrol());
             self.append_once().await?;
             self.whole().await?;
+        }
+        // Rows expire by most of a cell's clocks. Four may be missing, so an operator has to remove these before four more go.
+        for &peer in gone.iter().filter(|_| self.clocks.is_some()) {
+            let removed = async || self.remove(self.any_running(), peer).await.then_some(());
+            self.eventually("a peer that is gone is removed", removed).await?;
         }
         nemesis.forgive();
         Ok(())
