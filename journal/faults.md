@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 [docs/promises.md](../docs/promises.md) lists them. The checker here is a black-box audit that shares no code with
-Shardcount and is not in this repository. It records all that its 6 producers and 5 analysts send and get back, and
+Shardcount, and is now in [tools/audit](../tools/audit). It records all that its 6 producers and 5 analysts send and get back, and
 then checks the record against each promise, and every answer against its own oracle.
 
 **No run gave a wrong answer or lost an acknowledged row.** Some missed a limit on availability, repair or status, one

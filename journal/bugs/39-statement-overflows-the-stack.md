@@ -12,6 +12,10 @@ tests share one filter, after a subquery and on a joined table. Lest another ste
 rewriting: 1,024 operators and 256 expressions deep at most. What goes to members was bounded already, where it is converted (`aggregate/src/expr/convert.rs`).
 Every keyword of the parser was also tried 5,900 times over, in six positions, and ended no peer.
 
-It costs one more walk over each plan. The statements with many `AND`s are now answered, in under a second.
+**The client's half.** The shell took such a statement from each peer that it had ended to the next, and so ended 5 to 7 of 14. A statement under which the connections of
+two distinct peers broke is now sent to no third. The benchmark is exempt, since it kills peers on purpose, and so are appends.
 
-Tests: `test_statements_that_end_a_peer.py`, the first two of `test_hostile_statements.py`, and the last two of `sql/tests/planning.rs`.
+It costs one more walk over each plan. The statements with many `AND`s are now answered, in under a second. A sound query fails too if two peers happen to die under it.
+
+Tests: `test_statements_that_end_a_peer.py`, the first two of `test_hostile_statements.py`, the last two of `sql/tests/planning.rs`, and
+`a_query_under_which_two_peers_have_gone_is_sent_to_no_third` in `crates/client/src/tests.rs`.

@@ -17,6 +17,7 @@ the value. Coarser bounds would only change the minute for another unit. It is a
 
 **Not tried.** These were read and never seen, and in none does a peer that follows the protocol hold a record at one time: two slots sent on a retry, an outsider that later becomes a
 member, and a second slot after `recover`. Each needs a lasting record of all that every peer was shown, which [blind-families.md](../blind-families.md) rejects. Erased blocks are not overwritten.
+Keys and one measure that name every family between them still have a lead that is blind to the measure ([bug 56](56-blind-leads.md)).
 A root must read the groups of one row that are its answer. A rollup that leaves out a column may still show its builder the rest of a row. docs/privacy.md lists them all.
 
 Tests: `test_records_on_one_disk.py`, of which two are expected to fail, and `test_sql_against_postgres.py::test_a_cast_that_loses_nothing_does_not_let_records_out`.

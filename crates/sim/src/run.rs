@@ -140,7 +140,7 @@ impl World {
     }
 
     /// In some runs of one cell, peers are lost for good. The rest must repair all that they may without giving
-    /// anyone a second slot, and as many newcomers must do for the remainder.
+    /// anyone a second slot, and as many newcomers must do for the remainder. That they are needed is bug 73.
     async fn replace(&self, nemesis: &Nemesis<'_>) -> Result<(), String> {
         if self.peers().count() >= 2 * WIDTH || !self.dice.one_in(3) {
             return Ok(());

@@ -259,7 +259,7 @@ const OF_SINGLE_ROWS: [&str; 8] = [
     "SELECT max(a), max(b), max(c) FROM three WHERE a % 50 = 0",
 ];
 
-/// A known limit, which docs/privacy.md states: a relay or root that merges aggregates of single rows reads those rows.
+/// What is left of bug 57, as docs/privacy.md states: a relay or root that merges aggregates of single rows reads those rows.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn aggregates_of_single_rows_do_reveal_them() {
     let mut cluster = Cluster::start(14, 3_600_000).await;
@@ -284,7 +284,7 @@ async fn aggregates_of_single_rows_complete_no_record_at_a_lead_or_a_holder() {
         cluster.assert_no_complete_record();
     }
 
-    // The documented exception, which also shows that the spies can read states: the keys and one measure name every family.
+    // A leak that bug 57 leaves, which also shows that the spies can read states: the keys and one measure name every family.
     cluster.sql("SELECT a, b, sum(c) FROM three GROUP BY a, b", None).await;
     cluster.forget_what_relays_got();
     let [_, three, _] = cluster.hauls();

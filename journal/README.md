@@ -1,0 +1,112 @@
+# The journal
+
+Why things are as they are. Each page takes one problem, with the options, their numbers, and the wrong guesses. **A page tells of the code at the time when it was written:**
+older ones speak of nine voters, for instance, where there are now 13. [docs/](../docs) and [ARCHITECTURE.md](../ARCHITECTURE.md) describe the present code, and the latter explains the words.
+
+## Bugs
+
+- [Every bug, and its state](bugs/README.md)
+- [What the fixes cost](costs-of-the-fixes.md)
+
+## Coding and storing
+
+- [The code](code.md)
+- [The layout](layout.md)
+- [The column format](column-format.md)
+- [Fragments on disk](storage.md)
+- [A rotten length in the log](rotten-length.md)
+- [What deletes rows, and why each is safe](deleting.md)
+- [Whose file is this, and what status may say](ownership.md)
+- [Adding a column](added-columns.md)
+- [Retention](retention.md)
+- [A simulated year](a-year.md)
+
+## Appends
+
+- [Reading append bodies](append-bodies.md)
+- [The commit path](commit-path.md)
+- [Small appends](small-appends.md)
+- [One batcher](one-batcher.md)
+- [The cost of a small append](cost-of-an-append.md)
+- [Resuming a load, and the room for producers](resuming-loads.md)
+- [Listeners, and what operators watch](listeners.md)
+
+## The catalog
+
+- [The catalog: commits, the latest snapshot, and the feed](catalog.md)
+- [Voters that come back](voters.md)
+- [The log holds effects](logged-effects.md)
+- [Going on after the end of the log is lost](lost-log.md)
+- [Two recoveries at once](two-recoveries.md)
+
+## Placement and repair
+
+- [Placement: cells, homes, detours and successors](placement.md)
+- [Even shares](even-shares.md)
+- [Repair, and who decides it](repair.md)
+- [Peers that stay slow](slow-peers.md)
+
+## Privacy
+
+- [Blind families](blind-families.md)
+- [A lead that is shown nothing that it is blind to](blind-leads.md)
+- [One slot to a disk](one-slot-to-a-disk.md)
+
+## SQL
+
+- [Planning: how much of DataFusion to use](planning.md)
+- [Above the aggregate: binding names and unnesting subqueries](relational.md)
+- [Scalar expressions](expressions.md)
+- [Scalar functions](scalar-functions.md)
+- [The SQL of the field](field-sql.md)
+- [Look-up tables, joins under the aggregate, and views](lookups.md)
+- [Being one PostgreSQL to analysts' tools](postgres-port.md)
+- [The console](console.md)
+
+## Answering a query
+
+- [The shape of a query that is not linear](routes.md)
+- [What the raw routes cost](scanning.md)
+- [Skipping by summaries at a real holder's size, and a third look at the heavy queries](cost-of-a-row.md)
+- [Grouping and measuring rows](grouping.md)
+- [Top-k, distinct counts and quantiles: exact, in rounds](top-k.md)
+- [Millions of groups under a HAVING, or ordered by a formula](many-keys.md)
+- [Sums that cancel, and sketches](sketches.md)
+- [A coded second phase, against rebuilding the measure](second-phase.md)
+- [Rollups](rollups.md)
+- [Advising a rollup](advising-rollups.md)
+- [What a short query costs](short-queries.md)
+- [A cheap dashboard in a real cell](cheap-dashboards.md)
+
+## Stragglers
+
+- [Is the coded route worth it?](stragglers.md)
+- [Rebuilding a slice](rebuilding.md)
+- [Keeping what a stand-in is sent](stash.md)
+- [Stand-ins fetch ahead](prefetching.md) (since removed)
+- [One queue, one estimate, and hedges only at the relay](scheduling.md)
+- [What made the slowest queries of a real cell slow](tail-of-a-cell.md)
+
+## Memory, caps and overload
+
+- [A peer's memory](memory.md)
+- [Caps on disk and processor](caps.md)
+- [Costly queries](costly-queries.md)
+- [Queries past capacity](overload.md)
+- [Slow clients](slow-clients.md)
+
+## Many peers
+
+- [The transport between peers](transport.md)
+- [Queries over many cells, and many peers to a core](many-cells.md)
+- [The control plane among thousands of peers](fleet-control.md)
+- [Staying out of collapse with 36 peers to a core](crowded-machines.md)
+- [A smaller binary, and ARM](binary-size.md)
+
+## Testing and measuring
+
+- [Simulating the cluster](simulation.md)
+- [Checking the promises from outside](faults.md)
+- [The baseline](baseline.md)
+- [How the benchmark makes, sends and checks its rows](benchmark-harness.md)
+- [The benchmark on 250 machines](benchmark-fleet.md)

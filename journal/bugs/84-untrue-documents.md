@@ -1,0 +1,35 @@
+# 84. The documents said untrue things, and some tests expected a failure as if it were right
+
+**Fixed.**
+
+**How it showed.** A review found 24 statements of the README, ARCHITECTURE.md and docs/ that were untrue. Several tests asserted a loss or a leak.
+
+**The cause.** When a check failed, the failure was at times written down as a limit, and the check was changed to expect it. And figures outlived the code that they were measured on.
+
+**The fix.** Most of the statements were promises, and became true as their bugs were fixed. The rest were corrected: the disk that logs take, what a peer's file holds, that crowded
+stripes mend themselves, the precision of a stored time, what the tests need, invariant 2, and how far the project is from its scale. Figures from earlier code say so, the demo's transcript among them.
+A promise that is still broken is no longer listed as "not promised". It keeps its words, and the bug is among the README's known issues.
+
+**The old tests.**
+
+| test | what it let pass | now |
+| --- | --- | --- |
+| The three `..._raises_the_alarm` in `crates/catalog/tests/faults.rs` | a commit that was lost within four bad disks | They put back eight disks, which is past any promise (bug 1) |
+| `test_blind_leads.py` | it demanded a lead that is blind to a measure | No such lead is taken, and the test asks only for the answer (bug 56) |
+| `ask_confined` in the fuzzer | a refused `GROUP BY` | Gone: the answer is expected (bug 72) |
+| `test_caps.py` | a full peer that a restart takes off the list | `test_full_disk_reports.py` looks for that (bug 80) |
+| The digest in `crates/catalog/src/state/tests/log.rs` | it was taken anew under the same version | The version has been raised |
+| `at_once` in `test_memory.py` | none of 16 sorts answered, and no body with a long string | `test_large_sorts_together.py` demands an answer, and `test_memory_of_long_strings.py` has such bodies (bugs 51 and 45) |
+
+**Left as they are,** since a change to any of them needs runs under load, and none was made:
+
+- `aggregates_of_single_rows_do_reveal_them`, and the end of the test after it, in `crates/peer/tests/privacy`, still assert that a record leaks, and `forget_what_relays_got` still excuses relays.
+  They are also the proof that the spy can see a leak. Their comments now name bug 57. No test that is expected to fail covers these two leaks.
+- The simulation's `replace` accepts stranded stripes, and pending rollups beside them, until newcomers have joined. Then it demands both whole. That is bug 73, as its comment now says.
+- `test_many_large_queries_at_once` in `test_memory.py` still passes if all 16 queries get `overloaded` and one by itself is answered. Only for sorts does another test ask for more.
+- `test_recover.py` waits for a whole cluster before its first query after a recovery. Without that wait it passed 6 of 6 at 5201993, but `recover` has changed since.
+- Three checks of health in `crates/net/tests/calls.rs` are "eventually" or on a stopped clock, and `busy_peers_are_waited_for...` in `crates/flow/src/hedge.rs` counts peers and does not name them. No wrong behaviour follows from either.
+
+**What it costs.** Nothing.
+
+**Tests.** `test_known_issues.py` holds the README, these files and the marks on the tests to one list of open bugs. No test can tell whether a sentence is true.

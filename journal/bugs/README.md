@@ -1,0 +1,99 @@
+# The bugs
+
+Each has a file that says how it showed, its cause, the fix and what that costs, and which tests show it. Bugs 1 to 85 were found at commit 5201993, and are ranked:
+1 to 19 lost acknowledged rows, 20 to 38 gave wrong answers, 39 to 57 were crashes, hangs and holes, and the rest outages, stalled repair and untrue reports.
+Higher numbers were found while those were being fixed, and have gaps.
+
+Those that are not fixed are the README's [known issues](../../README.md#known-issues). [costs-of-the-fixes.md](../costs-of-the-fixes.md) gathers the costs.
+
+| | bug | state |
+| ---: | --- | --- |
+| [1](01-bad-disks-and-silent-voters.md) | One bad disk and four paused voters lost commits | Fixed |
+| [2](02-peer-follows-its-old-cell.md) | A peer that is removed and restarted follows its old cell | Fixed |
+| [3](03-passing-read-errors.md) | A few seconds of read errors made peers delete sound pieces | Fixed |
+| [4](04-dead-disk.md) | A disk that died or turned read-only under a living peer counted as whole | Fixed |
+| [5](05-wrong-clocks-and-an-outage.md) | Two wrong clocks and a rolling outage expire a whole table | Fixed |
+| [6](06-scrub.md) | The scrub read the page cache, and took up to twice its period | Fixed |
+| [7](07-pieces-behind-a-gap.md) | A member that came back empty acknowledged pieces that it could not use | Fixed |
+| [8](08-rows-behind-an-old-horizon.md) | Rows behind an old horizon are acknowledged and deleted | Fixed |
+| [9](09-shared-producer-names.md) | One token could use another's producer, or a listener's | Fixed |
+| [10](10-producer-names-not-utf8.md) | Producers whose names are not UTF-8 were taken for one | Fixed |
+| [11](11-ddl-sent-twice.md) | `shardcount sql` sent DDL twice | Fixed |
+| [12](12-nested-comments.md) | `shardcount sql` ran a statement inside a nested comment | Fixed |
+| [13](13-deleted-despite-a-rollback.md) | A retention or a `DROP` took effect though its transaction was rolled back | Fixed |
+| [14](14-load-claims-too-much.md) | `load` reported success for rows that it had not stored | Fixed |
+| [15](15-peer-runs-twice.md) | A peer that runs twice splits the catalog | Fixed |
+| [16](16-newcomer-deletes-kept-rows.md) | After `recover`, a restarted newcomer deletes the only copies of kept rows | Fixed |
+| [17](17-append-outlasts-recover.md) | An append that outlasts `recover` has its strings turned into others | Fixed |
+| [18](18-dir-overwritten.md) | `dev` and `host` overwrote an edited `dir` | Fixed |
+| [19](19-unsynced-copy.md) | A record whose sync failed could displace its synced copy | Fixed |
+| [20](20-late-append-between-rounds.md) | A late append between two rounds drops a measure from a top-k | Fixed |
+| [21](21-names-at-old-snapshots.md) | Names are bound in the newest catalog, whatever the snapshot | Fixed |
+| [22](22-paused-voters-after-recover.md) | After `recover`, voters that were only paused answer from the old catalog | Fixed |
+| [23](23-column-numbers-reused.md) | After `recover`, a new column has the data or the type of one that was given up | Fixed |
+| [24](24-query-outlasts-recover.md) | A query that outlasts `recover` answers from both catalogs | Fixed |
+| [25](25-values-stored-changed.md) | Parquet and Arrow values were stored changed | Fixed |
+| [26](26-guessed-type-merges.md) | `load --create` guessed a type that merged values | Fixed |
+| [27](27-listeners-wrong-and-uncounted.md) | Listeners stored wrong figures and texts, and lost records without counting them | Fixed |
+| [28](28-timestamptz-columns.md) | `TIMESTAMPTZ` columns are shifted the wrong way | Fixed |
+| [29](29-cte-over-a-join.md) | A CTE over a join has different rows at each reading | Fixed |
+| [30](30-approximate-values-without-a-bound.md) | Approximate values come without a bound, and some answers without their snapshot | Fixed |
+| [31](31-range-frames.md) | `RANGE` frames take the wrong rows | Fixed |
+| [32](32-ignored-clauses.md) | Clauses are accepted and ignored | Fixed |
+| [33](33-rarer-wrong-sql.md) | Rarer kinds of wrong SQL | Fixed |
+| [34](34-postgres-values.md) | The PostgreSQL port had fractions cut off, changed types unannounced, and sent NULs | Fixed |
+| [35](35-repeatable-read.md) | `REPEATABLE READ` was accepted and not honoured | Fixed |
+| [36](36-expired-rows-unsaid.md) | PostgreSQL, the shell and the console did not say that rows had expired | Fixed |
+| [37](37-ranges-of-other-aggregates.md) | `range_unavailable` leaves out the ranges of a query's other aggregates | Fixed |
+| [38](38-remembered-lookups.md) | A remembered look-up table answers with nine fragments | Fixed |
+| [39](39-statement-overflows-the-stack.md) | One `SELECT` overflows a peer's stack | Fixed |
+| [40](40-paged-queries-deadlock.md) | Four `count(DISTINCT)` at one peer deadlock | Fixed |
+| [41](41-full-disks-stop-the-catalog.md) | Full disks stopped the catalog | Fixed |
+| [42](42-rows-in-many-hours.md) | One append of rows in many hours took the rollups' builders past 1 GiB, again at every restart | Fixed |
+| [43](43-labels-fill-every-peer.md) | Labels filled every peer for good | Fixed |
+| [44](44-sealing-wide-tables.md) | Sealing a wide table took all members past their limit, at every restart | Fixed |
+| [45](45-very-long-strings.md) | One very long string took peers to 900 MiB, and broke queries on its column for good | Fixed |
+| [46](46-many-aggregates-fill-members.md) | A query of a few KB takes ten members past 1 GiB | Fixed |
+| [47](47-short-statements-fill-their-root.md) | Short statements take their root past 1 GiB | Fixed |
+| [48](48-work-after-the-timeout.md) | Work goes on after its timeout, and eight statements block a peer | Fixed |
+| [49](49-small-arrow-bodies.md) | Small Arrow bodies took hours of a thread, or 1 GiB | Fixed |
+| [50](50-parquet-reader-deadlock.md) | A Parquet file deadlocked its reader, and blocked all compressed appends | Fixed |
+| [51](51-large-sorts-refuse-each-other.md) | Large sorts refuse each other until none is answered | Fixed |
+| [52](52-statements-that-panic.md) | Some statements panic, and get `internal` | Fixed |
+| [53](53-revoked-peer-gets-in.md) | A revoked peer still gets in | **Partly fixed** |
+| [54](54-revoked-token-lingers.md) | A revoked token listed and killed statements, and read an open cursor | Fixed |
+| [55](55-stored-values-leak.md) | Stored values reached status, logs and terminals, and any local user could read fragments | Fixed |
+| [56](56-blind-leads.md) | With four peers dead, a lead is handed complete records | Fixed |
+| [57](57-a-record-on-one-disk.md) | One disk holds a complete record, and a rollup or a cast gathers whole records | **Partly fixed** |
+| [58](58-repair-with-most-of-a-cell-off.md) | Repair never starts once over half of a cell is off | Fixed |
+| [59](59-repair-while-the-detector-changes.md) | Repair never starts while the detector's link comes and goes | Fixed |
+| [60](60-no-repair-after-lost-column.md) | A stripe is never repaired after `recover` gives up an `ADD COLUMN` | Fixed |
+| [61](61-repair-at-the-cap.md) | A peer at its cap could not mend its fragments | Fixed |
+| [62](62-seeds-gone.md) | An emptied or invited peer never joins once its seeds are gone | Fixed |
+| [63](63-unreadable-file.md) | One unreadable file kept a peer from starting, and a frozen file system stopped its queries | Fixed |
+| [64](64-slow-voter-after-a-blackout.md) | One slow voter kept the cluster down after a blackout | Fixed |
+| [65](65-votes-on-one-machine.md) | Full disks moved most votes to one machine | Fixed |
+| [66](66-remove-of-voters.md) | `remove` over HTTP let voters go at once | Fixed |
+| [67](67-half-cut-relay.md) | One feeder with some broken links fails a third of all queries | Fixed |
+| [68](68-feeders-cut-off.md) | Feeders that cannot reach the voters stop their cell | Fixed |
+| [69](69-link-to-the-leader.md) | One broken link to the leader stops a peer's appends | Fixed |
+| [70](70-flapping-holders.md) | Holders that stall now and then make a query start over until it times out | Fixed |
+| [71](71-full-link.md) | A live tenth member with a full link is reported as lost | Fixed |
+| [72](72-meeting-places.md) | With at most four peers out, a `GROUP BY` or an expression gets `too_few_peers` | **Partly fixed** |
+| [73](73-spares-used-up.md) | A small cell uses up its spares, and its groups multiply | **Open** |
+| [74](74-feed-after-a-pause.md) | A paused peer that missed over 96 MiB of changes never catches up | Fixed |
+| [75](75-other-ports.md) | The cluster did not come back on other ports | Fixed |
+| [76](76-founding-with-host.md) | `host` gave up after five minutes, or waited for ever for a founder that had restarted | **Partly fixed** |
+| [77](77-restored-plan.md) | A restored plan gave out the ids of living peers | Fixed |
+| [78](78-documented-statements-refused.md) | Documented statements are refused | Fixed |
+| [79](79-retained-snapshot-refused.md) | A snapshot whose rows are all retained is refused as expired | Fixed |
+| [80](80-full-disk-reports.md) | Full disks were misreported | Fixed |
+| [81](81-unfinished-fragment.md) | A half-written fragment outlived its table | Fixed |
+| [82](82-query-statistics.md) | `network_bytes` leaves out up to a half, and `rows_by_route` counts hedged rows twice | **Partly fixed** |
+| [83](83-fetching-ahead.md) | Fetching ahead moves raw values that no query needs | Fixed |
+| [84](84-untrue-documents.md) | The documents said untrue things, and some tests expected a failure as if it were right | Fixed |
+| [85](85-seen-and-never-traced.md) | Failures under heavy load that were seen and never traced | **Open** |
+| [92](92-discard-without-hand-over.md) | A moved fragment could be discarded without being handed over | Fixed |
+| [98](98-words-taken-for-something-else.md) | A unit after `::INTERVAL`, and the pattern of `substring`, are taken for something else | Fixed |
+| [107](107-window-in-itself.md) | A window that names itself ends the peer | Fixed |
+| [108](108-union-of-sorted-rows.md) | A union of rows sorted by many columns fills its root | Fixed |

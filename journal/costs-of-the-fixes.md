@@ -1,0 +1,49 @@
+# What the fixes cost
+
+A fix was kept whatever it cost. This table gathers the costs from [the bugs' files](bugs/README.md), and leaves out those that nobody would notice.
+
+Under *formats*, "wire" means the messages between peers, whose version went from 23 to 24, and "catalog" the catalog's files, which went from 16 to 17. So peers from before the
+fixes cannot talk to later ones, and **a cluster's older catalog is not read.** Old fragments stay readable.
+
+| bugs | the fix | availability and waits | new limits | formats |
+| --- | --- | --- | --- | --- |
+| [1](bugs/01-bad-disks-and-silent-voters.md) | 13 voters, and 9 for a commit | Past four losses commits stop sooner: with a tenth of all peers out the chance is 0.6%, not 0.1%, and with three tenths 35%, not 10%. After an even split a side can commit one time in four, not always. Five damaged logs need `recover`. A lone small append waits about 7 ms, not 5.5 | One voter to a machine takes 13 machines | wire, catalog |
+| [2](bugs/02-peer-follows-its-old-cell.md), [16](bugs/16-newcomer-deletes-kept-rows.md) | A peer follows the cell that it is listed in | A removed peer that returns with fragments goes to its old cell | | wire, catalog |
+| [3](bugs/03-passing-read-errors.md), [4](bugs/04-dead-disk.md), [63](bugs/63-unreadable-file.md) | Errors of reading delete nothing, and a dead disk counts as dead | A peer with several slots takes no pieces while a segment that it must erase cannot be read. A voter with a damaged inode cannot vote until its file system is checked | | catalog; a fragment may be named `ID.spare` |
+| [5](bugs/05-wrong-clocks-and-an-outage.md) | Machines that are down count in a cell's time | Nothing expires while half of a cell's machines are away | | |
+| [6](bugs/06-scrub.md) | The scrub reads the device | Every byte is read from the device once in each period | | |
+| [7](bugs/07-pieces-behind-a-gap.md) | A member takes no piece behind a gap | A peer that has started takes no piece until it has reached the catalog. Appends under way in its groups make one more attempt | | |
+| [8](bugs/08-rows-behind-an-old-horizon.md) | Rows behind an old horizon are refused | | One such row refuses its whole append | wire, catalog |
+| [9](bugs/09-shared-producer-names.md), [10](bugs/10-producer-names-not-utf8.md) | A producer belongs to its token | While a token is replaced, its senders are refused until the old one is revoked | No load is resumed under a second valid token. No producer's name has U+FFFD, or is a listener's | wire, catalog |
+| [11](bugs/11-ddl-sent-twice.md), [39](bugs/39-statement-overflows-the-stack.md) | The client sends DDL once, and a query that ends peers to two at most | DDL takes one more round trip, and fails if its peer dies just then. A query fails if two peers die under it | | |
+| [13](bugs/13-deleted-despite-a-rollback.md) | No deletion where a rollback could follow | | Over PostgreSQL, `DROP` and a retention are refused in a transaction, and before another statement of a message | |
+| [14](bugs/14-load-claims-too-much.md), [26](bugs/26-guessed-type-merges.md) | `load` checks its input and its table | One read of the catalog for each append | A column with both `1` and `1.0` is guessed to be text | An earlier version's load cannot be resumed |
+| [15](bugs/15-peer-runs-twice.md) | A peer that runs twice ends | Two such processes that are both restarted end each other in turn | | |
+| [18](bugs/18-dir-overwritten.md), [76](bugs/76-founding-with-host.md), [77](bugs/77-restored-plan.md) | `host` and `invite` remember what they gave out | A restarted founder admits no machine until it reaches the catalog, and needs a valid administrator's token | | catalog, the founder's reply, two more files in `config/` |
+| [21](bugs/21-names-at-old-snapshots.md) | Names are bound at their snapshot | A query that races with DDL reads the snapshot twice | A replaced view cannot be read at earlier snapshots | wire, catalog |
+| [22](bugs/22-paused-voters-after-recover.md) | Voters answer under a lease | `recover` takes 5 s longer. With no leader that can commit, queries need half of the peers | | wire |
+| [23](bugs/23-column-numbers-reused.md), [60](bugs/60-no-repair-after-lost-column.md) | `ADD COLUMN` closes open stripes | One short stripe in each group that was writing | | catalog |
+| [25](bugs/25-values-stored-changed.md) | Parquet and Arrow are read strictly | | A big-endian Arrow stream is refused | |
+| [27](bugs/27-listeners-wrong-and-uncounted.md) | Listeners make nothing up | | Flows are dropped, and counted, until their sampler's rate has come | |
+| [28](bugs/28-timestamptz-columns.md), [31](bugs/31-range-frames.md), [32](bugs/32-ignored-clauses.md), [33](bugs/33-rarer-wrong-sql.md), [52](bugs/52-statements-that-panic.md), [98](bugs/98-words-taken-for-something-else.md), [107](bugs/107-window-in-itself.md) | SQL that was answered wrongly is answered rightly or refused | | No `TIMESTAMPTZ` column, no `IGNORE NULLS`, and [some rarer forms](../docs/sql.md#what-is-refused) | |
+| [34](bugs/34-postgres-values.md), [35](bugs/35-repeatable-read.md) | The PostgreSQL port keeps to PostgreSQL's rules | | An answer with a NUL in a string fails there. A transaction has one `now()` | |
+| [37](bugs/37-ranges-of-other-aggregates.md), [67](bugs/67-half-cut-relay.md) | A lost range is checked, and named in full | A query that fails takes more round trips, or up to 2 s if members are frozen | | wire |
+| [38](bugs/38-remembered-lookups.md) | A remembered look-up table needs ten fragments | One round trip for each look-up table of a query | | |
+| [41](bugs/41-full-disks-stop-the-catalog.md), [61](bugs/61-repair-at-the-cap.md), [80](bugs/80-full-disk-reports.md) | A full disk keeps room for the catalog and for repair | A disk takes up to 8 MiB fewer rows | | wire |
+| [42](bugs/42-rows-in-many-hours.md) | Rollups' builds are bounded | | An append has rows in at most 250,000 hours. A rollup is abandoned if one stripe needs over 400,000 lines | |
+| [43](bugs/43-labels-fill-every-peer.md) | Labels are bounded | Past the limit, strings take more disk and are scanned more slowly | 16 MiB of labels, or about 90,000; 16 MiB of rollups' definitions | |
+| [44](bugs/44-sealing-wide-tables.md) | Wide tables have smaller stripes | | Over 41 columns, stripes close sooner: at 20,000 rows with 512 | |
+| [45](bugs/45-very-long-strings.md), [49](bugs/49-small-arrow-bodies.md) | Strings and bodies are weighed | A body that grows much when decoded may get `overloaded` beside others of its kind | A string has at most 4,000,000 bytes, a slice 11 MB of an append's strings, and an append 16,777,216 rows | |
+| [46](bugs/46-many-aggregates-fill-members.md), [47](bugs/47-short-statements-fill-their-root.md), [48](bugs/48-work-after-the-timeout.md) | Statements and plans are weighed | Large statements that come together may get `overloaded` | 1,664 items in a list, about 140,000 values under `IN`, about a million rows in some windows, and [more](../docs/sql.md#what-is-refused) | |
+| [51](bugs/51-large-sorts-refuse-each-other.md) | Large sorts take turns | One may wait 15 s, and still be refused | | |
+| [53](bugs/53-revoked-peer-gets-in.md), [54](bugs/54-revoked-token-lingers.md) | Revocations hold | While the catalog is down, statements cannot be listed or killed, and cursors not fetched | `revoke` of an id that is not listed needs `--unlisted` | |
+| [55](bugs/55-stored-values-leak.md) | Stored values stay private | | A backup must run as the peer's user, or as root | |
+| [56](bugs/56-blind-leads.md), [72](bugs/72-meeting-places.md) | No lead is blind to a measure | With all fit leads out, a task takes two more hops, and its relay's memory | | wire |
+| [57](bugs/57-a-record-on-one-disk.md) | Fewer ways to gather records | | No rollup may name every column, nor a `GROUP BY` under casts that lose nothing | A new table's families are ordered differently |
+| [58](bugs/58-repair-with-most-of-a-cell-off.md), [59](bugs/59-repair-while-the-detector-changes.md) | Repair starts when the detector is cut off or changes | If a cell is split, the smaller side's detector acts too, after 20 s | | wire |
+| [64](bugs/64-slow-voter-after-a-blackout.md), [65](bugs/65-votes-on-one-machine.md), [66](bugs/66-remove-of-voters.md) | Voters are chosen and removed with more care | Passing over a slow voter after a blackout takes about 20 s. A slow peer keeps its vote where no other machine is free | A voter must be drained before it is removed | catalog |
+| [68](bugs/68-feeders-cut-off.md), [69](bugs/69-link-to-the-leader.md), [71](bugs/71-full-link.md), [75](bugs/75-other-ports.md) | Peers go round broken links | One more hop while a link is broken. Queries wait for a peer with a full link, and may time out | | wire |
+| [70](bugs/70-flapping-holders.md) | A peer that stalls twice stays out for the round | Its columns are rebuilt for the rest of that round, also after false alarms | | |
+| [74](bugs/74-feed-after-a-pause.md) | The history of changes is bounded | A peer that is over 16 MiB behind fetches a whole view | | |
+| [78](bugs/78-documented-statements-refused.md), [79](bugs/79-retained-snapshot-refused.md) | Documented statements and retained snapshots are answered | | | wire, catalog |
+| [83](bugs/83-fetching-ahead.md) | Nothing is fetched ahead | With stragglers, median waits were 1.2 to 2 times as long in one earlier comparison on 140 machines, and 16 of 800 queries were refused, where none had been | | wire |

@@ -1,0 +1,30 @@
+"""The README, the journal and the tests agree on which bugs are still open."""
+import re
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+# Nobody has brought these failures about again, so no test can show them.
+NEVER_TRACED = {85}
+
+
+def unfixed():
+    """The files in journal/bugs whose third line does not say Fixed, by their bugs' numbers."""
+    files = {}
+    for path in ROOT.glob("journal/bugs/[0-9]*.md"):
+        state = re.match(r"\*\*(Fixed|Partly fixed|Open)\.\*\*", path.read_text().splitlines()[2])
+        assert state, f"the third line of {path.name} must give its state"
+        if state[1] != "Fixed":
+            files[int(path.name.split("-")[0])] = path.relative_to(ROOT).as_posix()
+    return files
+
+
+def test_the_readme_describes_just_the_bugs_that_are_not_fixed():
+    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    entries = re.findall(r"^- \[(\d+)\]\((.*?)\)", section, re.MULTILINE)
+    assert {int(number): link for number, link in entries} == unfixed()
+
+
+def test_just_the_bugs_that_are_not_fixed_have_tests_that_are_expected_to_fail():
+    marked = {int(number) for path in ROOT.glob("tests/test_*.py") for number in re.findall(r"open_bug\((\d+)", path.read_text())}
+    assert marked - unfixed().keys() == set(), "these are marked as open, and the journal does not say so"
+    assert unfixed().keys() - marked - NEVER_TRACED == set(), "no test shows these"
