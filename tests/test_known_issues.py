@@ -3,8 +3,8 @@ import re
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-# Nobody has brought these failures about again, so no test can show them.
-NEVER_TRACED = {85}
+# The first is a fault of tests themselves, and nobody has brought the second about again.
+WITHOUT_A_TEST = {84, 85}
 
 
 def unfixed():
@@ -27,4 +27,4 @@ def test_the_readme_describes_just_the_bugs_that_are_not_fixed():
 def test_just_the_bugs_that_are_not_fixed_have_tests_that_are_expected_to_fail():
     marked = {int(number) for path in ROOT.glob("tests/test_*.py") for number in re.findall(r"open_bug\((\d+)", path.read_text())}
     assert marked - unfixed().keys() == set(), "these are marked as open, and the journal does not say so"
-    assert unfixed().keys() - marked - NEVER_TRACED == set(), "no test shows these"
+    assert unfixed().keys() - marked - WITHOUT_A_TEST == set(), "no test shows these"

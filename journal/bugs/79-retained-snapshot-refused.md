@@ -1,6 +1,6 @@
 # 79. A snapshot whose rows are all retained is refused as expired
 
-**Fixed.**
+**Partly fixed.**
 
 **How it showed.** A late row, four days old, went into the stripe of 99 fresh ones. Once it had expired, the snapshot from before it was refused.
 
@@ -9,6 +9,8 @@
 **Fix.** A stripe notes the appends that lowered its earliest time, and a table keeps the ranges of snapshots that saw a row which has expired since.
 
 **Left.** The catalog knows an append's times only as a span of whole minutes. It keeps 16 such notes for a stripe and 64 ranges for a table. Past that it still errs towards refusing, and never towards a wrong answer.
+
+The last test of `test_horizon.py` shows it, and is expected to fail.
 
 **Cost.** A few more bytes for each stripe in the catalog.
 

@@ -1,6 +1,6 @@
 # 84. The documents said untrue things, and some tests expected a failure as if it were right
 
-**Fixed.**
+**Partly fixed.**
 
 **How it showed.** A review found 24 statements of the README, ARCHITECTURE.md and docs/ that were untrue. Several tests asserted a loss or a leak.
 

@@ -29,7 +29,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [19](19-unsynced-copy.md) | A record whose sync failed could displace its synced copy | Fixed |
 | [20](20-late-append-between-rounds.md) | A late append between two rounds drops a measure from a top-k | Fixed |
 | [21](21-names-at-old-snapshots.md) | Names are bound in the newest catalog, whatever the snapshot | Fixed |
-| [22](22-paused-voters-after-recover.md) | After `recover`, voters that were only paused answer from the old catalog | Fixed |
+| [22](22-paused-voters-after-recover.md) | After `recover`, voters that were only paused answer from the old catalog | **Partly fixed** |
 | [23](23-column-numbers-reused.md) | After `recover`, a new column has the data or the type of one that was given up | Fixed |
 | [24](24-query-outlasts-recover.md) | A query that outlasts `recover` answers from both catalogs | Fixed |
 | [25](25-values-stored-changed.md) | Parquet and Arrow values were stored changed | Fixed |
@@ -86,12 +86,12 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [76](76-founding-with-host.md) | `host` gave up after five minutes, or waited for ever for a founder that had restarted | **Partly fixed** |
 | [77](77-restored-plan.md) | A restored plan gave out the ids of living peers | Fixed |
 | [78](78-documented-statements-refused.md) | Documented statements are refused | Fixed |
-| [79](79-retained-snapshot-refused.md) | A snapshot whose rows are all retained is refused as expired | Fixed |
+| [79](79-retained-snapshot-refused.md) | A snapshot whose rows are all retained is refused as expired | **Partly fixed** |
 | [80](80-full-disk-reports.md) | Full disks were misreported | Fixed |
 | [81](81-unfinished-fragment.md) | A half-written fragment outlived its table | Fixed |
 | [82](82-query-statistics.md) | `network_bytes` leaves out up to a half, and `rows_by_route` counts hedged rows twice | **Partly fixed** |
 | [83](83-fetching-ahead.md) | Fetching ahead moves raw values that no query needs | Fixed |
-| [84](84-untrue-documents.md) | The documents said untrue things, and some tests expected a failure as if it were right | Fixed |
+| [84](84-untrue-documents.md) | The documents said untrue things, and some tests expected a failure as if it were right | **Partly fixed** |
 | [85](85-seen-and-never-traced.md) | Failures under heavy load that were seen and never traced | **Open** |
 | [92](92-discard-without-hand-over.md) | A moved fragment could be discarded without being handed over | Fixed |
 | [98](98-words-taken-for-something-else.md) | A unit after `::INTERVAL`, and the pattern of `substring`, are taken for something else | Fixed |
