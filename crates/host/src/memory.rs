@@ -145,6 +145,11 @@ impl Memory {
         MemoryUsage { budget: *budget, in_use: in_use(), cached, shed, refusals }
     }
 
+    /// How often work has asked for room in vain.
+    pub fn refusals(&self) -> u64 {
+        self.0.refusals.load(Relaxed)
+    }
+
     fn refuse(&self) -> NoRoom {
         self.0.refusals.fetch_add(1, Relaxed);
         NoRoom

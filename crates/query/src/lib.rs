@@ -83,6 +83,7 @@ struct Node {
     meters: traffic::Meters,
     inboxes: member::Inboxes,
     pages: Semaphore,
+    crowd: memory::Crowd,
     rows_scanned: Arc<AtomicU64>,
 }
 
@@ -107,6 +108,7 @@ impl Engine {
             meters: traffic::Meters::default(),
             inboxes: member::Inboxes::default(),
             pages: Semaphore::new(memory::PAGES_AT_ONCE),
+            crowd: memory::Crowd::default(),
             host,
             net,
             catalog,
@@ -148,10 +150,13 @@ impl Engine {
         snapshot: Snapshot,
         options: Options,
     ) -> Result<(Output, Report), QueryError> {
-        let root = Root::new(self.0.clone(), snapshot, options);
-        match query.run(root.clone()).await {
-            Ok(output) => Ok((output, root.take_report())),
-            Err(error) => Err(root.aborted.lock().take().unwrap_or(error.into())),
-        }
+        let attempt = || async {
+            let root = Root::new(self.0.clone(), snapshot, options);
+            match query.run(root.clone()).await {
+                Ok(output) => Ok((output, root.take_report())),
+                Err(error) => Err(root.aborted.lock().take().unwrap_or(error.into())),
+            }
+        };
+        self.0.crowd.run(self.0.host.memory(), attempt).await
     }
 }

@@ -4,13 +4,16 @@
 //! chunks, so the tasks of one query cannot starve each other. A wait that runs out is [`Failure::NoMemory`]: a stand-in
 //! is asked, and if it has no room either the client is told `overloaded`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use aggregate::Measure;
 use host::{Memory, Reservation};
+use sql::SqlError;
+use tokio::time::{sleep, timeout};
 
 use crate::Node;
-use crate::error::Failure;
+use crate::error::{Failure, QueryError};
 
 /// The most that one step's keys or states may take, however idle the peer. Chunks can be no shorter than a stripe.
 const STEP_BYTES: usize = 96 << 20;
@@ -24,6 +27,43 @@ const TASK_BYTES: usize = 24 << 20;
 /// How many pages of long answers a peer relays at once. Replies arrive unasked for room, and a page's are tens of MiB.
 pub(crate) const PAGES_AT_ONCE: usize = 2;
 const MOST_WAIT: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(10);
+
+/// The queries of which this peer is the root. Those whose answers grow side by side find it full at the same moment,
+/// and may all give up. So the first to do so lets the others end, and tries once more.
+#[derive(Default)]
+pub(crate) struct Crowd {
+    /// Each query at its first try holds a clone.
+    running: Arc<()>,
+    second_try: tokio::sync::Mutex<()>,
+}
+
+impl Crowd {
+    pub async fn run<T, F: Future<Output = Result<T, QueryError>>>(
+        &self,
+        memory: &Memory,
+        attempt: impl Fn() -> F,
+    ) -> Result<T, QueryError> {
+        let (running, refusals) = (self.running.clone(), memory.refusals());
+        let outcome = attempt().await;
+        drop(running);
+        let others_run = || Arc::strong_count(&self.running) > 1;
+        let is_crowded_out =
+            matches!(outcome, Err(QueryError::Overloaded | QueryError::Sql(SqlError::Aborted)))
+                && memory.refusals() > refusals
+                && others_run();
+        let Some(_turn) = is_crowded_out.then(|| self.second_try.try_lock().ok()).flatten() else {
+            return outcome;
+        };
+        let others_end = async {
+            while others_run() {
+                sleep(POLL).await;
+            }
+        };
+        _ = timeout(2 * MOST_WAIT, others_end).await;
+        attempt().await
+    }
+}
 
 pub(crate) async fn to_begin(node: &Node) -> Result<(), Failure> {
     Ok(node.host.memory().room(TASK_BYTES, MOST_WAIT).await?)
@@ -102,5 +142,37 @@ fn at_most_a_step(bytes: usize, stripes: usize) -> Result<(), Failure> {
         false => Ok(()),
         true if stripes <= 1 => Err(aggregate::Error::TooLarge.into()),
         _ => Err(Failure::Lengthy { stripes }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures::future::join_all;
+
+    use super::*;
+
+    /// So many queries at once, each of which fits only if no other runs: how many were answered, and how many tries made.
+    async fn crowd_of(queries: usize, is_for_memory: bool) -> (usize, usize) {
+        let (crowd, full) = (Crowd::default(), Memory::new(64 << 20, || 64 << 20));
+        let tries = Cell::new(0);
+        let attempt = || async {
+            let is_alone = tries.replace(tries.get() + 1) >= queries;
+            sleep(Duration::from_secs(1)).await;
+            if !is_alone && is_for_memory {
+                full.try_room(8 << 20).unwrap_err();
+            }
+            is_alone.then_some(()).ok_or(QueryError::Overloaded)
+        };
+        let outcomes = join_all((0..queries).map(|_| crowd.run(&full, attempt))).await;
+        (outcomes.iter().flatten().count(), tries.get())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn of_queries_that_crowd_each_other_out_one_tries_again() {
+        assert_eq!(crowd_of(16, true).await, (1, 17));
+        assert_eq!(crowd_of(16, false).await, (0, 16));
+        assert_eq!(crowd_of(1, true).await, (0, 1));
     }
 }

@@ -23,7 +23,8 @@ impl QueryPool {
         Arc::new(Self { shared, own: 0.into(), others_to_blame: false.into() })
     }
 
-    /// Whether the last request to be refused would have been granted, had the query run alone.
+    /// Whether any request that was refused would have been granted, had the query run alone. The last says nothing:
+    /// a sort that has been refused goes on to copy its rows, to spill them, and so asks for more than it would alone.
     pub fn are_others_to_blame(&self) -> bool {
         self.others_to_blame.load(Relaxed)
     }
@@ -46,7 +47,7 @@ impl MemoryPool for QueryPool {
 
     fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<()> {
         self.shared.try_grow(reservation, bytes).inspect_err(|_| {
-            self.others_to_blame.store(self.reserved() + bytes <= MEMORY_BYTES, Relaxed);
+            self.others_to_blame.fetch_or(self.reserved() + bytes <= MEMORY_BYTES, Relaxed);
         })?;
         self.own.fetch_add(bytes, Relaxed);
         Ok(())
@@ -60,5 +61,26 @@ impl MemoryPool for QueryPool {
 impl fmt::Display for QueryPool {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         out.write_str(self.name())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryConsumer};
+
+    use super::*;
+
+    #[test]
+    fn others_stay_to_blame_for_what_follows_a_refusal() {
+        let shared: Arc<dyn MemoryPool> = Arc::new(GreedyMemoryPool::new(MEMORY_BYTES));
+        let pool = QueryPool::within(shared.clone());
+        let ours = MemoryConsumer::new("ours").register(&(pool.clone() as _));
+        assert!(ours.try_grow(MEMORY_BYTES + 1).is_err() && !pool.are_others_to_blame());
+
+        let theirs = MemoryConsumer::new("theirs").register(&shared);
+        theirs.grow(MEMORY_BYTES / 2);
+        assert!(ours.try_grow(MEMORY_BYTES).is_err() && pool.are_others_to_blame());
+        drop(theirs);
+        assert!(ours.try_grow(MEMORY_BYTES + 1).is_err() && pool.are_others_to_blame());
     }
 }
