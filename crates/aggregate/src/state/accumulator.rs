@@ -24,6 +24,7 @@ pub struct Accumulator {
     /// Of a pair.
     second: Option<Program>,
     total_weight: u64,
+    groups: usize,
     /// Of the strings among the extremes.
     extreme_bytes: usize,
     state: State,
@@ -96,6 +97,7 @@ impl Accumulator {
             argument: compile(argument)?,
             second: compile(second)?,
             total_weight: 0,
+            groups: 0,
             extreme_bytes: 0,
             state: if measure.is_integer_sum() {
                 State::Running(Running::default())
@@ -114,6 +116,7 @@ impl Accumulator {
         if batch.rows == 0 {
             return Ok(());
         }
+        self.groups = groups;
         self.state.resize(groups);
         let numbers = numbers.filter(|_| groups > 1);
         let Some(argument) = &mut self.argument else {
@@ -234,8 +237,13 @@ impl Accumulator {
         self.tallier.add(&rows.groups(), &rows.values.iter().map(|&value| bucket(value)).collect::<Vec<_>>());
     }
 
+    /// With the sketch that [`Self::finish`] will make, since nothing can refuse that.
     pub fn bytes(&self) -> usize {
-        self.state.bytes() + self.tallier.bytes()
+        let to_come = match self.kind {
+            Kind::Frequent => Frequent::most_bytes(self.tallier.distinct(), self.groups),
+            _ => 0,
+        };
+        self.state.bytes() + self.tallier.bytes() + to_come
     }
 
     /// The part of [`Self::bytes`] that is strings. It takes no time to tell.

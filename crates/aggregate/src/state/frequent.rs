@@ -84,6 +84,12 @@ impl Frequent {
         Self { cells: cells.finish(), candidates, slacks }
     }
 
+    /// The most that [`Self::new`] makes of so many exact weights. Where groups are small, it is several times those.
+    pub fn most_bytes(weights: usize, groups: usize) -> usize {
+        let cells = DEPTH as usize * weights.min(groups * WIDTH as usize);
+        (3 * (cells + weights.min(groups * NAMED_BY_A_TASK)) + groups) * size_of::<u64>()
+    }
+
     pub fn bytes(&self) -> usize {
         self.cells.bytes() + self.candidates.bytes() + size_of_val(&self.slacks[..])
     }

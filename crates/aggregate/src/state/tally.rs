@@ -168,6 +168,10 @@ impl Tallier {
             .for_each(|(&entry, weight)| self.counts[entry as usize] += weight);
     }
 
+    pub fn distinct(&self) -> usize {
+        self.counts.len()
+    }
+
     pub fn bytes(&self) -> usize {
         self.pairs.bytes() + size_of_val(&self.counts[..]) + self.interner.bytes()
     }
