@@ -17,11 +17,11 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::{SetComparison, SetQuantifier};
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
-    Distinct, Expr, ExprSchemable, Join, JoinType, LogicalPlan, Operator, binary_expr, lit, when,
+    Distinct, Expr, ExprSchemable, Join, JoinType, LogicalPlan, Operator, Sort, binary_expr, lit, when,
 };
 
 use super::checked::is_scalar_operation;
-use super::decorrelate::{Domain, Keyed, same_keys};
+use super::decorrelate::{Domain, Keyed, is_sorted, same_keys};
 use super::joins::is_inner_join;
 use super::reach::{Reach, has_subquery, replace_subqueries};
 use super::stage::{Reading, Stage};
@@ -56,6 +56,11 @@ fn distinct(plan: LogicalPlan, keys: Vec<Expr>) -> Result<LogicalPlan> {
     algebra::aggregate(plan, keys, Vec::new())
 }
 
+fn in_order(plan: LogicalPlan, number: Option<Expr>) -> LogicalPlan {
+    let Some(number) = number else { return plan };
+    LogicalPlan::Sort(Sort { expr: vec![number.sort(true, false)], input: Arc::new(plan), fetch: None })
+}
+
 impl Unnester<'_> {
     fn store(&mut self, plan: LogicalPlan) -> Result<Stage> {
         let plan = plan.transform_down(|node| self.operator(node).map(Transformed::yes))?.data;
@@ -75,15 +80,26 @@ impl Unnester<'_> {
             _ if !plan.expressions().iter().any(has_subquery) => return Ok(plan),
             LogicalPlan::Join(join) => self.join(join)?,
             LogicalPlan::Filter(filter) => {
-                self.filter(Arc::unwrap_or_clone(filter.input), filter.predicate)?
+                let (input, number) = self.numbered(Arc::unwrap_or_clone(filter.input))?;
+                in_order(self.filter(input, filter.predicate)?, number)
             }
             _ => {
-                let mut input = plan.inputs()[0].clone();
+                let (mut input, number) = self.numbered(plan.inputs()[0].clone())?;
                 let exprs = plan.expressions().into_iter().map(|expr| self.expr(expr, None, &mut input));
-                plan.with_new_exprs(exprs.collect::<Result<_>>()?, vec![input])?
+                let exprs = exprs.collect::<Result<_>>()?;
+                plan.with_new_exprs(exprs, vec![in_order(input, number)])?
             }
         };
         algebra::project(rewritten, kept)
+    }
+
+    /// Joins shuffle their rows. So sorted ones are numbered, to be put [`in_order`] again.
+    fn numbered(&self, plan: LogicalPlan) -> Result<(LogicalPlan, Option<Expr>)> {
+        if !is_sorted(&plan) {
+            return Ok((plan, None));
+        }
+        let (call, number) = self.names.define("", algebra::row_number(Vec::new(), Vec::new()));
+        Ok((algebra::window(plan, vec![call])?, Some(number)))
     }
 
     /// A subquery sees only the rows that pass the tests before it.

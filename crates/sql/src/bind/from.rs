@@ -208,8 +208,8 @@ impl Binder<'_> {
         let mut keys = Attribute::all_of(&plan, None, keys);
         // If a side is always there, and has the type, the key *is* its column. So grouping by one groups by the other.
         for (key, sides) in keys.iter_mut().zip(sides) {
-            if let Some(side) = sides.into_iter().find(|side| side.field.data_type() == key.field.data_type())
-            {
+            let ty = |of: &Attribute| (of.field.data_type().clone(), self.names.numerics.has(&of.column));
+            if let Some(side) = sides.into_iter().find(|side| ty(side) == ty(key)) {
                 key.column = side.column;
             }
         }

@@ -94,7 +94,9 @@ impl Binder<'_> {
         for output in outputs {
             **output = grouping.restate(take(output))?;
         }
-        let having = having.map(|test| grouping.restate(self.expr(test, scope)?)).transpose()?;
+        let having = having.map(|test| self.expr(test, scope)).transpose()?;
+        let restate = |test| if is_constant(&test) { Ok(test) } else { grouping.restate(test) };
+        let having = having.map(restate).transpose()?;
         let plan = match &sets[..] {
             [set] if !grouping.calls.0.iter().any(|(call, _)| grouping_arguments(call).is_some()) => {
                 self.aggregate(input, set, &grouping)?
