@@ -11,3 +11,5 @@ An aggregation with joins is now shared in the same way. The rows of the joined 
 The root keeps those rows until the query ends. It saves a scan for each further reading.
 
 `test_what_is_written_once_has_one_value` in `test_sql_against_postgres.py` shows it.
+
+**Attacked.** Read only.

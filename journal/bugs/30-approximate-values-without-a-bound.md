@@ -16,3 +16,5 @@ And of two columns of one name, `SHOW shardcount.bounds` kept only the last. Bot
 It costs nothing in a query with no approximate aggregate.
 
 `test_an_approximate_column_has_a_bound` in `test_sql_against_postgres.py`, and `test_an_answer_that_also_reads_the_list_of_tables_names_its_snapshot_and_bounds` in `test_postgres_answers.py`, show it.
+
+**Attacked.** With approximate values in `VALUES`, set operations, `FILTER`, `ROLLUP`, windows, a key of `USING` and nested subqueries. Each such column had a bound.

@@ -12,3 +12,5 @@ an interval as months, days and less than a day, so that `'60 hours' PRECEDING A
 Refused as `unsupported` are an interval that is negative or over 10,000 years, a distance that needs over 37 digits, and a frame that may start after its end. Frames over integers compare wider numbers; the time was not measured.
 
 The `range_*` cases of `test_sql_against_postgres.py` show it. The fuzzer in `tests/relational` now writes hours over dates, and distances that overflow.
+
+**Attacked.** With some forty frames beside PostgreSQL: months at their ends, inherited windows, decimals, doubles, NaN and NULL keys. None took other rows.

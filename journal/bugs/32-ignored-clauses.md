@@ -14,3 +14,5 @@ A field that a later parser adds will not compile until it has been decided.
 Some statements that PostgreSQL refuses, and that happened to be answered as meant, are now refused: `IGNORE NULLS`, `count()`, and `percentile_cont(q ORDER BY x)` going up.
 
 `test_a_clause_is_honoured_or_refused` in `test_sql_against_postgres.py` shows it.
+
+**Attacked.** With some forty further clauses and spellings. None that means anything was ignored. A qualifier in `USING (t.k)` is still accepted, and dropped.

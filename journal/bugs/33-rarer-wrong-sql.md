@@ -23,3 +23,7 @@ Each of these gave another answer than PostgreSQL, or than the documents.
 A correlated subquery over a sorted one numbers that one's rows first. The new refusals are in docs/sql.md.
 
 `test_sql_against_postgres.py` and `test_same_answer.py` show them. The fuzzer in `tests/relational` now writes orders in aggregates, `string_agg(DISTINCT ...)`, `numeric` quotients, and limits over sorted subqueries.
+
+**Attacked.** With some 150 statements beside PostgreSQL, and 3,000 of the fuzzer's. Three holes were found, and mended. A key of `USING` became a side's column though only one of the two was `numeric`, and
+was then rounded or divided as the other. `HAVING true` was read as a key that was `true` too. And a subquery beside the rows of a sorted one shuffled them before `string_agg` or `lag` read them; they are now
+numbered, and sorted again, which costs that sort. The cases are `*-key_of_using`, `constant_key-having` and `sort_lost_to_a_subquery-*`.

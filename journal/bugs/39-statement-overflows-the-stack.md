@@ -19,3 +19,6 @@ It costs one more walk over each plan. The statements with many `AND`s are now a
 
 Tests: `test_statements_that_end_a_peer.py`, the first two of `test_hostile_statements.py`, the last two of `sql/tests/planning.rs`, and
 `a_query_under_which_two_peers_have_gone_is_sent_to_no_third` in `crates/client/src/tests.rs`.
+
+**Attacked.** With chains of 5,900 `ELSE CASE` in 20 places (views, rollups, DDL, frames, under `BETWEEN`), and some 50 other long or deep statements: types, joins, CTEs, windows, guards and patterns.
+None ended a peer.

@@ -13,3 +13,6 @@ The limit of 96 MiB for a step is the same, so what was answered still is. A que
 One with dozens of different `FILTER`s over very many groups is `overloaded` on an idle cluster, as before, where `too_large` would be truer.
 
 Test: `test_hostile_statements.py::test_many_aggregates_of_many_groups_keep_every_member_within_its_memory`.
+
+**Attacked.** With hundreds of each of eight other aggregates. A hundred `approx_top_k` took ten members to 420 MiB: the sketch, which is six times its exact weights where groups are small, was made
+after the last weighing. It is now weighed with them, so a few dozen of these over very many groups are `too_large`. The case is `heaviest values`.

@@ -17,3 +17,6 @@ The new limits are in docs/sql.md. A statement of 1 MiB of very short parts is n
 partition takes about a million rows, and half as many with a sliding extreme. Large statements that come together may be told `overloaded`.
 
 Tests: `test_hostile_statements.py::test_one_statement_keeps_its_root_within_its_memory` and the test after it, `test_statements_that_end_a_peer.py::test_nested_any_keeps_to_the_memory_limit`.
+
+**Attacked.** With joins to series of up to 16 million rows, and subqueries over them. A root at rest stayed within its limit, at 250 MiB at most. One that had just run some 80 other large statements
+once reached 289 MiB: see bug 120.

@@ -15,3 +15,5 @@ The weights were measured on this version of DataFusion, by trying wide and deep
 `INTERSECT` or `EXCEPT` of over 100 columns, and a join by over 50 keys.
 
 Tests: in `test_hostile_statements.py`, `test_planning_ends_with_the_timeout` and the last; `test_statements_that_end_a_peer.py::test_a_timeout_stops_the_work`.
+
+**Attacked.** With the statements of bugs 39 and 47. None took its root over 3 s of the processor.

@@ -11,3 +11,5 @@ Frames are checked in `sql::bind::frame` (bug 31), an order that means nothing i
 A frame that may start after its end, such as `'1 month' PRECEDING AND '30 days' PRECEDING`, is `unsupported`, where PostgreSQL gives it no rows.
 
 The cases `range_panic`, `order_in_aggregate-bit_or_panics` and `no_argument` of `test_sql_against_postgres.py` show it. That file also fails if any peer has panicked.
+
+**Attacked.** With frames that run backwards, and with zero, negative, NULL and huge arguments of window functions. Nothing panicked.

@@ -21,3 +21,5 @@ Keys and one measure that name every family between them still have a lead that 
 A root must read the groups of one row that are its answer. A rollup that leaves out a column may still show its builder the rest of a row. docs/privacy.md lists them all.
 
 Tests: `test_records_on_one_disk.py`, of which two are expected to fail, and `test_sql_against_postgres.py::test_a_cast_that_loses_nothing_does_not_let_records_out`.
+
+**Attacked.** With chains of casts and zones, and four rollups. The guards held; arithmetic and casts that lose something pass them, as documented. The order of families was not attacked.

@@ -23,3 +23,6 @@ With the default memory, a full look-up table of 4.19 million integers was joine
 Jobs have a new operation, `OrNull`, so the wire's format has changed. It finds the rows to blame by halving a batch, which is slow if many keys fail and they do not come from one coded column.
 
 `test_what_is_documented_is_answered`, `test_case_guards_a_subquery_of_a_large_lookup_table` and `test_a_lookup_table_well_within_its_limit_can_be_joined` in `test_sql_against_postgres.py` show it.
+
+**Attacked.** With guards in outer joins, in `WHERE` and under `NOT EXISTS`, and with operators after an inner `CASE`. All were answered rightly. A join of more rows than its root can hold is now
+`overloaded`, where it was `too_large`: see bug 120.

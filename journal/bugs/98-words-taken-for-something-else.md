@@ -9,3 +9,5 @@ The parser took `DAY` for the column's name. The two strings were read as number
 The first two are now `unsupported`, and the third is `bad_sql`. Nothing that the documents offer is lost.
 
 The cases `interval_cast`, `substring` and `window_call-from_the_end` of `test_sql_against_postgres.py` show it.
+
+**Attacked.** With other units and precisions of intervals and times, and other forms of `substring`. Each was answered as by PostgreSQL, or refused.
