@@ -71,7 +71,17 @@ impl Producer {
         self.sequence = Some(sequence);
         let (rows, misfit) = record::rows(batch, &table.schema.arrow());
         misfit.into_iter().for_each(|why| self.warn(&Error::BadRows(why.to_string())));
-        match self.peer.append(&table, rows, Some((self.name.clone(), sequence))).await {
+        let open = self.peer.without_closed_times(&table, &rows);
+        if open.num_rows() < rows.num_rows() {
+            self.warn(&Error::BadRows("a record's time is before the table's retained_from".into()));
+        }
+        match self.peer.append(&table, open.clone(), Some((self.name.clone(), sequence))).await {
+            // More times have been closed meanwhile. The next attempt leaves those out.
+            Err(error @ Error::BadRows(_))
+                if self.peer.without_closed_times(&table, &open).num_rows() < open.num_rows() =>
+            {
+                Err(error)
+            }
             Err(error @ (Error::BadRows(_) | Error::TooLarge(_))) => {
                 self.warn(&error);
                 // An earlier attempt may have been committed, or be on its way. This settles it.

@@ -5,11 +5,24 @@
 
 use std::ops::Range;
 
-use arrow::array::{AsArray, RecordBatch, TimestampMicrosecondArray};
+use arrow::array::{AsArray, BooleanArray, RecordBatch, TimestampMicrosecondArray};
+use arrow::compute::filter_record_batch;
 use catalog::{Retention, View};
 use layout::Table;
 
-use crate::Error;
+use crate::{Error, Peer};
+
+impl Peer {
+    /// The rows that would not get their append refused for their times, as far as this peer has heard.
+    pub fn without_closed_times(&self, table: &Table, rows: &RecordBatch) -> RecordBatch {
+        let times = Times::of(table, rows);
+        let closed = times.closed(&self.0.catalog.view());
+        let Some((_, times)) = times.column.filter(|_| !closed.is_empty()) else { return rows.clone() };
+        let is_open = |time: Option<i64>| Some(time.is_none_or(|time| !closed.contains(&time)));
+        filter_record_batch(rows, &BooleanArray::from_iter(times.iter().map(is_open)))
+            .expect("there is a verdict for each row")
+    }
+}
 
 pub(super) struct Times<'a> {
     table: &'a Table,
