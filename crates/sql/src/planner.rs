@@ -148,6 +148,7 @@ impl Planner {
                 let (budget, names) = (Budget::new(), Names::for_binding());
                 let (view, plan) =
                     self.binder(session, tables, now, &budget, &names, None).define_view(view)?;
+                crate::system::check_new_name(&view.name)?;
                 // A view may stand for raw rows. Whoever reads it must then aggregate them.
                 match cut::cut(plan, &budget).map_err(SqlError::from) {
                     Ok(_) | Err(SqlError::RawRows(_)) => Statement::CreateView { view, or_replace },

@@ -28,6 +28,7 @@ pub(super) fn create(parser: &mut Parser) -> Result<Statement, SqlError> {
     let is_lookup = word(parser, "LOOKUP");
     expect_table(parser, "CREATE")?;
     let (table, if_not_exists) = new_name(parser)?;
+    crate::system::check_new_name(&table)?;
     if parser.peek_keyword(Keyword::AS) {
         return Err(SqlError::unsupported("CREATE TABLE AS"));
     }

@@ -78,6 +78,19 @@ fn columns_of_view(view: &SqlView) -> impl Iterator<Item = String> {
     })
 }
 
+fn written(name: &str) -> Option<&'static str> {
+    let (_, rest) = include_str!("views.sql").split_once(&format!("\nCREATE VIEW {name} AS"))?;
+    Some(rest.split_once(';')?.0)
+}
+
+/// Once such a table or view was dropped, its name would stand for the system table, also at the snapshots that had it.
+pub(crate) fn check_new_name(name: &str) -> Result<(), SqlError> {
+    if name.starts_with("pg_shardcount_") || written(name).is_some() {
+        return Err(SqlError::BadSql(format!("{name} is the name of a system table; choose another")));
+    }
+    Ok(())
+}
+
 impl Rewriter<'_> {
     /// The number and the name of each table and view, and its kind as `pg_class` has it.
     pub(super) fn relations(&self) -> impl Iterator<Item = (u64, String, char)> {
@@ -105,10 +118,7 @@ impl Rewriter<'_> {
                 let rows = TYPES.iter().map(|(oid, array, name, _)| format!("{oid},{array},'{name}'"));
                 list("oid, array_oid, name", "0,0,''", rows)
             }
-            _ => {
-                let (_, rest) = include_str!("views.sql").split_once(&format!("\nCREATE VIEW {name} AS"))?;
-                rest.split_once(';')?.0.to_owned()
-            }
+            _ => written(name)?.to_owned(),
         })
     }
 
