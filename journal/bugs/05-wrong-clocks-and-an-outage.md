@@ -12,3 +12,5 @@
 which only a minority could have decided. Where over four are gone, its operator now removes those that hold nothing.
 
 **Tests.** `machines_that_are_down_still_outvote_wrong_clocks` in `expiry.rs`, and the scenario `clocks-alone` of `tools/promises`.
+
+**Attacked.** Read only, and no hole was found. The unit test fails when peers that are down are left out again.

@@ -10,3 +10,5 @@ in each round from the open stripe as it is then. So the second round asked one 
 `Portion::name` now covers `hourly`. It takes the portion and its origin apart by patterns that name every field, so a new field does not compile until somebody has said whether the result depends on it.
 
 It costs such a query a second scan. `test_rounds_and_late_rows.py` shows it.
+
+**Attacked.** Read only: the name has every field that a result depends on.

@@ -20,3 +20,7 @@ It costs old snapshots of a replaced view, as old texts are not kept. A query th
 The catalog's state and its feed have new fields.
 
 `test_old_snapshots_and_ddl.py`, `test_remade_table_race.py`, `test_repeatable_read_does_not_count_nothing_when_its_table_is_made_anew` and the scenario `remade-tables` show it.
+
+**Attacked.** Twenty statements were asked again at an old snapshot after columns, tables and views had come and gone: stars, natural joins, aliases, unions, CTEs and views over them.
+One answer changed. A table could be called `pg_type`, and once it was dropped the name stood for the system table. A table or a view is now refused such a name
+(`test_no_name_is_taken_that_a_drop_would_give_back_to_a_system_table`). One that has it already is still read.

@@ -10,3 +10,5 @@ The query now takes a census for every one of its aggregates before it fails, as
 An aggregate whose subquery could not be answered is judged by its other tests, so it may name more than it would have needed.
 
 It costs a failing query with several aggregates one more round trip for every four of them. `Round` has a new field. `test_lost_ranges.py` shows it.
+
+**Attacked.** With five peers dead, a look-up table was read in a join, under `IN`, under `EXISTS` and above an aggregate. Each error named both tables.

@@ -7,3 +7,5 @@ A root that had read a look-up table answered from its memory while five peers w
 A hit in the root's cache asked nobody. It now takes a census of the table's stripes, as a query of a rollup does.
 
 It costs each query one round trip for each look-up table that it reads, before the join can begin. `test_remembered_lookups.py` and the scenario `nine` show it.
+
+**Attacked.** Read only, and no hole was found.

@@ -11,3 +11,5 @@ The root now asks its other relays for a census, all at once. If one finds ten f
 It costs a query that really has lost rows one more round trip, or up to 2 s if members are frozen. A relay with broken links is still asked first, so its queries wait until it has given up on the members.
 
 `test_half_cut_relay.py` and the scenario `half-cut-feeder` show it.
+
+**Attacked.** Read only, and no hole was found.

@@ -12,3 +12,5 @@ and more than four peers in all have left its pings unanswered for a second. It 
 The bytes in flight to one peer are still not bounded, and a peer that has no connection to it yet may not get one while the link is full.
 
 It costs one small frame a second on each connection that carries bulk. There is a new kind of frame. `test_narrow_link.py` shows it.
+
+**Attacked.** Read only, and no hole was found.

@@ -16,3 +16,5 @@ Only computing on secret shares would avoid that. An expression that leaves out 
 
 `test_four_losses_and_wide_keys.py`, `test_keys_and_measures_need_no_peer_that_may_see_them_all` and `outsiders_are_blind_to_the_families_evenly` show what is fixed.
 `test_a_product_of_columns_is_answered` on 14 peers, and `test_one_frozen_peer_of_twenty_fails_no_query`, show what is not, and are expected to fail.
+
+**Attacked.** None of the random queries of [bug 56](56-blind-leads.md) got `too_few_peers`. They had up to five keys, and mostly short expressions.

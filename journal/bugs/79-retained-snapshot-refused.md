@@ -13,3 +13,5 @@
 **Cost.** A few more bytes for each stripe in the catalog.
 
 **Tests.** `test_horizon.py::test_a_snapshot_whose_rows_are_all_retained_is_still_answered`, and `a_late_row_costs_only_the_snapshots_that_saw_it`.
+
+**Attacked.** Read only, and no hole was found. `a_late_row_costs_only_the_snapshots_that_saw_it` covers the ranges of snapshots; only `test_horizon.py` covers a stripe's notes. That test could wait for a count of stripes that had already gone by, and now waits for the final one.

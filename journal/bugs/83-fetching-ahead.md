@@ -11,3 +11,5 @@ from 362 and 826 to 484 and 1,496 for ad hoc queries, and from 994 and 4,028 to 
 The published results of runs with stragglers were measured with fetching ahead. The message `rebuild.advice` is gone, and `Show` has lost a field.
 
 `test_a_query_of_one_day_moves_no_values_of_other_days` shows it.
+
+**Attacked.** Read only. Nothing of fetching ahead is left in the code, and no test went with it.
