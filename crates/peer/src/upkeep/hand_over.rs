@@ -51,8 +51,9 @@ impl Peer {
             && (whole.manifest.name.id, whole.slot) == (stripe.id, offer.slot)
             && !self.holds(stripe, offer.slot)
         {
-            self.0.store.check_room_to_install(self.slot_in(&view, stripe.group).is_some()).await.ok()?;
-            let _arrival = self.make_way_for_fragment(offer.slot).await.ok()?;
+            let is_replacement = self.slot_in(&view, stripe.group).is_some();
+            self.0.store.check_room_to_install(is_replacement).await.ok()?;
+            let _arrival = self.make_way_for_fragment(offer.slot, is_replacement).await.ok()?;
             self.0.store.install(whole).await.ok()?;
             self.0.metrics.fragments_repaired.inc();
         }

@@ -84,7 +84,7 @@ impl Member {
                     let commands = abandoned.sweep(&store, &self.view, Instant::now());
                     if tidying.is_empty() {
                         let can_tell = is_settled && !self.view.lists_elsewhere(self.peer.id());
-                        let has_all = can_tell && self.tasks.is_empty();
+                        let has_all = can_tell && self.has_all();
                         tidying.push(self.peer.clone().tidy(commands, has_all));
                     }
                 }
@@ -118,6 +118,14 @@ impl Member {
         }
     }
 
+    /// Whether the peer has all that the catalog gives it. A fragment that is only moving to it does not count, since
+    /// that may be waiting for the log to be erased.
+    pub fn has_all(&self) -> bool {
+        let is_newcomer =
+            |id| self.view.stripe(id).is_some_and(|it| self.peer.slot_in(&self.view, it.group).is_none());
+        self.tasks.iter().all(|(&id, task)| task.chore == Chore::Acquire && is_newcomer(id))
+    }
+
     fn gaps(&self) -> Gaps {
         let to_close = self.tasks.iter().filter(|(_, task)| task.chore == Chore::Close);
         to_close
@@ -127,7 +135,7 @@ impl Member {
     }
 
     /// Moves to the newest view. This joins every committed piece to its stripe.
-    fn follow(&mut self) {
+    pub fn follow(&mut self) {
         let earlier = std::mem::replace(&mut self.view, self.peer.0.catalog.view());
         if self.view.recovered_at() != earlier.recovered_at() {
             self.peer.0.forgotten_slots.lock().extend(self.view.forgotten_since(&earlier, self.peer.id()));

@@ -135,13 +135,14 @@ impl Peer {
         if self.chore(view, stripe.id) != Some(Chore::Acquire) {
             return Ok(());
         }
-        self.0.store.check_room_to_install(self.slot_in(view, stripe.group).is_some()).await?;
+        let is_replacement = self.slot_in(view, stripe.group).is_some();
+        self.0.store.check_room_to_install(is_replacement).await?;
         let members = view.group(stripe.group).expect("a group outlives its stripes").members;
         let (table, group, stripes) = (stripe.table, stripe.group, vec![stripe.name()]);
         let scan =
             Scan { table, group, members, stripes, snapshot: view.snapshot(), altered: view.snapshot() };
         let began = Instant::now();
-        let arrival = self.make_way_for_fragment(slot).await?;
+        let arrival = self.make_way_for_fragment(slot, is_replacement).await?;
         let whole = self.0.reader.rebuild_fragment(&scan, slot).await?;
         let mib = whole.lanes.iter().map(|(_, symbols)| symbols.byte_len()).sum::<usize>() as f64
             / f64::from(1 << 20);

@@ -1,10 +1,12 @@
 //! Chores on whole peers in one process.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::Command;
+use catalog::{Command, Target, View};
 
 use super::chore::Chore;
+use super::member::Member;
 use crate::append::tests::Cluster;
 
 #[tokio::test]
@@ -27,4 +29,31 @@ async fn a_view_that_is_older_than_a_stripe_discards_no_fragment_of_it() {
     outsider.0.store.install(whole).await.unwrap();
     outsider.clone().perform(old, stripe.id, Chore::Discard).await.unwrap();
     assert!(outsider.0.store.has_any_of(stripe.id));
+}
+
+/// Otherwise a part of its log that it cannot read would stay, and with it whatever must be erased before that fragment comes.
+#[tokio::test]
+async fn a_peer_does_not_lack_a_fragment_that_is_only_moving_to_it() {
+    let cluster = Cluster::start(15).await;
+    let mut to = cluster.peers[0].fresh_view().await.unwrap().homes().next().unwrap().members;
+    let outsider = cluster.peers.iter().find(|peer| !to.contains(&peer.id())).unwrap();
+    // So that no detour gives it a piece.
+    assert!(
+        cluster.peers[0]
+            .propose_all(vec![Command::SetDraining { peer: outsider.id(), draining: true }])
+            .await
+    );
+    cluster.append(0, 1, 30).await.unwrap();
+    let view = cluster.peers[0].fresh_view().await.unwrap();
+    let stripe = view.all_stripes().next().unwrap();
+    to[0] = outsider.id();
+
+    let start = Command::Move { stripe: stripe.id, moves: stripe.moves, to: Target::New(to) };
+    let proposer = cluster.peers[0].clone();
+    tokio::spawn(async move { proposer.propose_all(vec![start]).await });
+    let is_moving = |view: &Arc<View>| view.stripe(stripe.id).is_some_and(|it| it.moves > stripe.moves);
+    let view = outsider.0.catalog.watch().wait_for(is_moving).await.unwrap().clone();
+    let mut member = Member::new(outsider.clone());
+    member.follow();
+    assert_eq!((outsider.chore(&view, stripe.id), member.has_all()), (Some(Chore::Acquire), true));
 }

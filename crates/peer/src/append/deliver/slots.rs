@@ -18,7 +18,7 @@ use catalog::Command;
 use host::Host;
 use layout::{AppendId, Slot, SlotSet, Snapshot, TableId};
 use parking_lot::Mutex;
-use store::{Store, StoreError};
+use store::{FragmentError, Store, StoreError};
 use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -126,13 +126,22 @@ impl Peer {
         Ok(arrival)
     }
 
-    pub(crate) async fn make_way_for_fragment(&self, slot: Slot) -> Result<Arrival<'_>, StoreError> {
+    /// `is_replacement` if the slot of that stripe is this peer's already, and so is not being taken over.
+    pub(crate) async fn make_way_for_fragment(
+        &self,
+        slot: Slot,
+        is_replacement: bool,
+    ) -> Result<Arrival<'_>, StoreError> {
         let (arrival, others) = self.0.writer.slots.arrive(slot, None);
         if let Some(others) = others {
             while self.0.writer.slots.is_arriving(&others) {
                 sleep(LOOK_AGAIN).await;
             }
-            self.clear_other_slots(slot, |_| true).await?;
+            match self.clear_other_slots(slot, |_| true).await {
+                // A segment that cannot be read stays until what it held is replaced, so that must not wait for it.
+                Err(StoreError::Fragment(FragmentError::Unreadable)) if is_replacement => {}
+                cleared => cleared?,
+            }
         }
         Ok(arrival)
     }

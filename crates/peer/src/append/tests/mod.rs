@@ -28,6 +28,8 @@ enum Syncs {
     Work,
     Hang,
     Fail,
+    /// They work, but the first record of a segment cannot be read.
+    BadSector,
 }
 
 type Switch = Arc<(Mutex<Syncs>, Condvar)>;
@@ -67,6 +69,9 @@ impl Disk for Moody<LocalDisk> {
 
 impl File for Moody<Arc<dyn File>> {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        if (offset..offset + buffer.len() as u64).contains(&100) && *self.1.0.lock() == Syncs::BadSector {
+            return Err(io::Error::other("planted"));
+        }
         self.0.read_at(buffer, offset)
     }
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

@@ -97,6 +97,28 @@ async fn a_retry_in_other_slots_erases_the_failed_attempt_first() {
     assert_eq!(cluster.slots_on_disks(&sent), [1; 14]);
 }
 
+/// The other slot's piece cannot be erased while the unreadable one is needed, which is until its stripe is repaired.
+#[tokio::test]
+async fn a_bad_sector_beside_a_dropped_piece_of_another_slot_is_repaired() {
+    let cluster = Cluster::start(14).await;
+    let (sent, home) = (cluster.record_pieces(), cluster.home().await);
+    cluster.append(0, 1, 500).await.unwrap();
+    let holder = &cluster.peers[home.members[0].0 as usize];
+    let view = holder.fresh_view().await.unwrap();
+    let (stripe, piece) = (view.all_stripes().next().unwrap(), sent.lock().values().last().unwrap().clone());
+    let staged =
+        Staged { append: AppendId(1), table: stripe.table, group: home.id, born: view.snapshot(), piece };
+    let put = Put(vec![Piece { staged, producer: None }]);
+    cluster.peers[home.members[1].0 as usize].net().call(holder.id(), put).await.unwrap();
+    assert!(holder.holds(stripe, Slot(0)) && holder.0.store.slots().len() == 2);
+
+    cluster.set(holder.id(), Syncs::BadSector);
+    _ = holder.0.store.verify(stripe.id).await;
+    assert_eq!(holder.0.store.usage().damaged, 1);
+    eventually(|| holder.holds(stripe, Slot(0))).await;
+    eventually(|| cluster.slots_on_disks(&sent) == [1; 14]).await;
+}
+
 #[tokio::test]
 async fn a_retry_of_committed_rows_in_other_slots_is_answered_and_not_stored() {
     let cluster = Cluster::start(14).await;
