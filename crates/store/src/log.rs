@@ -241,7 +241,7 @@ impl Log {
             let is_head = self.head.as_ref().is_some_and(|(head, _)| *head == segment);
             if is_sparse && (is_full || !is_head) && !self.unread.contains_key(&segment) {
                 match self.rewrite(segment, records) {
-                    Ok(()) => return Ok(true),
+                    Ok(()) => return Ok(self.delete(segment).map(|()| true)?),
                     Err(error @ StoreError::Fragment(_)) => outcome = Err(error),
                     Err(error) => return Err(error),
                 }
@@ -251,7 +251,7 @@ impl Log {
     }
 
     /// Like [`Log::reclaim`], but it leaves no byte of any other record, however few there are. Gives the slots of
-    /// the segments that have to stay as they are, since not all that is needed of them can be read.
+    /// the segments that have to stay, since they cannot be removed, or not all that is needed of them can be read.
     pub fn keep_only(&mut self, live: Vec<Arc<Record>>) -> Result<Option<SlotSet>, StoreError> {
         let (mut by_segment, mut mixed, mut left) = (by_segment(live), self.segments.clone(), None);
         mixed.retain(|segment, it| by_segment.get(segment).is_none_or(|(bytes, _)| *bytes != it.len));
@@ -261,9 +261,13 @@ impl Log {
                 true => Err(FragmentError::Unreadable.into()),
                 false => self.rewrite(segment, by_segment.remove(&segment).unwrap_or_default().1),
             };
-            match rewritten {
-                Err(StoreError::Fragment(_)) => left = Some(contents.slots.union(left.unwrap_or_default())),
-                rewritten => rewritten?,
+            let stays = match rewritten {
+                Ok(()) => self.delete(segment).is_err(),
+                Err(StoreError::Fragment(_)) => true,
+                Err(error) => return Err(error),
+            };
+            if stays {
+                left = Some(contents.slots.union(left.unwrap_or_default()));
             }
         }
         if !mixed.is_empty() {
@@ -272,7 +276,7 @@ impl Log {
         Ok(left)
     }
 
-    /// Deletes a segment, once these records of it have been written again.
+    /// Writes these records of a segment again, so that it can be deleted.
     fn rewrite(&mut self, segment: Segment, records: Vec<Arc<Record>>) -> Result<(), StoreError> {
         let mut sound = Vec::new();
         for record in records {
@@ -287,7 +291,7 @@ impl Log {
         if !sound.is_empty() {
             self.write(&sound, Purpose::Compaction)?;
         }
-        Ok(self.delete(segment)?)
+        Ok(())
     }
 
     fn delete(&mut self, segment: Segment) -> io::Result<()> {

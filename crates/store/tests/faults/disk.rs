@@ -22,6 +22,8 @@ pub struct Inode {
     pub written: Mutex<Vec<u8>>,
     /// While this is set, reads give an error.
     pub fails: AtomicBool,
+    /// While this is set, it cannot be removed.
+    pub is_stuck: AtomicBool,
     synced: Mutex<Vec<u8>>,
     fuse: Fuse,
 }
@@ -83,6 +85,7 @@ impl Disk for MemoryDisk {
         let inode = Arc::new(Inode {
             written: Mutex::default(),
             fails: false.into(),
+            is_stuck: false.into(),
             synced: Mutex::default(),
             fuse: self.fuse.clone(),
         });
@@ -101,6 +104,9 @@ impl Disk for MemoryDisk {
     /// A removal reaches the disk at once, which is the worst that it can do.
     fn remove(&self, name: &str) -> io::Result<()> {
         self.fuse.burn()?;
+        if self.names.lock().get(name).is_some_and(|file| file.is_stuck.load(Ordering::Relaxed)) {
+            return Err(io::Error::other("planted"));
+        }
         self.synced_names.lock().remove(name);
         self.names.lock().remove(name).map(drop).ok_or(ErrorKind::NotFound.into())
     }

@@ -62,6 +62,27 @@ async fn a_segment_that_stays_unreadable_goes_once_it_is_given_up() {
     assert_eq!(disk.bytes_under("log"), 0);
 }
 
+/// As with a damaged inode. A peer that stores several slots erases before it takes any piece.
+#[tokio::test]
+async fn a_segment_that_cannot_be_removed_does_not_stop_the_erasing_of_others() {
+    let (disk, dropped) = (MemoryDisk::new(), Sample::new(2, 4, &[7]));
+    Sample::new(1, 3, &[12]).commit(&open(&disk).await).await;
+    let stuck = disk.names.lock().values().next().unwrap().clone();
+    stuck.is_stuck.store(true, Relaxed);
+    disk.fail_reads(true);
+    let store = open(&disk).await;
+    store.give_up_unread().await;
+    store.put(dropped.staged[0].clone()).await.unwrap();
+    store.drop_staged(|_, _, _| true);
+    assert_eq!((store.erase_dead(Slot(3)).await, disk.names.lock().len()), (Ok(()), 1));
+
+    // One that is known to have another slot is not passed over.
+    store.put(dropped.staged[0].clone()).await.unwrap();
+    store.drop_staged(|_, _, _| true);
+    disk.names.lock().values().for_each(|file| file.is_stuck.store(true, Relaxed));
+    assert!(store.erase_dead(Slot(3)).await.is_err());
+}
+
 #[tokio::test]
 async fn a_straggler_that_cannot_be_read_keeps_its_segment() {
     let (disk, sealed, straggler) =
