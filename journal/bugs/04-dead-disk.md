@@ -15,3 +15,5 @@ A move does not wait for such a member if it keeps its slot. Files are opened fo
 It costs each peer one small read for each status. A device that dies under cached pages shows at the next write, which is at most 15 s later, and one that hangs 30 s after that. The rule for ending a move is part of how the catalog's log is applied, so that format changed.
 
 Tests: `test_dead_disk.py`, `test_passing_read_errors.py::test_a_disk_whose_reads_hang_does_not_count_as_whole`.
+
+**Attacked.** Read, and tried with the spells of [bug 3](03-passing-read-errors.md) at a grace of 3 s. Every disk came off `peers.full` again, and every stripe was whole.

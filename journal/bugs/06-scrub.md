@@ -12,3 +12,5 @@ A peer that restarts finds its place by the wall clock, and goes back two steps,
 It costs reading every byte from the device once in each period. The pages are dropped only on Linux.
 
 Tests: `test_scrub.py`, `test_rot_under_the_page_cache.py`.
+
+**Attacked.** Read only: the steps after a restart, and that every wrapper of a file passes on the dropping of pages. Nothing was found.

@@ -14,3 +14,5 @@ It costs one entry in the catalog for each open group of a peer that starts, and
 takes no piece until it has reached the catalog. A piece waits for that for up to 5 s, while its writer tries other groups.
 
 Tests: `test_appends_beside_an_emptied_disk.py`.
+
+**Attacked.** Read against old disks, late views and groups that come and go; nothing was found. The second test fails without the fix. It skips itself only if a restart takes over 11 s.

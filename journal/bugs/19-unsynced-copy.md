@@ -10,3 +10,5 @@ A start cannot tell which copy was synced, so it now keeps every copy, and reads
 It costs a few bytes of memory for each record.
 
 Test: `a_copy_that_was_never_synced_does_not_displace_a_later_one_that_was` in `crates/store/tests/faults/log.rs`.
+
+**Attacked.** Read against rewriting, erasing and a start that cannot read a segment. Its test fails if a start keeps only the first copy.

@@ -13,3 +13,5 @@ It costs a `statvfs` for each batch. A disk takes up to 8 MiB fewer rows than be
 program can still fill the disk, which then counts as a failed one.
 
 Tests: `test_full_reserve.py`.
+
+**Attacked.** Read only: who else writes to the disk, and how far the catalog's log grows between checkpoints. Nothing was found but what is said above.

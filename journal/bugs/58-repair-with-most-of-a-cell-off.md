@@ -11,3 +11,5 @@
 **Cost.** If a cell is split and both sides reach the voters, the smaller side's detector now acts too, after 20 s. All that a detector proposes is safe coming from anyone.
 
 **Tests.** `test_repair_never_starts.py::test_after_drained_peers_were_switched_off`, and `the_loss_of_most_of_a_cell_is_believed_in_the_end`.
+
+**Attacked.** Read only: a split cell whose sides both reach the voters. Marks then change every 20 s or so, and nothing is deleted on them.

@@ -12,3 +12,5 @@ The waits for closing stripes, folding detours and deleting expired rows are kep
 **Cost.** The heartbeat and its answer each have another field.
 
 **Tests.** `test_repair_never_starts.py::test_while_one_peers_link_comes_and_goes`, and `a_new_detector_gives_nobody_a_new_grace`.
+
+**Attacked.** Read only: counts from a stale view, and waits for expiry that are kept across turns. The worst is a repair that begins early.

@@ -11,3 +11,5 @@ A fragment of a slot that the peer has already may now take the reserve down to 
 It costs one empty file made and removed for each repair.
 
 Test: `test_repair_at_the_cap.py`.
+
+**Attacked.** Read only. Nothing was found.

@@ -13,3 +13,7 @@ not cost every voter its log. Files are opened for reading only. A disk that tak
 It costs a second name for fragments, which earlier programs pass over. A damaged inode stays until the file system is checked, and a voter that has one among its catalog's files cannot vote until then.
 
 Tests: `test_dead_disk.py` (the flipped inode, the frozen file system), `crates/store/tests/faults/read_errors.rs`, `crates/catalog/src/files.rs`.
+
+**Attacked.** Every file of a voter and of another member was made unopenable at once: both started, were repaired, and outlived four further losses. The test in `files.rs` fails if the error is
+fatal, and if the trial is ignored. But a segment that could not be removed failed all erasing, so a peer with several slots never took a piece again. It now counts like one that cannot be read
+(`a_segment_that_cannot_be_removed_does_not_stop_the_erasing_of_others`).

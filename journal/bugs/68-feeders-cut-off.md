@@ -11,3 +11,6 @@
 **Cost.** If the voters themselves are gone, peers with waiting requests now call them after a few seconds, and not after 30. A query that is relayed by such a feeder can still lose 2.5 s.
 
 **Tests.** `test_feeders_cut_off.py`, and the scenario `feeders-cut-off`.
+
+**Attacked.** The fix was read only. The test's set-up is not left to chance, since voters, cells and feeders follow from the ids. But in one start of three a peer that had gone round its
+feeders passed for a fourth one, which would have failed the test. It now waits until that has passed.

@@ -11,3 +11,5 @@
 **Cost.** One more hop while the link is broken.
 
 **Tests.** `test_link_to_the_leader.py`.
+
+**Attacked.** The peer that could not reach the leader was a voter itself, and was also restarted behind the broken link. No append took over 1.1 s, and each was counted at once.

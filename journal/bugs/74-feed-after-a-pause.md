@@ -13,3 +13,5 @@
 **Left.** A whole view must fit into a message as well. Views and labels are bounded, but the number of tables is not. That was read, and has not been seen.
 
 **Tests.** `test_feed_after_a_pause.py`.
+
+**Attacked.** The paused peer was a voter. It caught up with all 230 changes, and the catalog was robust again.

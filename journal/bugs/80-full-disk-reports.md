@@ -11,3 +11,5 @@ The room is now checked at the start, whenever the log is tidied, and with each 
 It costs a new kind of receipt between peers.
 
 Tests: `test_full_disk_reports.py`.
+
+**Attacked.** Read only, but for the tests' new set-up, with which both still fail without the fix.

@@ -9,3 +9,5 @@ Only a failed write removed it. Now a start does too, and so does any other fail
 It costs nothing.
 
 Test: `test_unfinished_fragment.py`.
+
+**Attacked.** Read only. Nothing was found.

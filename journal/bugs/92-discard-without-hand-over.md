@@ -10,3 +10,5 @@ A chore is now begun anew when the stripe enters or leaves the view, and nothing
 It costs nothing.
 
 Test: `crates/peer/src/upkeep/tests.rs`.
+
+**Attacked.** Read only, with each line of [deleting.md](../deleting.md) beside the code. Nothing deletes pieces or fragments but what is listed there.
