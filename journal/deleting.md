@@ -9,7 +9,7 @@ A piece that leaves the store's index is *dead*, and its bytes go when the log i
 
 | where | what goes | why it is safe |
 | --- | --- | --- |
-| `upkeep::staged::drop_doomed` | a piece whose append never committed | The view is of the piece's cell, is no older than the piece, and shows its group closed or its floor raised, so it cannot commit later. A piece that the view has in an unsealed stripe is kept, also behind a gap ([bug 3](bugs/03-passing-read-errors.md)). `recover` raises every floor, so giving up that entry does not revive the piece |
+| `upkeep::staged::drop_doomed` | a piece whose append never committed | The view is of the piece's cell, is no older than the piece, and shows its group closed or its floor raised, so it cannot commit later. A piece that the view has in an unsealed stripe is kept, also behind a gap ([bug 3](bugs/03-passing-read-errors.md)), unless the stripe has had its file here, sound or not. `recover` raises every floor, so giving up that entry does not revive the piece |
 | `Store::seal` | the pieces of a closed stripe | The file matches the encoder's digest, and it and its name are synced, before they leave the index |
 | `Store::install` | whatever was here of the stripe | The same. A fragment of another slot is first reported to the catalog, which then gives the peer no second one |
 | `Index::stage_synced`, `Log::rewrite` | an earlier copy of a record | The new copy has just been synced. A start, which cannot know that, keeps all copies ([bug 19](bugs/19-unsynced-copy.md)) |
