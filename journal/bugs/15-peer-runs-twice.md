@@ -9,6 +9,7 @@ Nothing noticed two processes with one id, and two majorities of nine voters may
 
 - Two quorums now share five voters (bug 1), so an id that runs twice counts as one of the four bad disks.
 - A voter grants a candidate's vote of one term only once. Otherwise both processes could lead the same term.
+- A leader that hears of a later term won under its own id steps down. openraft would take the victory for its own, and lead that term too.
 - The latest snapshot is still read from a plain majority. So a voter gives marks only for a roster that has its own address.
 - A process that finds its id listed at another address dials it. If a process with its id answers, it ends, and says why. If not, it joins again.
   A new process also tells the one at its address in the roster to end, since a leader would never get the `Join` of its own id.
@@ -20,3 +21,6 @@ A voter that restarts at another address is ready only once the leader has put t
 advertise the very same address are not told apart, and two that are both restarted for ever end each other in turn.
 
 Tests: `test_peer_started_twice.py`. The single vote and the marks' address are argued, and no test forces their races.
+
+**Attacked.** The leader was paused, started a second time, and woken. That broke the first fix: the later process had won a term, the earlier took it over from a
+follower's refusal, and both led it for good with different logs. It is mended in `voter/transport.rs`, and shown by the test's case `the leader, paused`.

@@ -84,6 +84,13 @@ impl Line {
         let reply = self.node.within(limit, self.node.call(self.to, request)).await.ok().flatten();
         reply.ok_or_else(|| Unreachable::from_string(format!("{} does not answer", self.to)))
     }
+
+    /// A follower's vote, as a leader that sent `own` may take it. Another process with this id may have won a later
+    /// term. openraft would take that victory for its own, and both would write different entries under the same ids.
+    fn disown(&self, mut theirs: Vote, own: Vote) -> Vote {
+        theirs.committed &= theirs == own || theirs.leader_id.node_id != self.node.me().0;
+        theirs
+    }
 }
 
 impl RaftNetworkFactory<Types> for Transport {
@@ -104,7 +111,11 @@ impl RaftNetworkV2<Types> for Line {
         it: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Sent<AppendResult<Types>> {
-        Ok(self.send(MESSAGE_LIMIT, Append(it)).await?.map_err(Into::into))
+        let own = it.vote;
+        Ok(self.send(MESSAGE_LIMIT, Append(it)).await?.map_err(|refusal| match refusal {
+            StreamAppendError::HigherVote(it) => StreamAppendError::HigherVote(self.disown(it, own)).into(),
+            conflict => conflict.into(),
+        }))
     }
 
     async fn pre_vote(&mut self, it: VoteRequest<Types>, _: RPCOption) -> Sent<VoteResponse<Types>> {
@@ -131,7 +142,9 @@ impl RaftNetworkV2<Types> for Line {
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         tokio::select! {
-            reply = self.send(CHECKPOINT_LIMIT, Install(vote)) => Ok(reply?),
+            reply = self.send(CHECKPOINT_LIMIT, Install(vote)) => {
+                Ok(SnapshotResponse::new(self.disown(reply?.vote, vote)))
+            }
             closed = cancel => Err(closed.into()),
         }
     }
