@@ -75,9 +75,10 @@ impl Catalog {
         Ok(Catalog(node))
     }
 
-    /// Tells it of a peer that has called. If this one knows of no cluster, that peer does, and its seeds may all be gone.
+    /// Tells it of a peer that has called. Until this one has a view it knows only its seeds and the voters on its disk,
+    /// who may all be gone.
     pub fn was_called_by(&self, peer: PeerId) {
-        if self.0.roster().is_none() {
+        if self.view().snapshot == Snapshot(0) {
             self.0.informant.send_replace(Some(peer));
         }
     }
