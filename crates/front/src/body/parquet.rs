@@ -5,7 +5,7 @@
 //! the peer's. The rows pass through pipes only, and the child may not dump core: no disk sees a record.
 //! The child writes nothing until it knows that all the rows fit, so a file that is refused costs the peer no memory.
 
-use std::io::{self, Read, Write};
+use std::io::{self, BufReader, Read, Write};
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Stdio, exit};
 use std::sync::Arc;
@@ -23,6 +23,7 @@ use parquet::arrow::arrow_reader::{
 };
 use parquet::basic::Type;
 use parquet::errors::ParquetError;
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
 use parquet::file::reader::ChunkReader;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Command;
@@ -92,6 +93,9 @@ pub async fn to_arrow(file: Bytes) -> io::Result<Result<Bytes, BodyError>> {
 /// outside the years 1677 to 2262.
 pub fn open<T: ChunkReader + 'static>(file: T) -> Result<ParquetRecordBatchReaderBuilder<T>, ParquetError> {
     let mut metadata = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?;
+    if is_several_files(&file, metadata.metadata())? {
+        return Err(ParquetError::General("it is several files in one; send each by itself".into()));
+    }
     let stored = metadata.parquet_schema().root_schema().get_fields();
     let widened = |(field, stored): (&Arc<Field>, &Arc<parquet::schema::types::Type>)| match field.data_type()
     {
@@ -108,6 +112,31 @@ pub fn open<T: ChunkReader + 'static>(file: T) -> Result<ParquetRecordBatchReade
         metadata = ArrowReaderMetadata::try_new(metadata.metadata().clone(), options)?;
     }
     Ok(ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata))
+}
+
+/// The library would read the first file by the last one's footer, which works if they are laid out alike. The end of
+/// one and the start of the next then lie in the bytes that this footer says nothing of.
+fn is_several_files(file: &impl ChunkReader, metadata: &ParquetMetaData) -> Result<bool, ParquetError> {
+    const JOINT: u64 = u64::from_be_bytes(*b"PAR1PAR1");
+    // An index quotes values, which may be those very bytes.
+    let end_of = |column: &ColumnChunkMetaData| {
+        let (start, length) = column.byte_range();
+        let index = column.column_index_offset().zip(column.column_index_length());
+        let index_end = index.map_or(0, |(start, length)| start.saturating_add(length.into()).max(0));
+        start.saturating_add(length).max(index_end as u64)
+    };
+    let end = metadata.row_groups().iter().flat_map(|group| group.columns()).map(end_of).max().unwrap_or(0);
+    let mut footer_length = [0; 4];
+    file.get_read(file.len() - 8)?.read_exact(&mut footer_length)?;
+    let footer = (file.len() - 8).saturating_sub(u32::from_le_bytes(footer_length).into());
+    let mut latest = 0;
+    for byte in BufReader::new(file.get_read(end.min(footer))?.take(footer.saturating_sub(end))).bytes() {
+        latest = latest << 8 | u64::from(byte?);
+        if latest == JOINT {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// The child's `main`.
