@@ -124,6 +124,9 @@ impl Unbound {
                 "+" if self.type_among(operands, around)? == Some(TIMESTAMP) => {
                     all(Some(ValueType::Interval.arrow()))
                 }
+                "*" if self.type_among(operands, around)? == Some(ValueType::Interval.arrow()) => {
+                    all(Some(DataType::Float64))
+                }
                 name if name.starts_with(char::is_alphabetic) => {
                     let argument = |place| argument_type(name, place, operands.len()).map(|ty| ty.arrow());
                     (0..operands.len()).map(argument).collect()
@@ -173,7 +176,9 @@ impl Unbound {
             None => types.get(&place).unwrap_or(&DataType::Utf8),
         };
         // It will be sent as a NUMERIC, and the columns must be described as they will be then.
-        let ty = if *ty == HUGEINT { &NUMERIC } else { ty };
+        // The type of `0.5` has no room for a 1.
+        let is_fraction = matches!(*ty, DataType::Decimal128(digits, places) if digits as i8 == places);
+        let ty = if *ty == HUGEINT || is_fraction { &NUMERIC } else { ty };
         Ok(lit(if ty.is_numeric() { ScalarValue::new_one(ty)? } else { ScalarValue::try_from(ty)? }))
     }
 }
