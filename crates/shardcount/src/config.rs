@@ -454,7 +454,7 @@ impl ConfigDir {
     }
 
     /// Writes the files with these settings. If `data` has been moved, the directories in it go along. A `dir` that the
-    /// operator has chosen stays.
+    /// operator has chosen elsewhere stays.
     pub fn tune(
         &self,
         mut files: Vec<PeerFile>,
@@ -465,12 +465,15 @@ impl ConfigDir {
         for file in &mut files {
             tuning.apply(file);
             let usual = data.join(file.name());
-            let has_moved = match &earlier {
-                Some(earlier) => file.dir == earlier.join(file.name()),
-                None => !file.dir.exists() && usual.exists(),
+            let moved = match &earlier {
+                Some(earlier) if file.dir == earlier.join(file.name()) => Some(usual),
+                Some(earlier) => {
+                    file.dir.strip_prefix(earlier).ok().map(|rest| data.join(rest)).filter(|dir| dir.exists())
+                }
+                None => (!file.dir.exists() && usual.exists()).then_some(usual),
             };
-            if has_moved {
-                file.dir = usual;
+            if let Some(dir) = moved {
+                file.dir = dir;
             }
             write_secret(&self.path(file.peer.id), file)?;
         }
