@@ -66,11 +66,14 @@ impl Producer {
         let table = self.peer.table(&self.table).await?;
         let sequence = match self.sequence {
             Some(sequence) => sequence,
-            None => self.first_sequence(&table).await?,
+            None => first_sequence(|sequence| self.append_nothing(&table, sequence)).await?,
         };
         self.sequence = Some(sequence);
         let (rows, misfit) = record::rows(batch, &table.schema.arrow());
         misfit.into_iter().for_each(|why| self.warn(&Error::BadRows(why.to_string())));
+        // One sender with a wrong clock must not get the others' records refused.
+        let (rows, closed) = self.peer.without_closed_times(&table, rows);
+        closed.iter().for_each(|error| self.warn(error));
         match self.peer.append(&table, rows, Some((self.name.clone(), sequence))).await {
             Err(error @ (Error::BadRows(_) | Error::TooLarge(_))) => {
                 self.warn(&error);
@@ -79,18 +82,6 @@ impl Producer {
             }
             outcome => outcome,
         }
-    }
-
-    /// One that no earlier run has sent rows under. Each run sends them only under the sequence after a committed one.
-    async fn first_sequence(&self, table: &Arc<Table>) -> Result<u64, Error> {
-        // The refusal of the lowest sequence names the latest.
-        let latest = match self.append_nothing(table, 0).await {
-            Err(Error::StaleSequence { latest }) => latest,
-            first => first.map(|_| 0)?,
-        };
-        // The one after it may still be on its way from before the restart. This shuts it out.
-        self.append_nothing(table, latest + 2).await?;
-        Ok(latest + 3)
     }
 
     async fn append_nothing(&self, table: &Arc<Table>, sequence: u64) -> Result<Ack, Error> {
@@ -102,6 +93,54 @@ impl Producer {
         if self.warned.is_none_or(|warned| warned.elapsed() >= WARN_EVERY) {
             self.warned = Some(Instant::now());
             tracing::warn!(table = self.table, code = error.code(), %error, "a listener cannot append");
+        }
+    }
+}
+
+/// One that no earlier run has sent rows under. Each run sends them only under the sequence after a committed one.
+async fn first_sequence<F>(append_nothing: impl Fn(u64) -> F) -> Result<u64, Error>
+where
+    F: Future<Output = Result<Ack, Error>>,
+{
+    // The refusal of the lowest sequence names the latest.
+    let latest = match append_nothing(0).await {
+        Err(Error::StaleSequence { latest }) => latest,
+        first => first.map(|_| 0)?,
+    };
+    // The one after it may still be on its way from before the restart. This shuts it out.
+    append_nothing(latest + 2).await?;
+    Ok(latest + 3)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use layout::Snapshot;
+
+    use super::*;
+
+    /// Each run ends while its first batch is on its way to the catalog, where it arrives during the next run.
+    #[tokio::test]
+    async fn no_run_takes_the_sequence_of_a_batch_that_outlasts_a_restart() {
+        for arrives_at_step in 0..3 {
+            let (latest, mut on_its_way) = (Cell::new(7), 8);
+            for _ in 0..3 {
+                let step = Cell::new(0);
+                let append_nothing = |sequence| {
+                    if step.replace(step.get() + 1) == arrives_at_step {
+                        latest.set(latest.get().max(on_its_way));
+                    }
+                    latest.set(latest.get().max(sequence));
+                    std::future::ready(match latest.get() {
+                        latest if latest > sequence => Err(Error::StaleSequence { latest }),
+                        _ => Ok(Ack { snapshot: Snapshot(1), rows: 0 }),
+                    })
+                };
+                let first = first_sequence(append_nothing).await.unwrap();
+                assert!(first > on_its_way && first > latest.get());
+                on_its_way = first;
+            }
         }
     }
 }

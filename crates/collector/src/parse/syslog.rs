@@ -32,7 +32,10 @@ pub fn parse(bytes: &[u8], arrival: Arrival) -> Option<Record> {
         Some(time) => Time::from_micros(time.timestamp_micros().into())?,
         None => arrival.time,
     };
-    let (data, message) = data_and_text(text.trim_end(), &parsed);
+    // The library forgets the host of `host - text`.
+    let is_nameless = parsed.protocol == Protocol::RFC3164 && parsed.hostname.or(parsed.appname).is_none();
+    let (data, message) =
+        if is_nameless { (String::new(), rest) } else { data_and_text(text.trim_end(), &parsed) };
     let message = Message {
         host: parsed.hostname.map(String::from),
         app: parsed.appname.map(String::from),

@@ -5,11 +5,24 @@
 
 use std::ops::Range;
 
-use arrow::array::{AsArray, RecordBatch, TimestampMicrosecondArray};
+use arrow::array::{AsArray, BooleanArray, RecordBatch, TimestampMicrosecondArray};
+use arrow::compute::filter_record_batch;
 use catalog::{Retention, View};
 use layout::Table;
 
-use crate::Error;
+use crate::{Error, Peer};
+
+impl Peer {
+    /// The rows that would not be refused for their times, and why if that is not all of them.
+    pub fn without_closed_times(&self, table: &Table, rows: RecordBatch) -> (RecordBatch, Option<Error>) {
+        let (times, view) = (Times::of(table, &rows), self.0.catalog.view());
+        let (Err(why), Some((_, column))) = (times.check(&view), &times.column) else { return (rows, None) };
+        let closed = times.closed(&view);
+        let is_open = |time: Option<i64>| Some(time.is_none_or(|time| !closed.contains(&time)));
+        let open = filter_record_batch(&rows, &column.iter().map(is_open).collect::<BooleanArray>());
+        (open.expect("there is a flag for each row"), Some(why))
+    }
+}
 
 pub(super) struct Times<'a> {
     table: &'a Table,
