@@ -12,10 +12,14 @@ A refusal for the name, or for want of room, is remembered, so that a late secon
 Separate sequences for each token would refuse nobody. But a sender that replays its spool under a new token would then store it twice, without a word.
 
 A listener that restarted twice could take a new batch for a retry, since two runs chose the same first sequence. Each run now commits an empty append first.
-That race was found by reading, and has no test of its own.
+That race was found by reading. Its test, in `collector/src/deliver.rs`, plays the catalog.
 
 **Cost.** While a token is replaced, its senders are refused until the old one is revoked. A load cannot be resumed under a second valid token. A producer's
 rows are hashed once. A commit and a producer's record are 8 bytes longer, which changes the messages and the catalog's files.
 
 **Tests.** `test_shared_producer_names.py`, the first two of `test_lesser_and_revoked.py`, `a_producer_passes_to_another_token_only_once_its_own_is_revoked`
 in the catalog, and the scenario `shared-names`.
+
+**Attacked.** The same 1,003 rows with NULLs were retried under a new token in 17 forms of CSV, Arrow and Parquet (sliced, in small batches, as views and dictionaries, in another order of
+columns). Each got the first reply, and nine near misses got `stale_sequence`. The digest is of rows that the peer has built itself, so a body's buffers cannot matter. The same
+rows in another order are other rows.

@@ -10,3 +10,5 @@ A name with that character is now `bad_request`. That also refuses a name in whi
 **Cost.** No producer can have U+FFFD in its name.
 
 **Tests.** `test_producer_names.py`, and the last of `test_body_values.py`.
+
+**Attacked.** Read only. Nothing found.

@@ -15,3 +15,5 @@ reply, `timeout` or `no_quorum` is reported as an unknown outcome. `load --creat
 still arrive later, as any request over HTTP may.
 
 **Tests.** `test_sql_command.py::test_a_drop_that_was_answered_...`, and the tests of DDL in `crates/client/src/tests.rs`.
+
+**Attacked.** Read only, with the race's timers and the places that give `overloaded`. Nothing found, but that DDL which an administrator kills is not called an unknown outcome.

@@ -13,3 +13,5 @@ comment, and a carriage return did not end a `--` comment. What is left open now
 **Cost.** None.
 
 **Tests.** The two tests of comments in `test_sql_command.py`, and those of `crates/script`.
+
+**Attacked.** Read only, against PostgreSQL's rules for strings and comments. Nothing found in what a peer accepts as one string.

@@ -16,3 +16,5 @@ warns of DDL that stays.
 follows with `Flush`.
 
 **Tests.** The first four in `test_postgres_transactions.py`.
+
+**Attacked.** Twenty spellings of `DROP` and of a retention after `BEGIN`, with odd spaces, comments and letters. None took effect.

@@ -17,3 +17,5 @@ end, and its marks derive from it, so that `--resume` is refused on another tabl
 marker, so one that is cut exactly between two batches is a whole stream, as CSV that is cut at the end of a line is a whole file.
 
 **Tests.** `test_load_losses.py`.
+
+**Attacked.** Two Parquet files in one, laid out alike, were taken for the first, by `load` and over HTTP. They are now refused (`test_body_values.py::test_two_parquet_files_...`).

@@ -13,3 +13,6 @@ cluster.
 **Cost.** One more file in `config/`.
 
 **Tests.** The first two in `test_peer_files.py`.
+
+**Attacked.** A `dir` that was edited to another place inside `DIR` stayed behind when `DIR` was moved, and the peers founded an empty cluster. It now goes along
+(`test_peers_find_their_data_when_the_whole_directory_has_moved[edited]`).

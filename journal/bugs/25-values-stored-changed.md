@@ -10,3 +10,5 @@ Both ways in now open Parquet with `body::parquet::open`, which asks for microse
 **Cost.** A big-endian stream is `bad_rows`. Pages with checksums are hashed.
 
 **Tests.** The first three of `test_body_values.py`.
+
+**Attacked.** Times of 96 bits in the year 9999, with a zone, another unit or a dictionary in Arrow's schema. All were stored exactly, but for the dictionary, which is refused as damaged.

@@ -12,3 +12,6 @@ Otherwise it is `VARCHAR`.
 **Cost.** A column of true numbers that has both `1` and `1.0` becomes text. The guess still sees only the first append's rows.
 
 **Tests.** `test_load_losses.py::test_a_table_that_is_guessed_...`.
+
+**Attacked.** Ten pairs of near values. Only spellings of one value merge (`0` and `-0`, and in JSON `0.1` and `0.10000000000000001`), and times within one microsecond. Unquoted numbers of JSON
+that a double would round get a `VARCHAR`, which refuses them, so such a table must be made by hand.

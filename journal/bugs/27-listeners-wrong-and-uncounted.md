@@ -20,3 +20,6 @@ A flow that names no sampler and comes before its exporter's first announcement 
 **Cost.** An exporter that names a sampler and never announces its rate has all its flows dropped and counted. Sets and samples are copied once.
 
 **Tests.** `test_listener_losses.py`, and four in `collector/src/parse/tests.rs`.
+
+**Attacked.** Of 30,000 odd messages, those like `Jan  4 09:15:00 host - text` lost their host. All of such a message is now its text. And once a retention had been lifted or lengthened, one record
+from before the horizon (bug 8) had its whole batch refused. It is now left out by itself. Both have tests in `test_listener_losses.py`. Flows were read only.

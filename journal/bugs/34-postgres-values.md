@@ -18,3 +18,6 @@ ask its question in other words. Where PostgreSQL too says `integer`, as in `n >
 `ts - $1` and `FILTER (WHERE $1)`, are still described as text, so asyncpg refuses other values there until they are cast.
 
 **Tests.** `test_postgres_answers.py`.
+
+**Attacked.** Some 80 places of a parameter were described, and none is an integer where PostgreSQL's is not. But one beside a constant below 1, as in `$1 * 0.5`, could not be described at all,
+and the factor of an interval was text. Both are mended, with cases in `test_a_fraction_is_not_cut_off_a_parameter`.

@@ -13,3 +13,5 @@ nothing for the rest of its message.
 **Cost.** A session that never ends its transaction, as psycopg does by default, keeps one `now()`. So it does with PostgreSQL.
 
 **Tests.** Those of `repeatable_read` in `test_postgres_transactions.py`.
+
+**Attacked.** Read only. Nothing found.

@@ -13,3 +13,5 @@ facts.
 
 **Tests.** `test_an_answer_says_from_when_it_has_rows` in `test_postgres_answers.py` and `test_sql_command.py`, `test_console_horizon.py`,
 and the scenario `postgres-horizon`.
+
+**Attacked.** Read only, the port and the shell. Nothing found.

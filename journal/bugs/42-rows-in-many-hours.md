@@ -14,3 +14,6 @@ the lines of a build but its rows, and nothing at all those of a single stripe.
 **Cost.** The last two limits. A stripe with a row from a very wrong clock is built by itself.
 
 **Tests.** The two about hours and buckets in `test_hostile_appends.py`.
+
+**Attacked.** The test's case `hours` was run 44 times on a crowded machine, and peaked at 214 to 228 MiB. That is the allocator's ceiling of 224, above which it gives freed pages back.
+What was in use was mostly under 145 MiB, and 209 at most, when sampled. A builder asks for no room before it codes its sheets.

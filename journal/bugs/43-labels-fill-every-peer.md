@@ -10,3 +10,5 @@ spent. The definitions of rollups had no cap either, and have one of 16 MiB.
 **Cost.** Beyond about 45,000 labels in a table, or 90,000 in all, new strings are stored as they are: more disk, and slower scans. `DROP TABLE` gives the room back.
 
 **Tests.** `test_labels_do_not_fill_every_peer_for_good` in `test_hostile_appends.py`, and `the_definitions_of_rollups_do_not_fill_every_peer` in the catalog.
+
+**Attacked.** Read only. Nothing found.

@@ -10,3 +10,5 @@ a stripe by itself, and the limit on its rows' size bounds that.
 **Cost.** A table of over 41 columns has more and smaller stripes: with 512 columns, one for 20,000 rows. A raised `--stripe-rows` meets this limit with fewer columns.
 
 **Tests.** `test_memory_of_sealing.py`, and the one of sealing in `test_hostile_appends.py`.
+
+**Attacked.** Read only. Nothing found.

@@ -12,3 +12,5 @@ A scan asks for room before it reads more strings than a usual stripe has, and a
 **Tests.** `test_memory_of_long_strings.py`, `test_long_strings.py`, and the one of a long string in `test_hostile_appends.py`. The scans in `test_long_strings.py`
 were of one string of 60 MiB, which is now refused. They are of as many bytes in the longest strings, with nearly as many bytes in a slice as is allowed.
 They guard that limit, and passed before the fix too.
+
+**Attacked.** Four bodies full of long strings were scanned by eight queries at once, of four kinds, also with four peers dead. The answers were right or `overloaded`, and no peer passed 231 MiB.

@@ -14,3 +14,5 @@ four times the room. From 64 MiB it is alone in that budget. One such append may
 
 **Tests.** `test_string_views.py`, the first of `test_costly_bodies.py`, and in `test_hostile_appends.py` those of a few hundred bytes, of hundreds of columns and of a
 large dictionary.
+
+**Attacked.** Read, and ordinary views, dictionaries with NULLs and compressed batches were appended. Nothing found.

@@ -10,3 +10,5 @@ The peer now reads both pipes together, to their ends, and gives up on a child a
 **Cost.** None.
 
 **Tests.** The tests of a long error in `test_costly_bodies.py` and `test_hostile_appends.py`.
+
+**Attacked.** Read only. Nothing found.

@@ -15,3 +15,5 @@ its client or its timeout.
 
 **Tests.** `test_lesser_and_revoked.py::test_a_revoked_administrator_...`,
 `test_postgres_sessions.py::test_a_revoked_token_gets_no_more_rows_from_its_cursor`.
+
+**Attacked.** Read only, the PostgreSQL port's part. Nothing found.

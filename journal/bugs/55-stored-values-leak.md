@@ -16,3 +16,5 @@ covers the files that were there.
 
 **Tests.** The two of `stored_value` in `test_lesser_and_revoked.py`, and
 `test_peer_files.py::test_no_other_user_can_enter_a_peers_directory`.
+
+**Attacked.** Read only, the commands, the port and the files' modes. Nothing found.

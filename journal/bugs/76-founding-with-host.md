@@ -19,3 +19,5 @@ With a copy of `config/`, however old, the founder returns (bug 77).
 
 **Tests.** `test_founding_with_host.py`.
 `test_a_founder_returns_from_an_empty_directory` is expected to fail.
+
+**Attacked.** Read only. Nothing found.

@@ -14,3 +14,5 @@ reaches the catalog, and needs an administrator's token that is still valid. Two
 still collide.
 
 **Tests.** `test_peer_files.py::test_a_backup_of_the_plan_...`, `test_founding_with_host.py::test_a_founder_returns_...`.
+
+**Attacked.** Read only. Nothing found.
