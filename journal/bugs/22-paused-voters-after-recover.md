@@ -2,18 +2,27 @@
 
 **Partly fixed.**
 
-Paused voters were given up by `recover`, woke, and were a majority of their old roster. Queries at them missed acknowledged appends.
+**How it showed.** Paused voters were given up by `recover`, woke, and were a majority of their old roster. Queries at them missed acknowledged appends.
 
-A voter answered for its roster however long it had been away.
+**Cause.** A voter answered for its roster however long it had been away.
 
-It now gives marks only under a lease of 5 s, and a recovery waits that long after its claim (`catalog/src/voter/lease.rs`). A leader renews leases while it has a quorum
-and a lease of its own. Otherwise a voter asks the arbiters, over half of which have taken any claim, and only after 10 s in vain is a quorum enough. Acknowledgements need marks too.
+**Fix.** It gives marks only under a lease of 5 s, and a recovery waits that long after its claim (`catalog/src/voter/lease.rs`). Acknowledgements need marks too.
+At first a quorum of voters could renew its own lease, so nine that were cut off together went on. Now every lease rests on the arbiters. The leader asks them, and the
+others borrow what is left of its lease. A voter that runs low tries the other way too.
 
-`recover` takes 5 s longer. Each voter calls the leader once a second. With no leader that can commit, queries need half of the peers to answer, and get `no_quorum`
-otherwise. With over half of the peers off, 5 s without a leader cost some 10 s more.
+The arbiters are two panels of up to 127 (`claim.rs`): one drawn from all peers, and one from those that are up and not drained. Half of either give a lease, and a
+claim takes over half of each, so the two meet. The second panel keeps peers that were drained, or died one by one, from stopping the catalog. A leader without a lease commits
+nothing but joins, or its side would mark the rest as down and so make a panel of its own. A recovery's log may be older than the old voters', so it also needs
+the panels of the newest view that any of its arbiters has.
 
-One case is left: nine old voters that reach each other, and for 10 s not one of the peers that took part in the recovery. To them that is the same as over half of the
-peers being off, which so far does not stop the catalog. Granting leases only by the arbiters would close it, and stop every request while half of the peers are off. That has not been tried. The lease also trusts the monotonic
-clock to go on during a pause, which it does not on a machine that is suspended.
+**Cost.** If over half of the peers go out at once, every request gets `no_quorum` until enough are back, even with all voters alive. Nor can those peers be marked down, drained or
+removed meanwhile. `recover` takes 5 to 7 s longer, and also needs over half of the peers that were last up. The leader makes a small call to each arbiter once a second, and each
+voter one to the leader. The messages are new.
 
-Test: `test_voters_that_were_only_paused_give_no_answer_from_the_old_catalog` in `test_after_recover.py`, with seven paused and with nine. The test after it shows what is left, and is expected to fail.
+**What is left.** The panels need not meet if the recovery knows nothing of the old voters' own: many peers came or went after its log, and every peer on its side that had
+heard of that has been restarted, since views are not stored. So it is with changes that nobody on that side can have heard of: those in the 5 s after a cut, and peers that join
+the old voters later. To close it, a panel would have to count only once half of the one before had it on disk, and an emptied disk would still forget.
+The lease also trusts the monotonic clock to go on during a pause, which it does not on a machine that is suspended.
+
+**Tests.** The first four in `test_after_recover.py`: voters that are paused, paused and then alone, cut off alive, and ahead of the recovered log. The last one's case
+`forgotten` shows what is left, and is expected to fail.

@@ -48,7 +48,7 @@ use self::quorum::{FEWEST_VOTERS, Members};
 use self::replica::{Machine, Replica};
 pub(crate) use self::seat::Seat;
 use self::transport::Transport;
-use crate::command::{Proposal, Verdict};
+use crate::command::{Command, Proposal, Verdict};
 use crate::files;
 use crate::node::Node;
 use crate::propose::{Pending, Queue};
@@ -232,7 +232,14 @@ impl Voter {
     async fn commit(&self, node: &Node, batch: Vec<Pending>) -> Option<()> {
         node.roster().filter(|roster| roster.voters.len() >= FEWEST_VOTERS)?;
         let wanted = batch.into_iter().filter(|pending| !pending.reply.is_closed());
+        // Voters that are cut off must not mark the rest as down, and so get a lease without them. But an arbiter that has
+        // moved can be asked only once it has joined.
+        let leased = self.lease.holds();
+        let wanted = wanted.filter(|it| leased || matches!(it.proposal.command, Command::Join { .. }));
         let (proposals, replies): (Vec<_>, Vec<_>) = wanted.map(|it| (it.proposal, it.reply)).unzip();
+        if proposals.is_empty() {
+            return None;
+        }
         let (mark, verdicts) = self.write(node, &proposals).await?;
         node.within(WRITE_LIMIT, node.spread_mark(mark)).await.ok()?;
         for (reply, verdict) in replies.into_iter().zip(verdicts) {

@@ -53,7 +53,7 @@ pub enum OverruleError {
     )]
     Overtaken,
     #[error(
-        "over half of the peers must answer, or the others could recover too; start more, with empty disks if need be"
+        "over half of the peers must answer, and of those that were last up, or the others could go on too; start more, with empty disks if need be"
     )]
     TooFewPeers,
     #[error("the catalog did not start on this peer; see its log, and run this again at another")]
@@ -70,8 +70,8 @@ impl Node {
         if self.within(chance, self.commit_something()).await.is_ok() {
             return Err(OverruleError::NotNeeded);
         }
-        let arbiters = self.arbiters(&self.best_state(&heard).await?);
-        heard = self.survey_members(self.seeds().chain(heard.into_keys()).chain(arbiters.clone())).await;
+        let arbiters = self.arbiters_of_recovery(&self.best_state(&heard).await?).await;
+        heard = self.survey_members(self.seeds().chain(heard.into_keys()).chain(arbiters.all())).await;
         let mut state = self.best_state(&heard).await?;
         let (source, ledger, vote) = best(&heard).ok_or(OverruleError::NoLog)?;
         let silent = ledger.silent(&heard).into_iter().collect();

@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 
 use super::image::{Checkpoint, Image, Parcels};
+use super::lease::Vouch;
 use super::rejoin::{Permit, Waiting};
 use super::survey::{Ledger, Seated, Survey};
 use super::{LogId, Voter, fence, log, transport};
@@ -75,9 +76,11 @@ impl Node {
         self.serve(Node::answer_fetch);
         self.serve(Node::answer_barrier);
         self.serve(Node::answer_claim);
+        self.serve(Node::answer_panels);
         self.serve(Node::answer_fence);
         self.serve(Node::answer_check);
-        self.serve(Node::answer_has_quorum);
+        self.serve(Node::answer_borrow);
+        self.serve(|_, _, Vouch| async { Some(()) });
         transport::serve(self);
         self.spawn(self.clone().keep_seat(orders));
         Ok(())
