@@ -1,7 +1,10 @@
 """`shardcount dev` and `peer`: starting, stopping, and coming back after kill -9."""
+import signal
 import subprocess
 import threading
 from pathlib import Path
+
+import pytest
 
 from cluster import Refused, eventually
 
@@ -28,6 +31,17 @@ def test_dev_comes_back_at_the_same_addresses_with_its_rows(start_cluster):
 
     cluster.dev.kill()
     eventually(lambda: not any(map(cluster.listens, range(14))), "the peers to follow `dev`")
+
+
+def test_under_nohup_a_hangup_ends_no_peer(start_cluster):
+    cluster = start_cluster()
+    cluster.stop()
+    cluster.argv[:0] = ["sh", "-c", 'trap "" HUP; exec "$@"', "nohup"]  # The real one may write nohup.out.
+    cluster.start()
+    cluster.dev.send_signal(signal.SIGHUP)
+    with pytest.raises(subprocess.TimeoutExpired):
+        cluster.dev.wait(3)
+    assert all(map(cluster.listens, range(14)))
 
 
 def test_no_acknowledged_row_is_lost_when_every_peer_is_killed_under_load(start_cluster):
