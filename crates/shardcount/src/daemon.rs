@@ -135,12 +135,14 @@ async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
 
 /// In the same process, so that it takes no supervisor.
 async fn start_afresh_if_forked(peer: Peer) {
+    // Asked now, since the answer names no file once the binary has been replaced.
+    let program = std::env::current_exe();
     peer.forked().await;
     tracing::error!(
         "this peer and the voters have different histories, so commits were lost; starting afresh"
     );
     let again = |program| std::process::Command::new(program).args(std::env::args_os().skip(1)).exec();
-    let error = std::env::current_exe().map_or_else(|error| error, again);
+    let error = program.map_or_else(|error| error, again);
     tracing::error!(%error, "cannot start afresh");
     std::process::exit(1)
 }
