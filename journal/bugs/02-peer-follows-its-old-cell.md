@@ -15,3 +15,5 @@ What a peer still has of a cell that it has left is handed over and freed by tha
 Three messages carry a cell's number. A peer that has another cell's fragments fetches that cell's view from a voter every 5 s until they are gone.
 
 Tests: `test_peer_that_changes_cell.py`, `test_removed_peer_returns.py`, and in `test_after_recover.py` the rows that are handed back.
+
+**Attacked.** Read only, also for a change of cell that meets `recover` or a fork. Nothing was found.

@@ -24,3 +24,4 @@ Tests: `test_peer_started_twice.py`. The single vote and the marks' address are 
 
 **Attacked.** The leader was paused, started a second time, and woken. That broke the first fix: the later process had won a term, the earlier took it over from a
 follower's refusal, and both led it for good with different logs. It is mended in `voter/transport.rs`, and shown by the test's case `the leader, paused`.
+Six more runs under load, with leaders and followers and with empty and copied disks, then lost no row.

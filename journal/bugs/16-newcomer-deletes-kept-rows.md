@@ -13,3 +13,5 @@ until their own cell's members have them (bug 2).
 another is smaller.
 
 Tests: the two on kept rows in `test_after_recover.py`.
+
+**Attacked.** Read only, also for a newcomer whose cell `recover` has given up. Nothing was found.

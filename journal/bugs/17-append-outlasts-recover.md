@@ -10,3 +10,5 @@ It now keeps its columns, and always takes the labels from the present view. The
 It costs nothing.
 
 Test: `test_an_append_that_outlasts_a_recovery_keeps_its_strings` in `test_after_recover_numbers_reused.py`.
+
+**Attacked.** Read only. An append whose peer has not yet heard of the recovery is refused by the group's floor, and then checks again.

@@ -17,3 +17,6 @@ peers being off, which must not stop the catalog. Telling `recover` that they ar
 clock to go on during a pause, which it does not on a machine that is suspended.
 
 Test: `test_voters_that_were_only_paused_give_no_answer_from_the_old_catalog` in `test_after_recover.py`, with seven paused and with nine.
+
+**Attacked.** Nine given-up voters were started with their old disks while all others were paused for 6 s, and then gave only right answers. A second recovery that began
+during the first one's wait was refused. If its client hangs up during that wait, a recovery ends with the old catalog stopped and no new one. Running it again works.

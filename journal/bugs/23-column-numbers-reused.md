@@ -12,3 +12,6 @@ The cache names the columns by the snapshot of the last `ALTER`. Fetching ahead 
 Each `ADD COLUMN` leaves one short stripe in each group that was writing to the table. It changes how the catalog's log is applied.
 
 Tests: the first and the last in `test_after_recover_numbers_reused.py`.
+
+**Attacked.** Columns, labels, a view and a look-up table were made, read at every peer with and without stand-ins, given up, and made again with other types and values.
+All answers were right.

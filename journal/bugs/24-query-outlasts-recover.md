@@ -10,3 +10,5 @@ The root and the relays now check it against every view that they take up. A que
 It costs nothing.
 
 Test: `test_a_query_whose_snapshot_is_given_up_between_its_rounds_is_right_or_fails` in `test_after_recover_numbers_reused.py`.
+
+**Attacked.** Read only. Nothing was found.

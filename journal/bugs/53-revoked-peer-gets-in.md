@@ -14,3 +14,5 @@ to learn of the revocation, and cannot know whom to distrust. It reads no fragme
 Closing this takes certificates that expire, or views that the voters sign. Neither was tried.
 
 Tests: `test_revoked_peers.py`, whose last is expected to fail; and one each in `test_after_recover.py` and `test_lesser_and_revoked.py`.
+
+**Attacked.** Read only. Nothing was found beyond what is open.

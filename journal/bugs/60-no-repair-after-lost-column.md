@@ -8,3 +8,5 @@ Those lanes cannot simply be rebuilt too: that takes the column's family, which 
 stripes, and appends with the column go to new ones, which `recover` gives up whole. The cost is that of bug 23.
 
 Test: `test_recover_gives_up_a_column.py`.
+
+**Attacked.** Read only. Nothing was found.

@@ -13,3 +13,5 @@ nine others answer. That is as safe as any silence: whatever was committed is on
 **What it costs.** Nothing as a rule, and most blackouts now copy no log at all. Passing over a voter takes about 20 s.
 
 **Tests.** `test_blackout_with_a_slow_voter.py`.
+
+**Attacked.** Read only. A voter that is passed over is also fenced off, like any silent one.

@@ -13,3 +13,5 @@ learner is not tried again for 10 minutes. The catalog is not robust while two v
 **What it costs.** A slow peer keeps its vote where no other domain is free. Commits wait for it only when five voters are slow or out.
 
 **Tests.** `test_voters_on_one_machine.py`, and `full_voters_keep_their_votes_rather_than_crowd_one_machine` in `voter/choice.rs`.
+
+**Attacked.** Read only. Nothing was found.

@@ -12,3 +12,5 @@ learner as having a vote, and a learner that drains or was removed is dismissed.
 **What it costs.** A voter must be drained before it is removed. The checkpoint has one more field, and there is one more refusal.
 
 **Tests.** `test_remove_of_voters.py`.
+
+**Attacked.** Read only, for removals that race with enlisting and promoting. Nothing was found.

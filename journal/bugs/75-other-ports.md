@@ -14,3 +14,5 @@ has no connection to such a member tries there. Only connections that are open c
 **Cost.** One more field in that reply, which is empty as a rule. The files must name at least one seed that is up, at its new address.
 
 **Tests.** `test_changed_addresses.py`.
+
+**Attacked.** All peers were given another port while five voters lost their logs, so that `recover` kept only old addresses. The cluster came back.
