@@ -9,7 +9,9 @@ import pytest
 from cluster import Cluster
 
 # Each takes a minute or more. Files run side by side, and one of these begun last would keep the run going alone.
-LONG_FILES = {"test_long_query", "test_memory", "test_relational", "test_scalars", "test_slow_peers", "test_commands", "test_voters"}
+LONG_FILES = {"test_long_query", "test_memory", "test_relational", "test_scalars", "test_slow_peers", "test_commands", "test_voters",
+              "test_bad_disks_and_paused_voters", "test_founding_with_host", "test_after_recover", "test_dead_disk", "test_hostile_appends",
+              "test_spares_used_up", "test_scrub", "test_repair_never_starts"}
 
 
 def pytest_collection_modifyitems(items):

@@ -166,7 +166,7 @@ def test_long_answers_are_paged_and_no_digit_is_lost(console, cluster):
 
 def test_a_snapshot_can_be_pinned_and_advice_can_be_taken(console, cluster):
     # A rollup may not name every column.
-    assert console.run("CREATE TABLE visits (page VARCHAR, n INT, ms INT, FAMILY a (page), FAMILY b (n, ms))") == []
+    assert console.run("CREATE TABLE visits (page VARCHAR, n INT, ms INT, FAMILY a (page), FAMILY b (n), FAMILY c (ms))") == []
     eventually(lambda: "visits" in console.texts("#tables summary"), "the new table")
     first, _ = (cluster.deliver("visits", "page,n\n" + "home,1\n" * 4320)["snapshot"] for _ in range(2))
     sql = "SELECT page, sum(n) FROM visits GROUP BY 1"

@@ -20,3 +20,6 @@ Tests: `test_hostile_statements.py::test_one_statement_keeps_its_root_within_its
 
 **Attacked.** With joins to series of up to 16 million rows, and subqueries over them. A root at rest stayed within its limit, at 250 MiB at most. One that had just run some 80 other large statements
 once reached 289 MiB: see bug 120.
+
+The fix first had a short query with 500,000 blanks after it refused while many clients were connected, since it reserved two tokens for each blank (`test_idle_postgres_sessions`).
+Blanks at the end are now cut off, and others count once.

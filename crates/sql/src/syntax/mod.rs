@@ -86,6 +86,7 @@ pub(crate) fn parse(
 }
 
 fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>, SqlError> {
+    let text = text.trim_end();
     let _room = host::reserve(size::of_tokens(text))?;
     let mut tokens =
         Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().map_err(ParserError::from)?;

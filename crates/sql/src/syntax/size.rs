@@ -11,9 +11,10 @@ use crate::typing::check_width;
 
 const MAX_TREE_BYTES: usize = 96 << 20;
 
-/// The most that the text's tokens can take. Each byte that is no letter or digit may be one, and end another.
+/// The most that the text's tokens can take. Each byte that is no letter or digit may be one, and so may each run of those.
 pub(super) fn of_tokens(text: &str) -> usize {
-    2 * size_of::<TokenWithSpan>() * text.bytes().filter(|byte| !byte.is_ascii_alphanumeric()).count()
+    let in_one_word = |a: &u8, b: &u8| a.is_ascii_alphanumeric() && b.is_ascii_alphanumeric();
+    size_of::<TokenWithSpan>() * text.as_bytes().chunk_by(in_one_word).count()
 }
 
 /// About the most that the tree can take. A bracket may open a query, and a word may name a table.
