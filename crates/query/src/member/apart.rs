@@ -134,7 +134,9 @@ impl Lead<'_> {
 
 impl Arrange {
     pub async fn run(self, node: &Node, relay: PeerId) -> <Self as Request>::Reply {
-        let (lead, steps) = Lead::new(node, &self.task, &self.job, relay).await?;
+        let (mut lead, steps) = Lead::new(node, &self.task, &self.job, relay).await?;
+        // The portion can name only members to do without, and the relay may be from outside the group.
+        lead.last_resort = Some(relay);
         let (value, mut effort) = (lead.arrange(&steps, relay, self.inbox).await?, lead.effort.into_inner());
         effort.traffic.add(node.traffic(&self.task.portion.origin));
         Ok(Done { value, effort })

@@ -80,6 +80,8 @@ pub(super) struct Lead<'a> {
     pub job: &'a Arc<Job>,
     table: Arc<Table>,
     pub effort: Mutex<Effort>,
+    /// A peer that is to be given a step only if nobody else can do it.
+    pub last_resort: Option<PeerId>,
 }
 
 impl<'a> Lead<'a> {
@@ -93,7 +95,7 @@ impl<'a> Lead<'a> {
         portion.check(&table, job.expressions(), &job.ranges)?;
         let steps = Steps::of_parts(job, portion.needs(&table)).into_iter().nth(portion.part.into());
         let steps = steps.ok_or_else(|| unable("a task names a part that its job lacks"))?;
-        Ok((Lead { node, task, job, table, effort: Mutex::default() }, steps))
+        Ok((Lead { node, task, job, table, effort: Mutex::default(), last_resort: None }, steps))
     }
 
     async fn partial(&self, steps: &Steps, ask: &Ask) -> Result<Partial, Failure> {
@@ -298,6 +300,9 @@ impl<'a> Lead<'a> {
         if families.is_empty() {
             peers.sort_by_key(|&peer| peer != self.node.net.me());
         }
+        if let Some(peer) = self.last_resort {
+            put_off(&mut peers, peer, |other| self.node.net.health(other).is_silent());
+        }
         peers
     }
 
@@ -352,6 +357,13 @@ impl<'a> Lead<'a> {
     }
 }
 
+/// Moves `peer` behind all the others that may answer.
+fn put_off(peers: &mut [PeerId], peer: PeerId, is_silent: impl Fn(PeerId) -> bool) {
+    let Some(place) = peers.iter().position(|&other| other == peer) else { return };
+    let last = peers[place..].iter().rposition(|&other| !is_silent(other)).unwrap_or(0);
+    peers[place..=place + last].rotate_left(1);
+}
+
 /// The group numbers of `some` rows, from those of `all`.
 fn numbers_of(some: &[Selection], all: &[Selection], numbers: &[Packed]) -> Vec<Packed> {
     let stripes = some.iter().zip(all).zip(numbers);
@@ -363,4 +375,22 @@ fn numbers_of(some: &[Selection], all: &[Selection], numbers: &[Packed]) -> Vec<
         Packed::encode(&kept)
     };
     stripes.map(narrow).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_last_resort_comes_after_every_peer_that_may_answer() {
+        let order = |peer, silent: &[_]| {
+            let mut peers = [1, 2, 3, 4, 5].map(PeerId);
+            put_off(&mut peers, PeerId(peer), |other| silent.contains(&other.0));
+            peers.map(|peer| peer.0)
+        };
+        assert_eq!(order(2, &[]), [1, 3, 4, 5, 2]);
+        assert_eq!(order(1, &[2, 5]), [2, 3, 4, 1, 5]);
+        assert_eq!(order(4, &[3, 4, 5]), [1, 2, 3, 4, 5]);
+        assert_eq!(order(9, &[]), [1, 2, 3, 4, 5]);
+    }
 }
