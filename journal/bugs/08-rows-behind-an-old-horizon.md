@@ -19,5 +19,5 @@ that are by then too old for the new retention too. A commit and a table's reten
 The simulation accepts `bad_rows` only for an old row, and only after the retention has been changed.
 
 **Attacked.** The refusal made a listener drop its whole batch for one record from a sender whose clock was never set: 1,001 records for one, and after a `RESET` that never ended.
-It now leaves out only those records, and counts them as `refused` (`test_a_record_behind_an_old_horizon_takes_no_others_with_it`). A load does not yet: see [bug 125](125-loads-and-old-horizons.md).
+It now leaves out only those records, and counts them as `refused` (`test_a_record_behind_an_old_horizon_takes_no_others_with_it`). For loads, see [bug 125](125-loads-and-old-horizons.md).
 The catalog's test fails with its check taken out.

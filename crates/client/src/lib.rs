@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep};
 
 pub use race::Attempts;
 use race::Race;
-pub use replies::{Ack, Answer, Bound, Column, Failure, Stats, Table, TableColumn};
+pub use replies::{Ack, Answer, Bound, ClosedTimes, Column, Failure, Stats, Table, TableColumn};
 use retry::Budget;
 pub use retry::{Overload, Policy};
 use transport::{Request, Transport};

@@ -41,6 +41,15 @@ pub struct Table {
     /// A table that is dropped and made anew has another.
     pub id: u64,
     pub columns: Vec<TableColumn>,
+    pub closed_times: Option<ClosedTimes>,
+}
+
+/// The times that a shorter retention has closed. An append with a row among them is refused.
+#[derive(Clone, Debug, Deserialize)]
+pub struct ClosedTimes {
+    pub column: String,
+    pub from_micros: i64,
+    pub until_micros: i64,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -32,6 +32,12 @@ pub async fn describe(State(front): State<Arc<Front>>, Bearer(permit): Bearer, n
     if let Some(horizon) = horizon {
         description["retained_from"] = Cell::Timestamp(horizon).text(Dialect::Json).into();
     }
+    let closed = front.peer.closed_times(&table);
+    if let Some(time) = table.schema.time().filter(|_| !closed.is_empty()) {
+        let column = &table.schema.column(time).name;
+        description["closed_times"] =
+            json!({"column": column, "from_micros": closed.start, "until_micros": closed.end});
+    }
     Ok(Json(description))
 }
 

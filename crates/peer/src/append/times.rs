@@ -13,10 +13,14 @@ use layout::Table;
 use crate::{Error, Peer};
 
 impl Peer {
+    /// As far as this peer has heard. Mostly there are none.
+    pub fn closed_times(&self, table: &Table) -> Range<i64> {
+        self.0.catalog.view().retention(table.id).map(Retention::closed_times).unwrap_or_default()
+    }
+
     /// The rows that would not get their append refused for their times, as far as this peer has heard.
     pub fn without_closed_times(&self, table: &Table, rows: &RecordBatch) -> RecordBatch {
-        let times = Times::of(table, rows);
-        let closed = times.closed(&self.0.catalog.view());
+        let (times, closed) = (Times::of(table, rows), self.closed_times(table));
         let Some((_, times)) = times.column.filter(|_| !closed.is_empty()) else { return rows.clone() };
         let is_open = |time: Option<i64>| Some(time.is_none_or(|time| !closed.contains(&time)));
         filter_record_batch(rows, &BooleanArray::from_iter(times.iter().map(is_open)))

@@ -8,10 +8,11 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use front::body::{self, BodyError};
+use ring::digest::{self, Digest, SHA256};
 
+use super::check::Rules;
 use super::cut::{Chunk, Record};
 
 /// So many rows' flaws are told.
@@ -24,26 +25,49 @@ pub struct BadRows {
     rows: Vec<(Vec<u8>, String)>,
 }
 
-/// The chunk's body without its bad rows, and those. It halves what fails, so a few bad rows among many cost little.
-pub fn sift(chunk: &Chunk, schema: &SchemaRef) -> anyhow::Result<(Bytes, BadRows)> {
+impl BadRows {
+    pub fn first_flaw(self) -> Option<String> {
+        self.rows.into_iter().next().map(|(_, flaw)| flaw)
+    }
+}
+
+pub struct Sifted {
+    /// Without the bad rows.
+    pub body: Bytes,
+    /// See [`super::check::Checked::digest`].
+    pub digest: Digest,
+    pub bad_rows: BadRows,
+}
+
+/// It halves what fails, so a few bad rows among many cost little.
+pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
     let (header, records) = chunk.records()?;
     let (mut good, mut rows, mut untried) = (header.clone(), Vec::new(), vec![&records[..]]);
+    let mut fitting = digest::Context::new(&SHA256);
+    fitting.update(&header);
     while let Some(some) = untried.pop() {
         let parts = [&header[..]].into_iter().chain(some.iter().map(|record| &record.bytes[..]));
         let body = Bytes::from(parts.collect::<Vec<_>>().concat());
-        match (body::decode(chunk.format, &body, schema), some) {
-            (Ok(_), _) => good.extend_from_slice(&body[header.len()..]),
+        match (body::decode(chunk.format, &body, &rules.schema).map(|rows| rules.first_closed(&rows)), some) {
+            (Ok(None), _) => {
+                fitting.update(&body[header.len()..]);
+                good.extend_from_slice(&body[header.len()..]);
+            }
+            (Ok(Some((_, flaw))), [Record { line, bytes }]) => {
+                fitting.update(bytes);
+                rows.push((bytes.clone(), format!("{}, line {line}, {flaw}", chunk.file)));
+            }
             (Err(BodyError::Value { column, flaw, .. }), [Record { line, bytes }]) => {
                 rows.push((bytes.clone(), format!("{}, line {line}, column {column}: {flaw}", chunk.file)));
             }
             (Err(error), [] | [_]) => return Err(error).context(chunk.start()),
-            (Err(_), _) => {
+            _ => {
                 let (first, second) = some.split_at(some.len() / 2);
                 untried.extend([second, first]);
             }
         }
     }
-    Ok((good.into(), BadRows { header, rows }))
+    Ok(Sifted { body: good.into(), digest: fitting.finish(), bad_rows: BadRows { header, rows } })
 }
 
 /// A file for each header, since a second header in one would be loaded as a row.

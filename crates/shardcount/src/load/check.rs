@@ -4,22 +4,45 @@
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
-use arrow::datatypes::{Field, Schema, SchemaRef};
-use client::TableColumn;
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::{Field, Schema, SchemaRef, TimestampMicrosecondType};
+use client::{ClosedTimes, TableColumn};
 use front::body::{self, BodyError, Place};
 use layout::Type;
 use ring::digest::{Digest, SHA256, digest};
 
-use super::bad_rows::{BadRows, sift};
+use super::bad_rows::{BadRows, Sifted, sift};
 use super::cut::Chunk;
 
 /// A chunk whose rows all fit the table.
 pub struct Checked {
     pub chunk: Chunk,
     pub rows: u64,
-    /// Of what is sent, so without the bad rows.
+    /// Of the rows that fit the columns. Closed times can change before a load is resumed, so they have no part in it.
     pub digest: Digest,
     pub bad_rows: Option<BadRows>,
+    /// The place and flaw of the first row that has a closed time and is not set aside. It ends a load, but for one
+    /// that had sent the chunk before it was resumed.
+    pub closed_row: Option<String>,
+}
+
+/// What a table asks of a row.
+#[derive(Clone)]
+pub struct Rules {
+    pub schema: SchemaRef,
+    pub closed_times: Option<ClosedTimes>,
+}
+
+impl Rules {
+    /// The first row that has a closed time, and its flaw.
+    pub fn first_closed(&self, rows: &RecordBatch) -> Option<(usize, String)> {
+        let ClosedTimes { column, from_micros, until_micros } = self.closed_times.as_ref()?;
+        let times = rows.column_by_name(column)?.as_primitive_opt::<TimestampMicrosecondType>()?;
+        let is_closed = |time| (*from_micros..*until_micros).contains(&time);
+        let row = times.iter().position(|time| time.is_some_and(is_closed))?;
+        let flaw = "the time is before the table's retained_from, which a shorter retention has set";
+        Some((row, format!("column {column}: {flaw}")))
+    }
 }
 
 pub fn schema(columns: Vec<TableColumn>) -> anyhow::Result<SchemaRef> {
@@ -31,16 +54,23 @@ pub fn schema(columns: Vec<TableColumn>) -> anyhow::Result<SchemaRef> {
 }
 
 /// With `set_aside`, a chunk of text loses its bad rows instead.
-pub fn check(chunk: Chunk, schema: &SchemaRef, set_aside: bool) -> anyhow::Result<Checked> {
-    match body::decode(chunk.format, &chunk.body, schema) {
+pub fn check(chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result<Checked> {
+    match body::decode(chunk.format, &chunk.body, &rules.schema) {
         Ok(rows) => {
+            let closed_row = match rules.first_closed(&rows) {
+                None => None,
+                Some((row, flaw)) if chunk.format == body::Format::Arrow => {
+                    Some(format!("{}, {}, {flaw}", chunk.file, Place::Row(chunk.skipped + row + 1)))
+                }
+                Some(_) if set_aside => return without_bad_rows(chunk, rules),
+                Some(_) => sift(&chunk, rules)?.bad_rows.first_flaw(),
+            };
             let (rows, digest) = (rows.num_rows() as u64, digest(&SHA256, &chunk.body));
-            Ok(Checked { chunk, rows, digest, bad_rows: None })
+            Ok(Checked { chunk, rows, digest, bad_rows: None, closed_row })
         }
         // A bad header is not a bad row.
         Err(BodyError::Value { place: Place::Line(line), .. }) if set_aside && line > chunk.header_lines => {
-            let (body, bad_rows) = sift(&chunk, schema)?;
-            Ok(Checked { bad_rows: Some(bad_rows), ..check(Chunk { body, ..chunk }, schema, false)? })
+            without_bad_rows(chunk, rules)
         }
         Err(BodyError::Value { place, column, flaw }) => {
             let place = match place {
@@ -58,4 +88,9 @@ pub fn check(chunk: Chunk, schema: &SchemaRef, set_aside: bool) -> anyhow::Resul
         }
         Err(error) => Err(error).context(chunk.start()),
     }
+}
+
+fn without_bad_rows(chunk: Chunk, rules: &Rules) -> anyhow::Result<Checked> {
+    let Sifted { body, digest, bad_rows } = sift(&chunk, rules)?;
+    Ok(Checked { digest, bad_rows: Some(bad_rows), ..check(Chunk { body, ..chunk }, rules, false)? })
 }

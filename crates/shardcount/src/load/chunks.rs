@@ -4,7 +4,6 @@ use std::path::PathBuf;
 use std::pin::Pin;
 
 use anyhow::{Context, anyhow};
-use arrow::datatypes::SchemaRef;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream, Peekable};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -12,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 use super::bad_rows::BadRowsFiles;
-use super::check::{Checked, check};
+use super::check::{Checked, Rules, check};
 use super::cut::{self, Chunk, Format};
 use crate::shell::render::printable;
 
@@ -61,13 +60,13 @@ impl Unchecked {
         first.as_ref().map_err(|error| anyhow!("{error:#}"))
     }
 
-    pub fn checked_against(self, schema: SchemaRef, bad_rows: Option<BadRowsFiles>) -> Chunks {
+    pub fn checked_against(self, rules: Rules, bad_rows: Option<BadRowsFiles>) -> Chunks {
         let set_aside = bad_rows.is_some();
         let checks = stream::iter(self.headers).map(Ok).chain(self.chunks).map(move |chunk| {
-            let schema = schema.clone();
+            let rules = rules.clone();
             let checking = spawn_blocking(move || {
                 let has_rows = !chunk.as_ref().is_ok_and(Chunk::is_only_header);
-                check(chunk?, &schema, set_aside).map(|checked| has_rows.then_some(checked))
+                check(chunk?, &rules, set_aside).map(|checked| has_rows.then_some(checked))
             });
             async { checking.await? }
         });

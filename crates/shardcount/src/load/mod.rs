@@ -21,6 +21,7 @@ use indicatif::HumanCount;
 use crate::connect::Connect;
 use crate::shell::render::printable_lines;
 use bad_rows::BadRowsFiles;
+use check::Rules;
 use chunks::{Chunks, Unchecked};
 use cut::Format;
 use send::{Dropped, Sender, Tally, is_unknown_table};
@@ -92,10 +93,10 @@ async fn open(args: &Args, client: Client, name: &str) -> anyhow::Result<(Sender
     });
     let files = files.collect::<anyhow::Result<_>>()?;
     let mut unchecked = Unchecked::read(files, args.batch_rows as usize)?;
-    let Table { id, columns } = table(args, &client, &mut unchecked).await?;
-    let schema = check::schema(columns)?;
+    let Table { id, columns, closed_times } = table(args, &client, &mut unchecked).await?;
+    let rules = Rules { schema: check::schema(columns)?, closed_times };
     let bad_rows = args.bad_rows.as_ref().map(|path| BadRowsFiles::create(path, args.resume.is_some()));
-    let mut chunks = unchecked.checked_against(schema, bad_rows.transpose()?);
+    let mut chunks = unchecked.checked_against(rules, bad_rows.transpose()?);
     let sender = Sender::new(client, args.table.clone(), id, name.to_owned());
     let sender = match args.resume {
         Some(_) => sender.resume(&mut chunks).await?,

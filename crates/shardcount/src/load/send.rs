@@ -11,7 +11,7 @@
 
 use std::collections::VecDeque;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use client::{Ack, Batch, Client, Failure};
 use tokio::task::JoinHandle;
 
@@ -120,6 +120,9 @@ impl Sender {
 
     async fn send_until_failure(&mut self, chunks: &mut Chunks) -> anyhow::Result<()> {
         while let Some(checked) = chunks.next().await? {
+            if let Some(row) = checked.closed_row {
+                bail!("bad_rows: {row}; correct or delete that row");
+            }
             if self.in_flight.len() as u64 == PRODUCERS {
                 self.await_oldest().await?;
             }
