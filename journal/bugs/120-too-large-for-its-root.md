@@ -1,14 +1,19 @@
 # 120. A query that can never fit its root is told `overloaded`
 
-**Open.**
+**Partly fixed.**
 
-A join to a series of 8 million rows, or a correlated subquery over 11 million, gets `overloaded` every time on an idle cluster. A client that obeys `Retry-After` asks for ever.
+**How it showed.** A join to a series of 8 million rows, or a correlated subquery over 11 million, got `overloaded` every time on an idle cluster. A client that obeys `Retry-After` asks for ever.
 
-Each part of such a query is within its own limit, and together they pass the peer's budget. That budget is measured, not declared, so a refusal does not say whose memory filled it.
-Before bug 78 raised the limit on rows, it took wide rows to get there.
+**Cause.** The joined rows and their index are each within their own limit, and together they pass the peer's budget. That budget is measured, not declared, so a refusal does not say whose memory filled it.
 
-The root stays under 256 MiB if it was at rest, but only just. Straight after many other large statements it once reached 289 MiB.
+**Fix.** The root estimates what a join needs: the joined rows, and 28 bytes of index for each. If it is refused memory, and the estimate is over its whole budget, the answer is `too_large`.
+With the default memory that is from 5.6 million rows of one integer. No query is refused for the estimate alone, so all that were answered still are.
 
-Nothing was changed. Saying `too_large` whenever no other query runs would be wrong when appends have the memory, and that is the worse mistake. It needs a count of each query's own memory.
+**Cost.** Keys that are very short, or mostly NULL, need less than the estimate. Such a join of millions of rows may be told `too_large` by a busy peer, though it would fit an idle one.
 
-Test: `test_hostile_statements.py::test_a_join_that_can_never_fit_is_too_large`, which is expected to fail.
+**Still open.** The estimate is low on purpose, since a false `too_large` is the worse mistake. So a join that needs more than the estimate still gets `overloaded` for ever:
+a full join to 3 to 5 million rows did, and `EXISTS` over 5 million. That needs a count of each query's own memory.
+
+The root stays under 256 MiB if it was at rest, but only just. Straight after many other large statements it once reached 289 MiB. Nothing was changed about that.
+
+**Tests.** `test_hostile_statements.py::test_a_join_that_can_never_fit_is_too_large`. Its case of a full join is expected to fail.

@@ -68,6 +68,12 @@ pub fn reserve(bytes: usize) -> Result<Option<Reservation>, Stop> {
     reserved.transpose().map_err(|_| Stop::NoRoom)
 }
 
+/// Whether the job on this thread could hold `bytes` at once if its peer did nothing else.
+pub fn could_fit(bytes: usize) -> bool {
+    RUNNING
+        .with_borrow(|running| running.as_ref().is_none_or(|running| bytes <= running.memory.usage().budget))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
