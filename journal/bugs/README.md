@@ -99,4 +99,5 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [108](108-union-of-sorted-rows.md) | A union of rows sorted by many columns fills its root | Fixed |
 | [120](120-too-large-for-its-root.md) | A query that can never fit its root is told `overloaded` | **Partly fixed** |
 | [125](125-loads-and-old-horizons.md) | `shardcount load` does not see that a row is behind an old horizon | Fixed |
+| [140](140-hangup-under-nohup.md) | Under `nohup`, a hangup stopped all of a machine's peers | Fixed |
 | [147](147-relay-from-outside-the-group.md) | A relay from outside the group can be given a step of a task that is done apart | Fixed |
