@@ -47,3 +47,23 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [74](bugs/74-feed-after-a-pause.md) | The history of changes is bounded | A peer that is over 16 MiB behind fetches a whole view | | |
 | [78](bugs/78-documented-statements-refused.md), [79](bugs/79-retained-snapshot-refused.md) | Documented statements and retained snapshots are answered | | | wire, catalog |
 | [83](bugs/83-fetching-ahead.md) | Nothing is fetched ahead | With stragglers, median waits were 1.2 to 2 times as long in one earlier comparison on 140 machines, and 16 of 800 queries were refused, where none had been | | wire |
+| [120](bugs/120-too-large-for-its-root.md) | A join that cannot fit is told so | A busy peer may say `too_large` to a join of millions of very short keys that would fit at rest | | |
+| [147](bugs/147-relay-from-outside-the-group.md) | A relay from outside the group gets a step last | Such a step may wait for a slow peer | | |
+
+## Timings
+
+The code from before the fixes and the code with nearly all of them ran in turn, three times each, on a quiet machine of 32 cores:
+
+    shardcount bench --rows 3M --duration 20 --rate 60000 --append-rate 40k --seed 1 --rough --outage 8
+
+That is 28 peers, one of them slow and one dead, and 333 queries a run. Each figure is the median of the three runs, with their range.
+
+| | before | after |
+| --- | --- | --- |
+| a query's median wait | 14.8 ms (14.8 to 15.1) | 16.0 ms (16.0 to 16.6) |
+| its 90th percentile | 28.1 ms (27.7 to 29.3) | 30.1 ms (30.0 to 31.6) |
+| its 99th percentile | 69.8 ms (68.2 to 75.7) | 76.1 ms (76.0 to 76.4) |
+| an append's mean wait, by 5 s | 42 ms | 42 to 46 ms |
+| processor time of the whole run | 223 s (215 to 224) | 244 s (235 to 252) |
+
+So the fixes cost about 8% in waits and 9% in processor time. The run is small and short: it says nothing of heavy queries, which bug 83's fix slows most, nor of 1,000 peers.
