@@ -21,7 +21,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [15](bugs/15-peer-runs-twice.md) | A peer that runs twice ends | Two such processes that are both restarted end each other in turn | | |
 | [18](bugs/18-dir-overwritten.md), [76](bugs/76-founding-with-host.md), [77](bugs/77-restored-plan.md) | `host` and `invite` remember what they gave out | A restarted founder admits no machine until it reaches the catalog, and needs a valid administrator's token | | catalog, the founder's reply, two more files in `config/` |
 | [21](bugs/21-names-at-old-snapshots.md) | Names are bound at their snapshot | A query that races with DDL reads the snapshot twice | A replaced view cannot be read at earlier snapshots | wire, catalog |
-| [22](bugs/22-paused-voters-after-recover.md) | Voters answer under a lease | `recover` takes 5 s longer. With no leader that can commit, queries need half of the peers | | wire |
+| [22](bugs/22-paused-voters-after-recover.md) | Voters answer under a lease | `recover` takes 5 to 7 s longer. Every request needs half of the peers that are counted as up, and the leader calls up to 254 each second | | wire |
 | [23](bugs/23-column-numbers-reused.md), [60](bugs/60-no-repair-after-lost-column.md) | `ADD COLUMN` closes open stripes | One short stripe in each group that was writing | | catalog |
 | [25](bugs/25-values-stored-changed.md) | Parquet and Arrow are read strictly | | A big-endian Arrow stream is refused | |
 | [27](bugs/27-listeners-wrong-and-uncounted.md) | Listeners make nothing up | | Flows are dropped, and counted, until their sampler's rate has come | |
@@ -47,3 +47,23 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [74](bugs/74-feed-after-a-pause.md) | The history of changes is bounded | A peer that is over 16 MiB behind fetches a whole view | | |
 | [78](bugs/78-documented-statements-refused.md), [79](bugs/79-retained-snapshot-refused.md) | Documented statements and retained snapshots are answered | | | wire, catalog |
 | [83](bugs/83-fetching-ahead.md) | Nothing is fetched ahead | With stragglers, median waits were 1.2 to 2 times as long in one earlier comparison on 140 machines, and 16 of 800 queries were refused, where none had been | | wire |
+| [120](bugs/120-too-large-for-its-root.md) | A join that cannot fit is told so | A busy peer may say `too_large` to a join of millions of very short keys that would fit at rest | | |
+| [147](bugs/147-relay-from-outside-the-group.md) | A relay from outside the group gets a step last | Such a step may wait for a slow peer | | |
+
+## Timings
+
+The code from before the fixes and the code with nearly all of them ran in turn, three times each, on a quiet machine of 32 cores:
+
+    shardcount bench --rows 3M --duration 20 --rate 60000 --append-rate 40k --seed 1 --rough --outage 8
+
+That is 28 peers, one of them slow and one dead, and 333 queries a run. Each figure is the median of the three runs, with their range.
+
+| | before | after |
+| --- | --- | --- |
+| a query's median wait | 14.8 ms (14.8 to 15.1) | 16.0 ms (16.0 to 16.6) |
+| its 90th percentile | 28.1 ms (27.7 to 29.3) | 30.1 ms (30.0 to 31.6) |
+| its 99th percentile | 69.8 ms (68.2 to 75.7) | 76.1 ms (76.0 to 76.4) |
+| an append's mean wait, by 5 s | 42 ms | 42 to 46 ms |
+| processor time of the whole run | 223 s (215 to 224) | 244 s (235 to 252) |
+
+So the fixes cost about 8% in waits and 9% in processor time. The run is small and short: it says nothing of heavy queries, which bug 83's fix slows most, nor of 1,000 peers.

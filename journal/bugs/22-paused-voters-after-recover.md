@@ -26,3 +26,6 @@ The lease also trusts the monotonic clock to go on during a pause, which it does
 
 **Tests.** The first four in `test_after_recover.py`: voters that are paused, paused and then alone, cut off alive, and ahead of the recovered log. The last one's case
 `forgotten` shows what is left, and is expected to fail.
+
+**Attacked.** Only the first form of the lease was. Nine given-up voters were started with their old disks while all others were paused for 6 s, and then gave only right answers. A second recovery that began
+during the first one's wait was refused. If its client hangs up during that wait, a recovery ends with the old catalog stopped and no new one. Running it again works.
