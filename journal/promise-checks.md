@@ -12,6 +12,7 @@ All of these runs were on one machine of 32 cores, which was busy with other wor
 | ac5adcd | 1108, 1109 | those two, and `bad-loads` again | 2 of 3 | 5,316 | 3,470 | 18 |
 | d829ac3 | 1110 | all | 55 of 56 | 63,071 | 38,209 | 734 |
 | d829ac3 | 1110, 1112 | `refusals` again, and eight scenarios | 9 of 9 | 9,777 | 7,033 | 160 |
+| 32db851 | 1113 | seven scenarios, for what had changed since | 7 of 7 | 11,559 | 6,470 | 126 |
 
 No answer was wrong, and no acknowledged row was lost. Four answers could not be judged, since too many appends were in doubt.
 
