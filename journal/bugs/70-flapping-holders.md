@@ -11,4 +11,3 @@ A peer is now taken back only once in a round (`flow::Hedge`). The last four to 
 It costs rebuilding for the rest of that round, also if both alarms were false. `test_flapping_holders.py` and `the_last_four_to_stall_a_second_time_stay_out` show it.
 
 **Attacked.** With three holders stalling, a query scanned under twice the rows that it did with them frozen throughout. The unit test fails without the fix.
-`test_flapping_holders.py` now measures its yardstick again after a run that seems long, since the machine may have got busier.

@@ -44,7 +44,9 @@ pub struct Overruled {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OverruleError {
-    #[error("the catalog can commit, so there is nothing to recover")]
+    #[error(
+        "the voters can commit, so there is nothing to recover; if requests get no_quorum, start more peers"
+    )]
     NotNeeded,
     #[error("no peer that answers has a copy of the catalog; start more of the voters")]
     NoLog,
@@ -53,7 +55,7 @@ pub enum OverruleError {
     )]
     Overtaken,
     #[error(
-        "over half of the peers must answer, and of those that were last up, or the others could go on too; start more, with empty disks if need be"
+        "over half of the peers must answer, and of those that were last up, or the others could go on too; start more, on empty disks only where the old process is surely off"
     )]
     TooFewPeers,
     #[error("the catalog did not start on this peer; see its log, and run this again at another")]
