@@ -21,7 +21,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [15](bugs/15-peer-runs-twice.md) | A peer that runs twice ends | Two such processes that are both restarted end each other in turn | | |
 | [18](bugs/18-dir-overwritten.md), [76](bugs/76-founding-with-host.md), [77](bugs/77-restored-plan.md) | `host` and `invite` remember what they gave out | A restarted founder admits no machine until it reaches the catalog, and needs a valid administrator's token | | catalog, the founder's reply, two more files in `config/` |
 | [21](bugs/21-names-at-old-snapshots.md) | Names are bound at their snapshot | A query that races with DDL reads the snapshot twice | A replaced view cannot be read at earlier snapshots | wire, catalog |
-| [22](bugs/22-paused-voters-after-recover.md) | Voters answer under a lease | `recover` takes 5 to 7 s longer. Every request needs half of the peers that are counted as up, and the leader calls up to 254 each second | | wire |
+| [22](bugs/22-paused-voters-after-recover.md) | Voters answer under a lease from a panel of arbiters | `recover` takes 5 to 7 s longer, and needs nine peers at least. Every request needs half of the peers that are counted as up. After a blackout both take up to five more than half: to recover 14 peers, 12. The leader calls up to 127 each second. When an arbiter comes, goes or restarts, there are two commits and every arbiter syncs twice. `drain` waits about half a second for that | | wire, catalog |
 | [23](bugs/23-column-numbers-reused.md), [60](bugs/60-no-repair-after-lost-column.md) | `ADD COLUMN` closes open stripes | One short stripe in each group that was writing | | catalog |
 | [25](bugs/25-values-stored-changed.md) | Parquet and Arrow are read strictly | | A big-endian Arrow stream is refused | |
 | [27](bugs/27-listeners-wrong-and-uncounted.md) | Listeners make nothing up | | Flows are dropped, and counted, until their sampler's rate has come | |

@@ -19,5 +19,5 @@ from the winner's roster, so nothing stays locked.
 
 The price: over half of the peers must answer. An operator who has lost more starts them with empty disks.
 
-Two logs may name slightly different peers, and so give slightly different samples. Two bare majorities of those could miss each other,
-but only across a partition that halves the cluster almost exactly.
+At first the sample was drawn from the log, so two logs could give different ones, and an arbiter could forget. [Bug 22](bugs/22-paused-voters-after-recover.md) says how
+the sample became stored state, and why restarted peers now count for less.

@@ -1,34 +1,38 @@
 # 22. After `recover`, voters that were only paused answer from the old catalog
 
-**Partly fixed.**
+**Fixed.**
 
-**How it showed.** Paused voters were given up by `recover`, woke, and were a majority of their old roster. Queries at them missed acknowledged appends.
+**How it showed.** Paused voters were given up by `recover`, woke, and were a majority of their old roster. Queries at them missed acknowledged appends, and appends that they
+acknowledged were lost.
 
-**Cause.** A voter answered for its roster however long it had been away.
+**Cause.** A voter answered for its roster however long it had been away. The first fix gave it a lease from half of a panel of arbiters, over half of whom take a recovery's claim.
+But each side drew the panel from its own log, so the two could differ, and new peers could join the old side. And the halves might share one arbiter only, which could forget the claim or run twice.
 
-**Fix.** It gives marks only under a lease of 5 s, and a recovery waits that long after its claim (`catalog/src/voter/lease.rs`). Acknowledgements need marks too.
-At first a quorum of voters could renew its own lease, so nine that were cut off together went on. Now every lease rests on the arbiters. The leader asks them, and the
-others borrow what is left of its lease. A voter that runs low tries the other way too.
+**Fix.** A voter gives marks only under a lease of 5 s, and a recovery waits that long after its claim (`catalog/src/voter/lease.rs`). The lease is timed by a clock that counts
+suspension. Without it a leader commits nothing but a join, which it does not acknowledge: no barrier, no admission and no change of voters.
 
-The arbiters are two panels of up to 127 (`claim.rs`): one drawn from all peers, and one from those that are up and not drained. Half of either give a lease, and a
-claim takes over half of each, so the two meet. The second panel keeps peers that were drained, or died one by one, from stopping the catalog. A leader without a lease commits
-no proposal but a join, or its side would mark the rest as down and so make a panel of its own. A recovery's log may be older than the old voters', so it also needs
-the panels of the newest view that any of its arbiters has.
+The panel is now numbered state in the log (`panel.rs`, `voter/arbiter.rs`). It changes in two commits. From the first, everything needs a quorum of both the old panel and the new. The second comes only
+once a quorum has the first on disk, which an arbiter refuses after a claim. Every reply tells of any newer panels, and whoever hears of them starts again with those. A claim, too, is on disk before the reply.
 
-**Cost.** If over half of the peers go out at once, every request gets `no_quorum` until enough are back, even with all voters alive. Nor can those peers be marked down, drained or
-removed meanwhile. `recover` takes 5 to 7 s longer, and also needs over half of the peers that were last up. The leader makes a small call to each arbiter once a second, and each
-voter one to the leader. The messages are new.
+**Why it is safe.** Take the newest panels that a claim has met. If the old voters had gone past them, a quorum of them would have stored that before it took the claim, and the claim would have met newer ones.
+A voter that lags is sent forward in the same way. So every lease is asked of a panel that took the claim, and needs only that two quorums share an arbiter that remembers.
 
-**What is left.** The panels need not meet if the recovery knows nothing of the old voters' own: many peers came or went after its log, and every peer on its side that had
-heard of that has been restarted, since views are not stored. So it is with changes that nobody on that side can have heard of: those in the 5 s after a cut, and peers that join
-the old voters later. To close it, a panel would have to count only once half of the one before had it on disk, and an emptied disk would still forget.
-Reading the code showed two more ways, neither of them tried. An arbiter that took a claim forgets it if it restarts with an empty or old disk, or before the claim is on disk,
-and may then make up the old voters' half. And a cut-off peer that is started a second time, on the recovery's side, counts on both sides.
-In all these cases the old voters can also acknowledge appends, which are lost when the sides meet.
-The lease also trusts the monotonic clock to go on during a pause, which it does not on a machine that is suspended.
+For that, a panel names the process that each arbiter runs, and the leader keeps that up to date. A process forgets nothing and is in one place, so among the named ones half are enough for a lease and over half
+for a claim, as before. A quorum that counts any other process is larger, so that it shares five arbiters with the other side's: on 24 peers it is 16 for a lease and 17 for a claim. Four bad disks or twins leave one.
+A claim takes nine at least, or a lease could not spare four after a blackout.
 
-**Tests.** The first four in `test_after_recover.py`: voters that are paused, paused and then alone, cut off alive, and ahead of the recovered log. The last one's case
-`forgotten` shows what is left, and is expected to fail.
+**The limit.** It is four arbiters that have forgotten a claim or a change of the panel, or run twice. One that is still on the panel counts only until the leader has told it again, which takes seconds.
+No design can bear five. Four of 14 peers may stay out after a blackout, so ten must be able to serve. A recovery is for five voters that are gone, so nine must be able to recover. The two sets may share just five.
+If those go back to their earlier disks, the ten have exactly what they would have had if there had been no recovery, and they must serve. For the same reason a recovery cannot make do with a bare majority of restarted peers:
+four of them may be second processes of peers on the other side.
+And no lease can notice a pause that stops every clock, as some hypervisors do. Only asking the arbiters for every single read would.
 
-**Attacked.** The present lease was only read. The first form was run. Nine given-up voters were started with their old disks while all others were paused for 6 s, and then gave only right answers. A second recovery that began
-during the first one's wait was refused. If its client hangs up during that wait, a recovery ends with the old catalog stopped and no new one. Running it again works.
+**Cost.** If over half of the peers go out at once, every request gets `no_quorum` until enough are back, even with all voters alive. Nor can those peers be marked down, drained or removed meanwhile.
+After a blackout it takes up to five more than half, and so does a recovery: [operating.md](../../docs/operating.md#when-the-catalog-has-lost-its-quorum) has the table. `recover` takes 5 to 7 s longer.
+The leader makes a small call to each arbiter once a second, and each voter one to the leader. When an arbiter comes, goes or restarts, there are two commits, and each arbiter syncs a small file twice.
+`drain` waits for that, about half a second. The messages, the catalog's state and the file `catalog/panels` are new.
+
+**Tests.** The first eight in `test_after_recover.py`: voters that are paused, paused and then alone, cut off alive, ahead of the recovered log, and joined by new peers; four peers that forget the recovery, four that
+run on both sides, and a claim that cannot be stored. The unit tests in `panel.rs` check the quorums for every size, and the one in `lease.rs` a machine that sleeps.
+
+**Attacked.** The present form has not been, beyond those tests. If its client hangs up during the wait, a recovery ends with the old catalog stopped and no new one. Running it again works.

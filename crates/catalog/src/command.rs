@@ -7,6 +7,7 @@
 //! the others a second delivery changes nothing, or nothing that matters.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use layout::{
@@ -171,6 +172,8 @@ pub enum Command {
         peer: PeerId,
         slow: bool,
     },
+    /// Refused unless they are a later edition, and of the same recovery. The leader sends this by itself.
+    SetPanels(Arc<crate::Panels>),
 }
 
 /// What a new group is for.

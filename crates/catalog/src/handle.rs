@@ -13,10 +13,11 @@ use tokio::time::Instant;
 
 use crate::command::Proposal;
 use crate::node::Node;
+use crate::panel::Process;
 use crate::propose::Outbox;
 use crate::roster::Roster;
 use crate::tokens::Tokens;
-use crate::voter::Seat;
+use crate::voter::{Arbitration, Seat};
 use crate::{Access, CellId, Command, Config, Outcome, OverruleError, Overruled, VOTERS, View};
 
 /// A read needs no leader, so it does not wait for an election.
@@ -44,20 +45,28 @@ impl Catalog {
         if config.seeds.first().is_none_or(|&(first, _)| first == net.me() && config.seeds.len() < VOTERS) {
             return Err(io::Error::other(format!("a peer needs a seed, and the first seed needs {VOTERS}")));
         }
-        let disk = host.disk().clone();
-        let load = move || io::Result::Ok((Roster::load(&*disk)?, Tokens::load(&*disk)?));
-        let (roster, saved_tokens) = host.blocking(load).await?;
+        let (disk, process) = (host.disk().clone(), Process(host.random()));
+        let load = move || {
+            io::Result::Ok((
+                Roster::load(&*disk)?,
+                Tokens::load(&*disk)?,
+                Arbitration::load(&*disk, process)?,
+            ))
+        };
+        let (roster, saved_tokens, arbitration) = host.blocking(load).await?;
         let ((outbox, proposals), (seat, orders)) = (Outbox::new(), Seat::new());
         let node = Arc::new(Node {
             config,
             host,
             net,
             roster: watch::Sender::default(),
+            saved_roster: Arc::default(),
             informant: watch::Sender::default(),
             saved_tokens,
             feed: Default::default(),
             outbox,
             seat,
+            arbitration,
             started: Instant::now(),
             stop: Default::default(),
         });
@@ -207,6 +216,11 @@ impl Catalog {
     /// Whether `peer` is a voter or about to become one, as this peer last knew it.
     pub fn is_seated(&self, peer: PeerId) -> bool {
         self.0.roster().is_some_and(|roster| roster.members.contains_key(&peer))
+    }
+
+    /// Whether the voters' lease still rests on a peer that was drained by that snapshot. As a rule that ends within a second.
+    pub async fn is_leaving_the_panel(&self, peer: PeerId, drained: Snapshot) -> Result<bool, CatalogError> {
+        self.0.within(PROPOSAL_LIMIT, self.0.is_leaving_the_panel(peer, drained)).await
     }
 
     /// The operator's word that the voters who do not answer are gone for good. The catalog restarts on this

@@ -3,6 +3,7 @@
 //! - `placement` chooses who gets which slot, on the peer that proposes. The log holds only what it chose.
 //! - `state` checks and applies commands, purely, and says what changed.
 //! - `voter` runs that state machine under Raft on 13 of the peers, and brings back those who restart.
+//! - `panel` says which peers decide between the voters and a `recover` that would give them up.
 //! - `feed` carries the changes to every peer, which keeps a [`View`] of its own cell.
 //! - `feeders` stand between a cell and the voters in a large cluster.
 //! - `propose` carries commands to the leader in batches, and `latest` reads the snapshot without it.
@@ -22,6 +23,7 @@ mod labels;
 mod latest;
 mod lookups;
 mod node;
+mod panel;
 mod placement;
 mod propose;
 mod records;
@@ -39,6 +41,7 @@ pub use command::{Command, Commit, Outcome, Purpose, Refusal, Target};
 pub use feeders::seniority;
 pub use handle::{Catalog, CatalogError};
 pub use lookups::MAX_LOOKUP_BYTES;
+pub use panel::Panels;
 pub use placement::Loads;
 pub use records::{CellId, Condition, Group, Members, PeerInfo, Stripe, seats};
 pub use retention::Retention;

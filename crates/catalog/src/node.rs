@@ -16,7 +16,7 @@ use crate::feed::Feed;
 use crate::propose::Outbox;
 use crate::roster::{ClusterId, Roster};
 use crate::tokens::Tokens;
-use crate::voter::{Seat, Voter};
+use crate::voter::{Arbitration, Seat, Voter};
 use crate::{CatalogError, Config};
 
 pub(crate) struct Node {
@@ -24,6 +24,8 @@ pub(crate) struct Node {
     pub host: Host,
     pub net: Net,
     pub roster: watch::Sender<Option<Arc<Roster>>>,
+    /// The index of the roster that this process last saved. Locked while it saves one.
+    pub saved_roster: Arc<tokio::sync::Mutex<Option<u64>>>,
     /// The last peer that showed a newer roster than ours.
     pub informant: watch::Sender<Option<PeerId>>,
     /// What the disk had at the start.
@@ -31,6 +33,7 @@ pub(crate) struct Node {
     pub feed: Feed,
     pub outbox: Outbox,
     pub seat: Seat,
+    pub arbitration: Arbitration,
     pub started: Instant,
     pub stop: CancellationToken,
 }

@@ -75,13 +75,21 @@ impl Node {
     pub async fn keep_roster(self: Arc<Self>) {
         let mut roster = self.roster.subscribe();
         loop {
-            let (latest, disk) = (roster.borrow_and_update().clone(), self.host.disk().clone());
-            if let Some(latest) = latest
-                && let Err(error) = self.host.blocking(move || files::replace(&*disk, FILE, [latest])).await
-            {
+            roster.mark_unchanged();
+            if let Err(error) = self.save_roster().await {
                 tracing::warn!(%error, "cannot save the list of voters");
             }
             let _ = roster.changed().await;
         }
+    }
+
+    /// Returns once the disk has the roster that is known now, or a later one.
+    pub async fn save_roster(&self) -> io::Result<()> {
+        let mut saved = self.saved_roster.clone().lock_owned().await;
+        let Some(latest) = self.roster().filter(|it| Some(it.index) != *saved) else { return Ok(()) };
+        let disk = self.host.disk().clone();
+        // The lock goes with the work, which runs to its end even if the caller hangs up.
+        let save = move || files::replace(&*disk, FILE, [&latest]).map(|_| *saved = Some(latest.index));
+        self.host.blocking(save).await
     }
 }

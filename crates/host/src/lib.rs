@@ -1,6 +1,6 @@
 //! Everything that a peer takes from its machine: disk, network, randomness, the wall clock, threads and memory.
 //!
-//! Peer-side crates reach these only through a [`Host`], and take monotonic time only from `tokio::time`.
+//! Peer-side crates reach these only through a [`Host`], and take monotonic time from it or from `tokio::time`.
 //! Given other implementations of [`Disk`], [`Network`] and [`Machine`], the same code therefore runs in a
 //! simulation that a seed replays. This crate knows nothing of what is stored or sent.
 
@@ -120,6 +120,11 @@ impl Host {
     /// For showing to people, for expiry and for timetables. No promise about data may depend on it.
     pub fn wall_clock(&self) -> SystemTime {
         self.machine.wall_clock()
+    }
+
+    /// From some fixed moment. Unlike `tokio::time`, it goes on while the machine is suspended, as a lease must.
+    pub fn uptime(&self) -> Duration {
+        self.machine.uptime()
     }
 
     /// One whose departures fall together with other peers', as far as their clocks agree.

@@ -11,6 +11,7 @@ use crate::{Error, Peer, Permit};
 pub struct Seats {
     pub groups: usize,
     pub stripes: usize,
+    /// In the catalog, or as one of its arbiters.
     pub votes: bool,
 }
 
@@ -21,6 +22,7 @@ impl Peer {
         let view = self.0.catalog.view();
         let unknown = || Error::BadRequest(format!("there is no peer {peer}; check the id"));
         let info = view.peer(peer).ok_or_else(unknown)?;
+        let mut since = view.snapshot();
         if info.draining != draining {
             let others = view.peers_of(info.cell).filter(|other| other.id != peer && !other.draining);
             if draining && others.count() < layout::WIDTH {
@@ -28,9 +30,9 @@ impl Peer {
                     "{peer}'s cell would have under 14 peers; add one first"
                 )));
             }
-            if let (_, Outcome::Refused(_)) =
-                self.0.catalog.propose(Command::SetDraining { peer, draining }).await?
-            {
+            let outcome;
+            (since, outcome) = self.0.catalog.propose(Command::SetDraining { peer, draining }).await?;
+            if let Outcome::Refused(_) = outcome {
                 return Err(Error::BadRequest(format!(
                     "{peer} has been revoked or removed, and takes no fragments again"
                 )));
@@ -40,7 +42,9 @@ impl Peer {
         let groups: Vec<_> =
             cell.groups().filter(|group| group.members.contains(&peer)).map(|group| group.id).collect();
         let stripes = cell.all_stripes().filter(|stripe| groups.contains(&stripe.group)).count();
-        Ok(Seats { groups: groups.len(), stripes, votes: self.0.catalog.is_seated(peer) })
+        let votes = self.0.catalog.is_seated(peer)
+            || draining && groups.is_empty() && self.0.catalog.is_leaving_the_panel(peer, since).await?;
+        Ok(Seats { groups: groups.len(), stripes, votes })
     }
 
     /// Restarts the catalog on this peer, giving up the voters that do not answer and what only they knew.

@@ -30,7 +30,7 @@ use crate::command::{Proposal, Verdict};
 use crate::dates::{Dates, FreedNames};
 use crate::roster::ClusterId;
 use crate::view::{Common, Holdings};
-use crate::{AccessChange, CellId, Command, Condition, Outcome, Refusal, Settings, View};
+use crate::{AccessChange, CellId, Command, Condition, Outcome, Panels, Refusal, Settings, View};
 
 type Decision = Result<Outcome, Refusal>;
 
@@ -45,6 +45,7 @@ pub(crate) struct State {
     pub waiting: OrdMap<PeerId, Applicant>,
     /// The voters and the learners, as of this entry.
     pub seated: Vec<PeerId>,
+    pub panels: Arc<Panels>,
     /// The open stripes, by group, table and [`crate::Commit::outlasts`].
     filling: OrdMap<(GroupId, TableId, bool), StripeId>,
     producers: Producers,
@@ -162,6 +163,7 @@ impl State {
             }
             Command::SetFull { peer, full } => self.update_peer(peer, |peer| peer.set(Condition::Full, full)),
             Command::SetSlow { peer, slow } => self.update_peer(peer, |peer| peer.set(Condition::Slow, slow)),
+            Command::SetPanels(panels) => self.set_panels(panels),
             Command::Remove { peer } => self.remove_peer(peer),
             Command::Commit(commit) => self.commit(commit),
             Command::ForgetProducers { table, prefix } => self.forget_producers(table, &prefix),

@@ -5,12 +5,14 @@
 //! What a member has of a stripe is then the kept appends, perhaps with lost ones after them that no query names.
 //! Columns are numbered in order and do not leap, but a stripe has no column that was added after it began.
 
+use std::sync::Arc;
+
 use layout::{Slot, SlotSet, Snapshot, StripeId};
 use net::PeerId;
 
 use super::{Decision, State};
 use crate::change::CellChange;
-use crate::{CellId, Outcome, Target};
+use crate::{CellId, Outcome, Panels, Refusal, Target};
 
 /// More moves than one stripe can have had in the lost entries.
 const MOVES_GAP: u32 = 1 << 16;
@@ -31,7 +33,7 @@ impl State {
                 holdings.groups[id].floor = resumed;
             }
             for id in before.stripes.keys() {
-                let stripe = std::sync::Arc::make_mut(&mut holdings.stripes[id]);
+                let stripe = Arc::make_mut(&mut holdings.stripes[id]);
                 stripe.closed = true;
                 // A lost entry may have abandoned its move, so no report from before counts. And like any stripe
                 // that has moved, it is then read only by members who have caught up with the query's snapshot.
@@ -39,6 +41,15 @@ impl State {
                 stripe.moves += MOVES_GAP;
             }
         }
+    }
+
+    pub(super) fn set_panels(&mut self, panels: Arc<Panels>) -> Decision {
+        let (old, new) = (self.panels.edition, panels.edition);
+        if new <= old || new.recovery != old.recovery {
+            return Err(Refusal::Outdated);
+        }
+        self.panels = panels;
+        Ok(Outcome::Done)
     }
 
     /// A peer takes no other slot while it waits for this, so a move that gave it one cannot have ended.

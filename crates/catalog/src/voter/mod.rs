@@ -2,6 +2,7 @@
 //! and the rule that keeps a voter that has lost its memory from breaking Raft's assumptions (`rejoin`).
 
 mod alarm;
+mod arbiter;
 mod choice;
 mod claim;
 mod fence;
@@ -23,6 +24,7 @@ mod transport;
 use std::fmt;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -40,6 +42,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::alarm::TermEnds;
+pub(crate) use self::arbiter::Arbitration;
 use self::image::Image;
 use self::lease::Lease;
 use self::log::Log;
@@ -105,6 +108,8 @@ pub(crate) struct Voter {
     /// The highest mark that it has been told (see `latest`). `None` until it knows that it has missed none.
     told: Mutex<Option<LogId>>,
     lease: Lease,
+    /// A peer has started, and may be an arbiter.
+    seen_a_join: AtomicBool,
     /// Held while it answers a request for its vote.
     voting: tokio::sync::Mutex<()>,
     stop: CancellationToken,
@@ -151,7 +156,8 @@ impl Voter {
             log,
             machine,
             told: Mutex::default(),
-            lease: Lease::default(),
+            lease: Lease::new(node.host.clone()),
+            seen_a_join: AtomicBool::new(false),
             voting: tokio::sync::Mutex::default(),
             stop,
         });
@@ -160,6 +166,7 @@ impl Voter {
         voter.spawn(voter.clone().oust_stalled_leaders(node.clone()));
         voter.spawn(voter.clone().keep_files_fresh());
         voter.spawn(voter.clone().keep_lease(node.clone()));
+        voter.spawn(voter.clone().tend_panels(node.clone()));
         let ending = voter.clone();
         tokio::spawn(async move {
             ending.stop.cancelled().await;
@@ -232,15 +239,17 @@ impl Voter {
     async fn commit(&self, node: &Node, batch: Vec<Pending>) -> Option<()> {
         node.roster().filter(|roster| roster.voters.len() >= FEWEST_VOTERS)?;
         let wanted = batch.into_iter().filter(|pending| !pending.reply.is_closed());
-        // Voters that are cut off must not mark the rest as down, and so get a lease without them. But an arbiter that has
-        // moved can be asked only once it has joined.
+        // Voters that may have been given up must decide nothing, since the peers on their side would act on it. But an
+        // arbiter that has moved can be asked only once it has joined.
         let leased = self.lease.holds();
-        let wanted = wanted.filter(|it| leased || matches!(it.proposal.command, Command::Join { .. }));
+        let is_join = |proposal: &Proposal| matches!(proposal.command, Command::Join { .. });
+        let wanted = wanted.filter(|it| leased || is_join(&it.proposal));
         let (proposals, replies): (Vec<_>, Vec<_>) = wanted.map(|it| (it.proposal, it.reply)).unzip();
         if proposals.is_empty() {
             return None;
         }
         let (mark, verdicts) = self.write(node, &proposals).await?;
+        self.seen_a_join.fetch_or(proposals.iter().any(is_join), Relaxed);
         node.within(WRITE_LIMIT, node.spread_mark(mark)).await.ok()?;
         for (reply, verdict) in replies.into_iter().zip(verdicts) {
             let _ = reply.send((Snapshot(mark.index), verdict));

@@ -4,6 +4,7 @@
 //! has enlisted others. Terms, snapshots and ids leap ahead, so none that was given out is used again. Of two
 //! peers that try this at once, `claim` lets one go on.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use layout::Snapshot;
@@ -44,9 +45,7 @@ pub struct Overruled {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OverruleError {
-    #[error(
-        "the voters can commit, so there is nothing to recover; if requests get no_quorum, start more peers"
-    )]
+    #[error("the voters can commit, so there is nothing to recover")]
     NotNeeded,
     #[error("no peer that answers has a copy of the catalog; start more of the voters")]
     NoLog,
@@ -55,7 +54,7 @@ pub enum OverruleError {
     )]
     Overtaken,
     #[error(
-        "over half of the peers must answer, and of those that were last up, or the others could go on too; start more, on empty disks only where the old process is surely off"
+        "over half of the peers that were last up must answer, at least nine, and up to four more if some have restarted, or the others could go on too; start more, on empty disks only where the old process is surely off"
     )]
     TooFewPeers,
     #[error("the catalog did not start on this peer; see its log, and run this again at another")]
@@ -72,8 +71,8 @@ impl Node {
         if self.within(chance, self.commit_something()).await.is_ok() {
             return Err(OverruleError::NotNeeded);
         }
-        let arbiters = self.arbiters_of_recovery(&self.best_state(&heard).await?).await;
-        heard = self.survey_members(self.seeds().chain(heard.into_keys()).chain(arbiters.all())).await;
+        let panels = self.find_arbiters(self.panels_in(&self.best_state(&heard).await?), &heard).await?;
+        heard = self.survey_members(self.seeds().chain(heard.into_keys()).chain(panels.ids())).await;
         let mut state = self.best_state(&heard).await?;
         let (source, ledger, vote) = best(&heard).ok_or(OverruleError::NoLog)?;
         let silent = ledger.silent(&heard).into_iter().collect();
@@ -84,8 +83,9 @@ impl Node {
         state.skip(index - kept.0);
         let last = LogId::new(LeaderId { term: vote.leader_id.term + GAP, node_id: self.me().0 }, index);
         let alone = [(self.me(), self.net.address().to_owned())].into();
-        let checkpoint = Checkpoint::first(last, alone, state);
-        self.claim(Claim { replaces, roster: checkpoint.roster() }, &arbiters, &heard).await?;
+        let mut checkpoint = Checkpoint::first(last, alone, state);
+        let panels = self.claim(Claim { replaces, roster: checkpoint.roster() }, panels, &heard).await?;
+        checkpoint.state.panels = Arc::new(panels.recovered_at(index));
         tracing::warn!(%source, %kept, ?silent, "restarting the catalog on the operator's word");
         // No voter that was given up may still be answering when the new catalog begins to.
         sleep(LEASE).await;

@@ -21,6 +21,7 @@ use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::arbiter::ASK_LIMIT;
 use super::fence::{MARGIN, abstention};
 use super::image::Image;
 use super::survey::{Doubt, Heard, holders, surely_best};
@@ -62,7 +63,7 @@ impl Waiting {
     }
 }
 
-/// Asks the leader to commit an empty entry.
+/// Asks the leader to commit an empty entry, which it does only under a lease.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Barrier;
 
@@ -90,7 +91,9 @@ pub(super) enum RejoinError {
 
 impl Node {
     pub(super) async fn answer_barrier(self: Arc<Self>, _: PeerId, _: Barrier) -> Option<LogId> {
-        Some(self.voter()?.write(&self, &[]).await?.0)
+        let voter = self.voter()?;
+        self.within(ASK_LIMIT, voter.lease.held()).await.ok()?;
+        Some(voter.write(&self, &[]).await?.0)
     }
 
     pub(super) async fn barrier(&self, leader: PeerId) -> Option<LogId> {

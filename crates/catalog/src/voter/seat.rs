@@ -15,11 +15,11 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 
 use super::image::{Checkpoint, Image, Parcels};
-use super::lease::Vouch;
 use super::rejoin::{Permit, Waiting};
 use super::survey::{Ledger, Seated, Survey};
 use super::{LogId, Voter, fence, log, transport};
 use crate::node::{Backoff, Node, RETRY};
+use crate::panel::{Panel, Panels};
 use crate::roster::ClusterId;
 use crate::state::State;
 use crate::{Access, Settings, VOTERS};
@@ -75,12 +75,11 @@ impl Node {
         self.serve(|node, _, Seated| async move { node.voter().map(drop) });
         self.serve(Node::answer_fetch);
         self.serve(Node::answer_barrier);
-        self.serve(Node::answer_claim);
-        self.serve(Node::answer_panels);
+        self.serve(Node::answer_arbitrate);
+        self.serve(Node::answer_is_leaving);
         self.serve(Node::answer_fence);
         self.serve(Node::answer_check);
         self.serve(Node::answer_borrow);
-        self.serve(|_, _, Vouch| async { Some(()) });
         transport::serve(self);
         self.spawn(self.clone().keep_seat(orders));
         Ok(())
@@ -122,8 +121,9 @@ impl Node {
         });
         let voters = seeds.into_iter().take(VOTERS).cloned().collect();
         let expected_peers = self.config.settings.expected_peers.max(heard.len() as u32);
-        let state =
+        let mut state =
             State::new(ClusterId(self.host.random()), Settings { expected_peers, ..self.config.settings });
+        state.panels = Arc::new(Panels::first(Panel::of(self.config.seeds.iter().cloned())));
         let last = LogId::new(LeaderId { term: 0, node_id: self.me().0 }, 0);
         tracing::info!(?voters, "founding the cluster");
         if self
@@ -210,7 +210,7 @@ impl Node {
                 Some(barrier) => barrier,
                 None => self.await_barrier(voter).await,
             });
-            voter.lease.first_held().await;
+            voter.lease.held().await;
             self.seat.ready.send_replace(true);
             std::future::pending().await
         };

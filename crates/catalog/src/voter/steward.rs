@@ -14,6 +14,7 @@ use super::Voter;
 use super::choice::{Member, PRESENT, Situation, Step};
 use crate::WIDTH;
 use crate::node::Node;
+use crate::panel::Panel;
 use crate::state::State;
 
 const TICK: Duration = Duration::from_millis(200);
@@ -60,6 +61,10 @@ impl Voter {
             if !std::mem::replace(&mut term.begun, true) {
                 tracing::info!("leading the catalog");
             }
+            // `recover` may have given these voters up.
+            if !self.lease.holds() {
+                continue;
+            }
             self.place_newcomers(&node, &mut term).await;
             let _ = node.within(CHANGE_LIMIT, self.mend_voters(&node, &mut term)).await;
         }
@@ -90,6 +95,12 @@ impl Voter {
             return;
         }
         if due {
+            if placed == 0 {
+                // Before the cluster serves, or for a moment a few of its seeds could stop it, and a recovery too.
+                let founders = self.replica.read(|state| state.waiting.clone());
+                self.mend_panels(node, &Panel::of(founders.into_iter().map(|(id, it)| (id, it.address))))
+                    .await;
+            }
             self.write(node, &self.replica.read(State::clone).welcome()).await;
         } else {
             term.waiting = Some((waiting, first, last));

@@ -1,0 +1,196 @@
+//! The *arbiters*: a sample of ordinary peers who decide between the voters and a `recover` that would give them up.
+//!
+//! A lease (`voter::lease`), a recovery's claim (`voter::claim`) and a change of the panel each need a quorum of it. Whatever
+//! a quorum has stored, an arbiter of every later quorum remembers, though 4 peers have empty or old disks or run twice. For a
+//! panel names a process for each arbiter, and there are two ways to make a quorum:
+//!
+//! - about half of those very processes, which have forgotten nothing and are in one place each;
+//! - a few more of any processes, so many that they share five arbiters with the other quorum.
+//!
+//! Nothing here does I/O: `voter::arbiter` asks and answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use net::PeerId;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::view::Common;
+use crate::{LOSSES, WIDTH};
+
+/// Few enough to call at once, and enough that a quorum of them is up when most peers are.
+const MOST_ARBITERS: usize = 127;
+
+/// Drawn by a process when it starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Process(pub u64);
+
+/// Those who have said yes.
+pub(crate) type Ayes = BTreeMap<PeerId, Process>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Arbiter {
+    pub id: PeerId,
+    pub address: String,
+    pub process: Option<Process>,
+}
+
+/// In the same order, whoever draws it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Panel(pub Vec<Arbiter>);
+
+fn lot(peer: PeerId) -> u64 {
+    xxh3_64(&peer.0.to_le_bytes())
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Quorum {
+    /// For a lease. Two of these need not meet.
+    Read,
+    /// For what the arbiters store.
+    Write,
+}
+
+impl Quorum {
+    /// How many of so many arbiters it takes: of the processes that the panel names, and of any.
+    fn sizes(self, arbiters: usize) -> (usize, usize) {
+        let read = arbiters.div_ceil(2);
+        // With fewer than nine, a lease could not spare four arbiters after a blackout.
+        let write = (arbiters / 2 + 1).max(2 * LOSSES + 1);
+        let (named, other) = match self {
+            Quorum::Read => (read, write),
+            Quorum::Write => (write, read),
+        };
+        (named.min(arbiters), (arbiters + LOSSES + 1).saturating_sub(other).max(named).min(arbiters))
+    }
+}
+
+impl Panel {
+    pub fn of(peers: impl IntoIterator<Item = (PeerId, String)>) -> Panel {
+        let mut peers = Vec::from_iter(peers);
+        peers.sort_by_key(|&(id, _)| lot(id));
+        let arbiter = |(id, address)| Arbiter { id, address, process: None };
+        Panel(peers.into_iter().take(MOST_ARBITERS).map(arbiter).collect())
+    }
+
+    /// Of the peers that are up and not drained, so that those that went one by one are not needed. Others make up 14,
+    /// since a smaller panel could not spare any four.
+    pub fn wanted(common: &Common) -> Panel {
+        let mut peers = Vec::from_iter(common.peers.values().filter(|it| !common.access.is_revoked(it.id)));
+        peers.sort_by_cached_key(|peer| (!peer.up, peer.draining, lot(peer.id)));
+        let serving = peers.iter().filter(|peer| peer.up && !peer.draining).count();
+        peers.truncate(serving.clamp(WIDTH, MOST_ARBITERS));
+        Panel::of(peers.into_iter().map(|peer| (peer.id, peer.address.clone())))
+    }
+
+    /// Names the processes that have answered, and for the others those that `before` named.
+    pub fn naming(mut self, answered: &Ayes, before: &Panel) -> Panel {
+        for arbiter in &mut self.0 {
+            let former = || before.0.iter().find(|it| it.id == arbiter.id)?.process;
+            arbiter.process = answered.get(&arbiter.id).copied().or_else(former);
+        }
+        self
+    }
+
+    pub fn has_quorum(&self, quorum: Quorum, ayes: &Ayes) -> bool {
+        let is_named = || self.0.iter().filter_map(|it| Some(it.process == Some(*ayes.get(&it.id)?)));
+        let (named, any) = quorum.sizes(self.0.len());
+        is_named().filter(|&it| it).count() >= named || is_named().count() >= any
+    }
+}
+
+/// Orders all [`Panels`] that a cluster ever has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Edition {
+    /// Where the log began anew at the last recovery.
+    pub recovery: u64,
+    step: u64,
+}
+
+/// The panel, and during a change also the one that takes over. A quorum is then one of each.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Panels {
+    pub(crate) edition: Edition,
+    pub(crate) sitting: Panel,
+    pub(crate) next: Option<Panel>,
+}
+
+impl Panels {
+    pub(crate) fn first(sitting: Panel) -> Panels {
+        Panels { sitting, ..Panels::default() }
+    }
+
+    fn then(&self, sitting: Panel, next: Option<Panel>) -> Panels {
+        Panels { edition: Edition { step: self.edition.step + 1, ..self.edition }, sitting, next }
+    }
+
+    pub(crate) fn changing_to(&self, next: Panel) -> Panels {
+        self.then(self.sitting.clone(), Some(next))
+    }
+
+    /// The end of the change. It may be committed only once a quorum has `self` on disk.
+    pub(crate) fn changed(&self) -> Option<Panels> {
+        Some(self.then(self.next.clone()?, None))
+    }
+
+    pub(crate) fn recovered_at(&self, recovery: u64) -> Panels {
+        Panels { edition: Edition { recovery, step: 0 }, ..self.clone() }
+    }
+
+    /// Each once, and with its latest address.
+    pub(crate) fn arbiters(&self) -> impl Iterator<Item = &Arbiter> {
+        let mut seen = BTreeSet::new();
+        self.next.iter().chain([&self.sitting]).flat_map(|it| &it.0).filter(move |it| seen.insert(it.id))
+    }
+
+    pub(crate) fn ids(&self) -> impl Iterator<Item = PeerId> {
+        self.arbiters().map(|arbiter| arbiter.id)
+    }
+
+    pub(crate) fn have_quorum(&self, quorum: Quorum, ayes: &Ayes) -> bool {
+        self.next.iter().chain([&self.sitting]).all(|panel| panel.has_quorum(quorum, ayes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    #[test]
+    fn a_write_shares_one_process_or_five_arbiters_with_any_quorum_and_a_read_can_spare_four() {
+        let sizes = |arbiters| [Quorum::Read, Quorum::Write].map(|quorum| quorum.sizes(arbiters));
+        for arbiters in 9..=MOST_ARBITERS {
+            let [read, write] = sizes(arbiters);
+            for (named, any) in [read, write] {
+                assert!(write.0 + named > arbiters);
+                assert!(
+                    [write.0 + any, write.1 + named, write.1 + any]
+                        .iter()
+                        .all(|&sum| sum > arbiters + LOSSES)
+                );
+            }
+            assert!(read.1 + LOSSES <= arbiters);
+            assert!(
+                read.0 <= write.0 && read.1 <= write.1,
+                "whoever took a claim can give the new voters a lease"
+            );
+        }
+        assert_eq!([14, 24, 127].map(sizes), [[(7, 10), (9, 12)], [(12, 16), (13, 17)], [(64, 68); 2]]);
+    }
+
+    #[test]
+    fn a_change_needs_both_panels_and_restarted_arbiters_count_for_less() {
+        let ayes = |ids: Range<u32>, process| Ayes::from_iter(ids.map(|id| (PeerId(id), Process(process))));
+        let panel = |ids: Range<u32>| {
+            Panel::of(ids.clone().map(|id| (PeerId(id), String::new())))
+                .naming(&ayes(ids, 1), &Panel::default())
+        };
+        let changing = Panels::first(panel(0..24)).changing_to(panel(10..24));
+        let suffice = |(ids, process)| changing.have_quorum(Quorum::Write, &ayes(ids, process));
+        assert_eq!([(0..18, 1), (12..24, 1), (11..24, 1)].map(suffice), [false, false, true]);
+        assert_eq!([(8..24, 2), (7..24, 2)].map(suffice), [false, true]);
+        assert!(changing.changed().unwrap().have_quorum(Quorum::Write, &ayes(15..24, 1)));
+    }
+}
