@@ -45,23 +45,26 @@ fn lot(peer: PeerId) -> u64 {
 
 #[derive(Clone, Copy)]
 pub(crate) enum Quorum {
-    /// For a lease. Two of these need not meet.
-    Read,
-    /// For what the arbiters store.
-    Write,
+    /// Two of these need not meet.
+    Lease,
+    Claim,
+    /// As for a claim, but a panel of under 17 must be able to replace four peers that a blackout took. It then shares only
+    /// three or four arbiters with a lease from named processes (see bug 150 in the journal).
+    Change,
 }
 
 impl Quorum {
     /// How many of so many arbiters it takes: of the processes that the panel names, and of any.
     fn sizes(self, arbiters: usize) -> (usize, usize) {
-        let read = arbiters.div_ceil(2);
+        let half = arbiters.div_ceil(2);
         // With fewer than nine, a lease could not spare four arbiters after a blackout.
-        let write = (arbiters / 2 + 1).max(2 * LOSSES + 1);
-        let (named, other) = match self {
-            Quorum::Read => (read, write),
-            Quorum::Write => (write, read),
-        };
-        (named.min(arbiters), (arbiters + LOSSES + 1).saturating_sub(other).max(named).min(arbiters))
+        let most = (arbiters / 2 + 1).max(2 * LOSSES + 1).min(arbiters);
+        let sharing_five_with = |other: usize| (arbiters + LOSSES + 1 - other).min(arbiters);
+        match self {
+            Quorum::Lease => (half, sharing_five_with(most)),
+            Quorum::Claim => (most, sharing_five_with(half)),
+            Quorum::Change => (most, sharing_five_with(half.max(most.min(2 * LOSSES + 1)))),
+        }
     }
 }
 
@@ -159,25 +162,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_write_shares_one_process_or_five_arbiters_with_any_quorum_and_a_read_can_spare_four() {
-        let sizes = |arbiters| [Quorum::Read, Quorum::Write].map(|quorum| quorum.sizes(arbiters));
+    fn quorums_share_one_process_or_five_arbiters_and_only_a_claim_cannot_spare_four() {
+        let sizes = |arbiters| [Quorum::Lease, Quorum::Claim, Quorum::Change].map(|it| it.sizes(arbiters));
         for arbiters in 9..=MOST_ARBITERS {
-            let [read, write] = sizes(arbiters);
-            for (named, any) in [read, write] {
-                assert!(write.0 + named > arbiters);
-                assert!(
-                    [write.0 + any, write.1 + named, write.1 + any]
-                        .iter()
-                        .all(|&sum| sum > arbiters + LOSSES)
-                );
-            }
-            assert!(read.1 + LOSSES <= arbiters);
+            let meet = |(named, any): (usize, usize), other: (usize, usize)| {
+                let fewest = (named + other.1).min(any + other.0).min(any + other.1);
+                named + other.0 > arbiters && fewest > arbiters + LOSSES
+            };
+            let [lease, claim, change] = sizes(arbiters);
+            assert!(meet(claim, lease) && meet(claim, claim) && meet(claim, change));
+            assert!(meet(change, lease) || arbiters < 17);
+            assert!(lease.1.max(change.1) + LOSSES <= arbiters);
             assert!(
-                read.0 <= write.0 && read.1 <= write.1,
+                lease.0 <= claim.0 && lease.1 <= claim.1,
                 "whoever took a claim can give the new voters a lease"
             );
         }
-        assert_eq!([14, 24, 127].map(sizes), [[(7, 10), (9, 12)], [(12, 16), (13, 17)], [(64, 68); 2]]);
+        assert_eq!([14, 24].map(sizes), [[(7, 10), (9, 12), (9, 10)], [(12, 16), (13, 17), (13, 17)]]);
     }
 
     #[test]
@@ -188,9 +189,9 @@ mod tests {
                 .naming(&ayes(ids, 1), &Panel::default())
         };
         let changing = Panels::first(panel(0..24)).changing_to(panel(10..24));
-        let suffice = |(ids, process)| changing.have_quorum(Quorum::Write, &ayes(ids, process));
+        let suffice = |(ids, process)| changing.have_quorum(Quorum::Change, &ayes(ids, process));
         assert_eq!([(0..18, 1), (12..24, 1), (11..24, 1)].map(suffice), [false, false, true]);
         assert_eq!([(8..24, 2), (7..24, 2)].map(suffice), [false, true]);
-        assert!(changing.changed().unwrap().have_quorum(Quorum::Write, &ayes(15..24, 1)));
+        assert!(changing.changed().unwrap().have_quorum(Quorum::Change, &ayes(15..24, 1)));
     }
 }

@@ -147,6 +147,21 @@ async fn a_blackout_ends_with_four_voters_dead_or_emptied() {
 }
 
 #[tokio::test]
+async fn four_peers_that_a_blackout_took_from_fourteen_can_be_replaced_as_arbiters() {
+    let mut cluster = Cluster::start(14, Settings { voter_grace_ms: 1000, ..Settings::default() }).await;
+    cluster.kill(0..14);
+    cluster.revive(4..18).await;
+    for peer in (0..4).map(net::PeerId) {
+        let mark_down = async || cluster.bystander().propose(Command::SetUp { peer, up: false }).await.ok();
+        let (since, _) = eventually(mark_down).await;
+        let is_leaving = |catalog: shardcount_catalog::Catalog| async move {
+            catalog.is_leaving_the_panel(peer, since).await
+        };
+        eventually(async || (cluster.bystander().run(is_leaving).await == Ok(false)).then_some(())).await;
+    }
+}
+
+#[tokio::test]
 async fn five_dead_voters_are_waited_for_and_emptied_ones_count_as_back() {
     let mut cluster = Cluster::start(PEERS, Settings::default()).await;
     let voters = cluster.voters().await;

@@ -243,7 +243,7 @@ impl Voter {
         let store = Motion::Store { log_end, panels: panels.clone() };
         if let Some(changed) = panels.changed() {
             let agreed = node
-                .within(ASK_LIMIT, node.carry(&store, Quorum::Write, panels.clone(), &[]))
+                .within(ASK_LIMIT, node.carry(&store, Quorum::Change, panels.clone(), &[]))
                 .await
                 .ok()??;
             return self.set_panels(node, if agreed == panels { Arc::new(changed) } else { agreed }).await;
@@ -265,7 +265,7 @@ impl Voter {
         let answered = rulings.into_iter().flatten().map(|(peer, ruling)| (peer, ruling.process)).collect();
         let next = wanted.clone().naming(&answered, &panels.sitting);
         // From the first commit on, every lease needs the new panel too.
-        if next == panels.sitting || !next.has_quorum(Quorum::Write, &answered) {
+        if next == panels.sitting || !next.has_quorum(Quorum::Change, &answered) {
             return None;
         }
         self.set_panels(node, Arc::new(panels.changing_to(next))).await

@@ -75,7 +75,7 @@ impl Node {
     /// A peer with an empty disk answers only once it has heard of the cluster.
     async fn insist(&self, motion: &Motion, panels: Arc<Panels>, others: &[PeerId]) -> Option<Arc<Panels>> {
         for _ in 0..2 {
-            match self.within(CLAIM_LIMIT, self.carry(motion, Quorum::Write, panels.clone(), others)).await {
+            match self.within(CLAIM_LIMIT, self.carry(motion, Quorum::Claim, panels.clone(), others)).await {
                 Ok(None) | Err(_) => sleep(10 * RETRY).await,
                 Ok(agreed) => return agreed,
             }

@@ -97,7 +97,7 @@ impl Voter {
         let own = self.replica.read(|state| node.panels_in(state));
         let vouch = Motion::Vouch { log_end: self.log_end() };
         let agreed =
-            node.within(ASK_LIMIT, node.carry(&vouch, Quorum::Read, own.clone(), &[])).await.ok()??;
+            node.within(ASK_LIMIT, node.carry(&vouch, Quorum::Lease, own.clone(), &[])).await.ok()??;
         // The panels of a later recovery never took its claim.
         (agreed.edition.recovery == own.edition.recovery).then_some(LEASE)
     }
