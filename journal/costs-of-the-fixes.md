@@ -22,6 +22,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [18](bugs/18-dir-overwritten.md), [76](bugs/76-founding-with-host.md), [77](bugs/77-restored-plan.md) | `host` and `invite` remember what they gave out | A restarted founder admits no machine until it reaches the catalog, and needs a valid administrator's token | | catalog, the founder's reply, two more files in `config/` |
 | [21](bugs/21-names-at-old-snapshots.md) | Names are bound at their snapshot | A query that races with DDL reads the snapshot twice | A replaced view cannot be read at earlier snapshots | wire, catalog |
 | [22](bugs/22-paused-voters-after-recover.md) | Voters answer under a lease from a panel of arbiters | `recover` takes 5 to 7 s longer, and needs nine peers at least. Every request needs half of the peers that are counted as up. After a blackout both take up to five more than half: to recover 14 peers, 12. The leader calls up to 127 each second. When an arbiter comes, goes or restarts, there are two commits and every arbiter syncs twice. `drain` waits about half a second for that | | wire, catalog |
+| [150](bugs/150-voters-on-both-sides-of-a-cut.md) | Voters that start afresh elsewhere may still run where they were | If they and the silent are seven, the catalog needs `recover` | | |
 | [23](bugs/23-column-numbers-reused.md), [60](bugs/60-no-repair-after-lost-column.md) | `ADD COLUMN` closes open stripes | One short stripe in each group that was writing | | catalog |
 | [25](bugs/25-values-stored-changed.md) | Parquet and Arrow are read strictly | | A big-endian Arrow stream is refused | |
 | [27](bugs/27-listeners-wrong-and-uncounted.md) | Listeners make nothing up | | Flows are dropped, and counted, until their sampler's rate has come | |

@@ -85,6 +85,10 @@ pub(super) enum RejoinError {
     Unsure(#[from] Doubt),
     #[error("no leader can commit; waiting a little for the voters {0:?}")]
     Waiting(BTreeSet<PeerId>),
+    #[error(
+        "no leader can commit, and the voters {0:?} may still answer queries where they were; if they are off for good, run `shardcount recover`"
+    )]
+    MayRunElsewhere(BTreeSet<PeerId>),
     #[error("the log could not be copied from {0:?}")]
     CopyFailed(Vec<PeerId>),
 }
@@ -155,6 +159,11 @@ impl Node {
     ) -> Result<Permit, RejoinError> {
         let (_, ledger, vote) = surely_best(&heard)?;
         let silent = ledger.silent(&heard);
+        // A read needs only a majority. If these are one, and merely cut off, they would never hear of what is committed here.
+        let elsewhere = &silent | &self.started_afresh_elsewhere(&heard);
+        if ledger.voters.iter().any(|voters| voters.intersection(&elsewhere).count() > voters.len() / 2) {
+            return Err(RejoinError::MayRunElsewhere(elsewhere));
+        }
         // A voter is given up no sooner here than a leader would give it up.
         let waited = waiting.note(&silent, Instant::now());
         if silent.is_empty() {
@@ -167,6 +176,14 @@ impl Node {
         tracing::warn!(?silent, term, "going on without some of the catalog's voters");
         let fenced = self.fence(term, heard.into_keys()).await;
         self.copy_best(&fenced, abstention(term, self.me())).await
+    }
+
+    /// Members that answer from a new address and without a log. Nothing shows that their earlier processes have ended.
+    fn started_afresh_elsewhere(&self, heard: &Heard) -> BTreeSet<PeerId> {
+        let mut moved = BTreeSet::from_iter(self.moved_members().into_iter().map(|(peer, _)| peer));
+        moved.extend(self.roster().filter(|roster| !self.is_at_home_in(roster)).map(|_| self.me()));
+        moved.retain(|peer| heard.get(peer).is_some_and(|standing| standing.ledger.is_none()));
+        moved
     }
 
     async fn copy_best(&self, heard: &Heard, promised: Vote) -> Result<Permit, RejoinError> {

@@ -162,7 +162,7 @@ impl Node {
         }
     }
 
-    fn moved_members(&self) -> Vec<(PeerId, String)> {
+    pub(super) fn moved_members(&self) -> Vec<(PeerId, String)> {
         let Some(roster) = self.roster() else { return Vec::new() };
         let moved = |(&peer, listed): (&PeerId, &String)| {
             Some((peer, self.net.connected_at(peer).filter(|address| address != listed)?))
