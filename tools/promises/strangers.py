@@ -1,0 +1,325 @@
+"""Scenarios of what must stay hidden or shut out: the wire, stolen peers, invitations, logs, other versions, and complete records."""
+import contextlib
+import ctypes
+import itertools
+import json
+import re
+import socket
+import ssl
+import struct
+import subprocess
+import threading
+import time
+from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import judge
+import tables
+from audit.cluster import connect, poll
+from audit.history import field, outcome
+from formats import need
+from peers import address, number
+from scenarios import scenario
+from workload import PATIENCE, Administrator, Client
+
+REMOTE = "192.0.2.9"  # given to this run's own loopback device, as the address of another machine
+MARK = "markedvalue"
+
+
+def contents(files):
+    for file in files:
+        with contextlib.suppress(OSError):  # a running peer deletes files meanwhile
+            yield file, file.read_bytes()
+
+
+def greeter(n, credentials):
+    """Gives a function that opens a peer's port with these credentials, or none, and says whether that peer returns its hello."""
+    context = ssl.create_default_context(cafile=n.cluster.home / "plan/config/authority.pem")
+    if credentials:
+        (file := n.cluster.home / "credentials.pem").write_text(credentials["certificate"] + credentials["key"])
+        context.load_cert_chain(file)
+
+    def greets(peer, as_peer, version):
+        with contextlib.suppress(OSError), context.wrap_socket(
+                connect(n.cluster.settings(peer)["listen"], 5), server_hostname=f"{peer}.shardcount.internal") as link:
+            link.sendall(b"SHRD" + bytes([version, 3, number(as_peer), 1, 0]))
+            return link.recv(4) == b"SHRD"
+        return False
+
+    return greets
+
+
+def steal(n):
+    """Stops a peer. Gives it, a greeter with its credentials, and the one version of the protocol that is spoken."""
+    n.kill(stolen := n.voters()[1:2])
+    greets, (peer,) = greeter(n, n.cluster.settings(stolen[0])["credentials"]), n.some(1)
+    versions = n.run.require(judge.UNTESTED, "a hello to be returned", lambda: [it for it in range(256) if greets(peer, stolen[0], it)])
+    n.expect(judge.VERSIONS, "how many versions of the protocol a peer takes", len(versions), 1)
+    return stolen[0], greets, versions[0]
+
+
+def revoke(n, peer):
+    n.order(f"/v1/peers/{peer}/revoke", judge.AVAILABLE)
+    n.run.gone |= {peer}
+    n.run.impaired -= {peer}
+    n.log("mended", peers=[peer])
+    n.rest(3, 4)
+
+
+@contextlib.contextmanager
+def tapped(words):
+    """Counts the packets to and from each port, and those that have one of the words."""
+    seen, over = Counter(), threading.Event()
+
+    def tap():
+        with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x0800)) as wire:
+            while not over.is_set():
+                packet = wire.recv(1 << 17)
+                port = min(struct.unpack_from("!HH", packet, 20))
+                seen.update([(port, "all")] + [(port, "clear")] * any(word in packet for word in words))
+
+    with ThreadPoolExecutor(1) as pool:
+        tapping = pool.submit(tap)
+        try:
+            yield seen
+        finally:
+            over.set()
+    tapping.result()
+
+
+def talkative(cluster):
+    cluster.environment["SHARDCOUNT_LOG"] = "info," + ",".join(f"shardcount{crate}=debug" for crate in ("", "_peer", "_front", "_query", "_catalog"))
+
+
+@scenario(20, prepare=talkative)
+def strangers(n):
+    """The wire is tapped and the ports are tried by strangers, while peers fail. No file or log may have a token, and no log a value."""
+    Administrator(n.run, "definer", []).define("CREATE TABLE IF NOT EXISTS marked (n BIGINT, words VARCHAR)")
+    with tapped([MARK.encode(), b"127.0.1.", n.cluster.token.encode()]) as seen:
+        for fault in itertools.islice(n.rounds(n.kill, n.wipe, n.cut_somehow, at_least=3), 3):
+            fault(n.some(3))
+            n.settle("/v1/tables/marked/rows", tables.csv(["n", "words"], [[at, f"{MARK}{at % 50}"] for at in range(700)]))
+            n.settle("/v1/tables/marked/rows", tables.csv(["n", "words"], [[MARK, MARK]]))
+            for sql in ("SELECT words, count(*) FROM marked GROUP BY 1", "SELECT sum(words::INT) FROM marked", "SELECT max(n) FROM marked WHERE words ~ (words || '(')"):
+                n.settle("/v1/sql", {"sql": sql, "route": "rebuilt"})
+            n.mend(repaired=True)
+    n.expect(judge.UNTESTED, "packets between peers, and clients' words in the clear", [seen[7402, "all"] > 1000, seen[7400, "clear"] > 0], [True, True])
+    n.expect(judge.TLS, "packets between peers with words in the clear", seen[7402, "clear"], 0)
+
+    subprocess.run(["ip", "address", "add", f"{REMOTE}/32", "dev", "lo"], check=True)
+    for peer in n.everyone():
+        with socket.create_connection((address(peer), 7400), PATIENCE, (REMOTE, 0)) as link:
+            link.sendall(f"GET /v1/status HTTP/1.1\r\nHost: peer\r\nAuthorization: Bearer {n.cluster.token}\r\n\r\n".encode())
+            n.expect(judge.TLS, "a token in plain text from another machine", link.recv(12).decode(), "HTTP/1.1 400")
+        for tls in (False, True):
+            with contextlib.ExitStack() as stack:
+                link = stack.enter_context(socket.create_connection((address(peer), 7401), PATIENCE, (REMOTE, 0)))
+                if tls:
+                    link.sendall(struct.pack("!ii", 8, 80877103))
+                    link.recv(1)
+                    link = stack.enter_context(ssl.create_default_context(cafile=n.cluster.home / "plan/config/authority.pem").wrap_socket(
+                        link, server_hostname=address(peer)))
+                link.sendall(struct.pack("!ii", 20, 3 << 16) + b"user\0admin\0\0")
+                reply = link.recv(4096)
+                n.expect(judge.TLS, f"whether a remote login gets SCRAM, or a refusal without TLS: {reply}", b"SCRAM-SHA-256" in reply or not tls and reply[:1] == b"E", True)
+        limits = Path(f"/proc/{n.cluster.processes[peer].pid}/limits").read_text()
+        n.expect(judge.LOGS, "the limits on a core dump", re.search(r"core file size +(\S+) +(\S+)", limits).groups(), ["0", "0"])
+
+    stolen, greets, version = steal(n)
+    n.cluster.command("init", "--out", n.cluster.home / "other", "--machines", REMOTE, "--peers-per-machine", 20)
+    foreigner = greeter(n, json.loads((n.cluster.home / f"other/config/{stolen}.json").read_text())["peer"]["credentials"])
+    for promise, what, tries in ((judge.TLS, "no certificate", lambda peer: greeter(n, None)(peer, stolen, version)),
+                                 (judge.TLS, "another cluster's certificate", lambda peer: foreigner(peer, stolen, version)),
+                                 (judge.STOLEN, "another peer's id", lambda peer: greets(peer, n.some(1, but=[peer])[0], version))):
+        n.expect(promise, f"peers that greet one with {what}", [*filter(tries, n.healthy())], [])
+    key = json.loads((n.cluster.home / "plan/config/authority.json").read_text())["key"].splitlines()[2].encode()
+    files = [file for peer in n.everyone() for file in (*n.cluster.files(peer), n.cluster.file(peer))]
+    n.expect(judge.STOLEN, "files with a token or the authority's key",
+             [str(file) for file, content in contents(files) if key in content or re.search(rb"sc_[0-9a-f]{32}", content)], [])
+    n.expect(judge.LOGS, "lines of logs with a value", [line for _, content in contents(n.cluster.home.glob("p*.log"))
+                                                         for line in content.decode(errors="replace").splitlines() if MARK in line][:3], [])
+
+    # A header with the next version's number, and a sound checksum.
+    xxh3, log = ctypes.CDLL("libxxhash.so.0").XXH3_64bits, n.cluster.directory(stolen) / "catalog/log"
+    xxh3.restype, sound = ctypes.c_uint64, log.read_bytes()
+    end = 12 + struct.unpack_from("<I", sound)[0]
+    header = bytes([sound[12] + 1]) + sound[13:end]
+    log.write_bytes(later := sound[:4] + struct.pack("<Q", xxh3(header, ctypes.c_size_t(len(header)))) + header + sound[end:])
+    n.cluster.start([stolen])
+    poll(lambda: not n.cluster.alive(stolen), 20)
+    n.expect(judge.VERSIONS, "whether a peer with another version's catalog runs, says so, and leaves it alone", [
+        n.cluster.alive(stolen), "has version" in (n.cluster.home / f"{stolen}.log").read_text(errors="replace")[-600:], log.read_bytes() == later], [False, True, True])
+    n.cluster.kill([stolen])
+    log.write_bytes(sound)
+    n.mend(repaired=True)
+
+    stolen, greets, version = steal(n)
+    revoke(n, stolen)
+    for when in ("at once", "after a blackout"):
+        n.expect(judge.STOLEN, f"peers that greet a revoked one {when}", [peer for peer in n.everyone() if greets(peer, stolen, version)], [])
+        n.kill(n.everyone())
+        n.mend()
+
+
+@scenario(20)
+def stolen_peer(n):
+    """A peer is revoked while others are dead, paused or cut off, and others go back to old or empty disks. The thief tries them as they return."""
+    n.save_disks(old := n.some(1, but=n.voters()))
+    stolen, greets, version = steal(n)
+    dead, paused, cut, empty = ([peer] for peer in n.some(4, but=old + n.voters()[:9]))
+    n.kill(dead)
+    n.pause(paused)
+    n.isolate(cut)
+    revoke(n, stolen)
+    n.wipe(old, old=True)
+    n.wipe(empty)
+    n.start(dead + paused + old + empty)
+    greeted, until = set(), time.monotonic() + 10
+    while time.monotonic() < until:
+        greeted |= {how for how, (peer,) in dict(dead=dead, paused=paused, cut=cut, old=old, empty=empty).items() if greets(peer, stolen, version)}
+    n.expect(judge.STOLEN, "returning peers that greet a revoked one", sorted(greeted), [])
+
+
+@scenario(20)
+def invitations(n):
+    """Six machines race for one invitation while the leader fails, and try it after a blackout. The last two administrators revoke each other."""
+    homes = (n.cluster.home / f"joiner{count}" for count in itertools.count())
+    key = json.loads((n.cluster.home / "plan/config/authority.json").read_text())["key"].splitlines()[2].encode()
+
+    def invite(*more):
+        # The address is no machine's here, so that a newcomer gets its file and never runs.
+        return n.cluster.command("invite", "--dir", n.cluster.home / "plan", "--machine", REMOTE, *more).split()[-1]
+
+    def joins(token, home):
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            subprocess.run([n.cluster.binary, "join", token, "--dir", home], capture_output=True, timeout=PATIENCE)
+        files = dict(contents(home.rglob("*")))
+        n.expect(judge.INVITED, "a newcomer's files with the authority's key", [str(file) for file in files if key in files[file]], [])
+        return any(b"PRIVATE KEY" in content for content in files.values())
+
+    spent, brief = [invite()], invite("--expires-in", 2)
+    n.expect(judge.INVITED, "an invitation", joins(spent[0], next(homes)), True)
+    for fault in n.rounds(n.kill, n.pause, n.isolate, at_least=3):
+        token, leader = invite(), n.voters()[:1]
+        with ThreadPoolExecutor(6) as pool:
+            racing = [pool.submit(joins, token, next(homes)) for _ in range(6)]
+            n.rest(0, 0.1)
+            fault(leader)
+            n.rest(2, 5)
+            n.mend()
+        joined = sum(race.result() for race in racing) + joins(token, next(homes))
+        n.expect(judge.INVITED, f"whether at most one joined, of which {joined} did", joined <= 1, True)
+        spent.append(token)
+    n.wipe(n.voters()[:4])
+    n.kill(n.everyone())
+    n.mend(repaired=True)
+    n.expect(judge.INVITED, "spent and expired invitations that work", sum(joins(token, next(homes)) for token in (*spent, brief)), 0)
+
+    for _ in range(5):
+        with n.run.quiet():
+            rivals = {name: Client(n.run, name, token=token) for name, token in (n.token("admin"), n.token("admin"))}
+            (first, one), (second, other) = rivals.items()
+            for name in (it["name"] for it in n.settle("/v1/tokens", None)["body"]["tokens"] if it["role"] == "admin" and it["name"] not in rivals):
+                n.settle("/v1/tokens/revoke", {"name": name}, client=one)
+            victims = n.rng.choice(([second, first], [first, second]))  # each other, or each itself
+            with ThreadPoolExecutor(2) as pool:
+                list(pool.map(lambda client, name: n.settle("/v1/tokens/revoke", {"name": name}, client=client), (one, other), victims))
+            left = [client.token for client in (one, other) if outcome(n.settle("/v1/tokens", None, client=client)) == "ok"]
+            n.expect(judge.LAST_ADMIN, "administrators that are left", len(left), 1)
+            for client in n.run.clients:
+                client.token = left[0] if left and client.token == n.cluster.token else client.token
+            n.cluster.token = left[0] if left else n.cluster.token
+        n.rest(1, 3)
+
+
+def words_in_memory(pid):
+    """The 64-bit words of a process's private pages that are in use."""
+    numpy = need("numpy")
+    with open(f"/proc/{pid}/pagemap", "rb", 0) as pages, open(f"/proc/{pid}/mem", "rb", 0) as memory:
+        for first, end in re.findall(r"(?m)^(\w+)-(\w+) rw-p \w+ 00:00", Path(f"/proc/{pid}/maps").read_text()):
+            first, end = int(first, 16), int(end, 16)
+            pages.seek(first // 4096 * 8)
+            present = numpy.frombuffer(pages.read((end - first) // 4096 * 8), numpy.uint64) >> 63
+            for begin, stop in numpy.flatnonzero(numpy.diff(present.astype(int), prepend=0, append=0)).reshape(-1, 2).tolist():
+                with contextlib.suppress(OSError):
+                    memory.seek(first + begin * 4096)
+                    yield numpy.frombuffer(memory.read((stop - begin) * 4096), numpy.uint64)
+
+
+def words_in_file(content):
+    """Every run of 48 bits, and every varint of seven bytes, plain or zigzag."""
+    numpy = need("numpy")
+    content = content.rstrip(b"\0") + bytes(16)
+    words = numpy.ndarray(len(content) - 7, numpy.uint64, content, strides=1)
+    varints = sum((words >> 8 * at & 127) << 7 * at for at in range(7))
+    yield from (varints, varints >> 1, *(words >> shift & (1 << 48) - 1 for shift in range(8)))
+
+
+def is_noise(content):
+    """Pearson's test of its bytes, which noise fails once in a billion times."""
+    counts, mean = Counter(content), len(content) / 256
+    return sum((counts[byte] - mean) ** 2 / mean for byte in range(256)) < 430
+
+
+@scenario(14, "--grace-seconds", 3600)
+def privacy(n):
+    """Every peer's disk and memory are searched for the values of known rows, through appends, retries, queries with peers out, and repair."""
+    numpy, columns = need("numpy"), ["a", "b", "c", "d"]
+    Administrator(n.run, "definer", []).define(
+        f"CREATE TABLE IF NOT EXISTS secrets ({', '.join([f'{name} BIGINT' for name in columns] + [f'FAMILY ({name})' for name in columns])})")
+    rows = [[n.rng.randrange(1 << 47, 1 << 48) for _ in columns] for _ in range(1500)]
+    values, seen = numpy.array(rows, numpy.uint64), {"disk": defaultdict(set), "memory": defaultdict(set)}
+
+    def search(place, peers):
+        for peer in peers:
+            if place == "memory":
+                found = words_in_memory(n.cluster.processes[peer].pid)
+            else:
+                found = (words for _, content in contents(n.cluster.files(peer)) for words in words_in_file(content))
+            words = numpy.concatenate([words[words >> 47 == 1] for words in found] or [numpy.zeros(0, numpy.uint64)])
+            seen[place][peer] |= set(values[numpy.isin(values, words)].tolist())
+
+    def complete(peer):
+        return sum(set(row) <= seen["disk"][peer] | seen["memory"][peer] for row in rows)
+
+    receivers, at = n.some(2), 0
+    for sequence, size in enumerate([1] * 30 + [7] * 10 + [700] * 2, 1):
+        path, body = f"/v1/tables/secrets/rows?producer=secrets&sequence={sequence}", tables.csv(columns, rows[at:(at := at + size)])
+        n.client.send("order", path, body, receivers[0], hang_up=True)
+        n.settle(path, body, receivers[1])
+        if sequence == 35:
+            search("disk", n.everyone())
+    search("disk", n.everyone())
+    n.expect(judge.UNTESTED, "whether the search finds each value of a one-row append on some disk",
+             {value for row in rows[:30] for value in row} <= set().union(*seen["disk"].values()), True)
+    search("memory", receivers)
+    n.log("note", complete_at_the_receivers=[*map(complete, receivers)])
+    seen["memory"].clear()
+    n.kill(receivers)  # only they may have had whole records
+    n.mend(repaired=True)
+
+    # No group is of one row, and no expression names every family.
+    questions = [f"SELECT {w} % 3, sum({x} % 1000 * ({y} % 1000)), count(*) FROM secrets WHERE {z} % 5 > 0 GROUP BY 1"
+                 for w, x, y, z in itertools.permutations(columns) if x < y]
+    questions += [f"SELECT count(*) FROM secrets WHERE {x} + {y} > {z}" for x, y, z in itertools.combinations(columns, 3)]
+    stashes = {}
+    for fault in n.rounds(n.kill, n.pause, n.wipe, n.isolate, at_least=4):
+        for faulty in (False, True):
+            if faulty:
+                fault(n.some(n.rng.randint(2, 4)))
+            for sql in questions:
+                n.client.send("order", "/v1/sql", {"sql": sql, "timeout_ms": 4000, **n.rng.choice(({}, {"route": "rebuilt"}))})
+            search("memory", n.healthy())
+        stashes |= dict(contents(file for peer in n.everyone() for file in n.cluster.directory(peer).glob("stash/*")))
+        n.mend(repaired=True)
+        search("memory", n.everyone())
+        search("disk", n.everyone())
+    n.log("note", values_in_memory={peer: len(found) for peer, found in seen["memory"].items()}, stashes=len(stashes))
+    n.expect(judge.UNTESTED, "whether the search finds over a family's worth of values in some memory", max(map(len, seen["memory"].values())) > len(rows), True)
+    n.expect(judge.PRIVACY, "complete records, by peer", {peer: complete(peer) for peer in n.everyone() if complete(peer)}, {})
+
+    stashes = {file: content for file, content in stashes.items() if len(content) > 2000}
+    sealed = [content for _, content in contents(n.cluster.directory("p0").glob("fragments/*")) if len(content) > 2000]
+    n.expect(judge.UNTESTED, "whether there are stashes, and fragments that are told from noise", [bool(stashes), not all(map(is_noise, sealed))], [True, True])
+    n.expect(judge.STASH, "stashed files that are not noise", [str(file) for file, content in stashes.items() if not is_noise(content)][:3], [])
