@@ -11,7 +11,7 @@ import subprocess
 import threading
 import time
 from collections import Counter, defaultdict
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import judge
@@ -88,11 +88,18 @@ def tapped(words):
     tapping.result()
 
 
+def of_next_version(content):
+    """A file of the catalog, with the next version's number in its header and a sound checksum."""
+    xxh3, end = ctypes.CDLL("libxxhash.so.0").XXH3_64bits, 12 + struct.unpack_from("<I", content)[0]
+    xxh3.restype, header = ctypes.c_uint64, bytes([content[12] + 1]) + content[13:end]
+    return content[:4] + struct.pack("<Q", xxh3(header, ctypes.c_size_t(len(header)))) + header + content[end:]
+
+
 def talkative(cluster):
     cluster.environment["SHARDCOUNT_LOG"] = "info," + ",".join(f"shardcount{crate}=debug" for crate in ("", "_peer", "_front", "_query", "_catalog"))
 
 
-@scenario(20, prepare=talkative)
+@scenario(32, prepare=talkative)
 def strangers(n):
     """The wire is tapped and the ports are tried by strangers, while peers fail. No file or log may have a token, and no log a value."""
     Administrator(n.run, "definer", []).define("CREATE TABLE IF NOT EXISTS marked (n BIGINT, words VARCHAR)")
@@ -127,7 +134,7 @@ def strangers(n):
         n.expect(judge.LOGS, "the limits on a core dump", re.search(r"core file size +(\S+) +(\S+)", limits).groups(), ["0", "0"])
 
     stolen, greets, version = steal(n)
-    n.cluster.command("init", "--out", n.cluster.home / "other", "--machines", REMOTE, "--peers-per-machine", 20)
+    n.cluster.command("init", "--out", n.cluster.home / "other", "--machines", REMOTE, "--peers-per-machine", 32)
     foreigner = greeter(n, json.loads((n.cluster.home / f"other/config/{stolen}.json").read_text())["peer"]["credentials"])
     for promise, what, tries in ((judge.TLS, "no certificate", lambda peer: greeter(n, None)(peer, stolen, version)),
                                  (judge.TLS, "another cluster's certificate", lambda peer: foreigner(peer, stolen, version)),
@@ -140,18 +147,18 @@ def strangers(n):
     n.expect(judge.LOGS, "lines of logs with a value", [line for _, content in contents(n.cluster.home.glob("p*.log"))
                                                          for line in content.decode(errors="replace").splitlines() if MARK in line][:3], [])
 
-    # A header with the next version's number, and a sound checksum.
-    xxh3, log = ctypes.CDLL("libxxhash.so.0").XXH3_64bits, n.cluster.directory(stolen) / "catalog/log"
-    xxh3.restype, sound = ctypes.c_uint64, log.read_bytes()
-    end = 12 + struct.unpack_from("<I", sound)[0]
-    header = bytes([sound[12] + 1]) + sound[13:end]
-    log.write_bytes(later := sound[:4] + struct.pack("<Q", xxh3(header, ctypes.c_size_t(len(header)))) + header + sound[end:])
-    n.cluster.start([stolen])
+    sound = dict(contents(n.cluster.directory(stolen).glob("catalog/*")))
+    for file in sound:
+        file.write_bytes(of_next_version(sound[file]))
+    n.start([stolen])
+    n.killed.add(stolen)
     poll(lambda: not n.cluster.alive(stolen), 20)
     n.expect(judge.VERSIONS, "whether a peer with another version's catalog runs, says so, and leaves it alone", [
-        n.cluster.alive(stolen), "has version" in (n.cluster.home / f"{stolen}.log").read_text(errors="replace")[-600:], log.read_bytes() == later], [False, True, True])
-    n.cluster.kill([stolen])
-    log.write_bytes(sound)
+        n.cluster.alive(stolen), "has version" in (n.cluster.home / f"{stolen}.log").read_text(errors="replace")[-600:],
+        all(content == of_next_version(sound[file]) for file, content in contents(sound))], [False, True, True])
+    n.kill([stolen])
+    for file in sound:
+        file.write_bytes(sound[file])
     n.mend(repaired=True)
 
     stolen, greets, version = steal(n)
@@ -256,6 +263,14 @@ def words_in_file(content):
     yield from (varints, varints >> 1, *(words >> shift & (1 << 48) - 1 for shift in range(8)))
 
 
+def values_in(source, values):
+    """Those of the values, which all have 48 bits, that a process or some files have."""
+    numpy = need("numpy")
+    found = words_in_memory(source) if isinstance(source, int) else (words for _, content in contents(source) for words in words_in_file(content))
+    words = numpy.concatenate([numpy.zeros(0, numpy.uint64), *(words[words >> 47 == 1] for words in found)])
+    return set(values[numpy.isin(values, words)].tolist())
+
+
 def is_noise(content):
     """Pearson's test of its bytes, which noise fails once in a billion times."""
     counts, mean = Counter(content), len(content) / 256
@@ -272,13 +287,10 @@ def privacy(n):
     values, seen = numpy.array(rows, numpy.uint64), {"disk": defaultdict(set), "memory": defaultdict(set)}
 
     def search(place, peers):
-        for peer in peers:
-            if place == "memory":
-                found = words_in_memory(n.cluster.processes[peer].pid)
-            else:
-                found = (words for _, content in contents(n.cluster.files(peer)) for words in words_in_file(content))
-            words = numpy.concatenate([words[words >> 47 == 1] for words in found] or [numpy.zeros(0, numpy.uint64)])
-            seen[place][peer] |= set(values[numpy.isin(values, words)].tolist())
+        sources = [n.cluster.processes[peer].pid if place == "memory" else n.cluster.files(peer) for peer in peers]
+        with ProcessPoolExecutor(4) as pool:  # in a thread it would wait for the clients' at every step
+            for peer, found in zip(peers, pool.map(values_in, sources, itertools.repeat(values))):
+                seen[place][peer] |= found
 
     def complete(peer):
         return sum(set(row) <= seen["disk"][peer] | seen["memory"][peer] for row in rows)
@@ -290,10 +302,10 @@ def privacy(n):
         n.settle(path, body, receivers[1])
         if sequence == 35:
             search("disk", n.everyone())
+    search("memory", receivers)
     search("disk", n.everyone())
     n.expect(judge.UNTESTED, "whether the search finds each value of a one-row append on some disk",
              {value for row in rows[:30] for value in row} <= set().union(*seen["disk"].values()), True)
-    search("memory", receivers)
     n.log("note", complete_at_the_receivers=[*map(complete, receivers)])
     seen["memory"].clear()
     n.kill(receivers)  # only they may have had whole records
