@@ -90,9 +90,10 @@ def tapped(words):
 
 def of_next_version(content):
     """A file of the catalog, with the next version's number in its header and a sound checksum."""
+    owner, content = content[:24], content[24:]
     xxh3, end = ctypes.CDLL("libxxhash.so.0").XXH3_64bits, 12 + struct.unpack_from("<I", content)[0]
     xxh3.restype, header = ctypes.c_uint64, bytes([content[12] + 1]) + content[13:end]
-    return content[:4] + struct.pack("<Q", xxh3(header, ctypes.c_size_t(len(header)))) + header + content[end:]
+    return owner + content[:4] + struct.pack("<Q", xxh3(header, ctypes.c_size_t(len(header)))) + header + content[end:]
 
 
 def talkative(cluster):
@@ -154,7 +155,7 @@ def strangers(n):
     n.killed.add(stolen)
     poll(lambda: not n.cluster.alive(stolen), 20)
     n.expect(judge.VERSIONS, "whether a peer with another version's catalog runs, says so, and leaves it alone", [
-        n.cluster.alive(stolen), "has version" in (n.cluster.home / f"{stolen}.log").read_text(errors="replace")[-600:],
+        n.cluster.alive(stolen), "has version" in (n.cluster.home / f"{stolen}.log").read_text(errors="replace"),
         all(content == of_next_version(sound[file]) for file, content in contents(sound))], [False, True, True])
     n.kill([stolen])
     for file in sound:
@@ -267,8 +268,9 @@ def values_in(source, values):
     """Those of the values, which all have 48 bits, that a process or some files have."""
     numpy = need("numpy")
     found = words_in_memory(source) if isinstance(source, int) else (words for _, content in contents(source) for words in words_in_file(content))
-    words = numpy.concatenate([numpy.zeros(0, numpy.uint64), *(words[words >> 47 == 1] for words in found)])
-    return set(values[numpy.isin(values, words)].tolist())
+    sieve, low = numpy.zeros(1 << 24, bool), (1 << 24) - 1
+    sieve[values & low] = True
+    return {word for words in found for word in words[sieve[words & low]].tolist()} & set(values.ravel().tolist())
 
 
 def is_noise(content):
