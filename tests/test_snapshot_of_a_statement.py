@@ -3,10 +3,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import TRANSIENT, Refused, eventually, refused
-from known_issues import open_bug
 
 
-@open_bug(202, every_time=False)
 def test_the_snapshot_before_the_reply_lacks_the_table(start_cluster):
     """The leader freezes while the voters sync the command. The next leader commits it, and is then sent it again."""
     cluster = start_cluster(flags=["--drag"])

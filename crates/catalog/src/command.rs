@@ -294,3 +294,6 @@ impl Proposal {
 
 /// `None` if the proposal's first delivery, if there was one, has been forgotten.
 pub(crate) type Verdict = Option<Outcome>;
+
+/// With the snapshot at which it was decided, which for a second delivery is that of the first.
+pub(crate) type Receipt = (Snapshot, Verdict);

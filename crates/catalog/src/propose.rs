@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use flow::Batching;
 use futures::future::try_join_all;
-use layout::Snapshot;
 use net::{PeerId, Request};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -18,7 +17,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::CatalogError;
-use crate::command::{Proposal, Verdict};
+use crate::command::{Proposal, Receipt};
 use crate::node::{Backoff, Node, RETRY};
 
 const MOST_WAITING: usize = 16_384;
@@ -30,8 +29,6 @@ const HOLD_LIMIT: Duration = Duration::from_secs(2);
 const UNWATCHED: Duration = Duration::from_millis(100);
 /// Long enough to notice a stall, even of a dial.
 const WATCHED_TIMEOUTS: u32 = 6;
-
-pub(crate) type Receipt = (Snapshot, Verdict);
 
 pub(crate) struct Pending {
     pub proposal: Proposal,

@@ -26,7 +26,7 @@ use self::cells::Applicant;
 use self::producers::Producers;
 use self::recent::Recent;
 use crate::change::{CellChange, Change, CommonChange};
-use crate::command::{Proposal, Verdict};
+use crate::command::{Proposal, Receipt};
 use crate::dates::{Dates, FreedNames};
 use crate::roster::ClusterId;
 use crate::view::{Common, Holdings};
@@ -83,7 +83,7 @@ impl State {
     }
 
     /// Applies the proposals of one log entry, which all take effect at `snapshot`.
-    pub fn apply(&mut self, snapshot: Snapshot, proposals: Vec<Proposal>) -> Vec<Verdict> {
+    pub fn apply(&mut self, snapshot: Snapshot, proposals: Vec<Proposal>) -> Vec<Receipt> {
         assert!(snapshot >= self.snapshot, "snapshots never go backward");
         self.snapshot = snapshot;
         proposals.into_iter().map(|proposal| self.apply_once(proposal)).collect()
@@ -93,12 +93,13 @@ impl State {
         std::mem::take(&mut self.changes)
     }
 
-    fn apply_once(&mut self, Proposal { id, born, again, command }: Proposal) -> Verdict {
+    fn apply_once(&mut self, Proposal { id, born, again, command }: Proposal) -> Receipt {
         let remembered = matches!(
             command,
             Command::Commit(_)
                 | Command::CreateTable { .. }
                 | Command::CreateRollup { .. }
+                | Command::DropRollup { .. }
                 | Command::DropTable { .. }
                 | Command::AddColumn { .. }
                 | Command::SetRetention { .. }
@@ -109,20 +110,20 @@ impl State {
         );
         // A producer's own record tells a second delivery, until a later sequence replaces it.
         let sequenced = matches!(&command, Command::Commit(commit) if commit.producer.is_some());
-        if remembered && let Some(verdict) = self.recent.recall(id, born) {
-            return verdict;
+        if remembered && let Some(receipt) = self.recent.recall(id, born) {
+            return receipt;
         }
         if sequenced
             && let Command::Commit(commit) = &command
             && self.producers.may_have_forgotten(commit.table, born)
         {
-            return None;
+            return (self.snapshot, None);
         }
         if again
             && let Command::Commit(commit) = &command
             && let Some(verdict) = self.recall_overtaken(commit)
         {
-            return verdict;
+            return (self.snapshot, verdict);
         }
         let outcome = self.decide(command).unwrap_or_else(Outcome::Refused);
         // These leave no record, and their reasons can pass before another delivery comes.
@@ -133,7 +134,7 @@ impl State {
         if remembered && (!sequenced || may_pass) {
             self.recent.remember(id, self.snapshot, outcome);
         }
-        Some(outcome)
+        (self.snapshot, Some(outcome))
     }
 
     fn decide(&mut self, command: Command) -> Decision {

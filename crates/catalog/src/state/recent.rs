@@ -8,33 +8,35 @@ use layout::Snapshot;
 use serde::{Deserialize, Serialize};
 
 use crate::Outcome;
-use crate::command::Verdict;
+use crate::command::Receipt;
 
 /// A minute of Larchmont's commits if none named a producer, and 6 s at ten times that.
 pub(super) const CAPACITY: usize = 1 << 17;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Recent {
-    outcomes: OrdMap<u64, Outcome>,
-    order: Vector<(u64, Snapshot)>,
+    outcomes: OrdMap<u64, (Snapshot, Outcome)>,
+    order: Vector<u64>,
     /// The snapshot of the newest thing forgotten.
     horizon: Snapshot,
 }
 
 impl Recent {
-    /// `None` if the proposal is certainly new.
-    pub fn recall(&self, id: u64, born: Snapshot) -> Option<Verdict> {
-        let outcome = self.outcomes.get(&id).copied();
-        (outcome.is_some() || born < self.horizon).then_some(outcome)
+    /// What its first delivery was told. `None` if the proposal is certainly new.
+    pub fn recall(&self, id: u64, born: Snapshot) -> Option<Receipt> {
+        match self.outcomes.get(&id) {
+            Some(&(snapshot, outcome)) => Some((snapshot, Some(outcome))),
+            None => (born < self.horizon).then_some((self.horizon, None)),
+        }
     }
 
     pub fn remember(&mut self, id: u64, snapshot: Snapshot, outcome: Outcome) {
-        self.outcomes.insert(id, outcome);
-        self.order.push_back((id, snapshot));
+        self.outcomes.insert(id, (snapshot, outcome));
+        self.order.push_back(id);
         if self.order.len() > CAPACITY
-            && let Some((oldest, snapshot)) = self.order.pop_front()
+            && let Some(oldest) = self.order.pop_front()
+            && let Some((snapshot, _)) = self.outcomes.remove(&oldest)
         {
-            self.outcomes.remove(&oldest);
             self.forget_up_to(snapshot);
         }
     }

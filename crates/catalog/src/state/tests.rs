@@ -4,6 +4,7 @@ use layout::{AppendId, Digest, Slot, Summary, Type};
 use proptest::prelude::*;
 
 use super::*;
+use crate::command::Verdict;
 use crate::{Commit, Group, Stripe, Target, seats};
 
 mod balance;
@@ -111,14 +112,14 @@ impl Script {
 
     fn write(&mut self, entry: Vec<Proposal>) -> Vec<Verdict> {
         self.log.push(entry.clone());
-        let verdicts = self.state.apply(Snapshot(self.state.snapshot.0 + 1), entry);
+        let receipts = self.state.apply(Snapshot(self.state.snapshot.0 + 1), entry);
         let changes = self.state.take_changes();
         changes
             .iter()
             .filter(|change| change.concerns(CellId(0)))
             .for_each(|change| self.followed.apply(change));
         self.followed.snapshot = self.state.snapshot;
-        verdicts
+        receipts.into_iter().map(|(_, verdict)| verdict).collect()
     }
 
     fn proposal(&mut self, command: Command) -> Proposal {
@@ -292,6 +293,15 @@ fn a_commit_delivered_again_is_never_added_twice_nor_called_refused() {
     }
     assert_eq!(script.deliver(commit), None);
     assert_eq!(script.rows(), 5);
+}
+
+#[test]
+fn a_second_delivery_is_told_the_snapshot_of_the_first() {
+    let mut script = Script::small(28);
+    let drop = script.proposal(Command::DropTable { table: script.table, cascade: false });
+    let outcome = script.deliver(drop.clone());
+    let first = script.state.snapshot;
+    assert_eq!(script.state.apply(Snapshot(first.0 + 1), vec![drop]), [(first, outcome)]);
 }
 
 #[test]

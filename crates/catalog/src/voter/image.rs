@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::alarm::TermEnds;
 use super::survey::Ledger;
 use super::{Entry, LogId, Membership, Vote, log};
-use crate::command::Verdict;
+use crate::command::Receipt;
 use crate::files;
 use crate::node::Node;
 use crate::roster::Roster;
@@ -49,7 +49,7 @@ impl Checkpoint {
         }
     }
 
-    pub fn apply(&mut self, entry: Entry) -> io::Result<Vec<Verdict>> {
+    pub fn apply(&mut self, entry: Entry) -> io::Result<Vec<Receipt>> {
         assert_eq!(entry.log_id.index, self.last.index + 1, "entries are applied in order");
         let mut proposals = Vec::new();
         match entry.payload {

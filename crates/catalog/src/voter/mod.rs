@@ -28,7 +28,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use flow::Batching;
 use futures::FutureExt;
-use layout::Snapshot;
 use net::PeerId;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::AppendEntriesRequest;
@@ -48,12 +47,12 @@ use self::quorum::{FEWEST_VOTERS, Members};
 use self::replica::{Machine, Replica};
 pub(crate) use self::seat::Seat;
 use self::transport::Transport;
-use crate::command::{Command, Proposal, Verdict};
+use crate::command::{Command, Proposal, Receipt};
 use crate::files;
 use crate::node::Node;
 use crate::propose::{Pending, Queue};
 
-openraft::declare_raft_types!(pub(crate) Types: D = Batch, R = Vec<Verdict>, NodeId = u32, Membership = Members);
+openraft::declare_raft_types!(pub(crate) Types: D = Batch, R = Vec<Receipt>, NodeId = u32, Membership = Members);
 
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type LeaderId = alias::CommittedLeaderIdOf<Types>;
@@ -218,7 +217,7 @@ impl Voter {
     }
 
     /// Commits a new entry, if this is the leader of a quorum.
-    async fn write(&self, node: &Node, proposals: &[Proposal]) -> Option<(LogId, Vec<Verdict>)> {
+    async fn write(&self, node: &Node, proposals: &[Proposal]) -> Option<(LogId, Vec<Receipt>)> {
         let written =
             node.within(WRITE_LIMIT, self.raft.client_write(Batch::of(proposals))).await.ok()?.ok()?;
         Some((written.log_id, written.data))
@@ -240,10 +239,10 @@ impl Voter {
         if proposals.is_empty() {
             return None;
         }
-        let (mark, verdicts) = self.write(node, &proposals).await?;
+        let (mark, receipts) = self.write(node, &proposals).await?;
         node.within(WRITE_LIMIT, node.spread_mark(mark)).await.ok()?;
-        for (reply, verdict) in replies.into_iter().zip(verdicts) {
-            let _ = reply.send((Snapshot(mark.index), verdict));
+        for (reply, receipt) in replies.into_iter().zip(receipts) {
+            let _ = reply.send(receipt);
         }
         Some(())
     }

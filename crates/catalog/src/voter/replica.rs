@@ -176,7 +176,7 @@ impl RaftStateMachine<Types> for Machine {
     {
         while let Some((entry, responder)) = entries.try_next().await? {
             let (checkpoint, history) = &mut *self.replica.applied.lock();
-            let verdicts = checkpoint.apply(entry)?;
+            let receipts = checkpoint.apply(entry)?;
             let snapshot = checkpoint.state.snapshot;
             checkpoint.state.take_changes().into_iter().for_each(|it| history.push(snapshot, it, HISTORY));
             if *checkpoint.membership.log_id() == Some(checkpoint.last) {
@@ -184,7 +184,7 @@ impl RaftStateMachine<Types> for Machine {
             }
             self.replica.snapshot.send_replace(snapshot);
             if let Some(responder) = responder {
-                responder.send(verdicts);
+                responder.send(receipts);
             }
         }
         Ok(())
