@@ -18,6 +18,8 @@ MACROS = """
 CREATE MACRO date_bin(stride, t, origin) AS time_bucket(stride, t, origin);
 CREATE MACRO width_bucket(x, lo, hi, n) AS
     CASE WHEN x < lo THEN 0 WHEN x >= hi THEN n + 1 ELSE (x::HUGEINT - lo) * n // (hi - lo) + 1 END;
+CREATE MACRO part(x) AS CASE WHEN typeof(x) = 'BOOLEAN' THEN left(x::VARCHAR, 1) ELSE x::VARCHAR END;
+CREATE MACRO concat(a, b, c) AS concat_ws('', part(a), part(b), part(c));
 """
 # DuckDB sums doubles with rounding at each step, so where values cancel it is the one that is off.
 RELATIVE, ABSOLUTE = 1e-9, 1e-6

@@ -77,7 +77,9 @@ ENDLESS = {
     "regular expression": "SELECT count(*) FROM t WHERE repeat(s, 300) ~ '(.?){200}(.?){200}[0-4].{150}q'",
     "a long constant": "SELECT sum(strpos(repeat('word 1', 600000), s || 'w1')) FROM t",
     "a pattern a row": "SELECT count(*) FROM t WHERE s ~ ('(.?){250}' || s || '(.?){250}q')",
-    "folding": "SELECT 'a' IN (" + listed(10_000, "repeat('a', 4000000 - {})") + ")",
+    # Fewer than 10,000 reversals could end by themselves while the test waits, and no select list may be that long.
+    "folding": f"SELECT {listed(1250, nested(8, 'reverse({})', 'repeat(chr(97), 4000000 - {})') + ' IS NULL')}",
+    "folding to long values": "SELECT 'a' IN (" + listed(10_000, "repeat('a', 4000000 - {})") + ")",
     "strings above": f"SELECT sum(length({nested(20, 'reverse({})', 'repeat(x::varchar, 300000)')})) FROM {GROUPS} a",
     "join": f"SELECT count(*) FROM {GROUPS} a, {GROUPS} b, {GROUPS} c",
     "join without rows": f"SELECT count(*) FROM {GROUPS} a JOIN {GROUPS} b ON a.x + b.x < 0",

@@ -109,13 +109,10 @@ class Expressions:
 
     def make_text(self, depth):
         rng, a = self.rng, self.of("text", depth).sql
-        kind = rng.choice(["text", "int", "date", "bool"])
-        other = self.of(kind, depth).sql
-        # In concat, PostgreSQL writes a boolean as one letter, and DuckDB as a word.
-        joined = f"CAST({other} AS VARCHAR)" if kind == "bool" else other
+        other = self.of(rng.choice(["text", "int", "date", "bool"]), depth).sql
         return Expr(rng.choice([f"lower({a})", f"upper({a})", f"substr({a}, {rng.randint(1, 4)}, {rng.randrange(5)})",
                                 f"({a} || CAST({other} AS VARCHAR))", f"split_part({a}, '.', 2)", f"trim({a})",
-                                f"replace({a}, 'o', '0')", f"concat({a}, '-', {joined})"]), "text")
+                                f"replace({a}, 'o', '0')", f"concat({a}, '-', {other})"]), "text")
 
     def make_time(self, depth):
         rng, a = self.rng, self.of("time", depth).sql
