@@ -20,7 +20,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [14](bugs/14-load-claims-too-much.md), [26](bugs/26-guessed-type-merges.md) | `load` checks its input and its table | One read of the catalog for each append | A column with both `1` and `1.0` is guessed to be text | An earlier version's load cannot be resumed |
 | [15](bugs/15-peer-runs-twice.md) | A peer that runs twice ends | Two such processes that are both restarted end each other in turn | | |
 | [18](bugs/18-dir-overwritten.md), [76](bugs/76-founding-with-host.md), [77](bugs/77-restored-plan.md) | `host` and `invite` remember what they gave out | A restarted founder admits no machine until it reaches the catalog, and needs a valid administrator's token | | catalog, the founder's reply, two more files in `config/` |
-| [21](bugs/21-names-at-old-snapshots.md) | Names are bound at their snapshot | A query that races with DDL reads the snapshot twice | A replaced view cannot be read at earlier snapshots | wire, catalog |
+| [21](bugs/21-names-at-old-snapshots.md) | Names are bound at their snapshot | A query that races with DDL reads the snapshot twice | Every peer keeps up to 2 MiB of former views. The snapshots of older ones get `unknown_table` | wire, catalog |
 | [22](bugs/22-paused-voters-after-recover.md) | Voters answer under a lease | `recover` takes 5 to 7 s longer. Every request needs half of the peers that are counted as up, and the leader calls up to 254 each second | | wire |
 | [23](bugs/23-column-numbers-reused.md), [60](bugs/60-no-repair-after-lost-column.md) | `ADD COLUMN` closes open stripes | One short stripe in each group that was writing | | catalog |
 | [25](bugs/25-values-stored-changed.md) | Parquet and Arrow are read strictly | | A big-endian Arrow stream is refused | |

@@ -39,8 +39,8 @@ The other new scenarios were not run on it.
 
 It is stricter in that an answer must rest on the tables and the view that its snapshot had, in every scenario, and in that the table with a retention is always read over PostgreSQL too.
 
-It also accepts two refusals that it did not at 5201993: `unknown_table` at a snapshot at which the table did not exist, and at one since which a view was replaced.
-The second is less than promise 18 says, and comes about ten times in a run. It is what the fix of [bug 21](bugs/21-names-at-old-snapshots.md) costs: before, the new text answered, and the judge let that pass.
+It also accepts one refusal that it did not at 5201993: `unknown_table` at a snapshot at which the table did not exist. At f3b1eb3 it accepted the same of a view that had been
+replaced since, which was less than promise 18 says. Such a view now answers with its old text ([bug 21](bugs/21-names-at-old-snapshots.md)), and the judge demands that.
 Three more tamperings in the self-test hold the judge to just that much.
 
 ## Not checked

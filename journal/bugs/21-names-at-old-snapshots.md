@@ -9,14 +9,16 @@ The planner was always shown the peer's newest view of the catalog, which did no
 
 The catalog now dates each table, view and added column (`catalog::dates`), and `peer::names` checks what the planner was told against those dates.
 
-- A table, or a replaced view, is `unknown_table` at any earlier snapshot. A view under a new name may still be read at older ones, as documented. For that the voters remember when the last 1,024 names were given up,
+- A table is `unknown_table` at any snapshot before it was made.
+- A view that is replaced or dropped is kept with the snapshots that had it, and each name is looked up at the query's snapshot, in a view's text too.
+- A new view may still be read at older snapshots, as documented, but not before the texts and tables that it was bound to. For that the voters remember when the last 1,024 names were given up,
   and take any other name to have been in use until the newest that they forgot.
 - Later columns are hidden. If the statement cannot be planned without them, they are shown one by one in the order in which they came, so an added column is still NULL at every snapshot.
 - A query that names no snapshot, and whose view has a definition newer than the snapshot that it read, moves on to that definition's snapshot. It first has the voters confirm it, or a later query could get an earlier one.
 
 The system tables still list the newest tables, since drivers read them in pinned sessions too.
 
-It costs old snapshots of a replaced view, as old texts are not kept. A query that races with DDL reads the snapshot twice, and one that needs a column newer than its snapshot is planned once more for each column up to that.
+Every peer keeps up to 2 MiB of former views. Those that read a dropped table go at once, and beyond that size the oldest go, whose snapshots then get `unknown_table`. A query that races with DDL reads the snapshot twice, and one that needs a column newer than its snapshot is planned once more for each column up to that.
 The catalog's state and its feed have new fields.
 
 `test_old_snapshots_and_ddl.py`, `test_remade_table_race.py`, `test_repeatable_read_does_not_count_nothing_when_its_table_is_made_anew` and the scenario `remade-tables` show it.

@@ -3,7 +3,9 @@
 
 use std::sync::Arc;
 
-use layout::{ColumnId, Digest, Entry, GroupId, Slot, SlotSet, SqlView, StripeId, Summary, Table, TableId};
+use layout::{
+    ColumnId, Digest, Entry, GroupId, Slot, SlotSet, Snapshot, SqlView, StripeId, Summary, Table, TableId,
+};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -23,10 +25,15 @@ pub(crate) enum Change {
 pub(crate) enum CommonChange {
     Table(Arc<Table>),
     TableDropped(TableId),
-    Labels { table: TableId, column: ColumnId, labels: Vec<String> },
+    Labels {
+        table: TableId,
+        column: ColumnId,
+        labels: Vec<String>,
+    },
     Lookup(TableId, Contents),
     SqlView(Arc<SqlView>),
-    SqlViewDropped(TableId),
+    /// It is dropped, or about to be replaced, at this snapshot.
+    SqlViewEnded(TableId, Snapshot),
     Dates(TableId, Dates),
     Rollup(Arc<Rollup>),
     RollupDropped(RollupId),
@@ -88,6 +95,7 @@ impl Common {
             CommonChange::TableDropped(table) => {
                 self.tables.remove(table);
                 self.dates.remove(table);
+                self.former_views.forget_readers_of(*table);
                 self.lookups.remove(table);
                 self.retentions.remove(table);
             }
@@ -102,9 +110,10 @@ impl Common {
                 }
             }
             CommonChange::SqlView(view) => drop(self.sql_views.insert(view.id, view.clone())),
-            CommonChange::SqlViewDropped(view) => {
-                self.sql_views.remove(view);
-                self.dates.remove(view);
+            CommonChange::SqlViewEnded(id, at) => {
+                let view = self.sql_views.remove(id).expect("only known views end");
+                let dates = self.dates.remove(id).expect("every view has dates");
+                self.former_views.keep(view, dates.since, *at);
             }
             CommonChange::Dates(id, dates) => drop(self.dates.insert(*id, dates.clone())),
             CommonChange::Rollup(rollup) => drop(self.rollups.insert(rollup.id, rollup.clone())),

@@ -1,7 +1,7 @@
 //! What the names in a statement stand for, at the snapshot at which it is answered.
 //!
-//! The catalog has only the newest tables and views, and an answer at a snapshot must never change. So a name that has got
-//! its meaning since is refused, and a column that has been added since is hidden, unless the statement needs it.
+//! An answer at a snapshot must never change. So a view has the text that it had then, a name that has got its meaning since
+//! is refused, and a column that has been added since is hidden, unless the statement needs it.
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -26,9 +26,11 @@ impl Told {
     /// Whether [`read_at`] would tell it the same.
     pub fn holds_in(&self, view: &View, snapshot: Snapshot) -> bool {
         let id = |table: &Arc<Table>| (table.id, table.schema.altered());
-        let is_same =
-            |(name, table): &(String, Option<_>)| view.table(name).map(id) == table.as_ref().map(id);
-        let has_same_views = self.views.iter().all(|(name, told)| view.sql_view(name) == told.as_ref());
+        let is_same = |(name, table): &(String, Option<_>)| {
+            view.table_at(name, snapshot).map(id) == table.as_ref().map(id)
+        };
+        let has_same_views =
+            self.views.iter().all(|(name, told)| view.sql_view_at(name, snapshot) == told.as_ref());
         has_same_views
             && !self.listed_tables
             && !self.asked_snapshot
@@ -36,11 +38,11 @@ impl Told {
             && self.next_column(view, snapshot).is_none()
     }
 
-    /// Refuses a snapshot at which one of the names may have stood for something else.
+    /// Refuses a snapshot at which a name stood for nothing that is still known, if it stands for something now.
     pub fn check_dates(&self, view: &View, snapshot: Snapshot) -> Result<(), Error> {
-        let tables = self.tables.iter().filter_map(|(name, table)| Some((name, table.as_ref()?.id)));
-        let views = self.views.iter().filter_map(|(name, view)| Some((name, view.as_ref()?.id)));
-        match tables.chain(views).map(|(name, id)| (view.defined_since(id), name)).max() {
+        let unknown = self.views.iter().filter(|(_, told)| told.is_none()).map(|(name, _)| name);
+        let newest = |name| view.table(name).map(|it| it.id).or_else(|| Some(view.sql_view(name)?.id));
+        match unknown.filter_map(|name| Some((view.defined_since(newest(name)?), name))).max() {
             Some((since, name)) if since > snapshot => {
                 Err(Error::MadeLater { name: name.clone(), since: since.0 })
             }
@@ -65,6 +67,10 @@ struct Noting {
 }
 
 impl Noting {
+    fn names_of(&self) -> Snapshot {
+        self.snapshot.unwrap_or(self.view.snapshot())
+    }
+
     fn show<T: Send + 'static, R: Read<T>>(
         self,
         host: &Host,
@@ -76,7 +82,7 @@ impl Noting {
 
 impl Tables for Noting {
     fn table(&self, name: &str) -> Option<Arc<Table>> {
-        let table = self.view.table(name).cloned();
+        let table = self.view.table_at(name, self.names_of()).cloned();
         self.told.borrow_mut().tables.push((name.to_owned(), table.clone()));
         table
     }
@@ -91,7 +97,7 @@ impl Tables for Noting {
     }
 
     fn view(&self, name: &str) -> Option<Arc<SqlView>> {
-        let view = self.view.sql_view(name).cloned();
+        let view = self.view.sql_view_at(name, self.names_of()).cloned();
         self.told.borrow_mut().views.push((name.to_owned(), view.clone()));
         view
     }

@@ -141,7 +141,6 @@ impl Peer {
         if !told.holds_in(&view, snapshot) {
             (statement, told) = names::read_at(host, &view, snapshot, plan).await;
         }
-        let statement = statement?;
         if snapshot > latest {
             return Err(Error::UnknownSnapshot { asked: snapshot.0, latest: latest.0 });
         }
@@ -149,7 +148,7 @@ impl Peer {
             return Err(Error::LostSnapshot(snapshot.0));
         }
         told.check_dates(&view, snapshot)?;
-        match statement {
+        match statement? {
             Statement::Query(query) => {
                 let reads_only_catalog = told.listed_tables && !query.reads_tables();
                 let (output, report) = self.0.engine.run(query, snapshot, routing).await?;

@@ -38,10 +38,15 @@ impl State {
         if view.bytes() + others.map(|other| other.bytes()).sum::<usize>() > MOST_BYTES {
             return Err(Refusal::TooMany);
         }
-        let (id, since) = match old {
-            Some(old) if **old == (SqlView { id: old.id, ..view.clone() }) => return Ok(Outcome::Done),
-            Some(old) => (old.id, self.snapshot),
-            None => (TableId(self.next_serial()), self.freed_names.free_since(&view.name)),
+        // Before then, what it reads may have had other columns.
+        let read_since = view.reads.iter().map(|(id, _)| common.dates[id].since).max().unwrap_or_default();
+        let (id, since) = match old.cloned() {
+            Some(old) if *old == (SqlView { id: old.id, ..view.clone() }) => return Ok(Outcome::Done),
+            Some(old) => {
+                self.change_common(CommonChange::SqlViewEnded(old.id, self.snapshot));
+                (old.id, self.snapshot)
+            }
+            None => (TableId(self.next_serial()), self.freed_names.free_since(&view.name).max(read_since)),
         };
         self.change_common(CommonChange::SqlView(Arc::new(SqlView { id, ..view })));
         self.define_since(id, since);
@@ -57,7 +62,7 @@ impl State {
 
     fn remove_view(&mut self, view: TableId) {
         self.freed_names.note(self.common.sql_views[&view].name.clone(), self.snapshot);
-        self.change_common(CommonChange::SqlViewDropped(view));
+        self.change_common(CommonChange::SqlViewEnded(view, self.snapshot));
     }
 
     pub(super) fn drop_dependents(&mut self, of: TableId, cascade: bool) -> Result<(), Refusal> {
