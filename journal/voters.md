@@ -62,14 +62,17 @@ its runs. No search lost a commit:
 
 | voters, quorum, bad disks | bounds | states | |
 | --- | --- | --- | --- |
-| 4, 3, 1 | a leader; one candidate stands once; two followers restart, twice in all | 2,125,396 | in the tests |
-| 4, 3, 1 | the leader and a follower restart, twice in all; either of the others stands, once in all | 4,137,215 | in the tests |
-| 4, 3, 1 | the same, twice in all | 80,701,807 | once |
-| 5, 3, see below | a leader; two candidates stand twice in all; one voter restarts | 6,907,301 | in the tests |
+| 4, 3, 1 | no leader; anyone stands, any number of times in two terms; anyone restarts, once in all | 11,728,708 | in the tests |
+| 4, 3, 1 | a leader; one candidate stands once; two followers restart, twice in all | 1,882,467 | in the tests |
+| 4, 3, 1 | the leader and a follower restart, twice in all; either of the others stands, once in all | 3,842,284 | in the tests |
+| 4, 3, 1 | the same, twice in all | 80,701,807 | once, on an earlier model |
+| 3, 2, see below | no leader; anyone stands, any number of times in two terms; anyone restarts, twice in all | 8,281,035 | in the tests |
+| 5, 3, see below | a leader; two candidates stand twice in all; one voter restarts | 14,023,433 | in the tests |
 
 Four voters are the real rule, for one loss in place of four. They lose a commit with two bad disks, and so do three with a bare majority. They catch five
 planted bugs: resuming, copying from a leader without the new entry, not taking over the vote, a survey of too few, and a missing fence. They did not show
 the need for the fence's margin of 2. Five voters with a bare majority do, if only sound disks count in a survey. So that search stays, and the margin too.
+So does the search of three voters, on the same terms, since it is the only one with any roles and two restarts that is short enough for the tests.
 The candidate that climbs unheard takes four campaigns, so it is a script: it loses a commit without the stored pre-vote, and is stopped with it.
 
 The first model missed a voter that does not take over the vote. It let a candidate win in the same step as its last vote, so with three voters no vote

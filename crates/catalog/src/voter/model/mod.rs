@@ -39,18 +39,27 @@ enum Bug {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Replies {
     from: Peers,
-    best: (LogId, usize),
+    best: LogId,
     highest: Vote,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Role {
     Follower,
-    Candidate { backers: Peers },
-    Leader { matched: Vec<usize> },
+    Candidate {
+        backers: Peers,
+    },
+    /// With those who have acknowledged its whole log.
+    Leader {
+        matched: Peers,
+    },
     Surveying(Replies),
-    Fencing { term: u8, surveyed: Peers, replies: Replies },
-    AwaitingBarrier { leader: usize, barrier: LogId },
+    Fencing {
+        term: u8,
+        surveyed: Peers,
+        replies: Replies,
+    },
+    AwaitingBarrier(LogId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -85,7 +94,7 @@ impl Peer {
 
     fn reply(&self, index: usize, replies: &mut Replies) {
         replies.from |= 1 << index;
-        replies.best = replies.best.max((last(&self.log), index));
+        replies.best = replies.best.max(last(&self.log));
         replies.highest = replies.highest.max(self.vote);
     }
 
@@ -122,7 +131,8 @@ enum Action {
     TellTerm(usize, usize),
     AskBarrier(usize, usize),
     Fence(usize),
-    Copy(usize),
+    /// The first peer copies the second one's log, which may be any that goes far enough.
+    Copy(usize, usize),
     /// With how many entries the disk goes back to, if it does.
     Restart(usize, Option<usize>),
 }
@@ -141,9 +151,9 @@ struct Rejoining {
     led: bool,
     /// Whether it also has a client's entry that it has sent to nobody yet.
     proposed: bool,
-    /// Who may stand, how often in all, and up to which term.
+    /// Who may stand, how often in all if that is limited, and up to which term.
     candidates: Peers,
-    campaigns: u8,
+    campaigns: Option<u8>,
     terms: u8,
     entries: usize,
     /// Who may restart, and how often in all.
@@ -166,6 +176,7 @@ impl Rejoining {
     }
 
     fn append(&self, leader: &mut Peer) -> Option<LogId> {
+        leader.role = Role::Leader { matched: 0 };
         leader.log.push(leader.vote);
         (leader.log.len() <= self.entries).then(|| last(&leader.log))
     }
@@ -174,7 +185,7 @@ impl Rejoining {
         let term = world.peers[index].vote.0;
         let pre_voted = self.is_quorum(world.those(|peer| peer.reached >= term));
         (term < self.terms && (pre_voted || self.has(Bug::PreVoteLeavesNoTerm))).then_some(())?;
-        world.campaigns += 1;
+        world.campaigns += u8::from(self.campaigns.is_some());
         world.peers[index].follow((term + 1, index as u8));
         world.peers[index].role = Role::Candidate { backers: 1 << index };
         Some(())
@@ -193,8 +204,8 @@ impl Rejoining {
                 if !callee.log.starts_with(&caller.log) {
                     callee.log = caller.log.clone();
                 }
-                (matched[from], matched[to]) = (caller.log.len(), caller.log.len());
-                if matched.iter().filter(|&&length| length == caller.log.len()).count() >= self.quorum {
+                *matched |= 1 << from | 1 << to;
+                if self.is_quorum(*matched) {
                     if caller.log.starts_with(&world.committed) {
                         world.committed = caller.log.clone();
                     }
@@ -222,28 +233,24 @@ impl Rejoining {
         Some(())
     }
 
-    /// Whom `peer` may copy now, how far that log must go, and the least vote that it must take.
-    fn source(&self, world: &World, peer: usize) -> Option<(usize, LogId, Vote)> {
+    /// If `peer` may copy a log now, how far that must go, and the least vote that it must take.
+    fn permit(&self, world: &World, peer: usize) -> Option<(LogId, Vote)> {
         let replies = match world.peers[peer].role {
             Role::Surveying(replies) if replies.from.count_ones() as usize == self.voters => replies,
             Role::Surveying(replies) if self.has(Bug::SkipsFence) => replies,
             Role::Fencing { replies, .. } => replies,
-            Role::AwaitingBarrier { leader, barrier: (vote, length) } => {
+            Role::AwaitingBarrier((vote, length)) => {
                 let passed = world.committed.get(length - 1) == Some(&vote);
-                return (passed || self.has(Bug::SkipsBarrier)).then_some((leader, (vote, length), (0, 0)));
+                return (passed || self.has(Bug::SkipsBarrier)).then_some(((vote, length), (0, 0)));
             }
             _ => return None,
         };
         let unsound = world.those(|it| self.spared && it.impaired);
-        self.may_go_on_with(replies.from & !unsound).then_some((
-            replies.best.1,
-            replies.best.0,
-            replies.highest,
-        ))
+        self.may_go_on_with(replies.from & !unsound).then_some((replies.best, replies.highest))
     }
 
-    fn copy(&self, world: &mut World, index: usize) -> Option<()> {
-        let (source, at_least, highest) = self.source(world, index)?;
+    fn copy(&self, world: &mut World, index: usize, source: usize) -> Option<()> {
+        let (at_least, highest) = self.permit(world, index)?;
         let Peer { vote, log, .. } =
             Some(world.peers[source].clone()).filter(|it| last(&it.log) >= at_least)?;
         let peer = &mut world.peers[index];
@@ -283,7 +290,7 @@ impl Model for Rejoining {
         let peer = Peer { vote, promised: 0, reached: term, log, role: Role::Follower, impaired: false };
         let (mut peers, committed) = (vec![peer.clone(); self.voters], peer.log);
         if self.led {
-            peers[0].role = Role::Leader { matched: vec![1; self.voters] };
+            peers[0].role = Role::Leader { matched: 0 };
             peers[0].log.extend(self.proposed.then_some(vote));
         }
         vec![World { peers, restarts: 0, campaigns: 0, committed, overwritten: false }]
@@ -301,8 +308,11 @@ impl Model for Rejoining {
             if !peer.runs() {
                 let leaders = others().filter(|(_, other)| matches!(other.role, Role::Leader { .. }));
                 actions.extend(leaders.map(|(leader, _)| Action::AskBarrier(index, leader)));
-                actions.extend([Action::Fence(index), Action::Copy(index)]);
-            } else if self.candidates & 1 << index != 0 && world.campaigns < self.campaigns {
+                actions.push(Action::Fence(index));
+                if self.permit(world, index).is_some() {
+                    actions.extend((0..self.voters).map(|source| Action::Copy(index, source)));
+                }
+            } else if self.candidates & 1 << index != 0 && Some(world.campaigns) != self.campaigns {
                 let behind = others().filter(|(_, other)| other.runs() && other.vote.0 < peer.vote.0);
                 actions.extend(behind.map(|(to, _)| Action::TellTerm(index, to)));
                 actions.push(Action::Campaign(index));
@@ -318,10 +328,7 @@ impl Model for Rejoining {
         let mut world = world.clone();
         match action {
             Action::Campaign(index) => self.campaign(&mut world, index)?,
-            Action::Win(index) => {
-                world.peers[index].role = Role::Leader { matched: vec![0; self.voters] };
-                self.append(&mut world.peers[index])?;
-            }
+            Action::Win(index) => _ = self.append(&mut world.peers[index])?,
             Action::Call(from, to) => self.call(&mut world, from, to)?,
             Action::TellTerm(from, to) => {
                 let term = world.peers[from].vote.0;
@@ -329,10 +336,10 @@ impl Model for Rejoining {
             }
             Action::AskBarrier(peer, leader) => {
                 let barrier = self.append(&mut world.peers[leader])?;
-                world.peers[peer].role = Role::AwaitingBarrier { leader, barrier };
+                world.peers[peer].role = Role::AwaitingBarrier(barrier);
             }
             Action::Fence(index) => self.fence(&mut world.peers[index], index)?,
-            Action::Copy(peer) => self.copy(&mut world, peer)?,
+            Action::Copy(peer, source) => self.copy(&mut world, peer, source)?,
             Action::Restart(peer, back_to) => self.restart(&mut world, peer, back_to)?,
         }
         Some(world)
