@@ -16,8 +16,8 @@ A run founds a cluster and loads it for 16 or 70 s under a few kinds of fault. T
 then lost for good and replaced. Last, four are destroyed and everything is read back. `promises.rs` judges only what clients
 saw. Any number of peers may crash at once, but only four may have lost data, and the cluster's own status says when one stops counting.
 
-Faults at random times mostly miss, so three are aimed: four losses just after an acknowledgement, a bare majority that
-commits and then forgets, and four losses once status shows a move.
+Faults at random times mostly miss, so three are aimed: four losses just after an acknowledgement, a bare quorum that
+commits and then forgets, while all or some of those who remember are off, and four losses once status shows a move.
 
 A seed replays byte for byte on the same build, and a test checks that. Any change to the peers' timing makes it another
 run. So each bug found has a small test of its own, and seed numbers are not kept as regression tests.
@@ -39,6 +39,8 @@ run. So each bug found has a small test of its own, and seed numbers are not kep
 The last went unseen in 41 seeds while the losses fell at any time in the 2 s after a drain began.
 
 With 13 voters, chance no longer finds an old voter voting, nor a missing fence. `nemesis/old_logs.rs` has a script for each, and one run in 16 plays it.
+Both must break `durable`. A run that has lost a commit seldom reaches its end, so that promise then goes by the last census that was answered. Without the fence,
+the commit that is lost was made 10 s after its client had gone. So the script asks for a census on each side of the cut, and rows that a query has shown must stay too.
 
 Once the relay did all the hedging, the three bugs in queries were planted anew, and caught by seeds 6, 1 and 0. Three more came with
 [recovery](lost-log.md) and [ownership](ownership.md):
@@ -113,7 +115,7 @@ stepping idle peers is about 15% of it, so it was left alone. `tests/run` runs 2
 | | | shown able to fail by |
 | --- | --- | --- |
 | commits against repair | `peer/src/upkeep/model.rs`, 639,780 states | four planted bugs |
-| returning voters | `catalog/src/voter/model/`, 6,262,611 states with four voters and 6,907,301 with five | seven planted bugs |
+| returning voters | `catalog/src/voter/model/`, 40 million states with three to five voters ([voters.md](voters.md#the-model)) | seven planted bugs |
 
 The fuzzers mutate sound inputs at random, with no guidance by coverage: stored files in `store/tests/faults/fuzz.rs`, append
 bodies in `front/src/body/tests.rs` and `tests/test_appends.py`, and peers' requests in `peer/tests/privacy/fuzz.rs` and

@@ -96,7 +96,7 @@ BUGS = {
     ),
     # A voter resumes from whatever its disk holds, as Raft libraries expect.
     "old-voter-votes": (
-        {"durable", "fresh", "monotonic", "never-partial"},
+        {"durable"},
         [
             (
                 "catalog/src/voter/seat.rs",
@@ -105,10 +105,9 @@ BUGS = {
             )
         ],
     ),
-    # Voters go on without the silent ones, and do not fence them off. The lost commit has no rows. It shows in the
-    # alarm, and in peers that stop because their views have it.
+    # Voters go on without the silent ones, and do not fence them off. Rows that a query has shown are lost.
     "no-fence": (
-        {"durable", "fresh", "monotonic", "live"},
+        {"durable"},
         [("catalog/src/voter/rejoin.rs", "let fenced = self.fence(", "if ON { return self.copy_best(&heard, vote).await; } @")],
     ),
     # A member that is being replaced deletes its fragment when the move begins.

@@ -29,7 +29,7 @@ Five damaged logs now need `recover`. The log has a new kind of record, and the 
 
 **Tests.** `test_bad_disks_and_paused_voters.py`, `test_availability_of_the_catalog.py`, `test_recover.py`, `test_watching.py`, `crates/catalog/tests/faults.rs`,
 and the [model](../voters.md#the-model). In the simulation, `nemesis/old_logs.rs` has a script for each of the planted bugs `old-voter-votes` and `no-fence`.
-The first goes past four old logs, on purpose: within four, a voter that merely resumes has caught up by the time that status calls it sound.
+Each must lose rows that a client was promised or shown. The first goes past four old logs, on purpose: within four, a voter that merely resumes has caught up by the time that status calls it sound.
 
 **Attacked.** Seven changes of leader by pauses and kills in two cells, a pause of all peers, two recoveries in a row, and nine given-up voters started again: no peer was taken
 for forked. A peer whose binary had been replaced ended where it should have started afresh. That is mended, and the test now replaces it. The simulation catches both

@@ -9,7 +9,7 @@
 **Fix.** `peer::detector::expiry::agreed_time` counts every machine of the cell. One that is silent has reached no time.
 
 **Cost.** A cell expires nothing while half of its machines are away, until they return or are removed. The simulation had demanded expiry with 8 of 18 machines gone and two clocks behind,
-which only a minority could have decided. Where over four are gone, its operator now removes those that hold nothing.
+which only a minority could have decided. Its operator now removes just as many of the dead as it takes for the rest to be a majority. In most runs that is none.
 
 **Tests.** `machines_that_are_down_still_outvote_wrong_clocks` in `expiry.rs`, and the scenario `clocks-alone` of `tools/promises`.
 

@@ -2,6 +2,7 @@
 
 use futures::future::join;
 use layout::MINUTE;
+use net::PeerId;
 
 use crate::table::{ADD_COLUMN, NAME, Question};
 use crate::world::{Millis, World};
@@ -42,8 +43,16 @@ impl World {
     }
 
     /// Nothing may be left of the table, in the catalog or on any disk.
-    pub async fn let_all_expire(&self) -> Result<(), String> {
+    pub async fn let_all_expire(&self, replaced: &[PeerId]) -> Result<(), String> {
+        let Some(clocks) = &self.clocks else { return Ok(()) };
         self.eventually("the retention is short", async || self.set_retention(1).await.then_some(())).await?;
+        // A minority of a cell's clocks may expire nothing, and the dead count. The operator removes no more of
+        // them than it takes for the clocks that are not behind to be over half.
+        let timely = self.running().into_iter().filter(|&peer| !clocks.is_behind(peer)).count();
+        for &peer in replaced.iter().take((self.peers().count() + 1).saturating_sub(2 * timely)) {
+            let removed = async || self.remove(self.any_running(), peer).await.then_some(());
+            self.eventually("a peer that is gone is removed", removed).await?;
+        }
         let no_stripes = async || self.status(self.any_running()).await.filter(|it| it.stripes.total == 0);
         self.eventually("the catalog has no stripes", no_stripes).await?;
         self.answer(self.any_running(), Question::CENSUS, None).await?;

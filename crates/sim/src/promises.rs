@@ -5,7 +5,7 @@ use peer::Error;
 
 use crate::history::{Answer, Ask, Exchange, History, Send};
 use crate::table::{Grid, Shape, row_time};
-use crate::world::IDLE_STEP;
+use crate::world::{IDLE_STEP, Millis};
 
 type Checker = fn(&History) -> Option<String>;
 
@@ -41,12 +41,22 @@ fn refute_by_census(history: &History, wrong: impl Fn(Snapshot, usize, &Answer) 
     })
 }
 
-/// What was acknowledged is there in the end, and is readable while at most four peers are impaired.
+/// What was acknowledged, or shown by a query, is there in the end, and is readable while at most four peers are
+/// impaired. A loss may well keep a run from its end, and then the last census that it came to counts.
 fn durable(history: &History) -> Option<String> {
-    let lost = history.last_census.as_ref().and_then(|census| {
+    let latest = history.censuses().filter(|(query, _)| query.request.snapshot.is_none());
+    let latest = latest.map(|(query, census)| (query.time.start, census)).last();
+    let last = history.last_census.as_ref().map(|census| (Millis::MAX, census)).or(latest);
+    let lost = last.and_then(|(asked, census)| {
         let lacks = |batch| census.rows_of(batch) == 0 && history.retained(batch, census) > 0;
-        let (append, _) = history.acks().find(|(append, _)| lacks(append.request.batch))?;
-        Some(format!("the last census lacks {append:?}"))
+        let acknowledged = history.acks().find(|(it, _)| it.time.end < asked && lacks(it.request.batch));
+        acknowledged.map(|(append, _)| format!("the last census lacks {append:?}")).or_else(|| {
+            (0..history.batches.len()).filter(|&batch| lacks(batch)).find_map(|batch| {
+                let mut earlier = history.censuses().filter(|(query, _)| query.time.end < asked);
+                let (query, _) = earlier.find(|(_, it)| it.rows_of(batch) > 0)?;
+                Some(format!("the last census lacks batch {batch}, which {} showed", describe(query)))
+            })
+        })
     });
     lost.or_else(|| {
         history.queries.iter().find_map(|query| {

@@ -41,14 +41,14 @@ impl World {
             if self.dice.one_in(8) {
                 self.play_on_old_logs(&nemesis).await?;
             }
-            self.replace(&nemesis).await?;
+            let replaced = self.replace(&nemesis).await?;
             nemesis.destroy(&self.dice.some(PARITY as u64, self.running()));
             // Those four stay dead, and some are voters as a rule.
             if self.dice.one_in(6) {
                 nemesis.cut_power(&self.running()).await;
             }
             self.read_back(founded).await?;
-            OptionFuture::from(self.clocks.is_some().then(|| self.let_all_expire())).await.unwrap_or(Ok(()))
+            self.let_all_expire(&replaced).await
         };
         let stuck = outcome.await.err();
         self.history.borrow_mut().stuck = stuck;
@@ -90,14 +90,13 @@ impl World {
         let settled = async || {
             let status = self.status(self.any_running()).await?;
             let peers = status.peers.up == self.running().len() && status.peers.full.is_empty();
-            // A rollup's chain may need the very members that are gone.
-            let idle = status.stripes.moving == 0 && (status.rollups.pending == 0 || excused(&status) > 0);
-            // Too few peers for all the voters leave every stripe degraded.
-            let whole = match self.running().len() {
-                ..VOTERS => status.catalog.writable,
-                _ => status.catalog.robust && status.stripes.degraded == excused(&status),
-            };
-            (peers && idle && whole).then_some(status)
+            let idle = status.stripes.moving == 0 && status.rollups.pending == 0;
+            let stripes =
+                idle && status.stripes.degraded == excused(&status) && status.stripes.unreadable == 0;
+            // With too few peers for all the voters it must go on committing, and must not claim to bear four more losses.
+            let catalog =
+                status.catalog.writable && status.catalog.robust == (self.running().len() >= VOTERS);
+            (peers && stripes && catalog).then_some(status)
         };
         self.eventually(&format!("all peers are up, and all stripes rolled up and {how}"), settled).await
     }
@@ -141,9 +140,10 @@ impl World {
 
     /// In some runs of one cell, peers are lost for good. The rest must repair all that they may without giving
     /// anyone a second slot, and as many newcomers must do for the remainder. That they are needed is bug 73.
-    async fn replace(&self, nemesis: &Nemesis<'_>) -> Result<(), String> {
+    /// Returns the lost ones.
+    async fn replace(&self, nemesis: &Nemesis<'_>) -> Result<Vec<PeerId>, String> {
         if self.peers().count() >= 2 * WIDTH || !self.dice.one_in(3) {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let lost = self.dice.pick(&[1, 1, 2, 3, PARITY as u64]);
         let gone = self.dice.some(lost, self.peers());
@@ -158,13 +158,8 @@ impl World {
             self.append_once().await?;
             self.whole().await?;
         }
-        // Rows expire by most of a cell's clocks. Four may be missing, so an operator has to remove these before four more go.
-        for &peer in gone.iter().filter(|_| self.clocks.is_some()) {
-            let removed = async || self.remove(self.any_running(), peer).await.then_some(());
-            self.eventually("a peer that is gone is removed", removed).await?;
-        }
         nemesis.forgive();
-        Ok(())
+        Ok(gone)
     }
 
     /// Under load, some voters are cut off alive and the rest restart. They must answer while the cut lasts.

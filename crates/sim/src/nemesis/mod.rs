@@ -9,6 +9,7 @@ mod old_logs;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use catalog::VOTERS;
 use futures::future::{join, join_all};
@@ -23,6 +24,8 @@ use crate::wires::Condition;
 use crate::world::{Millis, World};
 
 const MOST_LOSSES: u64 = 4;
+/// Longer than voters that have restarted wait for a silent one.
+const OUTWAITED: Range<Millis> = 13_000..22_000;
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -39,8 +42,10 @@ enum Fault {
     Blackout,
     /// Four disks are lost the moment after an acknowledgement.
     Ambush,
-    /// A bare quorum of the voters commits, and then some of it forgets.
+    /// A bare quorum of the voters commits. Then some of it forgets, and all the rest lose power.
     Amnesia,
+    /// Likewise, but some who remember stay on, so that there may be a quorum without the others.
+    Desertion,
     /// Four disks are lost while fragments move.
     Drain,
 }
@@ -68,7 +73,7 @@ impl<'a> Nemesis<'a> {
     pub async fn rage(&self, until: Millis) {
         use Fault::*;
         let common = [Crash, Crash, Pause, Partition, Fray, SlowLinks, SlowMachine, Reset, FullDisk, Rot];
-        let kinds = common.into_iter().chain([Blackout, Ambush, Amnesia, Drain]);
+        let kinds = common.into_iter().chain([Blackout, Ambush, Amnesia, Desertion, Drain]);
         let (kinds, gap) = (self.dice.some(self.dice.roll(2..8), kinds), self.dice.pick(&[2500, 5000, 9000]));
         let (mut faults, mut at) = (FuturesUnordered::new(), self.dice.roll(300..3000));
         while self.world.now() + at < until {
@@ -222,7 +227,8 @@ impl<'a> Nemesis<'a> {
                 self.strike_all(&everyone, &BLOWS[1..], || dice.scale(4000)).await;
             }
             Fault::Ambush => self.ambush(victims[0]).await,
-            Fault::Amnesia => self.amnesia().await,
+            Fault::Amnesia => self.amnesia(u64::MAX, &[3000..6000, OUTWAITED]).await,
+            Fault::Desertion => self.amnesia(dice.roll(3..10), &[OUTWAITED]).await,
             Fault::Drain => self.drain(&victims, span).await,
         }
     }
@@ -238,8 +244,8 @@ impl<'a> Nemesis<'a> {
         join(self.impairing(&[straggler], self.slow_down(&[straggler], 1000)), ambush).await;
     }
 
-    /// Those who remember stay away for longer than the rest wait for them.
-    async fn amnesia(&self) {
+    /// So many of those who remember are `absent`, each for one of the `downtimes`.
+    async fn amnesia(&self, absent: u64, downtimes: &[Range<Millis>]) {
         let (dice, voters) = (&self.dice, self.voters.borrow().clone());
         let (quorum, ignorant) = voters.split_at(voters.len().min(VOTERS - MOST_LOSSES as usize));
         let links: Vec<_> =
@@ -249,9 +255,10 @@ impl<'a> Nemesis<'a> {
             self.worsen_until(links, Condition { cuts: 1, delay: 0 }, self.next_ack()).await;
             let forgetful = dice.some(dice.roll(0..MOST_LOSSES + 1), quorum.iter().copied());
             let mindful = quorum.iter().copied().filter(|peer| !forgetful.contains(peer));
-            let absent = dice.some(dice.roll(3..10), mindful);
+            let absent = dice.some(absent, mindful);
             let forget = self.strike_all(&forgetful, &[Blow::OldDisk], || dice.scale(500));
-            join(forget, self.strike_all(&absent, &[Blow::PowerLoss], || dice.roll(13_000..22_000))).await;
+            join(forget, self.strike_all(&absent, &[Blow::PowerLoss], || dice.roll(dice.pick(downtimes))))
+                .await;
         };
         self.impairing(&voters, forget).await;
     }

@@ -1,13 +1,16 @@
 //! Two scripts against the voters, for what chance would hardly bring about. They harm only the catalog's files, and
 //! need a cluster that is otherwise at peace. Neither may lose a commit.
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use net::PeerId;
 
 use super::Nemesis;
 use super::lost_log::is_of_catalog;
 use crate::disk::Image;
+use crate::history::{Ask, Send};
+use crate::table::Question;
 use crate::wires::{Condition, Link};
+use crate::world::Millis;
 
 const CUT: Condition = Condition { cuts: 1, delay: 0 };
 
@@ -40,13 +43,13 @@ impl Nemesis<'_> {
         let voters = self.take_on_voters().await;
         let (cut_off, emptied, rest) = (&voters[..4], voters[4], &voters[5..]);
         let (rolled_back, ignorant) = rest.split_at(4);
+        let append = || world.append(emptied, Send { batch: world.new_batch(None), superseded: false });
+        append().await;
         let old_logs = self.logs_of(rolled_back);
         let script = async {
             let first_loss = async {
-                // It alone reaches all, so its entry gets to the leader's side and to itself.
-                world
-                    .within(300, world.execute(emptied, "CREATE TABLE IF NOT EXISTS other (a INT, b INT)"))
-                    .await;
+                // It alone reaches all, so its commit gets to the leader's side and to itself.
+                world.within(300, append()).await;
                 let rejoin = async {
                     self.put_back(vec![(emptied, Image::new())]);
                     world.start(emptied);
@@ -60,13 +63,25 @@ impl Nemesis<'_> {
             };
             self.worsen_until(between(cut_off, rolled_back), CUT, first_loss).await;
             // It has rejoined. The leader now reaches seven others, and nobody reaches enough to be elected.
-            self.worsen([between(&[emptied], &voters), between(rolled_back, ignorant)].concat(), CUT, 9000)
-                .await;
+            let links = [between(&[emptied], &voters), between(rolled_back, ignorant)].concat();
+            self.worsen_until(links, CUT, self.keep_counting(voters[0], 9000)).await;
             self.put_back(old_logs);
             rolled_back.iter().for_each(|&peer| world.start(peer));
-            self.worsen(between(cut_off, &voters[4..]), CUT, 16_000).await;
+            let count = self.keep_counting(ignorant[0], 16_000);
+            self.worsen_until(between(cut_off, &voters[4..]), CUT, count).await;
         };
         self.worsen_until(between(cut_off, ignorant), CUT, script).await;
+    }
+
+    /// The client of that commit is long gone, so only queries can show that its rows came and went.
+    async fn keep_counting(&self, peer: PeerId, span: Millis) {
+        let ask = Ask { question: Question::CENSUS, snapshot: None, routing: Default::default() };
+        let count = async {
+            loop {
+                join(self.world.ask(peer, ask.clone()), self.world.sleep(1000)).await;
+            }
+        };
+        self.world.within::<()>(span, count).await;
     }
 
     /// The voters, with the leader first. Until the cluster has healed, any peer may fail a request.
