@@ -1,5 +1,6 @@
 """A relay that cannot reach some members of a group must not fail the queries that other peers could answer."""
 from cluster import Cluster, Refused, eventually
+from installation import Tally, install, own_network  # noqa: F401
 from namespaces import NETWORK, inside, needs_root, sh
 from test_feeders_cut_off import peer_port
 
@@ -34,3 +35,13 @@ def cut_the_root_from_six(binary, directory):
 @needs_root
 def test_a_root_that_reaches_only_eight_members_has_another_peer_relay(binary, tmp_path):
     assert inside(NETWORK, cut_the_root_from_six, binary, tmp_path / "cluster") == [[[100, 200]]] * len(QUERIES)
+
+
+def test_also_if_the_peers_that_it_would_ask_first_are_among_those_that_it_cannot_reach(own_network, install):
+    """A root's relays are the peers that come after it."""
+    cluster = install(14, flags=["--grace-seconds", 3600])
+    tally = Tally(cluster)
+    tally.add()
+    root, = set(range(14)) - set(cluster.voters())
+    cluster.cut(*[(root, (root + step) % 14) for step in range(1, 6)])
+    tally.check(peer=root)

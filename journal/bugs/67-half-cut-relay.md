@@ -12,4 +12,6 @@ It costs a query that really has lost rows one more round trip, or up to 2 s if 
 
 `test_half_cut_relay.py` and the scenario `half-cut-feeder` show it.
 
-**Attacked.** Read only, and no hole was found.
+**Attacked.** The fix had a hole. A root asked only its first four relays, and with one cell those are itself and the next three ids. A root that was cut off from its next five peers
+answered `range_unavailable` for as long as that lasted. It now also asks another peer of the cell for each relay that it knows to be silent, and one more (`relays::spares`).
+The second test of `test_half_cut_relay.py` fails without that.

@@ -184,6 +184,9 @@ impl Root {
             relays.sort_by_cached_key(|&relay| node.net.health(relay) != Health::Up);
             ask_first_of(&relays).await?
         };
+        if !gathered.lost.is_empty() {
+            relays.extend(relays::spares(node, view, round.cell, &relays));
+        }
         while !gathered.lost.is_empty() {
             relays.retain(|&relay| relay != asked);
             let Some(better) = self.relay_that_lacks_nothing(&relays, round, meter).await else {

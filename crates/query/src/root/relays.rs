@@ -46,6 +46,17 @@ pub(crate) fn of_all_cells(view: &View, root: PeerId, page: usize) -> Vec<(CellI
     view.cells().map(choose).collect()
 }
 
+/// More of `cell` to ask whether rows are really lost, since the usual `relays` may be the very peers that the root
+/// cannot reach. There is one for each that it knows to be silent, and one more.
+pub(crate) fn spares(node: &Node, view: &View, cell: CellId, relays: &[PeerId]) -> Vec<PeerId> {
+    let is_silent = |peer: &PeerId| node.net.health(*peer).is_silent();
+    let others = view.peers_of(cell).filter(|peer| peer.up && !relays.contains(&peer.id)).map(|peer| peer.id);
+    others
+        .filter(|peer| !is_silent(peer))
+        .take(relays.iter().copied().filter(is_silent).count() + 1)
+        .collect()
+}
+
 /// Keeps a peer that relays connected to its whole cell. Otherwise its first query would wait for a handshake with each.
 pub(crate) async fn keep_connected(node: Arc<Node>) {
     loop {
