@@ -14,4 +14,5 @@ nine others answer. That is as safe as any silence: whatever was committed is on
 
 **Tests.** `test_blackout_with_a_slow_voter.py`.
 
-**Attacked.** Read only. A voter that is passed over is also fenced off, like any silent one.
+**Attacked.** Four blackouts of real processes, in which only the slow voters had the longest log: four with links of 128 KiB/s; two such, and two emptied disks; one such, and three dead;
+and one whose disk took 3 s to sync. The cluster answered and committed after 21 to 38 s, on a busy machine. The [model](../voters.md#the-model) now lets a voter copy any log that goes far enough, as this fix does.

@@ -14,4 +14,5 @@ learner is not tried again for 10 minutes. The catalog is not robust while two v
 
 **Tests.** `test_voters_on_one_machine.py`, and `full_voters_keep_their_votes_rather_than_crowd_one_machine` in `voter/choice.rs`.
 
-**Attacked.** Read only. Nothing was found.
+**Attacked.** On the test's cluster four full voters were killed, so that the new machine had to take three votes, and the lead. When the four came back, still full, it was left with one.
+It was then killed with three more voters, and the cluster answered and committed. Nothing was found.

@@ -13,4 +13,5 @@ learner as having a vote, and a learner that drains or was removed is dismissed.
 
 **Tests.** `test_remove_of_voters.py`.
 
-**Attacked.** Read only, for removals that race with enlisting and promoting. Nothing was found.
+**Attacked.** On 36 peers, seven voters were drained at once, and five peers that might succeed them were drained or removed meanwhile. Removal was asked for every 10 ms, and each peer was killed as soon
+as it was granted. None was still a voter then. The catalog became robust again, and bore the loss of four more. Nothing was found.

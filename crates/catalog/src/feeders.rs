@@ -95,12 +95,16 @@ impl View {
 impl Node {
     pub fn start_checking_feeders(self: &Arc<Self>) {
         self.serve(|node, _, IsCutOff| async move {
-            let voters = node.own_voters();
             // Nobody is known to be silent unless somebody asks.
-            voters.iter().for_each(|&voter| node.net.ping(voter, ASK_EVERY));
-            Some(voters.iter().filter(|&&voter| node.has_long_been_silent(voter)).count() * 2 > voters.len())
+            node.own_voters().into_iter().for_each(|voter| node.net.ping(voter, ASK_EVERY));
+            Some(node.is_cut_off())
         });
         self.spawn(self.clone().check_feeders());
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        let voters = self.own_voters();
+        voters.iter().filter(|&&voter| self.has_long_been_silent(voter)).count() * 2 > voters.len()
     }
 
     async fn check_feeders(self: Arc<Self>) {

@@ -179,6 +179,11 @@ impl Catalog {
         self.0.has_quorum().await
     }
 
+    /// Whether this peer deals with the voters itself, and most of them have long been silent to it.
+    pub fn is_cut_off(&self) -> bool {
+        self.0.feeders().is_empty() && self.0.is_cut_off()
+    }
+
     /// False while this peer is a voter that has restarted and does not vote yet.
     pub fn is_caught_up(&self) -> bool {
         self.0.is_caught_up()

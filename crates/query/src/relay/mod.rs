@@ -85,6 +85,10 @@ impl Wanted {
 
 impl Round {
     pub async fn run(self, node: &Node, _root: PeerId) -> <Self as Request>::Reply {
+        // Roots ask a cell's feeders one after another, and would wait for each that cannot catch up.
+        if node.catalog.view().snapshot() < self.needed_view() && node.catalog.is_cut_off() {
+            return Err(unable("the relay is cut off from the catalog"));
+        }
         self.relay(node, &node.catalog.view_at(self.needed_view(), None).await?).await
     }
 
