@@ -38,7 +38,7 @@ def within_the_limit(cluster):
 
 
 def at_once(requests):
-    """The replies to those that were not told to come back later."""
+    """The replies to those that were not told to come back later. Refusing all would keep to any limit."""
 
     def attempt(request):
         try:
@@ -49,6 +49,7 @@ def at_once(requests):
     with ThreadPoolExecutor(len(requests)) as pool:
         replies = [reply for reply in pool.map(attempt, requests) if reply is not None]
     print(len(replies), "of", len(requests), "were answered")
+    assert replies, f"all {len(requests)} refused each other"
     return replies
 
 
@@ -73,7 +74,6 @@ def test_many_large_queries_at_once(reference, sql, one_root):
     ask = lambda: cluster.rows(sql, peer=0 if one_root else None, timeout_ms=600_000, patience=600)
     with within_the_limit(cluster):
         answers = at_once([ask] * 16)
-        # Refusing everything would keep to the limit too.
         alone = eventually(ask, "an answer")
         reference.check(sql, ordered=True)
     assert all(answer == alone for answer in answers)

@@ -35,6 +35,7 @@ def test_only_an_operator_can_give_up_a_lost_majority(start_cluster):
     assert "--accept-loss" in operate(cluster, "recover", *survivor).stderr
     recovery = operate(cluster, "recover", "--accept-loss", *survivor)
     assert recovery.returncode == 0 and all(f"p{peer}" in recovery.stdout for peer in lost), recovery.stderr
+    assert eventually(lambda: cluster.rows("SELECT count(*) FROM t"), "an answer") == [[1400]]
     cluster.restart(*lost, empty=True)
     cluster.await_whole()
     cluster.deliver("t", "a,b\n1,2\n")
@@ -104,6 +105,5 @@ def test_while_the_catalog_is_down_only_a_valid_administrator_can_recover(start_
     assert "shardcount_snapshot" in cluster.request("/metrics", peer=kept, token=analyst)
 
     recover(emptied, heir)
-    cluster.await_whole()
     assert eventually(lambda: cluster.rows("SELECT count(*) FROM t", peer=emptied), "an answer") == [[1]]
     assert refused(cluster.ask, "SELECT 1", peer=emptied, token=root).code == "unauthorized"

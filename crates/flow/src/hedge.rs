@@ -303,8 +303,17 @@ mod tests {
         assert_eq!(round.out(1_000, 40, 40, busy), NONE);
         assert_eq!(round.out(2_000, 8, 40, busy), NONE);
         assert_eq!(round.out(5_900, 8, 40, busy), NONE);
-        let hedged = (6_100..6_200).map(|after| round.out(after, 8, 40, busy).len());
-        assert_eq!(hedged.max(), Some(4));
+        // One more at each look, the longest queue first.
+        let open: [&[u32]; 8] = [&[0], &[1], &[2], &[3], &[4], &[5], &[6], &[7]];
+        let queued = |peer| match peer {
+            5 | 2 | 6 | 0 => {
+                Estimate { load: Load { long: ms(9_000 + u64::from(peer)), ..busy.load }, ..busy }
+            }
+            _ => busy,
+        };
+        let out = [6_100, 6_101, 6_102, 6_103, 6_104, 60_000].map(|after| round.judge(after, &open, queued));
+        let four = vec![0, 2, 5, 6];
+        assert_eq!(out, [vec![6], vec![5, 6], vec![2, 5, 6], four.clone(), four.clone(), four]);
     }
 
     #[test]

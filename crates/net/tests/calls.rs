@@ -78,8 +78,16 @@ async fn while_time_stands_still(test: impl Future<Output = ()>) {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn peers_that_flood_each_other_at_once_get_their_own_replies_and_keep_one_connection() {
+/// Lets a millisecond pass, in which no ping over these links is under way, however busy the machine is.
+async fn tick(links: &[(&Net, PeerId)]) {
+    for (net, peer) in links {
+        net.answered(*peer).await;
+    }
+    advance(Duration::from_millis(1)).await;
+}
+
+/// Both call each other at once, before either has dialled.
+async fn flood() -> (Net, Net) {
     let (a, b, _) = pair().await;
     let calls = (0..200).map(|i: usize| {
         let (net, peer) = if i.is_multiple_of(2) { (a.clone(), B) } else { (b.clone(), A) };
@@ -94,10 +102,31 @@ async fn peers_that_flood_each_other_at_once_get_their_own_replies_and_keep_one_
         })
     });
     join_all(calls).await.into_iter().for_each(Result::unwrap);
+    (a, b)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn peers_that_flood_each_other_at_once_get_their_own_replies_and_keep_one_connection() {
+    let (a, b) = flood().await;
     eventually(|| a.traffic().connections == 1 && b.traffic().connections == 1).await;
     assert_eq!((a.is_down(B), b.is_down(A)), (false, false));
     // A ping that was answered during the flood may well have been slow.
     eventually(|| (a.health(B), b.health(A)) == (Health::Up, Health::Up)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn closing_the_second_connection_never_makes_a_peer_seem_unwell() {
+    while_time_stands_still(async {
+        let (a, b) = flood().await;
+        loop {
+            assert_eq!((a.health(B), b.health(A)), (Health::Up, Health::Up));
+            if (a.traffic().connections, b.traffic().connections) == (1, 1) {
+                break;
+            }
+            tick(&[(&a, B), (&b, A)]).await;
+        }
+    })
+    .await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -167,33 +196,52 @@ async fn a_dead_peer_is_down_and_up_again_once_restarted() {
     assert_eq!(echo(&a, B).await, Ok(A));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 #[expect(clippy::disallowed_methods, reason = "the frozen peer needs a thread of its own")]
 async fn a_frozen_peer_stalls_and_recovers_with_its_calls_intact() {
     let authority = Authority::generate().unwrap();
-    let a = member(&authority, A).await;
+    let credentials = authority.issue(B).unwrap();
     let (thaw, (ready, address)) = (Arc::new(Barrier::new(2)), oneshot::channel());
-    let frozen = thaw.clone();
+    let (frozen, (freezes, mut froze)) = (thaw.clone(), mpsc::unbounded_channel());
     std::thread::spawn(move || {
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-            let b = member(&authority, B).await;
-            b.serve(move |_, Act| std::future::ready(_ = frozen.wait()));
+            let b = start(B, "127.0.0.1:0", Some(credentials)).await;
+            b.serve(move |_, Act| {
+                freezes.send(()).unwrap();
+                std::future::ready(_ = frozen.wait())
+            });
             ready.send(b.address().to_owned()).unwrap();
             std::future::pending::<()>().await
         })
     });
-    a.learn(B, address.await.unwrap());
-    echo(&a, B).await.unwrap();
+    while_time_stands_still(async {
+        let a = member(&authority, A).await;
+        a.learn(B, address.await.unwrap());
+        echo(&a, B).await.unwrap();
 
-    let watch = async {
-        a.stalled(B).await;
-        eventually(|| a.health(B) == Health::Suspect).await;
-        thaw.wait();
-    };
-    assert_eq!(tokio::join!(a.call(B, Act), watch).0, Ok(()));
-    assert!(!a.health(B).is_silent());
-    // Its answer to the ping is as late as it was frozen for, and the next one is prompt.
-    eventually(|| a.health(B) == Health::Up).await;
+        let watch = async {
+            froze.recv().await;
+            let clock = async {
+                loop {
+                    tick(&[]).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = a.stalled(B) => assert_eq!(a.health(B), Health::Suspect),
+                () = clock => {}
+            }
+            advance(Duration::from_secs(1)).await;
+            thaw.wait();
+        };
+        assert_eq!(tokio::join!(a.call(B, Act), watch).0, Ok(()));
+        assert!(!a.health(B).is_silent());
+        // Its answer to the ping is as late as it was frozen for. The next one is asked for at once, and is prompt.
+        a.answered(B).await;
+        a.answered(B).await;
+        assert_eq!(a.health(B), Health::Up);
+    })
+    .await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -204,8 +252,7 @@ async fn a_slow_handler_is_no_stall() {
         b.serve(|_, Act| sleep(Duration::from_millis(300)));
         let clock = async {
             loop {
-                a.answered(B).await;
-                advance(Duration::from_millis(1)).await;
+                tick(&[(&a, B)]).await;
             }
         };
         tokio::select! {
