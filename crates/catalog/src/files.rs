@@ -16,6 +16,7 @@ const DIRECTORY: &str = "catalog";
 pub(crate) const VERSION: u32 = 17;
 /// Far above the state of 9,000 peers and 300,000 stripes.
 pub(crate) const MOST_BYTES: u64 = 1 << 31;
+pub(crate) const CHUNK_BYTES: usize = 256 << 10;
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("the catalog's types can all be encoded")
@@ -96,13 +97,26 @@ pub(crate) fn replace<T: Serialize>(
     name: &str,
     records: impl IntoIterator<Item = T>,
 ) -> io::Result<Arc<dyn File>> {
+    replace_in_chunks(disk, name, records, &|| {})
+}
+
+pub(crate) fn replace_in_chunks<T: Serialize>(
+    disk: &dyn Disk,
+    name: &str,
+    records: impl IntoIterator<Item = T>,
+    before_chunk: &dyn Fn(),
+) -> io::Result<Arc<dyn File>> {
     let mut bytes = Vec::new();
     push_record(&mut bytes, &(VERSION, name));
     records.into_iter().for_each(|record| push_record(&mut bytes, &record));
     let draft = format!("{DIRECTORY}/{name}.new");
     let file = disk.create(&draft)?;
-    file.write_at(&bytes, 0)?;
-    file.sync()?;
+    let mut chunks = (0..).step_by(CHUNK_BYTES).zip(bytes.chunks(CHUNK_BYTES)).inspect(|_| before_chunk());
+    // A draft that is left would keep the disk full for everybody.
+    chunks
+        .try_for_each(|(offset, chunk)| file.write_at(chunk, offset))
+        .and_then(|()| file.sync())
+        .inspect_err(|_| _ = disk.remove(&draft))?;
     disk.rename(&draft, &format!("{DIRECTORY}/{name}"))?;
     disk.sync_dir(DIRECTORY)?;
     Ok(file)

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::alarm::TermEnds;
 use super::survey::Ledger;
-use super::{Entry, LogId, Membership, Vote, log};
+use super::{Entry, LogId, Membership, Vote, log, room};
 use crate::command::Verdict;
 use crate::files;
 use crate::node::Node;
@@ -88,7 +88,7 @@ impl Checkpoint {
 
     /// Returns the size of the file.
     pub fn save(&self, disk: &dyn Disk) -> io::Result<u64> {
-        files::replace(disk, FILE, [self])?.len()
+        room::lend(disk, |make_room| files::replace_in_chunks(disk, FILE, [self], make_room)?.len())
     }
 }
 

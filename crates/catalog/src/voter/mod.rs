@@ -15,6 +15,7 @@ mod overrule;
 mod quorum;
 mod rejoin;
 mod replica;
+mod room;
 mod seat;
 mod steward;
 mod survey;

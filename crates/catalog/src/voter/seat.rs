@@ -18,7 +18,7 @@ use super::image::{Checkpoint, Image, Parcels};
 use super::lease::Vouch;
 use super::rejoin::{Permit, Waiting};
 use super::survey::{Ledger, Seated, Survey};
-use super::{LogId, Voter, fence, log, transport};
+use super::{LogId, Voter, fence, log, room, transport};
 use crate::node::{Backoff, Node, RETRY};
 use crate::roster::ClusterId;
 use crate::state::State;
@@ -168,6 +168,10 @@ impl Node {
             self.host.memory().exempt(0);
             self.seat.voter.send_replace(None);
             self.check_commit(voter.log.committed());
+            if !self.is_member() {
+                let disk = self.host.disk().clone();
+                self.host.blocking(move || room::give_up(&*disk)).await;
+            }
         }
     }
 
