@@ -9,7 +9,6 @@ use tokio::sync::watch;
 use crate::log::Record;
 use crate::open::Open;
 use crate::sealed::Sealed;
-use crate::segment::Segment;
 use crate::{FragmentError, Usage};
 
 /// Tells apart the successive copies of one stripe's fragment, so that none is cached or condemned for another.
@@ -31,15 +30,6 @@ impl Held {
             Held::Open(open) | Held::Condemned(_, Some(open)) => Some(open),
             Held::Sealed(_) | Held::Condemned(_, None) => None,
         }
-    }
-
-    /// One of its records for each run of them in a segment of the log.
-    pub fn records_by_segment(&self) -> Vec<(Segment, Arc<Record>)> {
-        let Some(open) = self.pieces() else { return Vec::new() };
-        let mut records: Vec<_> =
-            open.records().into_iter().map(|record| (record.segment(), record)).collect();
-        records.dedup_by_key(|(segment, _)| *segment);
-        records
     }
 
     pub fn generation(&self) -> Option<Generation> {

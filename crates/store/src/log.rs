@@ -156,6 +156,11 @@ impl Log {
         Ok(())
     }
 
+    /// It rises with each new segment.
+    pub fn next_number(&self) -> u64 {
+        self.next
+    }
+
     pub fn has_unread(&self) -> bool {
         !self.unread.is_empty()
     }
@@ -176,8 +181,7 @@ impl Log {
         // A head that was deleted would lose new records, and one that was cut short is on a disk that loses things.
         // An open file does not show the first, so it is looked up by name.
         let intact = |(segment, _): &(Segment, Arc<dyn File>)| {
-            self.host.disk().open(&segment.path()).and_then(|file| file.len()).ok()
-                == Some(self.segments[segment].len)
+            segment.len_on(&**self.host.disk()).ok() == Some(self.segments[segment].len)
         };
         let (segment, file) = match self.head.take().filter(intact) {
             Some(head) => head,
@@ -185,10 +189,15 @@ impl Log {
         };
         let Contents { len, slots } = self.segments.entry(segment).or_default();
         let parts = records.iter().flat_map(|(_, envelope)| [&segment.marker[..], envelope]);
+        let (disk, bytes) = (&**self.host.disk(), parts.collect::<Vec<_>>().concat());
         let write = || {
-            purpose.write(&**self.host.disk(), &*file, &parts.collect::<Vec<_>>().concat(), *len)?;
+            purpose.write(disk, &*file, &bytes, *len)?;
             file.sync()?;
-            Ok::<_, StoreError>(())
+            // A copy that has taken the head's place has looked the same until now.
+            let has_grown = segment.len_on(disk)? == *len + bytes.len() as u64;
+            has_grown
+                .then_some(())
+                .ok_or_else(|| StoreError::Disk(format!("{} was replaced", segment.path())))
         };
         write().inspect_err(|_| _ = file.set_len(*len))?;
         for (record, envelope) in records {

@@ -40,6 +40,11 @@ impl Segment {
         format!("{DIR}/{:016x}-{:016x}", self.number, u64::from_be_bytes(self.marker))
     }
 
+    /// Of the file that has its name now, which need not be the one that is open.
+    pub fn len_on(self, disk: &dyn Disk) -> io::Result<u64> {
+        disk.open(&self.path())?.len()
+    }
+
     /// Finds every sound record among the file's first `end` bytes. With [`Unreadable::Failed`] there may be more.
     pub fn scan(
         self,
@@ -92,6 +97,10 @@ pub struct Place {
 impl Place {
     pub fn new(segment: Segment, file: &Arc<dyn File>, offset: u64, envelope_len: usize) -> Place {
         Place { segment, len: MARKER_BYTES + envelope_len, file: file.clone(), offset }
+    }
+
+    pub fn end(&self) -> u64 {
+        self.offset + self.len as u64
     }
 
     pub fn open(&self) -> Result<Staged, Unreadable> {

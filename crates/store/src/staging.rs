@@ -72,6 +72,8 @@ pub struct Queue {
     waiters: Vec<oneshot::Sender<Result<(), StoreError>>>,
     bytes: usize,
     writing: bool,
+    /// Whether a staged piece has left the disk. It leaves a gap only once it is in a stripe.
+    misses_staged: bool,
     timetable: Timetable,
     /// Why a use of the disk failed, until it has been tried again and works.
     pub trouble: Option<StoreError>,
@@ -80,7 +82,15 @@ pub struct Queue {
 impl Queue {
     pub fn new(host: &Host) -> Queue {
         let timetable = host.timetable(SYNC_PERIOD);
-        Queue { records: Vec::new(), waiters: Vec::new(), bytes: 0, writing: false, timetable, trouble: None }
+        Queue {
+            records: Vec::new(),
+            waiters: Vec::new(),
+            bytes: 0,
+            writing: false,
+            misses_staged: false,
+            timetable,
+            trouble: None,
+        }
     }
 }
 
@@ -206,12 +216,20 @@ impl Shared {
             queue.bytes = 0;
             (std::mem::take(&mut queue.records), std::mem::take(&mut queue.waiters))
         };
+        let number = log.next_number();
         let outcome = log.append(&records);
         if let Err(error) = &outcome {
             self.queue.lock().trouble = Some(error.clone());
         } else {
             let mut index = self.index.lock();
             records.into_iter().for_each(|(record, _)| index.stage_synced(record));
+        }
+        // The head is given up if it is gone. These pieces must then not be taken to continue what was in it.
+        let is_in_doubt = log.next_number() != number || self.queue.lock().misses_staged;
+        drop(log);
+        if is_in_doubt {
+            let misses_staged = self.notice_missing_pieces();
+            self.queue.lock().misses_staged = misses_staged;
         }
         let puts = waiters.len();
         waiters.into_iter().for_each(|waiter| drop(waiter.send(outcome.clone())));

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use host::Disk;
 use layout::StripeId;
 
 use crate::index::Held;
@@ -74,22 +75,61 @@ impl Store {
     }
 }
 
-/// `records` must be taken before `segments` are listed. One that has been moved to another segment since is not gone.
-fn check_none_gone(records: &[(Segment, Arc<Record>)], segments: &[Segment]) -> Result {
-    let is_gone =
-        |(segment, record): &(_, Arc<Record>)| !segments.contains(segment) && record.segment() == *segment;
-    if records.iter().any(is_gone) { Err(FragmentError::Corrupt) } else { Ok(()) }
+/// A segment that has been deleted, or replaced by an older copy, is still read through its open file, but only until a
+/// restart. This finds that out, and remembers how long it has seen each segment to be.
+struct Lengths<'a>(&'a dyn Disk, BTreeMap<Segment, u64>);
+
+impl Lengths<'_> {
+    fn check(&mut self, record: &Record) -> Result {
+        let (places, mut why) = (record.places(), FragmentError::Corrupt);
+        for place in &places {
+            let len = self.1.entry(place.segment).or_default();
+            if *len < place.end() {
+                match place.segment.len_on(self.0).map_err(FragmentError::from) {
+                    Ok(now) => *len = now,
+                    Err(FragmentError::Corrupt) => {}
+                    Err(error) => why = error,
+                }
+            }
+            if place.end() <= *len {
+                return Ok(());
+            }
+        }
+        // One that has been moved to another segment meanwhile is not gone.
+        if record.segment() == places[0].segment { Err(why) } else { Ok(()) }
+    }
+
+    fn check_all(&mut self, open: &Open) -> Result {
+        open.records().iter().try_for_each(|record| self.check(record))
+    }
 }
 
 impl Shared {
+    fn lengths(&self) -> Lengths<'_> {
+        Lengths(&**self.host.disk(), BTreeMap::new())
+    }
+
+    /// Condemns the open stripes whose pieces have left the disk. Says whether any has that is in no stripe yet.
+    pub(crate) fn notice_missing_pieces(&self) -> bool {
+        let (staged, open) = {
+            let index = self.index.lock();
+            (Vec::from_iter(index.staged.values().cloned()), Vec::from_iter(index.open().cloned()))
+        };
+        let mut lengths = self.lengths();
+        for open in open {
+            if let Err(why) = lengths.check_all(&open) {
+                self.condemn(open.id, open.generation, why);
+            }
+        }
+        staged.iter().any(|record| lengths.check(record).is_err())
+    }
+
     fn verify_file(&self, sealed: &Sealed) -> Result {
         self.open_file(sealed, true)?.verify()
     }
 
-    fn verify_pieces(&self, open: &Arc<Open>) -> Result {
-        // A deleted segment is still read through its open file, but only until a restart.
-        let by_segment = Held::Open(open.clone()).records_by_segment();
-        check_none_gone(&by_segment, &Segment::list(&**self.host.disk())?)?;
+    fn verify_pieces(&self, open: &Open) -> Result {
+        self.lengths().check_all(open)?;
         let records = open.records();
         let places = records.iter().flat_map(|record| record.places()).map(|place| (place.segment, place));
         BTreeMap::from_iter(places).values().for_each(|place| place.forget_cached());
@@ -130,16 +170,15 @@ impl Shared {
     fn notice_missing(&self) {
         // Before the listing: a file has its name before it is in the index, and leaves the index first.
         let held: Vec<_> = self.index.lock().stripes.iter().map(|(&id, held)| (id, held.clone())).collect();
-        let records: Vec<_> = held.iter().map(|(_, held)| held.records_by_segment()).collect();
         let files = self.host.disk().list(DIR).map_err(FragmentError::from);
-        let segments = Segment::list(&**self.host.disk()).map_err(FragmentError::from);
+        let mut lengths = self.lengths();
         // Otherwise every status would push a fragment out of the cache, and make the disk look slow to queries.
         let is_doubted =
             self.queue.lock().trouble.as_ref().is_some_and(|trouble| *trouble != StoreError::Full)
                 || held.iter().any(|(_, held)| matches!(held, Held::Condemned(FragmentError::Unreadable, _)));
         // A dead disk is still listed from the kernel's cache. One read that works shows that it lives.
         let mut lives = false;
-        for ((stripe, held), records) in held.into_iter().zip(records) {
+        for (stripe, held) in held {
             let mut look = || {
                 match &held {
                     Held::Sealed(sealed) => {
@@ -147,9 +186,9 @@ impl Shared {
                         files.binary_search(&sealed.file_name.of(stripe)).or(Err(FragmentError::Corrupt))?;
                         lives = lives || self.open_file(sealed, is_doubted).map(|_| true)?;
                     }
-                    Held::Open(_) => {
-                        check_none_gone(&records, segments.as_ref().map_err(|&why| why)?)?;
-                        if let Some((_, first)) = records.first().filter(|_| !lives) {
+                    Held::Open(open) => {
+                        lengths.check_all(open)?;
+                        if let Some(first) = open.records().first().filter(|_| !lives) {
                             first
                                 .places()
                                 .iter()

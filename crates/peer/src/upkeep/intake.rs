@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use catalog::Command;
 use layout::{GroupId, Snapshot, TableId};
-use store::{Parcel, Staged};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -24,26 +23,35 @@ const RETRY: Duration = Duration::from_millis(200);
 /// Where the peer lacks a part of an open stripe.
 pub(super) type Gaps = BTreeSet<(GroupId, TableId)>;
 
+#[derive(PartialEq)]
+pub(super) struct Known {
+    pub gaps: Gaps,
+    /// How many of the fragments that the store has found damaged were looked at for that.
+    pub damaged: u64,
+}
+
 /// `None` until the peer knows.
 #[derive(Default)]
-pub(crate) struct Intake(watch::Sender<Option<Gaps>>);
+pub(crate) struct Intake(watch::Sender<Option<Known>>);
 
 impl Intake {
-    pub(super) fn set(&self, gaps: Gaps) {
-        self.0.send_if_modified(|known| known.replace(gaps) != *known);
-    }
-
-    pub async fn can_use(&self, piece: &Staged<Parcel>) -> bool {
-        let fits =
-            |gaps: &Option<Gaps>| gaps.as_ref().is_some_and(|it| !it.contains(&(piece.group, piece.table)));
-        if fits(&self.0.borrow()) {
-            return true;
-        }
-        timeout(LONGEST_WAIT, self.0.subscribe().wait_for(fits)).await.is_ok()
+    pub(super) fn set(&self, now: Known) {
+        self.0.send_if_modified(|known| known.replace(now) != *known);
     }
 }
 
 impl Peer {
+    pub(crate) async fn can_use_piece(&self, group: GroupId, table: TableId) -> bool {
+        let (known, damaged) = (&self.0.intake.0, *self.0.store.damaged().borrow());
+        let fits = |known: &Option<Known>| {
+            known.as_ref().is_some_and(|it| it.damaged >= damaged && !it.gaps.contains(&(group, table)))
+        };
+        if fits(&known.borrow()) {
+            return true;
+        }
+        timeout(LONGEST_WAIT, known.subscribe().wait_for(fits)).await.is_ok()
+    }
+
     /// Returns once the peer's view has every commit of a piece that it acknowledged before it started.
     pub(super) async fn settle_earlier_pieces(self) {
         self.0.catalog.placed().await;

@@ -15,7 +15,7 @@ use layout::{PARITY, StripeId};
 use tokio::time::{Instant, sleep_until};
 
 use super::chore::Chore;
-use super::intake::Gaps;
+use super::intake::{Gaps, Known};
 use super::perform::{ChoreError, REPAIRS_AT_ONCE};
 use super::staged::Abandoned;
 use crate::Peer;
@@ -66,6 +66,7 @@ impl Member {
     pub async fn run(mut self) {
         let store = self.peer.0.store.clone();
         let (mut views, mut damage) = (self.peer.0.catalog.watch(), store.damaged());
+        let mut damaged = *damage.borrow();
         let (mut tidying, mut warming) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut looking = FuturesUnordered::new();
         let mut settling = std::pin::pin!(self.peer.clone().settle_earlier_pieces());
@@ -97,6 +98,7 @@ impl Member {
                 Some(()) = warming.next() => {}
                 Some((stripe, outcome)) = self.running.next() => self.finished(stripe, outcome),
                 Ok(()) = damage.changed() => {
+                    damaged = *damage.borrow_and_update();
                     self.review_store();
                     // It may be the whole disk.
                     if looking.is_empty() {
@@ -112,7 +114,7 @@ impl Member {
                 }
             }
             if is_settled {
-                self.peer.0.intake.set(self.gaps());
+                self.peer.0.intake.set(Known { gaps: self.gaps(), damaged });
             }
             self.start_due();
         }

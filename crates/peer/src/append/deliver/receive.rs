@@ -51,10 +51,12 @@ impl Peer {
     }
 
     async fn take(self, writer: PeerId, pieces: Vec<Piece>) -> Vec<Receipt> {
-        let clear = async |piece: &Piece| match self.0.intake.can_use(&piece.staged).await {
-            true => self.make_way_for_piece(piece).await,
-            false => Err(Receipt::Failed),
-        };
+        let places = Vec::from_iter(pieces.iter().map(|piece| (piece.staged.group, piece.staged.table)));
+        let clear =
+            async |piece: &Piece| match self.can_use_piece(piece.staged.group, piece.staged.table).await {
+                true => self.make_way_for_piece(piece).await,
+                false => Err(Receipt::Failed),
+            };
         let arrivals = join_all(pieces.iter().map(clear)).await;
         let cleared = pieces.into_iter().zip(&arrivals).filter(|(_, arrival)| arrival.is_ok());
         let stored = match self.0.store.put_all(cleared.map(|(piece, _)| piece.staged).collect()).await {
@@ -64,6 +66,12 @@ impl Peer {
                 if error == StoreError::Full { Receipt::Full } else { Receipt::Failed }
             }
         };
-        arrivals.into_iter().map(|arrival| arrival.err().unwrap_or(stored)).collect()
+        // It may be the writing that has shown earlier pieces to be gone.
+        let confirm = async |(receipt, (group, table))| match receipt {
+            Receipt::Synced if !self.can_use_piece(group, table).await => Receipt::Failed,
+            receipt => receipt,
+        };
+        let receipts = arrivals.into_iter().map(|arrival| arrival.err().unwrap_or(stored));
+        join_all(receipts.zip(places).map(confirm)).await
     }
 }
