@@ -190,13 +190,11 @@ impl Holdings {
                 sealed: SlotSet::default(),
                 arrived: SlotSet::default(),
                 past: displaced.collect(),
-                latecomers: Vec::new(),
                 entries: Some(Box::default()),
             })
         }));
         assert!(!stripe.closed, "an append to a closed stripe");
         if stripe.appends > 0 {
-            stripe.note_if_late(entry.snapshot, summary);
             stripe.summary.merge(summary);
         }
         stripe.appends += 1;

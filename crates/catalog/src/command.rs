@@ -205,6 +205,8 @@ pub struct Commit {
     /// Whether some of its rows will expire long after those of other appends, or never. Such appends share stripes
     /// only with each other, or one sender's wrong clock would keep a whole cell's rows on its disks.
     pub outlasts: bool,
+    /// Ranges that cover its rows' times, in order, but for those that are behind the horizon already.
+    pub times: Vec<Range<i64>>,
     /// Times at which it has no row. They must cover the table's [`crate::Retention::closed_times`].
     pub no_rows_in: Range<i64>,
     /// A producer's name and sequence.

@@ -151,8 +151,6 @@ pub struct Stripe {
     /// Who was given which slot in the groups that the stripe has left or set out for, and in the home that its
     /// detour went round.
     pub past: Vec<(PeerId, Slot)>,
-    /// The appends that had an earlier row than all before them, each with the earliest time until then.
-    pub(crate) latecomers: Vec<(Snapshot, i64)>,
     /// Each append with the digest up to it, until all 14 have sealed.
     pub(crate) entries: Option<Box<imbl::Vector<(Entry, Digest)>>>,
 }

@@ -9,7 +9,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use layout::{Snapshot, Summary, TableId};
+use layout::{Snapshot, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Stripe, View};
@@ -17,9 +17,8 @@ use crate::{Stripe, View};
 /// Microseconds, ends included.
 type Span = (i64, i64);
 
-/// Past these, what is remembered of old snapshots gets coarser, which errs towards refusing them.
-const MOST_OUTLIVED: usize = 64;
-const MOST_LATECOMERS: usize = 16;
+/// More than a horizon has steps in a period of up to four years. Past it the oldest snapshots are all refused.
+const MOST_OUTLIVED: usize = 1500;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Retention {
@@ -96,20 +95,6 @@ impl Stripe {
     /// Whether it may have rows in `from..until`.
     pub fn has_rows_between(&self, from: i64, until: i64) -> bool {
         self.summary.time.is_some_and(|(first, last)| from.max(first) < until && from <= last)
-    }
-
-    /// No earlier snapshot sees a row of it from before `time`.
-    pub(crate) fn first_with_rows_before(&self, time: i64) -> Snapshot {
-        self.latecomers.iter().rfind(|&&(_, until_then)| time <= until_then).map_or(self.first, |it| it.0)
-    }
-
-    /// To be called before the append's summary is merged in.
-    pub(crate) fn note_if_late(&mut self, snapshot: Snapshot, append: &Summary) {
-        let earliest = |summary: &Summary| summary.time.map_or(i64::MAX, |(from, _)| from);
-        if earliest(append) < earliest(&self.summary) {
-            self.latecomers.truncate(MOST_LATECOMERS - 1);
-            self.latecomers.push((snapshot, earliest(&self.summary)));
-        }
     }
 
     /// Whether all its rows have times before this one.

@@ -65,6 +65,7 @@ impl State {
             summary,
             lookup_bytes,
             outlasts,
+            times,
             no_rows_in,
             producer,
             author,
@@ -117,6 +118,7 @@ impl State {
                 self.filling.insert((group, table, outlasts), stripe);
                 stripe
             });
+            self.note_arrival(table, &times);
             let entry = Entry { append, snapshot };
             self.change_cell(cell, CellChange::Appended { stripe, table, group, entry, summary });
             let grown = self.stripe(stripe)?;

@@ -4,6 +4,7 @@
 //! voters come to the same state, and a copy for a view or a checkpoint costs a few pointers.
 
 mod appends;
+mod arrivals;
 mod cells;
 mod groups;
 mod producers;
@@ -22,6 +23,7 @@ use layout::{ColumnId, Family, GroupId, Labels, Schema, Snapshot, StripeId, Tabl
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
+use self::arrivals::Arrivals;
 use self::cells::Applicant;
 use self::producers::Producers;
 use self::recent::Recent;
@@ -47,6 +49,8 @@ pub(crate) struct State {
     pub seated: Vec<PeerId>,
     /// The open stripes, by group, table and [`crate::Commit::outlasts`].
     filling: OrdMap<(GroupId, TableId, bool), StripeId>,
+    /// Of every table, since it may be given a retention later.
+    arrivals: OrdMap<TableId, Arc<Arrivals>>,
     producers: Producers,
     recent: Recent,
     freed_names: FreedNames,
@@ -224,6 +228,7 @@ impl State {
         self.drop_rollups(|rollup| rollup.table == table)?;
         self.change_common(CommonChange::TableDropped(table));
         self.producers.drop_table(table);
+        self.arrivals.remove(&table);
         self.filling = self.filling.clone().into_iter().filter(|((_, of, _), _)| *of != table).collect();
         for (cell, holdings) in self.holdings.clone() {
             self.change_cell(cell, CellChange::TableDropped(table));

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use layout::{StripeId, TableId};
@@ -34,18 +35,20 @@ impl State {
         is_checked.then_some(()).ok_or(Refusal::ClosedTimes)
     }
 
+    pub(super) fn note_arrival(&mut self, table: TableId, times: &[Range<i64>]) {
+        let horizon = self.common.retentions.get(&table).map_or(i64::MIN, Retention::horizon);
+        Arc::make_mut(self.arrivals.entry(table).or_default()).note(times, horizon, self.snapshot);
+    }
+
     pub(super) fn expire(&mut self, table: TableId, period: Duration, horizon: i64) -> Decision {
         let mut retention = self.retention(table)?;
-        let from = retention.horizon();
-        if retention.period != Some(period) || horizon <= from {
+        if retention.period != Some(period) || horizon <= retention.horizon() {
             return Err(Refusal::Outdated);
         }
-        let stripes = self.holdings.values().flat_map(|holdings| holdings.stripes.values());
-        for stripe in stripes.filter(|stripe| stripe.table == table && stripe.has_rows_between(from, horizon))
-        {
-            let first = stripe.summary.time.map_or(from, |it| it.0);
-            retention.earliest = retention.earliest.min(first.max(from));
-            retention.outlive(stripe.first_with_rows_before(horizon), self.snapshot);
+        let passed = self.arrivals.get_mut(&table).and_then(|it| Arc::make_mut(it).expire(horizon));
+        if let Some((time, first)) = passed {
+            retention.earliest = retention.earliest.min(time);
+            retention.outlive(first, self.snapshot);
         }
         retention.expired_by = period;
         retention.horizons.push((self.snapshot, horizon));

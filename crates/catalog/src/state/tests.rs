@@ -143,6 +143,7 @@ impl Script {
             summary,
             lookup_bytes: 0,
             outlasts: false,
+            times: Vec::new(),
             no_rows_in: 0..0,
             producer,
             author: crate::Author::Root,

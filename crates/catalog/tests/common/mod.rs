@@ -60,6 +60,7 @@ impl Peer {
             summary,
             lookup_bytes: 0,
             outlasts: false,
+            times: Vec::new(),
             no_rows_in: 0..0,
             producer,
             author: shardcount_catalog::Author::Peer,

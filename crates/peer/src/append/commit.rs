@@ -70,6 +70,7 @@ impl Peer {
             summary,
             lookup_bytes: 0,
             outlasts: false,
+            times: Vec::new(),
             no_rows_in: 0..0,
             producer,
             author,

@@ -135,12 +135,14 @@ impl Peer {
         self.room_for_append(rows.get_array_memory_size()).await;
         let recovered_at = self.0.catalog.view().recovered_at();
         let times = Times::of(table, &rows);
+        let runs = self.runs_of_times(table, &rows).await;
         let digest = if producer.is_some() { self.digest(&rows).await } else { 0 };
         let (pieces, summary) = self.encode(table, rows).await?;
 
         let mut delivery = Delivery::new(self, table.id, &producer, pieces);
         while let Some(Attempt { group, append, born, .. }) = delivery.synced().await {
             // The pieces may use labels or columns that a `recover` has lost since, whose numbers will go to others.
+            // It may have taken the horizon back, too.
             let view = self.0.catalog.view();
             if view.recovered_at() != recovered_at || view.has_lost(table.schema.altered()) {
                 break;
@@ -153,6 +155,7 @@ impl Peer {
                 summary,
                 lookup_bytes,
                 outlasts: self.outlasts(table, &summary),
+                times: runs.clone(),
                 no_rows_in: times.gap(&view),
                 producer: producer.clone(),
                 author,

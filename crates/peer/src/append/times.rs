@@ -2,7 +2,10 @@
 //!
 //! The catalog knows the retention as of the commit, and only the writer knows the rows. So the writer names a gap in
 //! its rows' times, and the catalog checks that the closed times lie within it.
+//!
+//! It also says where its rows do lie, so that the catalog knows which snapshots each horizon outlives.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use arrow::array::{AsArray, BooleanArray, RecordBatch, TimestampMicrosecondArray};
@@ -12,7 +15,40 @@ use layout::Table;
 
 use crate::{Error, Peer};
 
+/// No horizon falls within one.
+const SECOND: i64 = layout::MINUTE / 60;
+/// In one commit. The narrowest gaps between them are left out.
+const MOST_RUNS: usize = 32;
+
+/// Whole seconds that cover the times.
+fn runs_of(times: impl Iterator<Item = i64>) -> Vec<Range<i64>> {
+    let mut seconds = Vec::new();
+    for second in times.map(|time| time.div_euclid(SECOND)) {
+        if seconds.last() != Some(&second) {
+            seconds.push(second);
+        }
+    }
+    seconds.sort_unstable();
+    let Some((&first, &last)) = seconds.first().zip(seconds.last()) else { return Vec::new() };
+    let mut gaps =
+        Vec::from_iter(seconds.windows(2).map(|it| it[0] + 1..it[1]).filter(|gap| !gap.is_empty()));
+    gaps.sort_by_key(|gap| Reverse(gap.end - gap.start));
+    gaps.truncate(MOST_RUNS - 1);
+    gaps.sort_by_key(|gap| gap.start);
+    let starts = [first].into_iter().chain(gaps.iter().map(|gap| gap.end));
+    let ends = gaps.iter().map(|gap| gap.start).chain([last + 1]);
+    starts.zip(ends).map(|(start, end)| start.saturating_mul(SECOND)..end.saturating_mul(SECOND)).collect()
+}
+
 impl Peer {
+    /// See [`catalog::Commit::times`].
+    pub(super) async fn runs_of_times(&self, table: &Table, rows: &RecordBatch) -> Vec<Range<i64>> {
+        let Some((_, times)) = Times::of(table, rows).column else { return Vec::new() };
+        let horizon = self.0.catalog.view().retention(table.id).map_or(i64::MIN, Retention::horizon);
+        self.work_on(rows.clone(), move |_| runs_of(times.iter().flatten().filter(|&time| time >= horizon)))
+            .await
+    }
+
     /// As far as this peer has heard. Mostly there are none.
     pub fn closed_times(&self, table: &Table) -> Range<i64> {
         self.0.catalog.view().retention(table.id).map(Retention::closed_times).unwrap_or_default()
@@ -36,9 +72,10 @@ pub(super) struct Times<'a> {
 
 impl<'a> Times<'a> {
     pub fn of(table: &'a Table, rows: &RecordBatch) -> Self {
-        let name = table.schema.time().map(|id| table.schema.column(id).name.as_str());
-        let column =
-            name.and_then(|name| Some((name, rows.column_by_name(name)?.as_primitive_opt()?.clone())));
+        let column = table.schema.time().and_then(|id| {
+            let times = rows.columns().get(usize::from(id.0))?.as_primitive_opt()?;
+            Some((table.schema.column(id).name.as_str(), times.clone()))
+        });
         Times { table, column }
     }
 

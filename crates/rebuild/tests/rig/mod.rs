@@ -153,6 +153,7 @@ impl Rig {
             summary,
             lookup_bytes: 0,
             outlasts: false,
+            times: Vec::new(),
             no_rows_in: 0..0,
             producer: None,
             author: catalog::Author::Peer,

@@ -16,6 +16,7 @@ impl Script {
     fn append_times(&mut self, rows: u64, time: (i64, i64)) -> StripeId {
         let Command::Commit(mut commit) = self.commit(self.home().id, rows, None) else { panic!() };
         (commit.summary.time, commit.summary.untimed) = (Some(time), false);
+        commit.times.push(time.0..time.1 + 1);
         self.run(Command::Commit(commit));
         self.stripe().id
     }
@@ -127,6 +128,36 @@ fn a_late_row_costs_only_the_snapshots_that_saw_it() {
     script.delete(30, &[]);
     let answered = snapshots.iter().map(|&at| script.retention().horizon_for(at, None).is_ok());
     assert_eq!(Vec::from_iter(answered), [false, true, false]);
+}
+
+/// With rows at a few times it is exact. With more than the catalog keeps apart, it still gives no wrong answer.
+#[test]
+fn a_snapshot_is_refused_if_it_saw_a_row_that_is_gone_and_otherwise_only_among_very_many_times() {
+    for (seed, (appends, reach)) in (0..).zip([[(200, 300); 8].as_slice(), &[(1500, 100_000)]].concat()) {
+        let (mut script, mut draws) = (Script::retaining(), 0u64..);
+        let mut below = |end: i64| {
+            (xxhash_rust::xxh3::xxh3_64_with_seed(&draws.next().unwrap().to_le_bytes(), seed) % end as u64)
+                as i64
+        };
+        let (mut horizon, mut rows, mut seen) = (i64::MIN, Vec::new(), Vec::new());
+        for _ in 0..appends {
+            // Mostly late rows, or else the first append's would outlive every snapshot.
+            let time = horizon.max(0) - 3 + below(8) + below(reach) * below(2) * i64::from(rows.len() > 100);
+            script.append_times(1, (time, time));
+            rows.push(time);
+            seen.push((script.state.snapshot, rows.iter().copied().filter(|&it| it >= horizon).min()));
+            if below(3) == 0 {
+                horizon = horizon.max(0) + 1 + below(6);
+                script.expire(horizon);
+                script.delete(horizon, &[]);
+                for &(snapshot, earliest) in &seen {
+                    let is_refused = script.retention().horizon_for(snapshot, None).is_err();
+                    let has_lost_a_row = earliest.is_some_and(|time| time < horizon);
+                    assert!(is_refused == has_lost_a_row || is_refused && appends > 512, "seed {seed}");
+                }
+            }
+        }
+    }
 }
 
 #[test]

@@ -51,7 +51,7 @@ impl Peer {
         self.work_on(rows.clone(), digest).await
     }
 
-    async fn work_on<T: Send + 'static>(
+    pub(super) async fn work_on<T: Send + 'static>(
         &self,
         rows: RecordBatch,
         work: impl FnOnce(RecordBatch) -> T + Send + 'static,
