@@ -6,6 +6,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "this is where the real clock and threads come in")]
 
+mod account;
 mod capped;
 mod checkpoint;
 mod disk;
@@ -26,6 +27,7 @@ use std::time::{Duration, SystemTime};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+pub use account::Account;
 pub use capped::CappedDisk;
 pub use checkpoint::{Stop, checkpoint, could_fit, reserve};
 pub use disk::{Disk, File, LocalDisk, is_shortage};
@@ -160,6 +162,8 @@ impl Host {
     {
         let (done, outcome) = oneshot::channel();
         let (running, waiting) = checkpoint::Running::new(self.memory.clone());
+        let account = Account::current();
+        let work = move || account.during(work);
         let job = move || {
             if !done.is_closed() {
                 drop(done.send(running.during(|| catch_unwind(AssertUnwindSafe(work)))));

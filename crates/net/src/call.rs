@@ -7,12 +7,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use host::Priority;
+use host::{Account, Priority};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::connection::Outcome;
-use crate::frame::{self, MAX_MESSAGE_BYTES, Method, Refusal};
+use crate::frame::{self, Head, MAX_MESSAGE_BYTES, Method, Refusal};
 use crate::payload::{Payload, Writer};
 use crate::{Net, PeerId};
 
@@ -136,10 +136,12 @@ impl Net {
     /// For fuzzing: handles these bytes as if `from` had sent them, and says whether they made a request. Unlike
     /// on a connection, a panic of the handler is the caller's.
     pub async fn replay(&self, from: PeerId, name: &str, payload: &[u8]) -> bool {
-        self.clone().dispatch(from, Payload::of(&[&Method::named(name).0, payload].concat())).await.is_ok()
+        let head = Head(Method::named(name), Account::default()).to_bytes();
+        self.clone().dispatch(from, Payload::of(&[&head, payload].concat())).await.is_ok()
     }
 
-    /// Dropping the future cancels the handler. A call to oneself is neither encoded nor sent.
+    /// Dropping the future cancels the handler. A call to oneself is neither encoded nor sent. The handler works
+    /// on the caller's [`Account`].
     pub async fn call<R: Request>(&self, peer: PeerId, request: R) -> Result<R::Reply, NetError> {
         self.call_counting(peer, request, |_| ()).await
     }
@@ -150,14 +152,14 @@ impl Net {
         request: R,
         meter: &Meter,
     ) -> Result<R::Reply, NetError> {
-        self.call_counting(peer, request, |bytes| meter.add(frame::framed_len(bytes) as u64)).await
+        self.call_counting(peer, request, |bytes| meter.add(bytes)).await
     }
 
     async fn call_counting<R: Request>(
         &self,
         peer: PeerId,
         request: R,
-        count: impl Fn(usize),
+        count: impl Fn(u64),
     ) -> Result<R::Reply, NetError> {
         if peer == self.me() {
             let handler: Arc<dyn Any + Send + Sync> =
@@ -165,10 +167,16 @@ impl Net {
             let handler = handler.downcast::<Typed<R>>().map_err(|_| NetError::NotServed(peer))?;
             return Ok(handler.0(peer, request).await);
         }
-        let message = encode(&Method::of::<R>().0, &request, &request.shared())
-            .map_err(|refusal| NetError::refused(peer, refusal))?;
+        let message =
+            encode(&Head(Method::of::<R>(), Account::current()).to_bytes(), &request, &request.shared())
+                .map_err(|refusal| NetError::refused(peer, refusal))?;
         drop(request);
         self.count_call(R::NAME);
+        let count = |len| {
+            let bytes = frame::framed_len(len) as u64;
+            self.with_ledger(|ledger| ledger.called += bytes);
+            count(bytes);
+        };
         let sent = message.len();
         let reply = self.link(peer).call(self, message)?;
         count(sent);
@@ -179,8 +187,18 @@ impl Net {
 
     /// The work that a request's bytes ask for.
     pub(crate) async fn dispatch(self, from: PeerId, message: Payload) -> Outcome {
-        let method = message.start().first_chunk().ok_or(Refusal::Garbled)?;
-        self.handler(Method(*method)).ok_or(Refusal::NotServed)?.handle(self, from, message).await
+        let Head(method, account) = Head::read(message.start()).ok_or(Refusal::Garbled)?;
+        let count = |len| {
+            self.with_ledger(|ledger| {
+                *ledger.served.entry(from).or_default() += frame::framed_len(len) as u64
+            });
+        };
+        let serve = async {
+            count(message.len());
+            let handler = self.handler(method).ok_or(Refusal::NotServed)?;
+            handler.handle(self.clone(), from, message).await.inspect(|reply| count(reply.len()))
+        };
+        account.scope(serve).await
     }
 
     fn handler(&self, method: Method) -> Option<Arc<dyn Handler>> {
@@ -194,7 +212,7 @@ impl Net {
         let (inline, observer) = (message.len() <= INLINE_BYTES, self.0.observer.read().clone());
         let decode = move || {
             let message = message.join();
-            let payload = message.get(if is_reply { 0 } else { size_of::<Method>() }..)?;
+            let payload = message.get(if is_reply { 0 } else { Head::BYTES }..)?;
             observer.inspect(|observer| observer(Received { from, name, is_reply, payload }));
             postcard::from_bytes(payload).ok()
         };

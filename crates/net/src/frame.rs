@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flow::Load;
+use host::Account;
 
 use crate::Request;
 use crate::payload::Payload;
@@ -29,7 +30,7 @@ pub(crate) fn framed_len(message: usize) -> usize {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct CallId(pub u32);
 
-/// A hash (FNV-1a) of a request's name, which leads its message.
+/// A hash (FNV-1a) of a request's name, which says who handles it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Method(pub [u8; 4]);
 
@@ -41,6 +42,25 @@ impl Method {
     pub(crate) fn named(name: &str) -> Self {
         let step = |hash: u32, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193);
         Self(name.bytes().fold(0x811c_9dc5, step).to_le_bytes())
+    }
+}
+
+/// What leads a request's message.
+pub(crate) struct Head(pub Method, pub Account);
+
+impl Head {
+    pub(crate) const BYTES: usize = 16;
+
+    pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        let Head(Method(method), Account { query, round }) = self;
+        [&method[..], &query.to_le_bytes(), &round.to_le_bytes()].concat()
+    }
+
+    pub(crate) fn read(message: &[u8]) -> Option<Head> {
+        let (&method, rest) = message.split_first_chunk()?;
+        let (&query, rest) = rest.split_first_chunk()?;
+        let (query, round) = (u64::from_le_bytes(query), u32::from_le_bytes(*rest.first_chunk()?));
+        Some(Head(Method(method), Account { query, round }))
     }
 }
 

@@ -14,6 +14,7 @@ mod frame;
 mod handshake;
 mod health;
 pub mod identity;
+mod ledger;
 mod link;
 mod outbox;
 mod payload;
@@ -35,6 +36,7 @@ pub use call::{Meter, NetError, Received, Request};
 pub use frame::MAX_MESSAGE_BYTES;
 pub use health::Health;
 use identity::{Authority, Credentials};
+pub use ledger::Ledger;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PeerId(pub u32);
@@ -88,6 +90,7 @@ struct Shared {
     bytes_received: AtomicU64,
     stalls: AtomicU64,
     calls: Mutex<BTreeMap<&'static str, u64>>,
+    ledgers: Mutex<ledger::Ledgers>,
     open: AtomicUsize,
 }
 
@@ -115,6 +118,7 @@ impl Net {
             bytes_received: AtomicU64::new(0),
             stalls: AtomicU64::new(0),
             calls: Mutex::default(),
+            ledgers: Mutex::default(),
             open: AtomicUsize::new(0),
         }));
         net.spawn(host::vital(net.clone().accept(listener)));

@@ -9,7 +9,7 @@ use aggregate::{Ask, Expr, Job, Keys, Measure, States};
 use catalog::CellId;
 use flow::Claim;
 use layout::{Digest, GroupId, Lane, Slice, Slot, SlotSet, Snapshot, StripeId, TableId};
-use net::{PeerId, Request};
+use net::{Ledger, PeerId, Request};
 use pack::{Packed, Selection};
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +33,7 @@ requests! {
     Census => Vec<GroupId>, "query.census";
     Sum => Stamped<Vec<HourSums>>, "query.sum";
     Batch => Finished, "query.batch";
-    Spent => Traffic, "query.spent";
+    Spent => Ledger, "query.spent";
     Trim => Done<Vec<Selection>>, "query.trim";
     Filter => Done<Vec<Selection>>, "query.filter";
     Number => Done<Numbered>, "query.number";
@@ -72,6 +72,8 @@ pub(crate) struct Round {
     pub earlier: Option<Arc<Avoided>>,
     /// Nothing is to be read. The reply only names the ranges that could not be.
     pub census_only: bool,
+    /// Another relay was asked first, and may never say what its work moved.
+    pub is_repeated: bool,
 }
 
 /// The members that tasks were done without, by [`Portion::key`]. That says which leads have their partial results.
@@ -186,9 +188,9 @@ pub(crate) struct Finished {
     pub traffic: Traffic,
 }
 
-/// Asks a peer what its calls for a round have moved, when the work that would have said so has been cancelled.
+/// Asks a peer what it knows of the round's traffic, when the replies have not told of it all.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Spent(pub Origin);
+pub(crate) struct Spent;
 
 // From a lead to the holder of another family, or its stand-in.
 

@@ -139,7 +139,6 @@ pub(crate) async fn first_ten<Q, T>(
     node: &Node,
     &Group { id: group, ref members, .. }: &Group,
     question: &Q,
-    meter: &Meter,
 ) -> Result<Quorum<T>, Shortfall>
 where
     Q: Question<Reply = Result<Stamped<T>, Failure>>,
@@ -186,7 +185,9 @@ where
     for (slot, (&peer, spent)) in Slot::all().zip(members.iter().zip(&meters)) {
         let heard = count.shortfall.present.iter().any(|(present, _)| *present == slot);
         let coming = !heard && peer != node.net.me() && node.net.health(peer) == Health::Up;
-        meter.add(if coming { full } else { spent.total() });
+        if coming {
+            node.net.with_ledger(|ledger| ledger.called += full - spent.total());
+        }
     }
     if count.like.len() >= DATA { Ok(Quorum(count.like)) } else { Err(count.shortfall) }
 }

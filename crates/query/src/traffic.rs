@@ -1,21 +1,24 @@
 //! Counts the bytes that a round moves, also for work whose result nobody uses.
 //!
-//! A peer counts all its calls for a round on one meter, and its replies say where that stands. So a later reading
-//! replaces an earlier one, and includes whatever was cancelled in between.
+//! Each peer has all its calls for a round in one [`Ledger`], and its replies say where that stands. So a later reading
+//! replaces an earlier one. If some calls were cancelled, or passed on by those who served them, no reply tells of them. The
+//! relay then asks all members for their ledgers, which also have the calls that they served for peers that are now out.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use net::{Meter, PeerId};
-use parking_lot::Mutex;
+use futures::future::join_all;
+use net::{Health, Ledger, PeerId};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::Node;
-use crate::protocol::{Origin, Spent};
+use crate::protocol::Spent;
 
-/// How many rounds' meters a peer keeps.
-const MOST_METERS: usize = 256;
+/// A round waits for a slow member's ledger for one part in so many of its own time.
+const PATIENCE_PARTS: u32 = 8;
 
-/// The latest reading of each peer's meter.
+/// What each peer's calls are known to have moved.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Traffic(BTreeMap<PeerId, u64>);
 
@@ -30,29 +33,45 @@ impl Traffic {
     pub fn total(&self) -> u64 {
         self.0.values().fold(0, |sum, &bytes| sum.saturating_add(bytes))
     }
+
+    /// For each caller, its own count or the sum of the others' counts of it, whichever is more.
+    fn of(ledgers: impl Iterator<Item = (PeerId, Ledger)>) -> Traffic {
+        let (mut by_callers, mut by_others) = (Traffic::default(), Traffic::default());
+        for (peer, Ledger { called, served }) in ledgers {
+            by_callers.0.insert(peer, called);
+            for (caller, bytes) in served {
+                let sum = by_others.0.entry(caller).or_default();
+                *sum = sum.saturating_add(bytes);
+            }
+        }
+        by_callers.add(by_others);
+        by_callers
+    }
 }
 
-/// By query and round, the last used first.
-#[derive(Default)]
-pub(crate) struct Meters(Mutex<VecDeque<((u64, u32), Meter)>>);
-
 impl Node {
-    pub(crate) fn meter(&self, origin: &Origin) -> Meter {
-        let (key, mut meters) = ((origin.claim.query, origin.round), self.meters.0.lock());
-        let known = meters.iter().position(|(known, _)| *known == key).and_then(|place| meters.remove(place));
-        meters.truncate(MOST_METERS - 1);
-        meters.push_front(known.unwrap_or((key, Meter::default())));
-        meters[0].1.clone()
+    /// Of this peer's calls for the round that it is working on.
+    pub(crate) fn traffic(&self) -> Traffic {
+        let bytes = self.net.with_ledger(|ledger| ledger.called);
+        Traffic((bytes > 0).then_some((self.net.me(), bytes)).into_iter().collect())
     }
 
-    pub(crate) fn traffic(&self, origin: &Origin) -> Traffic {
-        let bytes = self.meter(origin).total();
-        Traffic((bytes > 0).then_some((self.net.me(), bytes)).into_iter().collect())
+    /// Of a round that `took` so long, by the ledgers of the `peers` that answer soon.
+    pub(crate) async fn traffic_among(&self, peers: &BTreeSet<PeerId>, took: Duration) -> Traffic {
+        let ask = async |peer| {
+            let patience = match self.net.health(peer) {
+                health if health.is_silent() => return None,
+                Health::Up => self.net.timeout().max(took / PATIENCE_PARTS),
+                _ => took / PATIENCE_PARTS,
+            };
+            Some((peer, timeout(patience, self.net.call(peer, Spent)).await.ok()?.ok()?.ok()?))
+        };
+        Traffic::of(join_all(peers.iter().copied().map(ask)).await.into_iter().flatten())
     }
 }
 
 impl Spent {
     pub async fn run(self, node: &Node, _relay: PeerId) -> <Self as net::Request>::Reply {
-        Ok(node.traffic(&self.0))
+        Ok(node.net.with_ledger(|ledger| ledger.clone()))
     }
 }

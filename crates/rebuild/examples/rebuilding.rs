@@ -14,10 +14,10 @@ const STRIPES: usize = 20;
 const STRIPE_ROWS: u64 = 250_000;
 
 async fn report(what: &str, question: &Question, node: &Node) {
-    let (meter, started) = (net::Meter::default(), Instant::now());
-    question.ask(node, &meter).await.expect("ten members are left");
+    let started = Instant::now();
+    let (_, bytes) = question.ask(node).await.expect("ten members are left");
     let (elapsed, rows) = (started.elapsed(), question.rows.iter().map(|rows| rows.count()).sum::<usize>());
-    println!("  {what:<40} {elapsed:>9.1?} {:>7.1} bytes a row", meter.total() as f64 / rows as f64);
+    println!("  {what:<40} {elapsed:>9.1?} {:>7.1} bytes a row", bytes as f64 / rows as f64);
     question.check(node).await.expect("ten members are left");
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::stream::{self, BoxStream, SelectAll};
 use futures::{FutureExt, StreamExt};
 use layout::{Slot, SlotSet};
-use net::{Health, Meter, Net, PeerId, Request};
+use net::{Health, Net, PeerId, Request};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -18,12 +18,11 @@ const GRACE: Duration = Duration::from_secs(1);
 /// How long a member that answers pings is waited for. Its disk may hang.
 const LONGEST_CALL: Duration = Duration::from_secs(60);
 
-/// What the asker knows, and where its traffic is counted.
+/// What the asker knows.
 #[derive(Clone, Default)]
 pub(crate) struct Errand {
     /// Members that are thought to be out. They are asked last.
     pub avoid: SlotSet,
-    pub meter: Meter,
     pub purpose: Purpose,
 }
 
@@ -71,7 +70,7 @@ impl Reader {
         while needed > 0 {
             for slot in unasked.by_ref().take(needed.saturating_sub(awaited.len())) {
                 awaited.insert(slot);
-                let events = watched_call(&self.net, scan.member(slot), request.clone(), &errand.meter);
+                let events = watched_call(&self.net, scan.member(slot), request.clone());
                 calls.push(events.map(move |event| (slot, event)));
             }
             tokio::select! {
@@ -96,13 +95,8 @@ impl Reader {
 }
 
 /// Always ends with [`Event::Ended`], and may say before that the peer has stalled.
-fn watched_call<'a, R: Request>(
-    net: &'a Net,
-    peer: PeerId,
-    request: R,
-    meter: &'a Meter,
-) -> BoxStream<'a, Event<R::Reply>> {
-    let call = patient_call(net, peer, request, meter).boxed();
+fn watched_call<'a, R: Request>(net: &'a Net, peer: PeerId, request: R) -> BoxStream<'a, Event<R::Reply>> {
+    let call = patient_call(net, peer, request).boxed();
     let events = stream::unfold(Some((call, true)), move |state| async move {
         let (mut call, watching) = state?;
         tokio::select! {
@@ -115,15 +109,10 @@ fn watched_call<'a, R: Request>(
 }
 
 /// A call that outlasts a short stall, but never hangs.
-pub(crate) async fn patient_call<R: Request>(
-    net: &Net,
-    peer: PeerId,
-    request: R,
-    meter: &Meter,
-) -> Option<R::Reply> {
+pub(crate) async fn patient_call<R: Request>(net: &Net, peer: PeerId, request: R) -> Option<R::Reply> {
     tokio::select! {
         biased;
-        reply = net.call_metered(peer, request, meter) => reply.ok(),
+        reply = net.call(peer, request) => reply.ok(),
         () = net.stays_silent(peer, GRACE) => None,
         () = sleep(LONGEST_CALL) => None,
     }

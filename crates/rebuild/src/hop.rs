@@ -4,7 +4,7 @@ use bytes::Bytes;
 use code::{DATA, DATA_BITS, Decoder, PARITY_GROWTH, Recipe};
 use host::Priority;
 use layout::{ColumnId, Digest, Family, Part, Position, Slot, Type};
-use net::{Meter, PeerId, Request};
+use net::{PeerId, Request};
 use pack::Selection;
 use serde::{Deserialize, Serialize};
 
@@ -61,7 +61,6 @@ pub(crate) struct Sum {
     pub words: Bytes,
     /// The stamps of the members that have added theirs, chained.
     pub stamps: Digest,
-    pub network_bytes: u64,
 }
 
 /// Where the ring broke.
@@ -116,12 +115,12 @@ impl Width {
 }
 
 impl Reader {
-    pub(crate) async fn call_hop(&self, hop: Hop, meter: &Meter) -> Result<Sum, Break> {
+    pub(crate) async fn call_hop(&self, hop: Hop) -> Result<Sum, Break> {
         let (slot, patient) = (hop.lap.members[usize::from(hop.place)], hop.lap.patient);
         let peer = hop.lap.scan.member(slot);
         tokio::select! {
             biased;
-            reply = patient_call(&self.net, peer, hop, meter) => reply.unwrap_or(Err(Break::Failed(slot))),
+            reply = patient_call(&self.net, peer, hop) => reply.unwrap_or(Err(Break::Failed(slot))),
             () = self.net.stalled(peer), if !patient => Err(Break::Stalled(slot)),
         }
     }
@@ -129,16 +128,14 @@ impl Reader {
     pub(crate) async fn serve_hop(self, from: PeerId, Hop { lap, place }: Hop) -> Result<Sum, Break> {
         let failed = || Break::Failed(lap.scan.slot_of(self.net.me()).unwrap_or_default());
         let (stamp, width, term) = self.term(from, &lap, place.into()).await.ok_or_else(failed)?;
-        let meter = Meter::default();
         let mut sum = if usize::from(place) + 1 < DATA {
-            self.call_hop(Hop { lap: lap.clone(), place: place + 1 }, &meter).await?
+            self.call_hop(Hop { lap: lap.clone(), place: place + 1 }).await?
         } else {
-            let mask = patient_call(&self.net, lap.stand_in, Mask(lap.ticket), &meter).await;
-            Sum { words: mask.flatten().ok_or_else(failed)?, stamps: Digest::EMPTY, network_bytes: 0 }
+            let mask = patient_call(&self.net, lap.stand_in, Mask(lap.ticket)).await;
+            Sum { words: mask.flatten().ok_or_else(failed)?, stamps: Digest::EMPTY }
         };
         sum.words = self.host.compute(Priority::Urgent, move || width.add(&sum.words, &term)).await;
         sum.stamps = sum.stamps.mix(digest_of(&stamp).0);
-        sum.network_bytes += meter.total();
         Ok(sum)
     }
 

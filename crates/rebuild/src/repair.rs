@@ -140,8 +140,7 @@ impl Reader {
         }
         let request = Lanes { scan: scan.clone(), wants: Arc::new(wants), purpose: errand.purpose };
         let expected = Stamp::new(scan.group, slot, digest_of(&request), &scan.stripes[0], shape.lines());
-        let reply: ByStripe<_> =
-            crate::gather::patient_call(&self.net, scan.member(slot), request, &errand.meter).await?;
+        let reply: ByStripe<_> = crate::gather::patient_call(&self.net, scan.member(slot), request).await?;
         reply.ok()?.pop()??.open(|_| expected)?.pop()
     }
 }

@@ -172,12 +172,11 @@ impl Ring<'_> {
         let (asked, name) = (digest_of(&lap), &context.scan.stripes[0]);
         let stamp = |&slot| digest_of(&Stamp::new(context.scan.group, slot, asked, name, shape.lines())).0;
         let expected = lap.members.iter().rev().map(stamp).fold(Digest::EMPTY, Digest::mix);
-        let sum = match self.reader.call_hop(Hop { lap, place: 0 }, &self.errand.meter).await {
+        let sum = match self.reader.call_hop(Hop { lap, place: 0 }).await {
             Ok(sum) if sum.stamps == expected && sum.words.len() == mask.len() => sum,
             Ok(_) => return Err(ReadError::Inconsistent),
             Err(broken) => return Ok(Err(broken)),
         };
-        self.errand.meter.add(sum.network_bytes);
         let unmask = move || {
             let symbol = |(sum, mask): (i128, i128)| {
                 recipe.divide(width.signed(sum.wrapping_sub(mask))).ok()?.try_into().ok()

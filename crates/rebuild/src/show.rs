@@ -59,8 +59,6 @@ pub(crate) enum Shown {
 pub(crate) struct Showing {
     /// By stripe, then by column.
     stripes: Vec<Option<Stamped<Vec<Shown>>>>,
-    /// What rebuilding them cost.
-    network_bytes: u64,
 }
 
 impl Request for Show {
@@ -95,9 +93,8 @@ impl Reader {
         let mut accept = |slot: Slot, reply: Result<Showing>| {
             let showing = reply.unwrap_or_else(|error| {
                 failure = error;
-                Showing { stripes: Vec::new(), network_bytes: 0 }
+                Showing { stripes: Vec::new() }
             });
-            errand.meter.add(showing.network_bytes);
             for (stripe, part) in showing.stripes.into_iter().take(shapes.len()).enumerate() {
                 let expected =
                     Stamp::new(scan.group, slot, asked, &scan.stripes[stripe], shapes[stripe].lines());
@@ -144,7 +141,7 @@ impl Reader {
             context.check_sight(from, request.slice, families)?;
         }
         let (asked, group) = (digest_of(&request), request.scan.group);
-        let errand = Errand { avoid: request.avoid, purpose: request.purpose, ..Errand::default() };
+        let errand = Errand { avoid: request.avoid, purpose: request.purpose };
 
         let stripes = if slot == diagonal.holder(family, request.slice) {
             let fragments: Vec<_> = self.own_fragments(&context).collect();
@@ -168,7 +165,7 @@ impl Reader {
         } else {
             return Err(ReadError::Blind);
         };
-        Ok(Showing { stripes, network_bytes: errand.meter.total() })
+        Ok(Showing { stripes })
     }
 }
 

@@ -5,7 +5,6 @@ use std::sync::{Arc, LazyLock};
 
 use futures::{StreamExt, stream};
 use layout::{ColumnId, Directory, Family, Lane, Part, Slice, SlotSet, Symbols, Table, Values};
-use net::Meter;
 use pack::Selection;
 
 use crate::describe::Shape;
@@ -50,7 +49,6 @@ impl Reader {
         columns: &[ColumnId],
         rows: &[Selection],
         avoid: SlotSet,
-        meter: &Meter,
     ) -> Result<SliceData> {
         let context = self.context(scan, None).await?;
         let (diagonal, families) = (context.table.schema.diagonal(), context.families_of(columns)?);
@@ -61,7 +59,7 @@ impl Reader {
         if rows.len() != scan.stripes.len() {
             return Err(ReadError::Inconsistent);
         }
-        let errand = Errand { avoid, meter: meter.clone(), ..Errand::default() };
+        let errand = Errand { avoid, ..Errand::default() };
         let shapes = self.shapes(&context, &errand, |stripe| !rows[stripe].is_empty()).await?;
         let (table, fetched, sparse) = (context.table.clone(), BTreeMap::new(), BTreeMap::new());
         let mut data = SliceData { table, slice, shapes, fetched, sparse, rebuilt: false };

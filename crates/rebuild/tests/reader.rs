@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use catalog::Outcome;
 use layout::{Slice, Slot, SlotSet};
-use net::{Meter, Request};
+use net::Request;
 use parking_lot::Mutex;
 use rig::{Question, Rig};
 use serde::de::{Deserializer, SeqAccess, Visitor};
@@ -143,10 +143,9 @@ async fn a_blind_family_is_refused_unless_every_family_is_named() {
     let blind = Slot::all().find(|slot| *slot != question.holder && !question.seers.contains(slot)).unwrap();
     assert_eq!(question.check(rig.member(blind)).await, Err(ReadError::Blind));
 
-    let (columns, meter): (Vec<_>, _) = (rig.table.schema.ids().collect(), Meter::default());
+    let columns: Vec<_> = rig.table.schema.ids().collect();
     let reader = &rig.member(blind).reader;
-    let data =
-        reader.slice(&rig.scan, Slice(0), &columns, &question.rows, SlotSet::EMPTY, &meter).await.unwrap();
+    let data = reader.slice(&rig.scan, Slice(0), &columns, &question.rows, SlotSet::EMPTY).await.unwrap();
     assert_eq!(data.values(0, question.column, &question.rows[0]).unwrap().len(), question.rows[0].count());
 }
 

@@ -138,7 +138,7 @@ impl Arrange {
         // The portion can name only members to do without, and the relay may be from outside the group.
         lead.last_resort = Some(relay);
         let (value, mut effort) = (lead.arrange(&steps, relay, self.inbox).await?, lead.effort.into_inner());
-        effort.traffic.add(node.traffic(&self.task.portion.origin));
+        effort.traffic.add(node.traffic());
         Ok(Done { value, effort })
     }
 }
@@ -153,7 +153,7 @@ impl Classify {
 impl Forward {
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
         let Forward { step, keys, relay, label } = self;
-        let (origin, priority) = (step.portion.origin, Priority::Scan(step.portion.origin.claim));
+        let priority = Priority::Scan(step.portion.origin.claim);
         let (content, mut effort) = if keys.is_empty() {
             let Done { value, effort } = step.run(node, asker).await?;
             let sort = move || value.into_iter().map(States::without_row_order).collect();
@@ -167,8 +167,8 @@ impl Forward {
             let spread = move || keys_of_groups(&value, &numbers, groups);
             (Content::Keys(node.host.compute(priority, spread).await.ok_or_else(misfit)?), effort)
         };
-        node.net.call_metered(relay, Piece(label, content), &node.meter(&origin)).await??;
-        effort.traffic.add(node.traffic(&origin));
+        node.net.call(relay, Piece(label, content)).await??;
+        effort.traffic.add(node.traffic());
         Ok(Done { value: (), effort })
     }
 }

@@ -64,7 +64,7 @@ impl Batch {
             }
         }
         finished.gathered.merge_among(node, &self.ask, self.leads).await?;
-        self.tasks.first().inspect(|task| finished.traffic.add(node.traffic(&task.portion.origin)));
+        finished.traffic.add(node.traffic());
         Ok(finished)
     }
 }

@@ -333,9 +333,8 @@ impl<'a> Lead<'a> {
         R: Request<Reply = Result<Done<T>, Failure>>,
     {
         let (portion, net) = (&self.task.portion, &self.node.net);
-        let meter = self.node.meter(&portion.origin);
         let ask = |peer, out: &[PeerId]| {
-            let call = net.call_metered(peer, request(portion.without(out)), &meter);
+            let call = net.call(peer, request(portion.without(out)));
             async { call.await? }
         };
         let given_up = async |peer| loop {

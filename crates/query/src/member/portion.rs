@@ -155,12 +155,10 @@ impl Portion {
         rows: Rows,
         work: impl FnOnce(&Source, Rows) -> Result<T, Failure> + Send + 'static,
     ) -> Result<Done<T>, Failure> {
-        let meter = node.meter(&self.origin);
         let avoid = self.avoid_for(&table, self.needs(&table).families_of(columns.iter().copied()));
-        let data = node.reader.slice(&self.share.scan, self.slice, &columns, &rows, avoid, &meter).await;
+        let data = node.reader.slice(&self.share.scan, self.slice, &columns, &rows, avoid).await;
         let data = data.map_err(|error| self.failure(node, error))?;
-        let effort =
-            Effort { traffic: node.traffic(&self.origin), rebuilt: data.rebuilt(), ..Effort::default() };
+        let effort = Effort { traffic: node.traffic(), rebuilt: data.rebuilt(), ..Effort::default() };
         let (priority, (pace, _waiting)) = (self.priority(count(&rows)), self.pace(node));
         let source = Source { table, columns, data, pace };
         let value = node.host.compute(priority, move || work(&source, rows)).await?;

@@ -65,10 +65,9 @@ impl Relay<'_> {
         by_member: BTreeMap<PeerId, Vec<Arc<StripeList>>>,
         counts: &mut BTreeMap<GroupId, Count>,
     ) {
-        let meter = self.node.meter(&self.round.origin);
         let ask = async |(peer, lists): (PeerId, Vec<Arc<StripeList>>)| {
             let census = Census { table: self.table.id, lists: lists.clone() };
-            let reply = self.node.net.call_metered(peer, census, &meter).await;
+            let reply = self.node.net.call(peer, census).await;
             (lists, reply.ok().and_then(Result::ok).unwrap_or_default())
         };
         let mut replies: FuturesUnordered<_> = by_member.into_iter().map(ask).collect();

@@ -84,7 +84,7 @@ impl Relay<'_> {
         let Relay { node, round, .. } = *self;
         let sum = async move {
             let question = Sum::new(self.share(group, &Vec::from_iter(&wanted), linear), &round.job, linear);
-            let shortfall = match first_ten(node, group, &question, &node.meter(&round.origin)).await {
+            let shortfall = match first_ten(node, group, &question).await {
                 Ok(_) if linear.is_none() => return Ok(Gathered::default()),
                 Ok(quorum) => match self.decode(&question, &quorum) {
                     Err(failure) if !failure.is_final() && tries < RETRIES => {

@@ -9,16 +9,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use layout::{PARITY, Slot, SlotSet};
-use net::{Meter, PeerId};
-use parking_lot::Mutex;
+use net::PeerId;
 use rebuild::Scan;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::tasks::Pending;
 use super::watch::Watch;
@@ -26,7 +26,7 @@ use super::{Relay, back_off};
 use crate::error::{Failure, unable};
 use crate::merge::Gathered;
 use crate::plan;
-use crate::protocol::{Batch, Finished, Size, Spent};
+use crate::protocol::{Batch, Finished, Size};
 
 /// How many times a task is asked again, after every peer that could lead it has failed.
 const RETRIES: u32 = 3;
@@ -40,9 +40,6 @@ const SILENCE: Duration = Duration::from_secs(2);
 pub(super) struct Dispatch<'a> {
     relay: &'a Relay<'a>,
     watch: &'a Watch<'a>,
-    meter: Meter,
-    /// The peers of the calls that were cancelled, and whose traffic is therefore not known.
-    cancelled: Mutex<BTreeSet<PeerId>>,
 }
 
 /// What one lead is sent.
@@ -57,18 +54,12 @@ struct Assigned {
 
 impl<'a> Dispatch<'a> {
     pub async fn all(relay: &Relay<'_>, tasks: Vec<Pending>, watch: &Watch<'_>) -> Result<Gathered, Failure> {
-        let meter = relay.node.meter(&relay.round.origin);
-        let dispatch = Dispatch { relay, watch, meter, cancelled: Mutex::default() };
-        let gathered = tokio::select! {
+        let dispatch = Dispatch { relay, watch };
+        tokio::select! {
             biased;
-            gathered = dispatch.deal(tasks) => gathered?,
-            refusal = watch.run() => return Err(refusal),
-        };
-        // Small work is done twice as a matter of course, and waiting to count that would undo the gain.
-        if !watch.is_small() {
-            dispatch.count_the_cancelled().await;
+            gathered = dispatch.deal(tasks) => gathered,
+            refusal = watch.run() => Err(refusal),
         }
-        Ok(gathered)
     }
 
     fn deal(&self, tasks: Vec<Pending>) -> BoxFuture<'_, Result<Gathered, Failure>> {
@@ -235,18 +226,21 @@ impl<'a> Dispatch<'a> {
         tasks.iter_mut().for_each(|task| task.portion.origin = origin);
 
         let (began, _open) = (Instant::now(), self.watch.open(needs.clone()));
-        let mut unanswered = Unanswered(&self.cancelled, &needs);
+        self.relay.uncounted.fetch_add(1, Relaxed);
         let batch =
             Batch { job: round.job.clone(), ask: round.ask.clone(), tasks, leads: self.watch.members() };
         let reply = tokio::select! {
             biased;
-            reply = node.net.call_metered(lead, batch, &self.meter) => reply,
+            reply = node.net.call(lead, batch) => reply,
             failure = stranded => return Err(failure),
         };
-        unanswered.1 = &[];
         tracing::trace!(query = origin.claim.query, round = origin.round, %lead, took = ?began.elapsed(), "a batch ended");
         let mut finished = reply??;
         self.relay.traffic.lock().add(std::mem::take(&mut finished.traffic));
+        // No reply tells of the steps of a task that failed, nor of the calls by which a stand-in served another peer.
+        if finished.undone.is_empty() && finished.gathered.avoided.is_empty() {
+            self.relay.uncounted.fetch_sub(1, Relaxed);
+        }
         Ok(finished)
     }
 
@@ -315,27 +309,5 @@ impl<'a> Dispatch<'a> {
         }
         let followed: Result<Vec<_>, _> = again.into_iter().map(|task| task.follow(&view)).collect();
         Ok(followed?.into_iter().flatten().collect())
-    }
-
-    /// It waits only for peers that are answering, and only briefly.
-    async fn count_the_cancelled(&self) {
-        let Relay { node, round, traffic, began, .. } = self.relay;
-        let peers = std::mem::take(&mut *self.cancelled.lock());
-        let ask = async |peer| {
-            if let Ok(Ok(spent)) = node.net.call_metered(peer, Spent(round.origin), &self.meter).await {
-                traffic.lock().add(spent);
-            }
-        };
-        let asked = peers.into_iter().filter(|&peer| !self.watch.is_out(peer)).map(ask);
-        _ = timeout(node.net.timeout().min(began.elapsed() / 8), futures::future::join_all(asked)).await;
-    }
-}
-
-/// Notes a call's peers if it is dropped before its reply.
-struct Unanswered<'a>(&'a Mutex<BTreeSet<PeerId>>, &'a [PeerId]);
-
-impl Drop for Unanswered<'_> {
-    fn drop(&mut self) {
-        self.0.lock().extend(self.1);
     }
 }

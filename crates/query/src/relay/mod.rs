@@ -15,10 +15,12 @@ mod watch;
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use catalog::{Stripe, View};
 use futures::future::{Either, ready, select};
+use host::Account;
 use layout::{GroupId, Snapshot, StripeName, Summary, Table};
 use net::{PeerId, Request};
 use parking_lot::Mutex;
@@ -102,6 +104,11 @@ impl Round {
     }
 
     pub async fn relay(&self, node: &Node, view: &Arc<View>) -> Result<Gathered, Failure> {
+        let account = Account { query: self.origin.claim.query, round: self.origin.round };
+        account.scope(Box::pin(self.gather(node, view))).await
+    }
+
+    async fn gather(&self, node: &Node, view: &Arc<View>) -> Result<Gathered, Failure> {
         assert!(view.snapshot() >= self.needed_view(), "a relay's view must not be behind the query");
         self.check(view)?;
         let table = view.table_by_id(self.job.table).ok_or(Failure::Dropped)?;
@@ -113,6 +120,7 @@ impl Round {
 
         let (mut gathered, mut groups, mut traffic) =
             (Gathered::default(), BTreeSet::new(), Traffic::default());
+        let (began, mut is_counted) = (Instant::now(), !self.is_repeated);
         for part in self.retained(view, table)? {
             let (relay, mut stripes) = (Relay::new(node, &part.round, view, table), Vec::new());
             for stripe in view.stripes(table.id).filter(|stripe| stripe.summary.untimed || !part.untimed) {
@@ -126,15 +134,21 @@ impl Round {
             }
             gathered.add(relay.answer(view, &stripes).await?, node).await?;
             traffic.add(relay.traffic.into_inner());
+            is_counted &= relay.uncounted.into_inner() == 0;
         }
         let members =
             groups.into_iter().filter_map(|group| view.group(group)).flat_map(|group| group.members);
-        let peers_asked = members.collect::<BTreeSet<_>>().len() as u64;
+        let mut members: BTreeSet<_> = members.collect();
+        let peers_asked = members.len() as u64;
 
         gathered.merge(node).await?;
         gathered.replies.iter_mut().for_each(|reply| reply.thin(view.cells().len()));
         gathered.lost = LostRange::coalesce(gathered.lost);
-        traffic.add(node.traffic(&self.origin));
+        if !is_counted && gathered.lost.is_empty() && !self.origin.options.background {
+            members.insert(node.net.me());
+            traffic.add(node.traffic_among(&members, began.elapsed()).await);
+        }
+        traffic.add(node.traffic());
         (gathered.report.peers_asked, gathered.report.network_bytes) = (peers_asked, traffic.total());
         if self.origin.options.trace {
             gathered.report.name_members(view);
@@ -161,6 +175,8 @@ pub(crate) struct Relay<'a> {
     steps: [Vec<Steps>; 2],
     began: Instant,
     traffic: Mutex<Traffic>,
+    /// How many batches have been sent whose replies have not told of all their traffic.
+    uncounted: AtomicUsize,
 }
 
 impl<'a> Relay<'a> {
@@ -175,6 +191,7 @@ impl<'a> Relay<'a> {
                 .map(|hourly| Steps::of_parts(&round.job, Needs { schema: &table.schema, hourly })),
             began: Instant::now(),
             traffic: Mutex::default(),
+            uncounted: AtomicUsize::new(0),
         }
     }
 

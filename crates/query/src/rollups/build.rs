@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use host::Priority;
 use layout::{Slot, StripeId, Summary, Table};
-use net::{Health, Meter, Request};
+use net::{Health, Request};
 use rollup::{Cells, Definition, MOST_LINES, Names, Sheet};
 use tokio::time::{Instant, timeout};
 
@@ -203,6 +203,7 @@ impl Chain<'_> {
             ask: Arc::new(Ask::All),
             earlier: None,
             census_only: false,
+            is_repeated: false,
         };
         let wanted = stripes.iter().filter_map(|stripe| Wanted::at(stripe, round.snapshot)).collect();
         let relay = Relay::new(self.node, &round, self.view, table);
@@ -259,7 +260,7 @@ impl Chain<'_> {
 
     /// Starts the chain afresh if five members have lost what is asked for.
     async fn read(&self, read: Read) -> Result<Quorum<Vec<Sheet>>, Failure> {
-        match first_ten(self.node, self.group, &read, &Meter::default()).await {
+        match first_ten(self.node, self.group, &read).await {
             Ok(quorum) => Ok(quorum),
             Err(shortfall) if shortfall.lacking > PARITY => {
                 self.start_afresh().await.and(Err(Failure::Unable))

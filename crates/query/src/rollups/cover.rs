@@ -157,8 +157,8 @@ impl<'a> Cover<'a> {
         read: &Read,
         report: &mut Report,
     ) -> Result<Done<Partial>, Failure> {
-        let (fit, meter) = (self.candidate.fit.clone(), relay.node.meter(&relay.round.origin));
-        let quorum = first_ten(relay.node, self.keeper, read, &meter).await;
+        let fit = self.candidate.fit.clone();
+        let quorum = first_ten(relay.node, self.keeper, read).await;
         let quorum = quorum.map_err(|_| unable("too few members have the rollup"))?;
         report.note(Decoding {
             group: self.keeper.id,

@@ -139,8 +139,17 @@ impl Root {
         let ask_cell = async |(cell, relays)| {
             let earlier = self.answered.lock().get(&(name, cell)).cloned();
             let (job, ask) = (job.clone(), ask.clone());
-            let round =
-                Round { origin, cell, snapshot: self.snapshot, altered, job, ask, earlier, census_only };
+            let round = Round {
+                origin,
+                cell,
+                snapshot: self.snapshot,
+                altered,
+                job,
+                ask,
+                earlier,
+                census_only,
+                is_repeated: false,
+            };
             let mut gathered = self.ask_cell(view, relays, &round).await?;
             if gathered.lost.is_empty() && !census_only {
                 let avoided = Arc::new(std::mem::take(&mut gathered.avoided));
@@ -172,9 +181,12 @@ impl Root {
         relays.retain(|&relay| is_fit || relay != me);
         relays.truncate(RELAYS);
         relays.extend((!relays.contains(&me)).then_some(me));
-        let ask_first_of = async |relays: &[PeerId]| {
-            let ask = async |relay| Ok((relay, self.ask_relay(relay, round, meter).await?));
-            first_of(relays, |relay, _| ask(relay), |relay| node.net.stalled(relay)).await
+        let ask = async |relay, is_repeated| {
+            Ok((relay, self.ask_relay(relay, &Round { is_repeated, ..round.clone() }, meter).await?))
+        };
+        let ask_first_of = async |relays: &[PeerId], is_repeated: bool| {
+            let ask = |relay, before: &[PeerId]| ask(relay, is_repeated || !before.is_empty());
+            first_of(relays, ask, |relay| node.net.stalled(relay)).await
         };
         // Where there is one cell, each root is its own relay, and saves a hop.
         let is_only_cell = view.cells().len() == 1 && view.cell() == round.cell;
@@ -182,7 +194,7 @@ impl Root {
             (me, round.relay(node, view).await?)
         } else {
             relays.sort_by_cached_key(|&relay| node.net.health(relay) != Health::Up);
-            ask_first_of(&relays).await?
+            ask_first_of(&relays, false).await?
         };
         while !gathered.lost.is_empty() {
             relays.retain(|&relay| relay != asked);
@@ -190,7 +202,7 @@ impl Root {
                 break;
             };
             relays.sort_by_key(|&relay| relay != better);
-            (asked, gathered) = ask_first_of(&relays).await?;
+            (asked, gathered) = ask_first_of(&relays, true).await?;
         }
         gathered.report.network_bytes += meter.total();
         Ok(gathered)

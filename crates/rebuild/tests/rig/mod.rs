@@ -1,5 +1,6 @@
 //! Readers with real stores, sockets and a catalog, each on its own thread so that it can be frozen.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
@@ -7,7 +8,7 @@ use catalog::{Catalog, Command, Commit, Outcome, Settings};
 use host::Host;
 use layout::*;
 use net::identity::Authority;
-use net::{Meter, Net, PeerId};
+use net::{Net, PeerId};
 use pack::Selection;
 use shardcount_rebuild::{ReadError, Reader, Scan, SliceData};
 use store::{Staged, Store};
@@ -214,14 +215,20 @@ pub struct Question {
 }
 
 impl Question {
-    pub async fn ask(&self, node: &Node, meter: &Meter) -> Result<SliceData, ReadError> {
-        node.reader.slice(&self.scan, self.slice, &[self.column], &self.rows, SlotSet::EMPTY, meter).await
+    /// Also says how many bytes the asker's own calls moved.
+    pub async fn ask(&self, node: &Node) -> Result<(SliceData, u64), ReadError> {
+        static QUERIES: AtomicU64 = AtomicU64::new(1);
+        let ask = async {
+            let data =
+                node.reader.slice(&self.scan, self.slice, &[self.column], &self.rows, SlotSet::EMPTY).await?;
+            Ok((data, node.net.with_ledger(|ledger| ledger.called)))
+        };
+        host::Account::of_root(QUERIES.fetch_add(1, Relaxed)).scope(ask).await
     }
 
     /// Asks, checks the values, and says whether they were rebuilt and how many bytes moved.
     pub async fn check(&self, node: &Node) -> Result<(bool, u64), ReadError> {
-        let meter = Meter::default();
-        let data = self.ask(node, &meter).await?;
+        let (data, bytes) = self.ask(node).await?;
         for (stripe, (rows, truth)) in self.rows.iter().zip(&self.truth).enumerate() {
             assert_eq!(&data.values(stripe, self.column, rows)?, truth);
             let (opened, mut seen) = (data.open(stripe, self.column, rows)?, 0);
@@ -241,6 +248,6 @@ impl Question {
                 assert_eq!(data.values(stripe, self.column, &kept)?.len(), kept.count());
             }
         }
-        Ok((data.rebuilt(), meter.total()))
+        Ok((data.rebuilt(), bytes))
     }
 }
