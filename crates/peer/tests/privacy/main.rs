@@ -13,7 +13,7 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use bytes::Bytes;
 use host::Host;
-use layout::{DATA, Type};
+use layout::{DATA, Family, Slice, Snapshot, Type};
 use net::PeerId;
 use parking_lot::Mutex;
 use query::Route;
@@ -117,10 +117,14 @@ impl Cluster {
     }
 
     async fn sql(&self, text: &str, route: Option<Route>) -> Answer {
-        let permit = self.peers[0].peer.authorize("root").await.unwrap();
-        let options =
-            Options { routing: query::Options { route, ..Default::default() }, ..Options::default() };
-        self.peers[0].peer.sql(permit, text, options).await.unwrap_or_else(|error| panic!("{text}: {error}"))
+        self.sql_at(PeerId(0), text, query::Options { route, ..Default::default() }).await
+    }
+
+    async fn sql_at(&self, root: PeerId, text: &str, routing: query::Options) -> Answer {
+        let root = &self.peers[root.0 as usize].peer;
+        let (permit, options) =
+            (root.authorize("root").await.unwrap(), Options { routing, ..Options::default() });
+        root.sql(permit, text, options).await.unwrap_or_else(|error| panic!("{text}: {error}"))
     }
 
     /// Lone rows and short lines of every length, in a stripe that seals and in one that stays open.
@@ -157,7 +161,8 @@ impl Cluster {
         rebuilt
     }
 
-    /// The replies that peers have merged as relays and roots since the last haul.
+    /// The replies that peers have merged as relays and roots since the last haul. Those can complete records (bug 57), as
+    /// the callers of [`assert_no_record_by`] show, and would hide any other leak.
     fn forget_what_relays_got(&self) {
         for Watched { inbox, .. } in &self.peers {
             inbox.lock().retain(|(name, _)| !["query.batch", "query.round"].contains(name));
@@ -259,14 +264,38 @@ const OF_SINGLE_ROWS: [&str; 8] = [
     "SELECT max(a), max(b), max(c) FROM three WHERE a % 50 = 0",
 ];
 
-/// What is left of bug 57, as docs/privacy.md states: a relay or root that merges aggregates of single rows reads those rows.
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn aggregates_of_single_rows_do_reveal_them() {
+/// Panics, naming the `message`, if `question` completes a record at some peer by an aggregate in such a message. The three
+/// tests that are expected to fail by this also show that the spies can read keys and states.
+async fn assert_no_record_by(message: &str, question: &str) {
     let mut cluster = Cluster::start(14, 3_600_000).await;
     cluster.load().await;
-    cluster.sql(OF_SINGLE_ROWS[0], None).await;
-    let [four, ..] = cluster.hauls();
-    assert!(four.iter().any(|haul| !haul.complete_records.is_empty()));
+    cluster.assert_no_complete_record();
+    cluster.sql(question, None).await;
+    let hauls = cluster.hauls();
+    let mut records = hauls.iter().flatten().flat_map(|haul| &haul.complete_records);
+    assert!(!records.any(|(.., sources)| sources.contains(&message)), "a record was completed by {message}");
+}
+
+/// Expected to fail while bug 57 is open. The answer itself is the records.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[should_panic(expected = "a record was completed by query.batch")]
+async fn an_answer_of_single_rows_completes_no_record_at_its_root() {
+    assert_no_record_by("query.batch", OF_SINGLE_ROWS[0]).await;
+}
+
+/// Expected to fail while bug 57 is open. The answer is one number, but the groups are merged on the way to it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[should_panic(expected = "a record was completed by query.batch")]
+async fn groups_of_single_rows_that_are_not_asked_for_complete_no_record_at_a_relay() {
+    let question = "SELECT count(*) FROM (SELECT b FROM three GROUP BY b HAVING sum(a) > sum(c)) groups";
+    assert_no_record_by("query.batch", question).await;
+}
+
+/// Expected to fail while bug 57 is open. No lead may see both the keys and the measure.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[should_panic(expected = "a record was completed by query.fold")]
+async fn keys_and_one_measure_that_name_every_family_complete_no_record_at_a_lead() {
+    assert_no_record_by("query.fold", "SELECT a, b, sum(c) FROM three GROUP BY a, b").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
@@ -283,17 +312,6 @@ async fn aggregates_of_single_rows_complete_no_record_at_a_lead_or_a_holder() {
         cluster.forget_what_relays_got();
         cluster.assert_no_complete_record();
     }
-
-    // A leak that bug 57 leaves, which also shows that the spies can read states: the keys and one measure name every family.
-    cluster.sql("SELECT a, b, sum(c) FROM three GROUP BY a, b", None).await;
-    cluster.forget_what_relays_got();
-    let [_, three, _] = cluster.hauls();
-    assert!(
-        three
-            .iter()
-            .flat_map(|haul| &haul.complete_records)
-            .any(|(.., sources)| sources.contains(&"query.fold"))
-    );
 }
 
 /// Bare columns take other paths than expressions do. They may leak by that limit, and by nothing else.
@@ -345,4 +363,66 @@ async fn four_losses_complete_no_record_at_a_lead() {
         cluster.peers.iter().for_each(|watched| watched.peer.net().shutdown());
     }
     assert!(had_no_lead, "no four losses took every lead");
+}
+
+/// A relay that did a step of a task that is done apart would learn which rows its groups are of.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_relay_from_outside_the_group_leaves_a_step_to_another_outsider() {
+    const FAMILIES: u8 = 7;
+    const PEERS: u32 = 14 + FAMILIES as u32 + 1;
+    let cluster = Cluster::start(PEERS, 3_600_000).await;
+    let columns = (0..FAMILIES).map(|column| format!("c{column} BIGINT, "));
+    let families = Vec::from_iter((0..FAMILIES).map(|column| format!("FAMILY (c{column})")));
+    cluster
+        .sql(&format!("CREATE TABLE t ({}{})", String::from_iter(columns), families.join(", ")), None)
+        .await;
+    // With one row, only the first slice has any steps.
+    let table = cluster.peers[0].peer.table("t").await.unwrap();
+    let row = vec![Arc::new(Int64Array::from(vec![1])) as ArrayRef; FAMILIES.into()];
+    cluster.peers[0]
+        .peer
+        .append(&table, RecordBatch::try_new(table.schema.arrow(), row).unwrap(), None)
+        .await
+        .unwrap();
+
+    let traced = query::Options { trace: true, no_rollups: true, ..Default::default() };
+    let mut report = cluster.sql_at(PeerId(0), "SELECT sum(c0) FROM t", traced).await.stats.report;
+    let (group, members) = report.members.pop_first().unwrap();
+    let (members, snapshot) = (members.try_into().unwrap(), Snapshot::default());
+    let scan =
+        rebuild::Scan { table: table.id, group, members, stripes: Vec::new(), snapshot, altered: snapshot };
+    let blind_to = |family: Family| -> (Vec<_>, Vec<_>) {
+        let is_blind = |&peer: &PeerId| !rebuild::sees(&table, &scan, peer, Slice(0)).contains(family);
+        (0..PEERS).map(PeerId).filter(is_blind).partition(|peer| members.contains(peer))
+    };
+    let all_but = |family: Family| {
+        let others = table.schema.columns().iter().filter(|column| column.family != family);
+        Vec::from_iter(others.map(|column| column.name.as_str()))
+    };
+    // There are more outsiders than families, so two are blind to the same. The first of them would get the first turn.
+    let mut families = Vec::from_iter((0..FAMILIES).map(Family));
+    families.sort_by_key(|&family| blind_to(family).1.len());
+    let (not_grouped, not_tested) = (families[0], families[families.len() - 1]);
+    let ((leads, other_leads), (testers, outsiders)) = (blind_to(not_grouped), blind_to(not_tested));
+    for dead in [leads, other_leads, testers].concat() {
+        cluster.peers[dead.0 as usize].peer.net().shutdown();
+    }
+
+    let (test, keys) = (all_but(not_tested).join(" + "), all_but(not_grouped).join(", "));
+    let question = format!("SELECT {keys}, count(*) FROM t WHERE {test} > 0 GROUP BY {keys}");
+    let (relay, mut kept_apart, mut given_the_step) = (outsiders[0], 0, 0);
+    // On a busy machine another peer may relay, or the other outsider may seem to be out. So it is asked several times.
+    for _ in 0..20 {
+        assert_eq!(cluster.sql_at(relay, &question, <_>::default()).await.output.batches[0].num_rows(), 1);
+        let inbox = std::mem::take(&mut *cluster.peers[relay.0 as usize].inbox.lock());
+        match ["query.piece", "query.filter"].map(|message| inbox.iter().any(|(name, _)| *name == message)) {
+            [true, false] => kept_apart += 1,
+            [true, true] => given_the_step += 1,
+            [false, _] => {}
+        }
+    }
+    assert!(
+        kept_apart > given_the_step,
+        "the relay was given the filter {given_the_step} times, and spared it {kept_apart}"
+    );
 }
