@@ -10,7 +10,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use net::{Health, Ledger, PeerId};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 
 use crate::Node;
 use crate::protocol::Spent;
@@ -64,7 +63,7 @@ impl Node {
                 Health::Up => self.net.timeout().max(took / PATIENCE_PARTS),
                 _ => took / PATIENCE_PARTS,
             };
-            Some((peer, timeout(patience, self.net.call(peer, Spent)).await.ok()?.ok()?.ok()?))
+            Some((peer, self.net.within(patience, self.net.call(peer, Spent)).await?.ok()?.ok()?))
         };
         Traffic::of(join_all(peers.iter().copied().map(ask)).await.into_iter().flatten())
     }
