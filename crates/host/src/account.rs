@@ -20,6 +20,10 @@ impl Account {
         Self { query, round: u32::MAX }
     }
 
+    pub(crate) fn is_of_root(self) -> bool {
+        self == Self::of_root(self.query)
+    }
+
     pub fn current() -> Self {
         CURRENT.try_get().unwrap_or_default()
     }

@@ -7,7 +7,7 @@
 use std::cell::RefCell;
 use std::sync::{Arc, Weak};
 
-use crate::{Memory, Reservation};
+use crate::{Account, Memory, Reservation};
 
 /// Work asks for room each time that it has made so much.
 const STRIDE_BYTES: usize = 2 << 20;
@@ -55,7 +55,9 @@ pub fn checkpoint(bytes: usize) -> Result<(), Stop> {
         }
         *unasked = unasked.saturating_add(bytes);
         if *unasked >= STRIDE_BYTES {
-            memory.try_room(std::mem::take(unasked)).map_err(|_| Stop::NoRoom)?;
+            // A root tells its client if the work can never fit. Any other peer would only refuse it for ever.
+            let ask = if Account::current().is_of_root() { Memory::try_all_of } else { Memory::try_room };
+            ask(memory, std::mem::take(unasked)).map_err(|_| Stop::NoRoom)?;
         }
         Ok(())
     })
@@ -66,12 +68,6 @@ pub fn reserve(bytes: usize) -> Result<Option<Reservation>, Stop> {
     checkpoint(0)?;
     let reserved = RUNNING.with_borrow(|running| Some(running.as_ref()?.memory.try_reserve(bytes)));
     reserved.transpose().map_err(|_| Stop::NoRoom)
-}
-
-/// Whether the job on this thread could hold `bytes` at once if its peer did nothing else.
-pub fn could_fit(bytes: usize) -> bool {
-    RUNNING
-        .with_borrow(|running| running.as_ref().is_none_or(|running| bytes <= running.memory.usage().budget))
 }
 
 #[cfg(test)]

@@ -29,7 +29,7 @@ use tokio::time::Instant;
 
 pub use account::Account;
 pub use capped::CappedDisk;
-pub use checkpoint::{Stop, checkpoint, could_fit, reserve};
+pub use checkpoint::{Stop, checkpoint, reserve};
 pub use disk::{Disk, File, LocalDisk, is_shortage};
 pub use flow::{Priority, Timetable};
 pub use machine::{Job, LocalMachine, Machine};

@@ -15,10 +15,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::Account;
+
 /// Less than this is always given, so that dashboards and small appends go on. Their own queues bound them.
 const TRIFLE: usize = 1 << 20;
 /// A cache gives up at least this at a time, so that it is not asked again at once.
 const LEAST_SHED: usize = 4 << 20;
+/// A peer at rest has at most one part in so many of its budget in use, besides its caches.
+const PARTS_AT_REST: usize = 4;
 /// The allocator tells nobody of what is freed.
 const POLL: Duration = Duration::from_millis(10);
 
@@ -47,7 +51,15 @@ struct Shared {
     reserving: Mutex<()>,
     exempt: AtomicUsize,
     shed: AtomicU64,
-    refusals: AtomicU64,
+    refusals: Mutex<Refusals>,
+}
+
+#[derive(Default)]
+struct Refusals {
+    count: u64,
+    /// The query that got the latest, and how many in a row. See [`Account`].
+    query: u64,
+    in_a_row: u64,
 }
 
 /// Counts as in use until it is dropped.
@@ -110,6 +122,11 @@ impl Memory {
 
     /// Makes room for about `bytes` more, now or never. The caller must hold no cache's lock.
     pub fn try_room(&self, bytes: usize) -> Result<(), NoRoom> {
+        self.try_all_of(self.at_most(bytes))
+    }
+
+    /// Like [`Memory::try_room`], however much that is. A peer at rest may refuse it too.
+    pub(crate) fn try_all_of(&self, bytes: usize) -> Result<(), NoRoom> {
         if self.make_room(bytes) { Ok(()) } else { Err(self.refuse()) }
     }
 
@@ -129,7 +146,7 @@ impl Memory {
     /// Waits for other work to end, if need be. Whoever holds much meanwhile should have little `patience`.
     pub async fn room(&self, bytes: usize, patience: Duration) -> Result<(), NoRoom> {
         let mut deadline = None;
-        while !self.make_room(bytes) {
+        while !self.make_room(self.at_most(bytes)) {
             if *deadline.get_or_insert_with(|| Instant::now() + patience) <= Instant::now() {
                 return Err(self.refuse());
             }
@@ -139,19 +156,35 @@ impl Memory {
     }
 
     pub fn usage(&self) -> MemoryUsage {
-        let Shared { budget, in_use, caches, shed, refusals, .. } = &*self.0;
+        let Shared { budget, in_use, caches, shed, .. } = &*self.0;
         let cached = caches.lock().iter().filter_map(Weak::upgrade).map(|cache| cache.bytes()).sum();
-        let (shed, refusals) = (shed.load(Relaxed), refusals.load(Relaxed));
+        let (shed, refusals) = (shed.load(Relaxed), self.refusals());
         MemoryUsage { budget: *budget, in_use: in_use(), cached, shed, refusals }
     }
 
     /// How often work has asked for room in vain.
     pub fn refusals(&self) -> u64 {
-        self.0.refusals.load(Relaxed)
+        self.0.refusals.lock().count
+    }
+
+    /// Whether `query` has been refused, and nobody else has, since there were so many [refusals](Memory::refusals).
+    pub fn has_refused_only(&self, query: u64, since: u64) -> bool {
+        let refusals = self.0.refusals.lock();
+        refusals.query == query && (1..=refusals.in_a_row).contains(&(refusals.count - since))
+    }
+
+    /// Whether most of the budget is to be had.
+    pub fn is_at_rest(&self) -> bool {
+        let MemoryUsage { budget, in_use, cached, .. } = self.usage();
+        let taken =
+            (in_use + self.0.reserved.load(Relaxed)).saturating_sub(cached + self.0.exempt.load(Relaxed));
+        taken <= budget / PARTS_AT_REST
     }
 
     fn refuse(&self) -> NoRoom {
-        self.0.refusals.fetch_add(1, Relaxed);
+        let (query, refusals) = (Account::current().query, &mut *self.0.refusals.lock());
+        let in_a_row = if refusals.query == query { refusals.in_a_row + 1 } else { 1 };
+        *refusals = Refusals { count: refusals.count + 1, query, in_a_row };
         NoRoom
     }
 
@@ -164,7 +197,7 @@ impl Memory {
     fn make_room(&self, bytes: usize) -> bool {
         let Shared { budget, in_use, reserved, exempt, .. } = &*self.0;
         let budget = budget.saturating_add(exempt.load(Relaxed));
-        let lacking = || (in_use() + reserved.load(Relaxed) + self.at_most(bytes)).saturating_sub(budget);
+        let lacking = || (in_use() + reserved.load(Relaxed)).saturating_add(bytes).saturating_sub(budget);
         if bytes < TRIFLE || lacking() == 0 {
             return true;
         }

@@ -148,13 +148,14 @@ impl Engine {
         snapshot: Snapshot,
         options: Options,
     ) -> Result<(Output, Report), QueryError> {
-        let attempt = || async {
-            let root = Root::new(self.0.clone(), snapshot, options);
+        let (Node { host, crowd, .. }, query) = (&*self.0, &query);
+        let attempt = |id| async move {
+            let root = Root::new(self.0.clone(), id, snapshot, options);
             match query.run(root.clone()).await {
                 Ok(output) => Ok((output, root.take_report())),
                 Err(error) => Err(root.aborted.lock().take().unwrap_or(error.into())),
             }
         };
-        self.0.crowd.run(self.0.host.memory(), attempt).await
+        crowd.run(host.memory(), || host.random(), attempt).await
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use aggregate::Measure;
-use host::{Memory, Reservation};
+use host::{Account, Memory, Reservation};
 use sql::SqlError;
 use tokio::time::{sleep, timeout};
 
@@ -27,10 +27,18 @@ const TASK_BYTES: usize = 24 << 20;
 /// How many pages of long answers a peer relays at once. Replies arrive unasked for room, and a page's are tens of MiB.
 pub(crate) const PAGES_AT_ONCE: usize = 2;
 const MOST_WAIT: Duration = Duration::from_secs(5);
+/// What a query had on the compute pool is freed a little after its end.
+const TO_LET_GO: Duration = Duration::from_millis(100);
 const POLL: Duration = Duration::from_millis(10);
 
-/// The queries of which this peer is the root. Those whose answers grow side by side find it full at the same moment,
-/// and may all give up. So the first to do so lets the others end, and tries once more.
+/// The queries of which this peer is the root, and what becomes of those that it has no room for.
+///
+/// Those whose answers grow side by side find it full at the same moment, and may all give up. So the first to do so lets
+/// the others end, and tries once more.
+///
+/// Memory is measured, so a refusal does not say whose work has filled the peer. But if nobody else was refused, and the peer
+/// is at rest as soon as the query has let go, it was the query's own, and asking again is vain. Other work may have ended
+/// at just that moment, so this must be seen twice.
 #[derive(Default)]
 pub(crate) struct Crowd {
     /// Each query at its first try holds a clone.
@@ -38,30 +46,73 @@ pub(crate) struct Crowd {
     second_try: tokio::sync::Mutex<()>,
 }
 
+/// How a try has ended.
+#[derive(PartialEq)]
+enum End {
+    /// For good, or not for want of this peer's memory.
+    Settled,
+    CrowdedOut,
+    Outgrown,
+}
+
 impl Crowd {
+    /// Each `attempt` is given a new id for its query.
     pub async fn run<T, F: Future<Output = Result<T, QueryError>>>(
         &self,
         memory: &Memory,
-        attempt: impl Fn() -> F,
+        new_id: impl Fn() -> u64,
+        attempt: impl Fn(u64) -> F,
     ) -> Result<T, QueryError> {
-        let (running, refusals) = (self.running.clone(), memory.refusals());
-        let outcome = attempt().await;
+        let try_once = || async {
+            let (query, refusals) = (new_id(), memory.refusals());
+            let outcome = Account::of_root(query).scope(attempt(query)).await;
+            let end = match outcome {
+                Err(QueryError::Sql(SqlError::Aborted)) if has_outgrown(memory, query, refusals).await => {
+                    End::Outgrown
+                }
+                Err(QueryError::Overloaded | QueryError::Sql(SqlError::Aborted))
+                    if memory.refusals() > refusals =>
+                {
+                    End::CrowdedOut
+                }
+                _ => End::Settled,
+            };
+            (outcome, end)
+        };
+        let running = self.running.clone();
+        let (mut outcome, mut end) = try_once().await;
         drop(running);
         let others_run = || Arc::strong_count(&self.running) > 1;
-        let is_crowded_out =
-            matches!(outcome, Err(QueryError::Overloaded | QueryError::Sql(SqlError::Aborted)))
-                && memory.refusals() > refusals
-                && others_run();
-        let Some(_turn) = is_crowded_out.then(|| self.second_try.try_lock().ok()).flatten() else {
+        let may_try_again = end == End::Outgrown || end == End::CrowdedOut && others_run();
+        let Some(_turn) = may_try_again.then(|| self.second_try.try_lock().ok()).flatten() else {
             return outcome;
         };
-        let others_end = async {
-            while others_run() {
-                sleep(POLL).await;
-            }
-        };
-        _ = timeout(2 * MOST_WAIT, others_end).await;
-        attempt().await
+        if end == End::CrowdedOut {
+            _ = timeout(2 * MOST_WAIT, until(|| !others_run())).await;
+            (outcome, end) = try_once().await;
+        }
+        if end == End::Outgrown {
+            (outcome, end) = try_once().await;
+        }
+        match end {
+            End::Outgrown => Err(SqlError::TooLarge(
+                "the query needs more memory than this peer has; narrow it, or raise memory_mib".into(),
+            )
+            .into()),
+            _ => outcome,
+        }
+    }
+}
+
+/// Of a `query` that has just given up for want of memory, and began when there had been so many `refusals`.
+async fn has_outgrown(memory: &Memory, query: u64, refusals: u64) -> bool {
+    let was_alone = || memory.has_refused_only(query, refusals);
+    was_alone() && timeout(TO_LET_GO, until(|| memory.is_at_rest())).await.is_ok() && was_alone()
+}
+
+async fn until(holds: impl Fn() -> bool) {
+    while !holds() {
+        sleep(POLL).await;
     }
 }
 
@@ -148,6 +199,7 @@ fn at_most_a_step(bytes: usize, stripes: usize) -> Result<(), Failure> {
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
     use futures::future::join_all;
 
@@ -157,7 +209,7 @@ mod tests {
     async fn crowd_of(queries: usize, is_for_memory: bool) -> (usize, usize) {
         let (crowd, full) = (Crowd::default(), Memory::new(64 << 20, || 64 << 20));
         let tries = Cell::new(0);
-        let attempt = || async {
+        let attempt = |_| async {
             let is_alone = tries.replace(tries.get() + 1) >= queries;
             sleep(Duration::from_secs(1)).await;
             if !is_alone && is_for_memory {
@@ -165,7 +217,7 @@ mod tests {
             }
             is_alone.then_some(()).ok_or(QueryError::Overloaded)
         };
-        let outcomes = join_all((0..queries).map(|_| crowd.run(&full, attempt))).await;
+        let outcomes = join_all((0..queries).map(|_| crowd.run(&full, || 1, attempt))).await;
         (outcomes.iter().flatten().count(), tries.get())
     }
 
@@ -174,5 +226,30 @@ mod tests {
         assert_eq!(crowd_of(16, true).await, (1, 17));
         assert_eq!(crowd_of(16, false).await, (0, 16));
         assert_eq!(crowd_of(1, true).await, (0, 1));
+    }
+
+    /// What a query is told that is refused at every try. After each, other work has so many MiB of the 60.
+    async fn told(left: &[usize], is_refused_too: bool) -> QueryError {
+        let (in_use, tries) = (Arc::new(AtomicUsize::new(0)), Cell::new(0));
+        let measured = in_use.clone();
+        let memory = Memory::new(60 << 20, move || measured.load(Relaxed));
+        let attempt = |_| async {
+            in_use.store(60 << 20, Relaxed);
+            if is_refused_too {
+                Account::default().scope(async { memory.try_room(8 << 20).unwrap_err() }).await;
+            }
+            memory.try_room(8 << 20).unwrap_err();
+            in_use.store(left[tries.replace(tries.get() + 1)] << 20, Relaxed);
+            Err::<(), _>(SqlError::Aborted.into())
+        };
+        Crowd::default().run(&memory, || 1 + tries.get() as u64, attempt).await.unwrap_err()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_query_is_too_large_only_if_it_has_twice_filled_its_root_by_itself() {
+        assert!(matches!(told(&[10, 10], false).await, QueryError::Sql(SqlError::TooLarge(_))));
+        for (left, is_refused_too) in [(&[30][..], false), (&[10, 30], false), (&[10], true)] {
+            assert!(matches!(told(left, is_refused_too).await, QueryError::Sql(SqlError::Aborted)));
+        }
     }
 }

@@ -166,12 +166,11 @@ impl Run {
 
     async fn aggregate(&self, gather: Arc<Gather>, answers: Vec<Answer>) -> Result<Finished, SqlError> {
         let (table, number, has_subqueries) = (gather.table.clone(), gather.number, !answers.is_empty());
-        let (aggregation, joins, rows, could_fit) = compute(&*self.scatter, Priority::Urgent, move || {
-            let could_fit = host::could_fit(bytes_to_join(&gather, &answers)?);
-            let (aggregation, joins) = lower(&gather, &answers).map_err(|error| blame(error, could_fit))?;
+        let (aggregation, joins, rows) = compute(&*self.scatter, Priority::Urgent, move || {
+            let (aggregation, joins) = lower(&gather, &answers)?;
             let filter = joins.first().map_or(&aggregation.filter, |join| &join.filter);
             let rows = has_subqueries.then(|| Job::of_rows(aggregation.table, filter));
-            Ok::<_, SqlError>((aggregation, joins, rows, could_fit))
+            Ok::<_, SqlError>((aggregation, joins, rows))
         })
         .await?;
         self.narrowed.lock().expect("nothing panics under this lock").extend(rows.map(|rows| (number, rows)));
@@ -179,7 +178,7 @@ impl Run {
             true => Request::Aggregation(aggregation),
             false => Request::Joined(aggregation, table, joins),
         };
-        self.start(request).await.map_err(|error| blame(error.into(), could_fit))
+        Ok(self.start(request).await?)
     }
 
     /// The first gather to miss some rows ends the others, but the error must name those that they would have missed too.
@@ -231,25 +230,6 @@ fn bounds_of_gathers(gathered: &Gathered) -> bounds::OfGathers {
 
 /// The rows of one of a gather's [subqueries](crate::gather::Parts::subqueries), or the error that its data caused.
 type Answer = (Arc<LogicalPlan>, Result<Vec<RecordBatch>, SqlError>);
-
-/// About what the root holds at once to join a log to these tables: their rows, and an index of each by one number.
-fn bytes_to_join(gather: &Gather, answers: &[Answer]) -> Result<usize> {
-    const INDEX_BYTES_PER_ROW: usize = 28;
-    let tables = answers.iter().take(gather.parts.joins.len());
-    let batches = tables.filter_map(|(_, answer)| answer.as_ref().ok()).flatten();
-    batches.map(|batch| Ok(used_bytes(batch)? + batch.num_rows() * INDEX_BYTES_PER_ROW)).sum()
-}
-
-/// A refusal of memory does not say whose work has filled the peer. If the query would by itself, asking again is vain.
-/// Its size is only an estimate, so no query is refused for that alone.
-fn blame(error: SqlError, could_fit: bool) -> SqlError {
-    match error {
-        SqlError::Aborted if !could_fit => SqlError::TooLarge(
-            "a joined table has too many rows for this peer's memory; narrow it, or raise memory_mib".into(),
-        ),
-        error => error,
-    }
-}
 
 fn lower(gather: &Gather, answers: &[Answer]) -> Result<(Aggregation, Vec<aggregate::Join>), SqlError> {
     if answers.is_empty() {

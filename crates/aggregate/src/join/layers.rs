@@ -9,6 +9,7 @@ use std::sync::Arc;
 use arrow::array::{
     Array, ArrayRef, AsArray, BinaryArray, BinaryBuilder, BooleanArray, Int64Array, UInt32Array,
 };
+use arrow::compute::concat;
 use datafusion::common::ScalarValue;
 use layout::{ColumnId, TableId};
 
@@ -20,6 +21,9 @@ use crate::{Comparison, Error, Expr, Job, Literal, Node, Op, Result, ValueType};
 
 /// Each is a scan of the log.
 pub(super) const MAX_BRANCHES: usize = 64;
+
+/// An expression is evaluated for so many rows at a time, since nothing weighs the values that it makes on the way.
+const ROWS_AT_ONCE: usize = 8192;
 
 pub(super) fn too_many_matches() -> Error {
     Error::Unsupported(format!(
@@ -45,13 +49,15 @@ impl Other {
         self.0[0].1.len()
     }
 
-    fn row_numbers(&self) -> ArrayRef {
-        Arc::new(Int64Array::from_iter_values(0..self.rows() as i64))
+    fn row_numbers(&self) -> Result<ArrayRef> {
+        checkpoint(self.rows() * size_of::<i64>())?;
+        Ok(Arc::new(Int64Array::from_iter_values(0..self.rows() as i64)))
     }
 
     /// Its columns, in the row that has this number.
     pub fn columns_at(&self, number: &Expr) -> Result<Vec<Expr>> {
-        let bounds = keys_of(&[self.row_numbers()], self.rows())?;
+        let bounds = keys_of(&[self.row_numbers()?], self.rows())?;
+        checkpoint(self.rows() * size_of::<u32>())?;
         let layer =
             Layer { index: Index { search: Search::Equal, bounds }, rows: (0..self.rows() as u32).collect() };
         self.0.iter().map(|(ty, values)| layer.lookup(vec![number.clone()], *ty, values)).collect()
@@ -59,15 +65,23 @@ impl Other {
 
     /// For an expression in which its columns come after `width` others.
     fn evaluate(&self, expr: &Expr, width: usize) -> Result<ArrayRef> {
-        if let Some(column) =
-            expr.unwidened().as_column().filter(|_| expr.ty.is_integer() && expr.unwidened().ty.is_integer())
-        {
+        let is_integer = expr.ty.is_integer() && expr.unwidened().ty.is_integer();
+        if let Some(column) = if is_integer { expr.unwidened() } else { expr }.as_column() {
             return Ok(self.0[usize::from(column.0) - width].1.clone());
         }
-        checkpoint(self.rows() * size_of::<i128>())?;
         let unread = std::iter::repeat_n(&self.0[0].1, width);
-        let columns: Vec<_> = unread.chain(self.0.iter().map(|(_, values)| values)).cloned().collect();
-        conform(&expr.evaluate(&columns, self.rows())?, expr.ty)
+        let (columns, mut bytes) = (unread.chain(self.0.iter().map(|(_, values)| values)), 0);
+        let part = |first: usize| {
+            let rows = ROWS_AT_ONCE.min(self.rows() - first);
+            let columns: Vec<_> = columns.clone().map(|column| column.slice(first, rows)).collect();
+            let part = conform(&expr.evaluate(&columns, rows)?, expr.ty)?;
+            let more = part.to_data().get_slice_memory_size()?;
+            bytes += more;
+            checkpoint(more).map(|()| part)
+        };
+        let parts = (0..self.rows().max(1)).step_by(ROWS_AT_ONCE).map(part).collect::<Result<Vec<_>>>()?;
+        checkpoint(bytes)?;
+        Ok(concat(&Vec::from_iter(parts.iter().map(AsRef::as_ref)))?)
     }
 }
 
@@ -163,7 +177,7 @@ impl Layers {
     }
 
     pub fn row_number(&self, layer: usize) -> Result<Expr> {
-        self.lookup(layer, ValueType::BigInt, &self.other.row_numbers())
+        self.lookup(layer, ValueType::BigInt, &self.other.row_numbers()?)
     }
 
     fn lookup(&self, layer: usize, ty: ValueType, values: &ArrayRef) -> Result<Expr> {

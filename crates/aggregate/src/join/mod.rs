@@ -192,6 +192,8 @@ async fn unmatched(
     for &row in matched.columns[0].as_primitive_opt::<Int64Type>().ok_or(Error::Mismatch)?.values() {
         *is_matched.get_mut(row as usize).ok_or(Error::Mismatch)? = true;
     }
+    // They are here twice while they are collected.
+    scatter.make_room(2 * size_of::<i64>() * is_matched.len().saturating_sub(matched.rows))?;
     let rows = (0..).zip(is_matched).filter(|&(_, is_matched)| !is_matched).map(|(row, _)| row);
     Ok(Branch {
         source: Source::Numbers(rows.collect()),

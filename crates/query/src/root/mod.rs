@@ -13,6 +13,7 @@ use catalog::{CellId, View};
 use flow::Claim;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use host::Account;
 use layout::{Digest, Snapshot, Table};
 use net::{Health, Meter, PeerId};
 use parking_lot::Mutex;
@@ -57,8 +58,7 @@ pub(crate) struct Root {
 }
 
 impl Root {
-    pub fn new(node: Arc<Node>, snapshot: Snapshot, options: Options) -> Arc<Root> {
-        let query = node.host.random();
+    pub fn new(node: Arc<Node>, query: u64, snapshot: Snapshot, options: Options) -> Arc<Root> {
         Arc::new_cyclic(|me| Root {
             me: me.clone(),
             tables: node.catalog.view(),
@@ -68,7 +68,7 @@ impl Root {
             options,
             began: Instant::now(),
             rounds: AtomicU32::new(0),
-            censuses: AtomicU32::new(u32::MAX),
+            censuses: AtomicU32::new(Account::of_root(query).round - 1),
             answered: Mutex::default(),
             report: Mutex::default(),
             aborted: Mutex::default(),
@@ -85,7 +85,8 @@ impl Root {
     /// peer holds permits, which that very work may need, so a round must end whether or not its asker polls it.
     async fn spawn_round(&self, job: &Job, ask: Option<&Ask>) -> Result<Gathered, Failure> {
         let (root, job, ask) = (self.me.upgrade().expect("it is borrowed"), job.clone(), ask.cloned());
-        let round = tokio::spawn(async move { root.round_of_retained(&job, ask.as_ref()).await });
+        let round = async move { root.round_of_retained(&job, ask.as_ref()).await };
+        let round = tokio::spawn(Account::of_root(self.query).scope(round));
         AbortOnDropHandle::new(round).await.unwrap_or_else(|error| match error.try_into_panic() {
             Ok(panic) => std::panic::resume_unwind(panic),
             Err(shutting_down) => Err(unable(shutting_down)),
@@ -243,8 +244,9 @@ impl Root {
             Failure::Data(error) => error,
             Failure::Dropped => self.abort(SqlError::UnknownTable(self.table_name(job)).into()),
             Failure::NoMeetingPlace => self.abort(QueryError::NoMeetingPlace),
+            // Another peer's want of memory would have become one of those below.
+            Failure::NoMemory => self.abort(SqlError::Aborted.into()),
             Failure::Busy
-            | Failure::NoMemory
             | Failure::Lengthy { .. }
             | Failure::NotBegun
             | Failure::Moved
@@ -311,6 +313,6 @@ impl Scatter for Root {
     }
 
     fn make_room(&self, bytes: usize) -> aggregate::Result<()> {
-        self.node.host.memory().try_room(bytes).map_err(|_| self.abort(QueryError::Overloaded))
+        self.node.host.memory().try_room(bytes).map_err(|_| self.abort(SqlError::Aborted.into()))
     }
 }
