@@ -51,8 +51,19 @@ impl Error {
     /// For logs and status, whose readers may not be allowed to read rows.
     pub fn without_values(&self) -> String {
         match self {
-            Self::Invalid(_) => "a function or a cast refused a value: run it as a query to see which".into(),
-            other => other.to_string(),
+            Self::Invalid(_) | Self::Unsupported(_) => {
+                "a function or a cast refused a value: run it as a query to see which".into()
+            }
+            // Each is named, so that whoever adds one with a text has to think of this.
+            Self::Overflow
+            | Self::DivisionByZero
+            | Self::TooLarge
+            | Self::NoRoom
+            | Self::Mismatch
+            | Self::Aborted
+            | Self::ManyRows
+            | Self::TooManyDigits
+            | Self::JoinTooLarge => self.to_string(),
         }
     }
 
