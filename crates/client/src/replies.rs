@@ -45,7 +45,7 @@ pub struct Table {
 }
 
 /// The times that a shorter retention has closed. An append with a row among them is refused.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct ClosedTimes {
     pub column: String,
     pub from_micros: i64,

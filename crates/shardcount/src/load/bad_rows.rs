@@ -1,4 +1,5 @@
 //! Sets the bad rows of CSV and NDJSON aside, as they were, in a file that can be corrected and loaded in its turn.
+//! Of Arrow and Parquet it takes only the rows with closed times, as an Arrow stream.
 //!
 //! Chunks are cut before their bad rows are taken out, so those move no other row into another chunk, and resuming stays
 //! exact. A resumed load reads its input from the start, and so writes the whole file anew.
@@ -8,8 +9,10 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use arrow::compute::{filter_record_batch, not};
+use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
-use front::body::{self, BodyError};
+use front::body::{self, BodyError, Place};
 use ring::digest::{self, Digest, SHA256};
 
 use super::check::Rules;
@@ -41,6 +44,9 @@ pub struct Sifted {
 
 /// It halves what fails, so a few bad rows among many cost little.
 pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
+    if chunk.format == body::Format::Arrow {
+        return sift_arrow(chunk, rules);
+    }
     let (header, records) = chunk.records()?;
     let (mut good, mut rows, mut untried) = (header.clone(), Vec::new(), vec![&records[..]]);
     let mut fitting = digest::Context::new(&SHA256);
@@ -67,7 +73,27 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
             }
         }
     }
+    if let Some((last, _)) = rows.last_mut().filter(|(last, _)| !last.ends_with(b"\n")) {
+        last.push(b'\n');
+    }
     Ok(Sifted { body: good.into(), digest: fitting.finish(), bad_rows: BadRows { header, rows } })
+}
+
+/// The header is a stream's schema, and each bad row is a batch.
+fn sift_arrow(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
+    let all = body::decode(chunk.format, &chunk.body, &rules.schema)?;
+    let (closed, flaw) = rules.closed(&all).context("no time is closed")?;
+    let start = || StreamWriter::try_new(Vec::new(), &all.schema());
+    let (mut good, mut bad, mut rows) = (start()?, start()?, Vec::new());
+    good.write(&filter_record_batch(&all, &not(&closed)?)?)?;
+    let header = std::mem::take(bad.get_mut());
+    for row in closed.values().set_indices() {
+        bad.write(&all.slice(row, 1))?;
+        let place = Place::Row(chunk.skipped + row + 1);
+        rows.push((std::mem::take(bad.get_mut()), format!("{}, {place}, {flaw}", chunk.file)));
+    }
+    let (body, digest) = (good.into_inner()?.into(), digest::digest(&SHA256, &chunk.body));
+    Ok(Sifted { body, digest, bad_rows: BadRows { header, rows } })
 }
 
 /// A file for each header, since a second header in one would be loaded as a row.
@@ -149,9 +175,6 @@ impl BadRowsFile {
         self.header = header;
         for (row, _) in rows {
             bytes.extend(row);
-            if !bytes.ends_with(b"\n") {
-                bytes.push(b'\n');
-            }
             self.rows += 1;
         }
         let written = self.file.write_all(&bytes).and_then(|()| self.file.sync_data());

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::datatypes::{Field, Schema, SchemaRef, TimestampMicrosecondType};
 use client::{ClosedTimes, TableColumn};
 use front::body::{self, BodyError, Place};
@@ -34,14 +34,20 @@ pub struct Rules {
 }
 
 impl Rules {
-    /// The first row that has a closed time, and its flaw.
-    pub fn first_closed(&self, rows: &RecordBatch) -> Option<(usize, String)> {
+    /// Which rows have closed times, and their flaw.
+    pub fn closed(&self, rows: &RecordBatch) -> Option<(BooleanArray, String)> {
         let ClosedTimes { column, from_micros, until_micros } = self.closed_times.as_ref()?;
         let times = rows.column_by_name(column)?.as_primitive_opt::<TimestampMicrosecondType>()?;
         let is_closed = |time| (*from_micros..*until_micros).contains(&time);
-        let row = times.iter().position(|time| time.is_some_and(is_closed))?;
         let flaw = "the time is before the table's retained_from, which a shorter retention has set";
-        Some((row, format!("column {column}: {flaw}")))
+        let closed = times.iter().map(|time| Some(time.is_some_and(is_closed)));
+        Some((closed.collect(), format!("column {column}: {flaw}")))
+    }
+
+    /// The first row that has a closed time, and its flaw.
+    pub fn first_closed(&self, rows: &RecordBatch) -> Option<(usize, String)> {
+        let (closed, flaw) = self.closed(rows)?;
+        Some((closed.values().set_indices().next()?, flaw))
     }
 }
 
@@ -53,16 +59,16 @@ pub fn schema(columns: Vec<TableColumn>) -> anyhow::Result<SchemaRef> {
     Ok(Arc::new(Schema::new(columns.into_iter().map(field).collect::<anyhow::Result<Vec<_>>>()?)))
 }
 
-/// With `set_aside`, a chunk of text loses its bad rows instead.
+/// With `set_aside`, a chunk of text loses its bad rows instead, and any chunk loses those with closed times.
 pub fn check(chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result<Checked> {
     match body::decode(chunk.format, &chunk.body, &rules.schema) {
         Ok(rows) => {
             let closed_row = match rules.first_closed(&rows) {
                 None => None,
+                Some(_) if set_aside => return without_bad_rows(chunk, rules),
                 Some((row, flaw)) if chunk.format == body::Format::Arrow => {
                     Some(format!("{}, {}, {flaw}", chunk.file, Place::Row(chunk.skipped + row + 1)))
                 }
-                Some(_) if set_aside => return without_bad_rows(chunk, rules),
                 Some(_) => sift(&chunk, rules)?.bad_rows.first_flaw(),
             };
             let (rows, digest) = (rows.num_rows() as u64, digest(&SHA256, &chunk.body));

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::pin::Pin;
 
 use anyhow::{Context, anyhow};
+use client::ClosedTimes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream, Peekable};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -27,10 +28,15 @@ pub struct Unchecked {
 }
 
 pub struct Chunks {
-    checked: BoxStream<'static, anyhow::Result<Checked>>,
+    checked: BoxStream<'static, anyhow::Result<Ahead>>,
+    /// As they were when the load began.
+    rules: Rules,
     pub bad_rows: Option<BadRowsFiles>,
     pub bar: ProgressBar,
 }
+
+/// A chunk as it was cut, and what the first rules made of it.
+pub struct Ahead(Chunk, Checked);
 
 impl Unchecked {
     pub fn read(files: Vec<(PathBuf, Format)>, batch_rows: usize) -> anyhow::Result<Self> {
@@ -61,26 +67,40 @@ impl Unchecked {
     }
 
     pub fn checked_against(self, rules: Rules, bad_rows: Option<BadRowsFiles>) -> Chunks {
-        let set_aside = bad_rows.is_some();
+        let (set_aside, first_rules) = (bad_rows.is_some(), rules.clone());
         let checks = stream::iter(self.headers).map(Ok).chain(self.chunks).map(move |chunk| {
             let rules = rules.clone();
             let checking = spawn_blocking(move || {
-                let has_rows = !chunk.as_ref().is_ok_and(Chunk::is_only_header);
-                check(chunk?, &rules, set_aside).map(|checked| has_rows.then_some(checked))
+                let chunk: Chunk = chunk?;
+                let checked = check(chunk.clone(), &rules, set_aside)?;
+                anyhow::Ok((!chunk.is_only_header()).then_some(Ahead(chunk, checked)))
             });
             async { checking.await? }
         });
         let checked = checks.buffered(CHECKED_AHEAD).filter_map(async |checked| checked.transpose());
-        Chunks { checked: checked.boxed(), bad_rows, bar: self.bar }
+        Chunks { checked: checked.boxed(), rules: first_rules, bad_rows, bar: self.bar }
     }
 }
 
 impl Chunks {
-    pub async fn next(&mut self) -> anyhow::Result<Option<Checked>> {
-        let Some(mut checked) = self.checked.next().await.transpose()? else { return Ok(None) };
+    pub async fn next(&mut self) -> anyhow::Result<Option<Ahead>> {
+        self.checked.next().await.transpose()
+    }
+
+    /// Checks a chunk again if the table's closed times are no longer the first, and sets its bad rows aside.
+    pub async fn settle(
+        &mut self,
+        ahead: Ahead,
+        closed_times: Option<ClosedTimes>,
+    ) -> anyhow::Result<Checked> {
+        let Ahead(chunk, mut checked) = ahead;
+        if closed_times != self.rules.closed_times {
+            let (rules, set_aside) = (Rules { closed_times, ..self.rules.clone() }, self.bad_rows.is_some());
+            checked = spawn_blocking(move || check(chunk, &rules, set_aside)).await??;
+        }
         if let (Some(rows), Some(file)) = (checked.bad_rows.take(), &mut self.bad_rows) {
             file.write(rows, |flaw| self.bar.suspend(|| eprintln!("Set aside: {}", printable(flaw))))?;
         }
-        Ok(Some(checked))
+        Ok(checked)
     }
 }

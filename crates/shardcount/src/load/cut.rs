@@ -48,6 +48,7 @@ impl Format {
     }
 }
 
+#[derive(Clone)]
 pub struct Chunk {
     pub format: body::Format,
     pub body: Bytes,

@@ -41,7 +41,8 @@ pub struct Args {
     /// If there is no such table, create one that fits the rows of the first append
     #[arg(long)]
     create: bool,
-    /// Write the lines of CSV or NDJSON that do not fit the table to this new file, and go on
+    /// Write the lines of CSV or NDJSON that do not fit the table to this new file, and go on. Of Arrow and Parquet it
+    /// takes only rows from before the table's retained_from, as Arrow
     #[arg(long, value_name = "FILE")]
     bad_rows: Option<PathBuf>,
     /// Finish the load of this name. The rows that it has stored, and --batch-rows, must be the same as then

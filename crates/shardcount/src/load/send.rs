@@ -12,7 +12,7 @@
 use std::collections::VecDeque;
 
 use anyhow::{Context, bail, ensure};
-use client::{Ack, Batch, Client, Failure};
+use client::{Ack, Batch, Client, ClosedTimes, Failure};
 use tokio::task::JoinHandle;
 
 use super::check::Checked;
@@ -66,9 +66,11 @@ impl Sender {
              give the same files and --batch-rows as then, edited only after those rows, and the same table",
             saved.chunks()
         );
+        let closed_times = self.check_table().await?;
         let (mut sender, mut unsure) = (self, Vec::new());
         for number in 0..saved.chunks() {
-            let Some(checked) = chunks.next().await.context(refusal.clone())? else { break };
+            let Some(ahead) = chunks.next().await.context(refusal.clone())? else { break };
+            let checked = chunks.settle(ahead, closed_times.clone()).await?;
             sender.mark = sender.mark.after(checked.digest)?;
             if number + PRODUCERS < saved.chunks() {
                 sender.tally.stored += checked.rows;
@@ -106,28 +108,29 @@ impl Sender {
         match outcome {
             Err(error) if says_gone(&error) => Err(Dropped(self.table.clone()).into()),
             Err(error) => Err(error),
-            Ok(()) => self.check_table().await,
+            Ok(()) => self.check_table().await.map(drop),
         }
     }
 
-    async fn check_table(&self) -> anyhow::Result<()> {
+    /// Gives its closed times, which may change while a load runs.
+    async fn check_table(&self) -> anyhow::Result<Option<ClosedTimes>> {
         match self.client.anywhere().table(&self.table).await {
-            Ok(table) if table.id == self.table_id => Ok(()),
+            Ok(table) if table.id == self.table_id => Ok(table.closed_times),
             Err(failure) if !is_unknown_table(&failure) => Err(failure.into()),
             _ => Err(Dropped(self.table.clone()).into()),
         }
     }
 
     async fn send_until_failure(&mut self, chunks: &mut Chunks) -> anyhow::Result<()> {
-        while let Some(checked) = chunks.next().await? {
-            if let Some(row) = checked.closed_row {
-                bail!("bad_rows: {row}; correct or delete that row");
-            }
+        while let Some(ahead) = chunks.next().await? {
             if self.in_flight.len() as u64 == PRODUCERS {
                 self.await_oldest().await?;
             }
+            let checked = chunks.settle(ahead, self.check_table().await?).await?;
+            if let Some(row) = checked.closed_row {
+                bail!("bad_rows: {row}; correct or delete that row");
+            }
             let number = self.mark.chunks();
-            self.check_table().await?;
             self.mark = self.mark.after(checked.digest)?;
             self.mark.save(&self.client, &self.table, &self.name).await?;
             self.send(number, checked);
@@ -148,7 +151,13 @@ impl Sender {
                 producer: &producer,
                 sequence: number,
             };
-            client.append(batch).await.0.context(start)
+            match client.append(batch).await.0 {
+                // It was checked, so the times were closed while it was on its way. The mark forbids editing it now.
+                Err(failure) if failure.code() == Some("bad_rows") => {
+                    Err(failure).context(format!("{start} was refused; to go on, resume with --bad-rows"))
+                }
+                reply => reply.context(start),
+            }
         });
         self.in_flight.push_back((append, rows));
         self.tally.in_doubt += rows;
