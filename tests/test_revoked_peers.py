@@ -1,8 +1,37 @@
 """A revoked peer stays out, and `revoke` does what it says."""
+import contextlib
+import functools
+import struct
+import time
+
+import pytest
+
 from cluster import eventually, refused
 from known_issues import open_bug
-from test_lesser_and_revoked import greets
+from test_lesser_and_revoked import greets, hello_from
 from test_lost_log import copy_logs, go_back_to, voters_of
+
+REQUEST, REPLY, REFUSALS = 0, 2, range(5, 9)  # kinds of frame, as in crates/net/src/frame.rs
+WITNESS_VALID = 30  # seconds, as in crates/net/src/witnesses.rs
+
+
+def serves(cluster, peer, stolen, scratch):
+    """Whether a peer tells one who has the stolen peer's files what it knows of the catalog."""
+    method = functools.reduce(lambda hash, byte: (hash ^ byte) * 0x01000193 % 2**32, b"catalog.survey", 0x811C9DC5)
+    with contextlib.suppress(OSError, struct.error), hello_from(cluster, peer, stolen, scratch) as link, link.makefile("rb") as heard:
+        link.sendall(struct.pack("<BHII", REQUEST, 4, 1, method))
+        heard.read(struct.unpack("5xB", heard.read(6))[0])
+        while True:
+            kind, length, _ = struct.unpack("<BHI", heard.read(7))
+            if kind == REPLY or kind in REFUSALS:
+                return kind == REPLY
+            heard.read(length)
+    return False
+
+
+def without_a_vote(cluster):
+    voters = voters_of(cluster)
+    return [peer for peer in cluster.healthy() if peer not in voters]
 
 
 def test_an_id_that_nobody_has_is_revoked_only_on_purpose(start_cluster):
@@ -29,13 +58,34 @@ def test_a_revocation_outlasts_a_recovery_that_gives_it_up(start_cluster, tmp_pa
     eventually(lambda: not greets(cluster, absent, stolen, tmp_path), "a peer that had missed the revocation to hear of it")
 
 
-@open_bug(53)
-def test_a_peer_that_was_down_during_a_revocation_refuses_before_it_has_caught_up(start_cluster, tmp_path):
-    cluster = start_cluster(peers=15)
-    stolen, absent, *_ = [peer for peer in range(15) if peer not in voters_of(cluster)]
-    cluster.kill(stolen, absent)
+@pytest.mark.parametrize("missed, empty", [(1, False), (1, True), (4, False), pytest.param(5, False, marks=open_bug(53, every_time=False))])
+def test_peers_that_were_down_during_a_revocation_refuse_before_they_have_caught_up(start_cluster, tmp_path, missed, empty):
+    cluster = start_cluster(peers=14 + missed)
+    stolen, *absent = without_a_vote(cluster)
+    eventually(lambda: serves(cluster, absent[0], stolen, tmp_path), "a call before the revocation")
+    cluster.kill(stolen, *absent)
     cluster.command("revoke", f"p{stolen}")
     with cluster.while_frozen(*cluster.healthy()):
-        cluster.restart(absent, wait=False)
-        eventually(lambda: refused(cluster.request, "/v1/ready", peer=absent), "the peer to start")
-        assert not greets(cluster, absent, stolen, tmp_path)
+        cluster.restart(*absent, empty=empty, wait=False)
+        for peer in absent:
+            eventually(lambda: refused(cluster.request, "/v1/ready", peer=peer), "the peer to start")
+        end = time.monotonic() + 8
+        while time.monotonic() < end:
+            assert not any(serves(cluster, peer, stolen, tmp_path) for peer in absent)
+            time.sleep(0.2)
+    eventually(lambda: cluster.ask("SELECT 1", peer=absent[0]), "the peer to catch up")
+    assert not serves(cluster, absent[0], stolen, tmp_path)
+
+
+def test_a_peer_that_is_cut_off_from_before_a_revocation_refuses_within_half_a_minute(start_cluster, tmp_path):
+    cluster = start_cluster(peers=15)
+    stolen, absent = without_a_vote(cluster)
+    cluster.kill(stolen)
+    cluster.freeze(absent)
+    lapse = time.monotonic() + WITNESS_VALID
+    time.sleep(5)  # Until then its last question for news is open, and the answer would tell of the revocation.
+    cluster.command("revoke", f"p{stolen}")
+    cluster.kill(*cluster.healthy())
+    time.sleep(max(0, lapse - time.monotonic()))
+    cluster.thaw(absent)
+    assert not serves(cluster, absent, stolen, tmp_path)

@@ -3,6 +3,7 @@
 //! Every peer has all of this, and any peer may be stolen. So it holds no secret: only fingerprints of them,
 //! and what is sealed under them.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
@@ -81,8 +82,8 @@ pub enum AccessChange {
         ticket: Fingerprint,
         invitation: Invitation,
         now: u64,
-        /// The first id after those of its peers.
-        next_peer: u32,
+        /// The ids of its peers. It is refused unless they are above those of every earlier one.
+        peers: Range<u32>,
     },
     /// Succeeds once.
     Redeem {
@@ -179,6 +180,11 @@ impl Access {
                 (!others.any(|(_, role)| role == Role::Admin)).then_some(Refusal::LastAdministrator)
             }
             AccessChange::RevokePeer(_) => None,
+            AccessChange::Invite { peers, .. }
+                if peers.start < self.next_peer || self.revoked().any(|peer| peers.contains(&peer.0)) =>
+            {
+                Some(Refusal::NameTaken)
+            }
             AccessChange::Invite { invitation, now, .. } => {
                 let open =
                     || self.invitations.values().filter(|open| *now < open.expires).chain([invitation]);
@@ -203,8 +209,8 @@ impl Access {
                     self.tokens.clone().into_iter().filter(|(_, (other, ..))| *other != name).collect();
             }
             AccessChange::RevokePeer(peer) => drop(self.revoked.insert(peer)),
-            AccessChange::Invite { ticket, invitation, now, next_peer } => {
-                self.next_peer = self.next_peer.max(next_peer);
+            AccessChange::Invite { ticket, invitation, now, peers } => {
+                self.next_peer = self.next_peer.max(peers.end);
                 let open = self.invitations.clone().into_iter().filter(|(_, open)| now < open.expires);
                 self.invitations = open.chain([(ticket, invitation)]).collect();
             }

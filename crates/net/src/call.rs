@@ -36,7 +36,9 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
 pub enum NetError {
     #[error("{0} cannot be reached")]
     Unreachable(PeerId),
-    #[error("{0} does not serve this request: it is still starting, or runs another version")]
+    #[error(
+        "{0} does not serve this request: it is still starting, reaches too few peers, or runs another version"
+    )]
     NotServed(PeerId),
     #[error("the connection to {0} was lost before the reply")]
     Lost(PeerId),
@@ -165,6 +167,9 @@ impl Net {
             let handler = handler.downcast::<Typed<R>>().map_err(|_| NetError::NotServed(peer))?;
             return Ok(handler.0(peer, request).await);
         }
+        if !self.may_exchange(peer, R::NAME).await {
+            return Err(NetError::Unreachable(peer));
+        }
         let message = encode(&Method::of::<R>().0, &request, &request.shared())
             .map_err(|refusal| NetError::refused(peer, refusal))?;
         drop(request);
@@ -174,13 +179,21 @@ impl Net {
         count(sent);
         let payload = reply.await?;
         count(payload.len());
+        // This process may have been paused for long meanwhile.
+        if !self.may_exchange(peer, R::NAME).await {
+            return Err(NetError::Lost(peer));
+        }
         self.decode(peer, R::NAME, true, payload).await.ok_or(NetError::Garbled(peer))
     }
 
     /// The work that a request's bytes ask for.
     pub(crate) async fn dispatch(self, from: PeerId, message: Payload) -> Outcome {
         let method = message.start().first_chunk().ok_or(Refusal::Garbled)?;
-        self.handler(Method(*method)).ok_or(Refusal::NotServed)?.handle(self, from, message).await
+        let handler = self.handler(Method(*method)).ok_or(Refusal::NotServed)?;
+        if !self.may_exchange(from, handler.name()).await {
+            return Err(Refusal::NotServed);
+        }
+        handler.handle(self, from, message).await
     }
 
     fn handler(&self, method: Method) -> Option<Arc<dyn Handler>> {

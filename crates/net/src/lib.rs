@@ -3,7 +3,7 @@
 //! Two peers that talk share one connection, made on first use and closed when idle. A call is never sent
 //! twice and has no timeout: the caller knows best when to give up, and hedges on [`Net::stalled`]. Calls are
 //! not ordered. This crate knows nothing of what the requests mean, nor of who belongs to the cluster beyond
-//! whose certificate is valid.
+//! whose certificate is valid, and who has been revoked.
 
 mod backlog;
 mod batches;
@@ -19,8 +19,9 @@ mod outbox;
 mod payload;
 mod read_ahead;
 mod twin;
+mod witnesses;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
 use std::io;
 use std::sync::Arc;
@@ -75,6 +76,8 @@ struct Shared {
     links: RwLock<BTreeMap<PeerId, Arc<link::Link>>>,
     /// The addresses of those that have no link yet, which in a large cluster is nearly all.
     strangers: Mutex<BTreeMap<PeerId, Box<str>>>,
+    revoked: Mutex<BTreeSet<PeerId>>,
+    witnesses: witnesses::Witnesses,
     dials: Semaphore,
     handlers: RwLock<BTreeMap<frame::Method, Arc<dyn call::Handler>>>,
     observer: RwLock<Option<call::Observer>>,
@@ -104,6 +107,8 @@ impl Net {
             tls,
             links: RwLock::default(),
             strangers: Mutex::default(),
+            revoked: Mutex::default(),
+            witnesses: Default::default(),
             dials: Semaphore::new(handshake::DIALS_AT_ONCE),
             handlers: RwLock::default(),
             observer: RwLock::default(),

@@ -98,8 +98,26 @@ impl Net {
         state.stated.clone().filter(|_| state.is_connected())
     }
 
+    /// Like [`Self::learn`], for hearsay: an address that is known already is still tried too.
+    pub(crate) fn suggest(&self, peer: PeerId, address: String) {
+        let link = self.link(peer);
+        let mut state = link.state.lock();
+        match &state.address {
+            None => state.address = Some(address),
+            Some(known) if *known != address && state.former.is_none() => state.former = Some(address),
+            Some(_) => {}
+        }
+    }
+
+    /// All who are connected now, and where they say that they are.
+    pub(crate) fn connected(&self) -> Vec<(PeerId, String)> {
+        let peers = Vec::from_iter(self.0.links.read().keys().copied());
+        peers.into_iter().filter_map(|peer| Some((peer, self.connected_at(peer)?))).collect()
+    }
+
     /// Cuts `peer` off for as long as this process lives, whatever certificate it shows.
     pub fn revoke(&self, peer: PeerId) {
+        self.0.revoked.lock().insert(peer);
         let link = self.link(peer);
         let mut state = link.state.lock();
         (state.revoked, state.is_down) = (true, true);

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
 use catalog::{Access, AccessChange, Command, Fingerprint, Invitation, Outcome, Refusal, Role, View};
@@ -22,6 +23,10 @@ const MAX_NAME_BYTES: usize = 64;
 /// How long an unknown secret may wait for a view that knows it.
 const CATCH_UP: Duration = Duration::from_secs(3);
 const REVOKE_AGAIN: Duration = Duration::from_secs(1);
+/// How long a witness may be silent before another is asked.
+const WITNESS_GRACE: Duration = Duration::from_millis(250);
+/// So many peers that start together make the seeds slower by that much again.
+const CROWD: u32 = 256;
 const REVOKED_FILE: &str = "revoked-v1";
 const MAX_REVOKED_BYTES: u64 = 4 << 20;
 
@@ -174,12 +179,12 @@ impl Peer {
         ticket: Fingerprint,
         sealed: &str,
         lifetime: Duration,
-        next_peer: u32,
+        peers: Range<u32>,
     ) -> Result<(), Error> {
         let now = self.seconds();
         let invitation =
             Invitation { expires: now.saturating_add(lifetime.as_secs()), sealed: sealed.into() };
-        self.change_access(permit, AccessChange::Invite { ticket, invitation, now, next_peer }).await
+        self.change_access(permit, AccessChange::Invite { ticket, invitation, now, peers }).await
     }
 
     /// The first id above those of all members, and of all who were ever invited or removed.
@@ -215,6 +220,24 @@ impl Peer {
             }
             (snapshot, _) => Ok(self.0.catalog.view_at(snapshot, None).await.map(drop)?),
         }
+    }
+
+    /// The witnesses are the next peers of its cell, on other machines if there are any. Until it has a view they are its
+    /// seeds and the voters on its disk.
+    pub(crate) fn start_asking_witnesses(&self) {
+        let peer = self.clone();
+        let known = move || {
+            let (view, me) = (peer.0.catalog.view(), &peer.0.config);
+            let mut fellows = Vec::from_iter(view.peers_of(view.cell()));
+            fellows.sort_by_key(|it| (!it.up, it.domain == me.domain, it.id.0.wrapping_sub(me.id.0)));
+            let mut others = Vec::from_iter(me.seeds.iter().map(|&(seed, _)| seed));
+            others.extend(peer.0.catalog.voters());
+            let own = me.id.0 as usize % others.len().max(1);
+            others.rotate_left(own);
+            let crowds = if fellows.is_empty() { me.settings.catalog.expected_peers / CROWD } else { 0 };
+            (fellows.iter().map(|it| it.id).chain(others).collect(), WITNESS_GRACE * (crowds + 1))
+        };
+        tokio::spawn(host::vital(self.0.net.clone().keep_asking_witnesses(known)));
     }
 
     /// Notes revoked peers on disk, so that a restart opens no door before the view is back. `known` is what the disk has.

@@ -78,6 +78,7 @@ impl Peer {
         let revoked = access::read_revoked(&host).await;
         let net = Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await?;
         revoked.iter().for_each(|&peer| net.revoke(peer));
+        net.require_witnesses();
         let writer = append::Writer::new(net.clone(), &store);
         let cell = upkeep::cell_of_most(&store.stripes());
         let catalog = catalog::Config { domain, cell, seeds, settings: settings.catalog };
@@ -102,6 +103,7 @@ impl Peer {
             forgotten_slots: Default::default(),
             metrics: metrics::Metrics::default(),
         }));
+        peer.start_asking_witnesses();
         peer.serve_pieces();
         peer.serve_status();
         peer.serve_kills();

@@ -26,6 +26,8 @@ use crate::supervisor::{Supervisor, placed};
 const PREFIX: &str = "join1";
 /// How many peers' addresses a token carries, in case some are down.
 const CONTACTS: usize = 5;
+/// `invite` takes other ids so many times.
+const MOST_REFUSALS: u32 = 16;
 const MAX_FILES_BYTES: usize = 16 << 20;
 const BRIEF: Policy = Policy { retry_for: Duration::from_secs(10), ..Policy::RELAXED };
 
@@ -92,22 +94,33 @@ pub fn invite(args: InviteArgs) -> anyhow::Result<()> {
     let domain = args.domain.unwrap_or_else(|| args.machine.to_string());
     let sites = Site::several(args.machine, args.first_port, args.peers, &domain)?;
     let client = || cluster.client().anywhere();
-    let next_peer = block_on(async { Ok(client().with(BRIEF).next_peer().await?) })?;
-    let living = block_on(async { living_peers(&client()).await })?;
     let dir = ConfigDir(args.dir.join("config"));
-    let ids = dir.take_ids(sites.len(), next_peer)?;
-    let mut files = dir.issue(&ids, &sites)?;
-    // The founders may all have been retired, and nobody calls a peer that has yet to join.
-    for file in &mut files {
-        file.peer.seeds = living.sample(&mut rand::rng(), SEEDS).cloned().collect();
-    }
-
+    let next_peer = || block_on(async { Ok(client().with(BRIEF).next_peer().await?) });
+    let (mut first_free, mut refusals) = (next_peer()?, 0);
+    let living = block_on(async { living_peers(&client()).await })?;
     let secret = Secret(BASE64.encode(rand::random::<[u8; 24]>()));
-    let ticket = peer::fingerprint(&secret.ticket());
-    let (sealed, next_peer) = (secret.seal(&files)?, ids.last().map(|last| last.0 + 1));
-    let offer =
-        json!({"ticket": ticket, "sealed": sealed, "seconds": args.expires_in, "next_peer": next_peer});
-    block_on(async { Ok(client().post_once("/v1/invitations", &offer).await?) })?;
+    let files = loop {
+        let ids = dir.take_ids(sites.len(), first_free)?;
+        let mut files = dir.issue(&ids, &sites)?;
+        // The founders may all have been retired, and nobody calls a peer that has yet to join.
+        for file in &mut files {
+            file.peer.seeds = living.sample(&mut rand::rng(), SEEDS).cloned().collect();
+        }
+        let offer = json!({
+            "ticket": peer::fingerprint(&secret.ticket()),
+            "sealed": secret.seal(&files)?,
+            "seconds": args.expires_in,
+            "first_peer": ids.first(),
+            "next_peer": ids.last().map(|last| last.0 + 1),
+        });
+        match block_on(async { Ok(client().post_once("/v1/invitations", &offer).await) })? {
+            // Another `invite` has come first, or one of the ids is revoked. These files never leave this process.
+            Err(failure) if failure.code() == Some("bad_request") && refusals < MOST_REFUSALS => {
+                (first_free, refusals) = (next_peer()?, refusals + 1);
+            }
+            reply => break reply.map(|_| files)?,
+        }
+    };
     cluster.peers.shuffle(&mut rand::rng());
     cluster.peers.sort_by_cached_key(|peer| living.iter().all(|(id, _)| id.to_string() != peer.id));
     let contacts = cluster.peers.iter().take(CONTACTS).map(|peer| &peer.http).join(",");

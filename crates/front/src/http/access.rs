@@ -74,11 +74,11 @@ async fn invite(State(front): State<Arc<Front>>, Bearer(permit): Bearer, body: B
         ticket: Fingerprint,
         sealed: String,
         seconds: u64,
-        #[serde(default)]
+        first_peer: u32,
         next_peer: u32,
     }
-    let Offer { ticket, sealed, seconds, next_peer } = read(&front, permit, body).await?;
-    front.peer.invite(permit, ticket, &sealed, Duration::from_secs(seconds), next_peer).await?;
+    let Offer { ticket, sealed, seconds, first_peer, next_peer } = read(&front, permit, body).await?;
+    front.peer.invite(permit, ticket, &sealed, Duration::from_secs(seconds), first_peer..next_peer).await?;
     Ok(Json(json!({})))
 }
 

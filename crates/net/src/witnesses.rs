@@ -1,0 +1,222 @@
+//! Whom a peer may deal with, although it cannot be sure that it has heard of every revocation.
+//!
+//! One that was down or cut off, or has an old disk, does not know that it missed one, and the stolen peer could be the very
+//! one that brings it up to date. So it keeps asking a few *witnesses* whom they have cut off. It calls a peer, and takes that
+//! one's calls, only while four others have lately left it off their lists. Nobody is cut off for good on a witness's word, so a
+//! thief gains nothing by accusing others.
+//!
+//! Left out: four witnesses that have all missed the revocation too, or are stolen themselves.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::{Net, PeerId, Request};
+
+/// With the asker, that is one more than may be out at a time.
+const NEEDED: usize = 4;
+/// For how long a witness's word counts. It runs from the asking, so a reply that has lain in a paused process is worth nothing.
+const VALID: Duration = Duration::from_secs(30);
+const RENEW_EVERY: Duration = Duration::from_secs(10);
+/// A call waits so long for witnesses, as after a start or a pause.
+const HOLD: Duration = Duration::from_secs(1);
+/// For a witness that answers pings.
+const ASK_LIMIT: Duration = Duration::from_secs(2);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const REFERRALS: usize = 16;
+
+/// The one request that is sent to anybody, and taken from anybody, who is not known to be revoked.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WhoIsRevoked {
+    /// Whether the asker knows too few peers that answer.
+    wants_referrals: bool,
+}
+
+impl Request for WhoIsRevoked {
+    /// The revoked, and some peers that the witness is connected to.
+    type Reply = (BTreeSet<PeerId>, Vec<(PeerId, String)>);
+    const NAME: &'static str = "net.who_is_revoked";
+}
+
+/// Each witness's list of the revoked, and when it was asked.
+#[derive(Default)]
+struct Lists(BTreeMap<PeerId, (Instant, BTreeSet<PeerId>)>);
+
+impl Lists {
+    fn since(
+        &self,
+        is_recent: impl Fn(Instant) -> bool,
+    ) -> impl Iterator<Item = (PeerId, &BTreeSet<PeerId>)> {
+        self.0.iter().filter(move |(_, (asked, _))| is_recent(*asked)).map(|(&peer, (_, list))| (peer, list))
+    }
+
+    fn clear(&self, peer: PeerId, now: Instant) -> bool {
+        let others = self.since(|asked| now < asked + VALID).filter(|&(witness, _)| witness != peer);
+        let (mut against, mut all) = (0, 0);
+        for (_, list) in others {
+            (against, all) = (against + usize::from(list.contains(&peer)), all + 1);
+        }
+        all - against >= NEEDED.max(against + 1)
+    }
+
+    /// How many more to ask. One is spare, since none speaks for itself. If they disagree, four of any seven are on one side.
+    fn lacking(&self, is_recent: impl Fn(Instant) -> bool) -> usize {
+        let lists = Vec::from_iter(self.since(is_recent).map(|(_, list)| list));
+        let agree = lists.iter().all(|&list| list == lists[0]);
+        if agree { NEEDED + 1 } else { 2 * NEEDED }.saturating_sub(lists.len())
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Witnesses {
+    /// `None` while this peer deals with all who have a certificate.
+    heard: Mutex<Option<Heard>>,
+    changed: Notify,
+}
+
+#[derive(Default)]
+struct Heard {
+    lists: Lists,
+    /// Since when too few have answered. No call waits for them then.
+    in_vain: Option<Instant>,
+}
+
+impl Witnesses {
+    fn with<T>(&self, work: impl FnOnce(&mut Heard) -> T) -> T {
+        work(self.heard.lock().get_or_insert_default())
+    }
+
+    /// `None` if more witnesses are about to answer.
+    fn verdict(&self, peer: PeerId) -> Option<bool> {
+        let (heard, now) = (self.heard.lock(), Instant::now());
+        match &*heard {
+            Some(Heard { lists, in_vain }) if !lists.clear(peer, now) => {
+                (in_vain.is_some() || lists.lacking(|asked| now < asked + VALID) == 0).then_some(false)
+            }
+            _ => Some(true),
+        }
+    }
+}
+
+impl Net {
+    /// From now on this peer is a witness, and deals only with those that [`Net::keep_asking_witnesses`] clears. It must
+    /// have been told of the revocations on its disk.
+    pub fn require_witnesses(&self) {
+        self.0.witnesses.with(|_| ());
+        let net = self.clone();
+        self.serve(move |asker, WhoIsRevoked { wants_referrals }| {
+            let mut referrals = if wants_referrals { net.connected() } else { Vec::new() };
+            referrals.sort_by_key(|(peer, _)| peer.0.wrapping_sub(asker.0).wrapping_sub(1));
+            referrals.truncate(REFERRALS);
+            std::future::ready((net.0.revoked.lock().clone(), referrals))
+        });
+    }
+
+    /// `known` gives the peers to ask, the best first, and for how long one may be silent before the next is asked.
+    pub async fn keep_asking_witnesses(self, known: impl Fn() -> (Vec<PeerId>, Duration)) {
+        let mut referred = Vec::new();
+        loop {
+            let (began, (mut peers, grace)) = (Instant::now(), known());
+            peers.sort_by_cached_key(|&peer| self.is_down(peer) || self.unanswered(peer) > grace);
+            // These come last, or a thief with several peers could choose the witnesses.
+            peers.append(&mut referred);
+            peers.extend(self.connected().into_iter().map(|(peer, _)| peer));
+            referred = self.ask_witnesses(peers, grace, began).await;
+            let in_vain = self.0.witnesses.with(|Heard { lists, in_vain }| {
+                lists.0.retain(|_, (asked, _)| asked.elapsed() < VALID);
+                *in_vain = (lists.lacking(|asked| asked >= began) > 0).then(|| in_vain.unwrap_or(began));
+                *in_vain
+            });
+            self.0.witnesses.changed.notify_waiters();
+            match in_vain {
+                Some(since) => sleep((since.elapsed() / 8).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await,
+                None => sleep_until(began + RENEW_EVERY).await,
+            }
+        }
+    }
+
+    /// Asks `peers` in turn until enough have answered. Returns those that they referred to.
+    async fn ask_witnesses(&self, peers: Vec<PeerId>, grace: Duration, began: Instant) -> Vec<PeerId> {
+        let (witnesses, mut seen) = (&self.0.witnesses, BTreeSet::from([self.me()]));
+        let wants_referrals = witnesses.with(|heard| heard.in_vain.is_some());
+        let ask = |peer| async move {
+            let call = self.within(ASK_LIMIT.max(grace), self.call(peer, WhoIsRevoked { wants_referrals }));
+            tokio::select! {
+                biased;
+                reply = call => Some((peer, reply?.ok()?)),
+                () = self.stays_silent(peer, grace.max(self.timeout() * 4)) => None,
+            }
+        };
+        let mut peers = peers.into_iter().filter(|&peer| seen.insert(peer));
+        let (mut calls, mut referred) = (FuturesUnordered::new(), Vec::new());
+        loop {
+            let lacking = witnesses.with(|heard| heard.lists.lacking(|asked| asked >= began));
+            calls.extend(peers.by_ref().take(lacking.saturating_sub(calls.len())).map(ask));
+            let Some(reply) = calls.next().await else { return referred };
+            let Some((witness, (revoked, referrals))) = reply else { continue };
+            witnesses.with(|heard| heard.lists.0.insert(witness, (began, revoked)));
+            witnesses.changed.notify_waiters();
+            for (peer, address) in referrals.into_iter().take(REFERRALS).filter(|it| it.0 != self.me()) {
+                self.suggest(peer, address);
+                referred.push(peer);
+            }
+        }
+    }
+
+    /// Whether the request of this name may pass between this peer and `peer`.
+    pub(crate) async fn may_exchange(&self, peer: PeerId, name: &str) -> bool {
+        let witnesses = &self.0.witnesses;
+        if let Some(verdict) = if name == WhoIsRevoked::NAME { Some(true) } else { witnesses.verdict(peer) } {
+            return verdict;
+        }
+        let wait = async {
+            loop {
+                let changed = witnesses.changed.notified();
+                match witnesses.verdict(peer) {
+                    Some(verdict) => return verdict,
+                    None => changed.await,
+                }
+            }
+        };
+        // Boxed, since every call would be the larger for it.
+        Box::pin(self.within(HOLD, wait)).await == Some(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const THIEF: PeerId = PeerId(0);
+
+    /// The lists of peers 0, 1, ...
+    fn lists(asked: Instant, lists: &[&[u32]]) -> Lists {
+        let heard = lists.iter().map(|list| (asked, list.iter().copied().map(PeerId).collect()));
+        Lists((0..).map(PeerId).zip(heard).collect())
+    }
+
+    #[test]
+    fn a_thief_and_three_who_missed_its_revocation_do_not_clear_it() {
+        let now = Instant::now();
+        assert!(!lists(now, &[&[], &[], &[], &[]]).clear(THIEF, now));
+        assert!(!lists(now, &[&[], &[], &[], &[], &[0]]).clear(THIEF, now));
+        assert!(lists(now, &[&[], &[], &[], &[], &[]]).clear(THIEF, now));
+        assert!(!lists(now, &[&[], &[], &[], &[], &[]]).clear(THIEF, now + VALID));
+    }
+
+    #[test]
+    fn three_thieves_who_accuse_everyone_shut_nobody_out() {
+        let (now, all, thieves): (_, &[u32], &[u32]) = (Instant::now(), &[3, 4, 5, 6, 7, 8], &[0, 1, 2]);
+        let heard = [all, all, all, thieves, thieves, thieves, thieves, thieves];
+        assert_eq!([5, 8].map(|count| lists(now, &heard[..count]).lacking(|_| true)), [3, 0]);
+        let cleared = (0..9).filter(|&peer| lists(now, &heard).clear(PeerId(peer), now));
+        assert_eq!(Vec::from_iter(cleared), all);
+    }
+}
