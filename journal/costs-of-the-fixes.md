@@ -37,6 +37,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [46](bugs/46-many-aggregates-fill-members.md), [47](bugs/47-short-statements-fill-their-root.md), [48](bugs/48-work-after-the-timeout.md) | Statements and plans are weighed | Large statements that come together may get `overloaded` | 1,664 items in a list, about 140,000 values under `IN`, about a million rows in some windows, and [more](../docs/sql.md#what-is-refused) | |
 | [51](bugs/51-large-sorts-refuse-each-other.md) | Large sorts take turns | One may wait 15 s, and still be refused | | |
 | [53](bugs/53-revoked-peer-gets-in.md), [54](bugs/54-revoked-token-lingers.md) | Revocations hold | While the catalog is down, statements cannot be listed or killed, and cursors not fetched | `revoke` of an id that is not listed needs `--unlisted` | |
+| [53](bugs/53-revoked-peer-gets-in.md) | A peer asks witnesses who is revoked | Five small calls by each peer every 10 s, and up to five more handshakes at its start. After a cut of over 30 s it is back about a second later | A peer must reach five others to deal with any | wire |
 | [55](bugs/55-stored-values-leak.md) | Stored values stay private | | A backup must run as the peer's user, or as root | |
 | [56](bugs/56-blind-leads.md), [72](bugs/72-meeting-places.md) | No lead is blind to a measure | With all fit leads out, a task takes two more hops, and its relay's memory | | wire |
 | [57](bugs/57-a-record-on-one-disk.md) | Fewer ways to gather records | | No rollup may name every column, nor a `GROUP BY` under casts that lose nothing | A new table's families are ordered differently |
@@ -46,6 +47,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [70](bugs/70-flapping-holders.md) | A peer that stalls twice stays out for the round | Its columns are rebuilt for the rest of that round, also after false alarms | | |
 | [74](bugs/74-feed-after-a-pause.md) | The history of changes is bounded | A peer that is over 16 MiB behind fetches a whole view | | |
 | [78](bugs/78-documented-statements-refused.md), [79](bugs/79-retained-snapshot-refused.md) | Documented statements and retained snapshots are answered | | | wire, catalog |
+| [77](bugs/77-restored-plan.md) | The catalog refuses ids that are taken | An `invite` that loses a race takes other ids, which leaves gaps | | wire, catalog |
 | [83](bugs/83-fetching-ahead.md) | Nothing is fetched ahead | With stragglers, median waits were 1.2 to 2 times as long in one earlier comparison on 140 machines, and 16 of 800 queries were refused, where none had been | | wire |
 | [120](bugs/120-too-large-for-its-root.md) | A join that cannot fit is told so | A busy peer may say `too_large` to a join of millions of very short keys that would fit at rest | | |
 | [147](bugs/147-relay-from-outside-the-group.md) | A relay from outside the group gets a step last | Such a step may wait for a slow peer | | |

@@ -23,3 +23,4 @@ in the catalog, and the scenario `shared-names`.
 **Attacked.** The same 1,003 rows with NULLs were retried under a new token in 17 forms of CSV, Arrow and Parquet (sliced, in small batches, as views and dictionaries, in another order of
 columns). Each got the first reply, and nine near misses got `stale_sequence`. The digest is of rows that the peer has built itself, so a body's buffers cannot matter. The same
 rows in another order are other rows.
+Two tokens also raced for each of 200 new names, at different peers. One won each time, the other got `forbidden`, and just the winners' rows were stored.

@@ -11,4 +11,5 @@ A name with that character is now `bad_request`. That also refuses a name in whi
 
 **Tests.** `test_producer_names.py`, and the last of `test_body_values.py`.
 
-**Attacked.** Read only. Nothing found.
+**Attacked.** 39 names went over a raw socket: bytes that are not UTF-8, raw and escaped, overlong forms, surrogates, NUL, two forms of one letter, blanks, and 200 and 201 bytes.
+So did sequences around 2^53 and 2^64. Each was refused or had its own rows stored, but for spellings that a URL makes one name: `y+z` and `y%20z`, `%` and `%25`, and whatever follows a `#`.

@@ -16,4 +16,6 @@ still arrive later, as any request over HTTP may.
 
 **Tests.** `test_sql_command.py::test_a_drop_that_was_answered_...`, and the tests of DDL in `crates/client/src/tests.rs`.
 
-**Attacked.** Read only, with the race's timers and the places that give `overloaded`. Nothing found, but that DDL which an administrator kills is not called an unknown outcome.
+**Attacked.** A proxy passed DDL on, and then reset the connection, cut the reply short, or fell silent for 7 s, with two more peers to turn to. The statement went out once each
+time, and a lost reply was called an unknown outcome. Eight changes that begin like a query (`EXPLAIN ANALYZE DROP`, `WITH ... DELETE`, `SELECT INTO`) are all refused by a peer.
+Read only: DDL that an administrator kills is not called an unknown outcome.

@@ -14,4 +14,5 @@ comment, and a carriage return did not end a `--` comment. What is left open now
 
 **Tests.** The two tests of comments in `test_sql_command.py`, and those of `crates/script`.
 
-**Attacked.** Read only, against PostgreSQL's rules for strings and comments. Nothing found in what a peer accepts as one string.
+**Attacked.** 30,000 random statements had `;SELECT 777;` among quotes, string prefixes, dollar tags, comments, operators and odd blanks. A peer took 4,072 of them as one statement
+over HTTP. All of those then went through the cutter, on the PostgreSQL port, and none was cut.

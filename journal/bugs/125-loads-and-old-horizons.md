@@ -13,7 +13,11 @@ So the load's mark also covers the rows that were set aside for their times, and
 **Cost.** The description has another field. If the closed times have changed in between, a resumed load counts the earlier run's rows, and sets them aside, by the new ones.
 Only rows behind the horizon, which no query sees, are affected.
 
-**Limit.** A load reads the description once. If the retention is lengthened while it runs, it still learns of such a row from the refusal. A load of CSV or NDJSON can then be
-resumed with `--bad-rows`. One of Arrow or Parquet cannot, as those have no `--bad-rows`.
+**While a load runs.** It reads the description before each append anyway, and checks the chunk again if the closed times have changed. That leaves the appends that are on their way
+at that moment. If one of those is refused, the load says to resume with `--bad-rows`, which now also sets such rows of Arrow and Parquet aside, as an Arrow stream.
+After such a change each chunk is checked twice.
 
-**Tests.** The three tests of loads in `test_horizon.py`.
+**Tests.** The five tests of loads in `test_horizon.py`.
+
+**Attacked.** With the fix taken out, the first two fail. The third, of times that were closed before a resumption, passes: it guards against the fix's own risk. A retention that was lifted under a
+load from a pipe left later rows stored, and a load of Parquet could never be finished. Both are mended, as above, and have the last two tests. A load of Parquet that had been refused with later rows stored was resumed to the exact count.

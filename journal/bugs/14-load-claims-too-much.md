@@ -19,3 +19,5 @@ marker, so one that is cut exactly between two batches is a whole stream, as CSV
 **Tests.** `test_load_losses.py`.
 
 **Attacked.** Two Parquet files in one, laid out alike, were taken for the first, by `load` and over HTTP. They are now refused (`test_body_values.py::test_two_parquet_files_...`).
+21 odd files (bare carriage returns, open quotes, gzip of several members or with junk after it, UTF-16, JSON that is not one object a line) were loaded whole, row by row, and with
+`--bad-rows`. Each load failed, or had every record stored or set aside. A line with a quote after a bare carriage return is set aside up to its newline, and what follows is read as rows.

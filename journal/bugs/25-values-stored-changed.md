@@ -12,3 +12,4 @@ Both ways in now open Parquet with `body::parquet::open`, which asks for microse
 **Tests.** The first three of `test_body_values.py`.
 
 **Attacked.** Times of 96 bits in the year 9999, with a zone, another unit or a dictionary in Arrow's schema. All were stored exactly, but for the dictionary, which is refused as damaged.
+45 more values at the edges of their types went in as Arrow and Parquet, or as CSV and NDJSON. Each was refused, or stored as [http.md](../../docs/http.md) says. A leap second is the next minute's first.

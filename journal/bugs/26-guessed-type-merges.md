@@ -15,3 +15,4 @@ Otherwise it is `VARCHAR`.
 
 **Attacked.** Ten pairs of near values. Only spellings of one value merge (`0` and `-0`, and in JSON `0.1` and `0.10000000000000001`), and times within one microsecond. Unquoted numbers of JSON
 that a double would round get a `VARCHAR`, which refuses them, so such a table must be made by hand.
+Of 17 more sets, only `true` and `TRUE`, and spellings of one instant, merge. A quoted empty string among integers does not make the column text, so that load fails.

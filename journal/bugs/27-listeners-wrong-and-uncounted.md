@@ -22,4 +22,5 @@ A flow that names no sampler and comes before its exporter's first announcement 
 **Tests.** `test_listener_losses.py`, and four in `collector/src/parse/tests.rs`.
 
 **Attacked.** Of 30,000 odd messages, those like `Jan  4 09:15:00 host - text` lost their host. All of such a message is now its text. And once a retention had been lifted or lengthened, one record
-from before the horizon (bug 8) had its whole batch refused. It is now left out by itself. Both have tests in `test_listener_losses.py`. Flows were read only.
+from before the horizon (bug 8) had its whole batch refused. It is now left out by itself. Both have tests in `test_listener_losses.py`.
+Ten odd flows of IPFIX were sent too. Counters and times beyond 64 bits, also once scaled, are counted as malformed. A counter of 16 bytes is NULL, and a rate of 0 is taken for none.

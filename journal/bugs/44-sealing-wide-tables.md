@@ -11,4 +11,5 @@ a stripe by itself, and the limit on its rows' size bounds that.
 
 **Tests.** `test_memory_of_sealing.py`, and the one of sealing in `test_hostile_appends.py`.
 
-**Attacked.** Read only. Nothing found.
+**Attacked.** Two tables were widened to 300 columns by `ADD COLUMN` while a stripe was open: one of strings, and one of doubles of all magnitudes with NULLs. Each took 150 appends, and
+then a peer was emptied and began to rebuild. Under a limit of 80 MiB, the most that a peer had was 71 and 79.

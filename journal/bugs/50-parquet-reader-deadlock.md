@@ -11,4 +11,5 @@ The peer now reads both pipes together, to their ends, and gives up on a child a
 
 **Tests.** The tests of a long error in `test_costly_bodies.py` and `test_hostile_appends.py`.
 
-**Attacked.** Read only. Nothing found.
+**Attacked.** 248 files: names of up to 8 MiB, 20,000 columns, 60 MiB of noise, and random damage to the first page and the footer, half of that with a name of 200,000 bytes. One was stored, with
+the right count and sums, and the others were refused. None took over 1.4 s, and the peer took a sound file afterwards.

@@ -9,10 +9,27 @@ The feed now cuts off each revoked peer before it shows the view that has it, so
 revocations that it has ever seen on its disk, and proposes again any that `recover` gave up. `revoke` refuses an id that is not listed, unless it is given `--unlisted`.
 `drain --cancel` passes on the catalog's refusal.
 
-Still open: a peer that was down or cut off during the revocation, or has an older disk, takes the stolen peer's calls until it has caught up. It must talk to somebody
-to learn of the revocation, and cannot know whom to distrust. It reads no fragment for anybody before it has a view, but the thief could be the one who gives it that view.
-Closing this takes certificates that expire, or views that the voters sign. Neither was tried.
+**A peer that missed the revocation,** because it was down or cut off or has an old or empty disk, took the thief's calls until it had caught up, and the thief could be the one to give it a view.
+It cannot know that it missed one, so now every peer asks (`net/src/witnesses.rs`). Every 10 s it asks five *witnesses* whom they have cut off, or eight if they disagree. It calls a peer, takes
+its calls and believes its replies only while four others, and most of those asked, have left that peer off their lists within the last 30 s. So a peer that has just started never deals with the thief,
+and one that runs on stops within 30 s, as long as at most three others have missed the revocation too or are stolen.
 
-Tests: `test_revoked_peers.py`, whose last is expected to fail; and one each in `test_after_recover.py` and `test_lesser_and_revoked.py`.
+That one question is answered to all who are not known to be revoked, so founding and a blackout need no order. The witnesses are the next peers of the cell, or else the seeds and voters. Only if too few of those answer
+are callers asked, and peers that a witness refers to, so one living seed is still enough. Nobody is cut off for good on a witness's word. Revocations that travel with each handshake would have let a thief revoke everybody.
 
-**Attacked.** Read only. Nothing was found beyond what is open.
+**Still open.** Five or more peers that all missed the revocation, or are stolen, and that hear nobody else, clear the thief to each other. And a running peer that is cut off just before a revocation takes up to 30 s.
+
+No rule closes the first altogether. Take a peer with an empty disk whose seeds are gone. If it hears only from a stolen machine with *n* peers, it gets the very bytes that it would get from *n* honest ones, had
+there been no revocation. It must join those (bug 62), so it joins these. Signed views do not help, since the thief has the signed view from before. Certificates that expire would, but they need right clocks and an authority that is always
+there, and a cluster must come back without either. Only *n* can be chosen. Queries can go on with 7 voters, which leaves five besides a peer and its caller, and each further witness costs every peer a call. Four is what the promise of 4 losses needs.
+The second could be hidden only by having `revoke` wait those 30 s before it answers.
+
+The thief can also still shake hands with a peer that has not heard, and gets its load, its list of the revoked and 16 addresses.
+
+**Cost.** Each peer makes five small calls every 10 s, and keeps those connections. It makes up to five more handshakes at its start, with seeds and voters, and works a round trip later. A peer that has reached fewer than five others for 30 s
+deals with none of them, and is back about a second after they are. There is one new request.
+
+**Tests.** `test_revoked_peers.py`, in which the case of five peers is expected to fail; two in `witnesses.rs`; and one each in `test_after_recover.py` and `test_lesser_and_revoked.py`.
+The test of a peer that was down used to ask that a hello gets no answer. Peers that all start at once must answer each other's, so it now makes a call.
+
+**Attacked.** The first part was only read. The witnesses have yet to be attacked by anyone but their author.

@@ -16,4 +16,5 @@ its client or its timeout.
 **Tests.** `test_lesser_and_revoked.py::test_a_revoked_administrator_...`,
 `test_postgres_sessions.py::test_a_revoked_token_gets_no_more_rows_from_its_cursor`.
 
-**Attacked.** Read only, the PostgreSQL port's part. Nothing found.
+**Attacked.** Open PostgreSQL sessions tried 14 things after their tokens' revocation: `FETCH` and `MOVE`, a cursor `WITH HOLD`, prepared statements of both kinds, `COPY`, `EXPLAIN`, the system's
+tables and `pg_cancel_backend`. Only `SHOW`, which reads the session's own settings, and the parsing of a statement still work.

@@ -17,4 +17,5 @@ covers the files that were there.
 **Tests.** The two of `stored_value` in `test_lesser_and_revoked.py`, and
 `test_peer_files.py::test_no_other_user_can_enter_a_peers_directory`.
 
-**Attacked.** Read only, the commands, the port and the files' modes. Nothing found.
+**Attacked.** Seven rollups were made to fail on a stored value with escape sequences. With a cast to `DATE`, the value still reached status, the map and the logs: "the spelling ... is not
+supported" is another kind of error, and only one kind was stripped. Now both are, and the kinds that may pass are listed one by one. The test has that case. No escape reached the commands' output.

@@ -6,13 +6,14 @@
 
 **Cause.** Only `issued.json` counted the ids.
 
-**Fix.** An invitation tells the catalog its highest id, and so does a removal. `GET /v1/invitations` gives the first id above those and above all members.
-`invite` begins no lower, and nor does a founder under `host` that has restarted.
+**Fix.** An invitation tells the catalog its ids, and so does a removal. `GET /v1/invitations` gives the first id above those and above all members.
+`invite` begins no lower, and nor does a founder under `host` that has restarted. The catalog refuses an invitation whose ids are revoked, or not above all earlier ones, and `invite` then takes others.
 
 **Cost.** The catalog's state and its command for an invitation have one more field. A restarted founder admits no new machine until it
-reaches the catalog, and needs an administrator's token that is still valid. Two copies of the plan that give out ids at the same time can
-still collide.
+reaches the catalog, and needs an administrator's token that is still valid. A founder that is admitting machines does not tell the catalog, so
+`invite` must then be run on its own `DIR`, and not on a copy.
 
-**Tests.** `test_peer_files.py::test_a_backup_of_the_plan_...`, `test_founding_with_host.py::test_a_founder_returns_...`.
+**Tests.** `test_peer_files.py::test_a_backup_of_the_plan_...` and `test_copies_of_the_plan_...`, `test_founding_with_host.py::test_a_founder_returns_...`.
 
-**Attacked.** Read only. Nothing found.
+**Attacked.** Four copies of the plan that invited at once all gave out p22 and p23, and an id that had been revoked as unlisted was given to a machine that could then never join.
+The catalog's refusal, above, mends both.
