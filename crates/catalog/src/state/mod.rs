@@ -4,6 +4,7 @@
 //! voters come to the same state, and a copy for a view or a checkpoint costs a few pointers.
 
 mod appends;
+mod arrivals;
 mod cells;
 mod groups;
 mod producers;
@@ -22,11 +23,12 @@ use layout::{ColumnId, Family, GroupId, Labels, Schema, Snapshot, StripeId, Tabl
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
+use self::arrivals::Arrivals;
 use self::cells::Applicant;
 use self::producers::Producers;
 use self::recent::Recent;
 use crate::change::{CellChange, Change, CommonChange};
-use crate::command::{Proposal, Verdict};
+use crate::command::{Proposal, Receipt};
 use crate::dates::{Dates, FreedNames};
 use crate::roster::ClusterId;
 use crate::view::{Common, Holdings};
@@ -48,6 +50,8 @@ pub(crate) struct State {
     pub panels: Arc<Panels>,
     /// The open stripes, by group, table and [`crate::Commit::outlasts`].
     filling: OrdMap<(GroupId, TableId, bool), StripeId>,
+    /// Of every table, since it may be given a retention later.
+    arrivals: OrdMap<TableId, Arc<Arrivals>>,
     producers: Producers,
     recent: Recent,
     freed_names: FreedNames,
@@ -84,7 +88,7 @@ impl State {
     }
 
     /// Applies the proposals of one log entry, which all take effect at `snapshot`.
-    pub fn apply(&mut self, snapshot: Snapshot, proposals: Vec<Proposal>) -> Vec<Verdict> {
+    pub fn apply(&mut self, snapshot: Snapshot, proposals: Vec<Proposal>) -> Vec<Receipt> {
         assert!(snapshot >= self.snapshot, "snapshots never go backward");
         self.snapshot = snapshot;
         proposals.into_iter().map(|proposal| self.apply_once(proposal)).collect()
@@ -94,12 +98,13 @@ impl State {
         std::mem::take(&mut self.changes)
     }
 
-    fn apply_once(&mut self, Proposal { id, born, again, command }: Proposal) -> Verdict {
+    fn apply_once(&mut self, Proposal { id, born, again, command }: Proposal) -> Receipt {
         let remembered = matches!(
             command,
             Command::Commit(_)
                 | Command::CreateTable { .. }
                 | Command::CreateRollup { .. }
+                | Command::DropRollup { .. }
                 | Command::DropTable { .. }
                 | Command::AddColumn { .. }
                 | Command::SetRetention { .. }
@@ -110,20 +115,20 @@ impl State {
         );
         // A producer's own record tells a second delivery, until a later sequence replaces it.
         let sequenced = matches!(&command, Command::Commit(commit) if commit.producer.is_some());
-        if remembered && let Some(verdict) = self.recent.recall(id, born) {
-            return verdict;
+        if remembered && let Some(receipt) = self.recent.recall(id, born) {
+            return receipt;
         }
         if sequenced
             && let Command::Commit(commit) = &command
             && self.producers.may_have_forgotten(commit.table, born)
         {
-            return None;
+            return (self.snapshot, None);
         }
         if again
             && let Command::Commit(commit) = &command
             && let Some(verdict) = self.recall_overtaken(commit)
         {
-            return verdict;
+            return (self.snapshot, verdict);
         }
         let outcome = self.decide(command).unwrap_or_else(Outcome::Refused);
         // These leave no record, and their reasons can pass before another delivery comes.
@@ -134,7 +139,7 @@ impl State {
         if remembered && (!sequenced || may_pass) {
             self.recent.remember(id, self.snapshot, outcome);
         }
-        Some(outcome)
+        (self.snapshot, Some(outcome))
     }
 
     fn decide(&mut self, command: Command) -> Decision {
@@ -226,6 +231,7 @@ impl State {
         self.drop_rollups(|rollup| rollup.table == table)?;
         self.change_common(CommonChange::TableDropped(table));
         self.producers.drop_table(table);
+        self.arrivals.remove(&table);
         self.filling = self.filling.clone().into_iter().filter(|((_, of, _), _)| *of != table).collect();
         for (cell, holdings) in self.holdings.clone() {
             self.change_cell(cell, CellChange::TableDropped(table));

@@ -16,6 +16,7 @@ mod overrule;
 mod quorum;
 mod rejoin;
 mod replica;
+mod room;
 mod seat;
 mod steward;
 mod survey;
@@ -30,7 +31,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use flow::Batching;
 use futures::FutureExt;
-use layout::Snapshot;
 use net::PeerId;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::AppendEntriesRequest;
@@ -51,12 +51,12 @@ use self::quorum::{FEWEST_VOTERS, Members};
 use self::replica::{Machine, Replica};
 pub(crate) use self::seat::Seat;
 use self::transport::Transport;
-use crate::command::{Command, Proposal, Verdict};
+use crate::command::{Command, Proposal, Receipt};
 use crate::files;
 use crate::node::Node;
 use crate::propose::{Pending, Queue};
 
-openraft::declare_raft_types!(pub(crate) Types: D = Batch, R = Vec<Verdict>, NodeId = u32, Membership = Members);
+openraft::declare_raft_types!(pub(crate) Types: D = Batch, R = Vec<Receipt>, NodeId = u32, Membership = Members);
 
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type LeaderId = alias::CommittedLeaderIdOf<Types>;
@@ -225,7 +225,7 @@ impl Voter {
     }
 
     /// Commits a new entry, if this is the leader of a quorum.
-    async fn write(&self, node: &Node, proposals: &[Proposal]) -> Option<(LogId, Vec<Verdict>)> {
+    async fn write(&self, node: &Node, proposals: &[Proposal]) -> Option<(LogId, Vec<Receipt>)> {
         let written =
             node.within(WRITE_LIMIT, self.raft.client_write(Batch::of(proposals))).await.ok()?.ok()?;
         Some((written.log_id, written.data))
@@ -248,11 +248,11 @@ impl Voter {
         if proposals.is_empty() {
             return None;
         }
-        let (mark, verdicts) = self.write(node, &proposals).await?;
+        let (mark, receipts) = self.write(node, &proposals).await?;
         self.seen_a_join.fetch_or(proposals.iter().any(is_join), Relaxed);
         node.within(WRITE_LIMIT, node.spread_mark(mark)).await.ok()?;
-        for (reply, verdict) in replies.into_iter().zip(verdicts) {
-            let _ = reply.send((Snapshot(mark.index), verdict));
+        for (reply, receipt) in replies.into_iter().zip(receipts) {
+            let _ = reply.send(receipt);
         }
         Some(())
     }

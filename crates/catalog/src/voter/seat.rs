@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use super::image::{Checkpoint, Image, Parcels};
 use super::rejoin::{Permit, Waiting};
 use super::survey::{Ledger, Seated, Survey};
-use super::{LogId, Voter, fence, log, transport};
+use super::{LogId, Voter, fence, log, room, transport};
 use crate::node::{Backoff, Node, RETRY};
 use crate::panel::{Panel, Panels};
 use crate::roster::ClusterId;
@@ -168,6 +168,10 @@ impl Node {
             self.host.memory().exempt(0);
             self.seat.voter.send_replace(None);
             self.check_commit(voter.log.committed());
+            if !self.is_member() {
+                let disk = self.host.disk().clone();
+                self.host.blocking(move || room::give_up(&*disk)).await;
+            }
         }
     }
 
