@@ -14,4 +14,4 @@ another is smaller.
 
 Tests: the two on kept rows in `test_after_recover.py`.
 
-**Attacked.** Read only, also for a newcomer whose cell `recover` has given up. Nothing was found.
+**Attacked.** The newcomers were restarted before the recovery too, and after it every peer was, in reverse order. All kept rows stayed readable. A newcomer whose cell `recover` has given up was checked only by reading.

@@ -11,4 +11,5 @@ It costs nothing.
 
 Test: `test_an_append_that_outlasts_a_recovery_keeps_its_strings` in `test_after_recover_numbers_reused.py`.
 
-**Attacked.** Read only. An append whose peer has not yet heard of the recovery is refused by the group's floor, and then checks again.
+**Attacked.** Two slow appends outlasted a recovery, one of them with a column that was given up. Before they ended, that column's number had gone to a string or to a number, and their label's to another string. Both were refused with
+`too_few_peers`, and left no row. An append whose peer has not yet heard of the recovery is refused by the group's floor, and then checks again.

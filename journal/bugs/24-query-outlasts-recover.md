@@ -11,4 +11,4 @@ It costs nothing.
 
 Test: `test_a_query_whose_snapshot_is_given_up_between_its_rounds_is_right_or_fails` in `test_after_recover_numbers_reused.py`.
 
-**Attacked.** Read only. Nothing was found.
+**Attacked.** Queries with a scalar subquery, a `UNION ALL` and a subquery in `WHERE` were paused across a recovery, each with and without a snapshot. Those with one got `unknown_snapshot`, and the others began again and were right.
