@@ -131,12 +131,18 @@ async fn a_retry_of_committed_rows_in_other_slots_is_answered_and_not_stored() {
 
 #[tokio::test]
 async fn a_fragment_waits_for_a_failed_attempt_at_its_rows_to_be_erased() {
-    let cluster = Cluster::start(15).await;
-    let (sent, home) = (cluster.record_pieces(), cluster.home().await);
+    let (cluster, sent, home, spare) = loop {
+        let cluster = Cluster::start(15).await;
+        let (sent, home) = (cluster.record_pieces(), cluster.home().await);
+        let spare = (0..15).map(PeerId).find(|peer| !home.members.contains(peer)).unwrap();
+        // Not at a member, whose own piece would not be recorded.
+        cluster.append(spare.0 as usize, 1, 500).await.unwrap();
+        // On a busy machine a late member brings a detour about, which gives the spare peer a slot too soon.
+        if cluster.peers[spare.0 as usize].fresh_view().await.unwrap().groups().len() == 1 {
+            break (cluster, sent, home, spare);
+        }
+    };
     let members = home.members;
-    let spare = (0..15).map(PeerId).find(|peer| !members.contains(peer)).unwrap();
-    // Not at a member, whose own piece would not be recorded.
-    cluster.append(spare.0 as usize, 1, 500).await.unwrap();
 
     // Another try of the client's had reached only the spare peer, in slot 5 of another home.
     let with_spare = |slot| std::array::from_fn(|place| if place == slot { spare } else { members[place] });
