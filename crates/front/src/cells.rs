@@ -7,7 +7,7 @@ use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Float64Type, Int16Type, Int32Type, Int64Type,
     TimestampMicrosecondType,
 };
-use chrono::{DateTime, NaiveDate};
+use chrono::{DateTime, Datelike, NaiveDate};
 use sql::{Bound, BoundKind};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -96,16 +96,23 @@ impl<'a> Cell<'a> {
             Self::Double(value) => write!(out, "{value:?}"),
             Self::Text(text) => out.write_str(text),
             Self::Date(days) => match NaiveDate::from_epoch_days(days) {
-                Some(date) => write!(out, "{date}"),
+                Some(date) if json => write!(out, "{date}"),
+                Some(date) => write_with_era(date, "", out),
                 None => out.write_str(beyond(days.into())),
             },
             Self::Timestamp(micros) => match DateTime::from_timestamp_micros(micros) {
                 Some(time) if json => write!(out, "{}T{}Z", time.date_naive(), time.time()),
-                Some(time) => write!(out, "{}", time.naive_utc()),
+                Some(time) => write_with_era(time.date_naive(), format_args!(" {}", time.time()), out),
                 None => out.write_str(beyond(micros)),
             },
         }
     }
+}
+
+/// PostgreSQL's years have no sign, and none is 0.
+fn write_with_era(date: NaiveDate, time: impl fmt::Display, out: &mut String) -> fmt::Result {
+    let (is_ad, year) = date.year_ce();
+    write!(out, "{year:04}-{:02}-{:02}{time}{}", date.month(), date.day(), if is_ad { "" } else { " BC" })
 }
 
 pub fn bound_in_json(bound: Bound) -> serde_json::Value {
