@@ -111,10 +111,15 @@ pub fn is_query(statement: &str) -> bool {
     ["select", "with", "values", "table", "explain", "("].iter().any(|word| word.eq_ignore_ascii_case(first))
 }
 
+/// The place, from 0, of each `$n` as it is written.
+pub fn parameters(statement: &str) -> impl Iterator<Item = usize> {
+    let place = |token: &str| token.strip_prefix('$')?.parse::<u16>().ok()?.checked_sub(1);
+    Tokens { rest: statement }.filter_map(place).map(usize::from)
+}
+
 /// The highest `n` of any `$n`.
 pub fn parameter_count(statement: &str) -> usize {
-    let number = |token: &str| token.strip_prefix('$')?.parse::<u16>().ok();
-    Tokens { rest: statement }.filter_map(number).max().map_or(0, usize::from)
+    parameters(statement).max().map_or(0, |last| last + 1)
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 //! A prepared statement is only its text. It is planned each time that it runs, with its parameters as constants, so no
 //! plan can outlive a table. A portal runs when it is first described or executed, and then holds its rows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
@@ -71,6 +71,18 @@ fn types_of(columns: &[OutputColumn]) -> Arc<[Type]> {
 }
 
 impl Prepared {
+    fn unbound(&self) -> Result<Vec<Parameter>> {
+        self.parameter_types.iter().map(|&oid| values::unbound(oid)).collect()
+    }
+
+    /// The places of the parameters that have no type, and are written more than once.
+    fn repeated_without_type(&self) -> BTreeSet<usize> {
+        let mut seen = BTreeSet::new();
+        let lacks_type =
+            |place: &usize| self.parameter_types.get(*place).is_some_and(|&oid| values::is_unspecified(oid));
+        script::parameters(&self.text).filter(lacks_type).filter(|&place| !seen.insert(place)).collect()
+    }
+
     /// Whether the client will read a portal's rows by their true types.
     fn may_send(&self, columns: &[OutputColumn], is_described: bool) -> bool {
         let types = types_of(columns);
@@ -246,9 +258,7 @@ impl Session<'_> {
 
     async fn describe_statement(&mut self, name: &str) -> Result<Option<Backend>> {
         let mut statement = self.kept.statement(name)?;
-        let unbound =
-            statement.parameter_types.iter().map(|&oid| values::unbound(oid)).collect::<Result<_>>()?;
-        let description = self.foresee(&statement.text, unbound).await?;
+        let description = self.foresee(&statement.text, statement.unbound()?).await?;
         for (place, oid) in statement.parameter_types.iter_mut().enumerate() {
             if values::is_unspecified(*oid) {
                 let found = description.parameters.get(&place).map_or(&Type::TEXT, |ty| postgres_type(ty));
@@ -311,13 +321,14 @@ impl Session<'_> {
     /// Takes a portal out, and runs it unless it has run.
     async fn take_outcome(&mut self, name: &str, is_described: bool) -> Result<(Outcome, Portal)> {
         let mut portal = self.kept.portals.remove(name).ok_or_else(|| no_portal(name))?;
-        let (statement, parameters) =
+        let (statement, mut parameters) =
             match std::mem::replace(&mut portal.progress, Progress::Ran(Outcome::Done(None))) {
                 Progress::Ran(outcome) => return Ok((outcome, portal)),
                 Progress::Bound(statement, parameters) => (statement, parameters),
             };
         let is_last =
             matches!(Command::read(&statement.text), Ok(Command::Delete)) && self.is_sync_next().await?;
+        self.settle_types(&statement, &mut parameters).await?;
         let outcome = self.run(&statement.text, parameters, is_last).await?;
         if let Outcome::Rows(rows) = &outcome
             && !statement.may_send(&rows.columns, is_described)
@@ -326,6 +337,20 @@ impl Session<'_> {
             return refuse(state::FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
         }
         Ok((outcome, portal))
+    }
+
+    /// A parameter without a type is read as a string in quotes would be, by what it meets. One that is written twice must
+    /// have one type in both places.
+    async fn settle_types(&mut self, statement: &Prepared, parameters: &mut [Parameter]) -> Result<()> {
+        let repeated = statement.repeated_without_type();
+        if repeated.is_empty() {
+            return Ok(());
+        }
+        let found = self.foresee(&statement.text, statement.unbound()?).await?.parameters;
+        for (&place, ty) in found.iter().filter(|(place, _)| repeated.contains(place)) {
+            parameters[place].ty = values::unbound(postgres_type(ty).oid())?.ty;
+        }
+        Ok(())
     }
 
     pub fn close(&mut self, mut fields: Fields) -> Result<()> {
