@@ -9,3 +9,5 @@ The binder writes a named window into each call that names it, and then goes on 
 A `WINDOW` clause may no longer hold a window function, as in PostgreSQL. That also refuses one inside a subquery there, which PostgreSQL allows.
 
 Test: the cases "window in itself" of `test_hostile_statements.py::test_one_statement_keeps_its_root_within_its_memory`.
+
+**Attacked.** Windows that name themselves or each other, directly, through a subquery, an alias or a frame. Each was refused.

@@ -18,3 +18,4 @@ follows with `Flush`.
 **Tests.** The first four in `test_postgres_transactions.py`.
 
 **Attacked.** Twenty spellings of `DROP` and of a retention after `BEGIN`, with odd spaces, comments and letters. None took effect.
+Later, nine more after five ways to open a transaction, among them under `DECLARE` and `EXPLAIN`, and five pipelines. None took effect.

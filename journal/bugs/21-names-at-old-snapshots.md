@@ -26,3 +26,5 @@ The catalog's state and its feed have new fields.
 **Attacked.** Twenty statements were asked again at an old snapshot after columns, tables and views had come and gone: stars, natural joins, aliases, unions, CTEs and views over them.
 One answer changed. A table could be called `pg_type`, and once it was dropped the name stood for the system table. A table or a view is now refused such a name
 (`test_no_name_is_taken_that_a_drop_would_give_back_to_a_system_table`). One that has it already is still read.
+
+That fix first kept no old texts, and so refused the old snapshots of a replaced view. `test_each_snapshot_keeps_the_views_that_it_had` shows that they are answered, and the promise check's judge no longer excuses the refusal.

@@ -12,4 +12,5 @@ The root keeps those rows until the query ends. It saves a scan for each further
 
 `test_what_is_written_once_has_one_value` in `test_sql_against_postgres.py` shows it.
 
-**Attacked.** Read only.
+**Attacked.** With 15 statements that read a CTE several times over ties: under joins, `IN`, `EXISTS`, set operations, `ROLLUP` and correlated subqueries. One hole was found. If the CTE was sorted and its readers
+had the limits, each asked the peers for another number of groups, and `LIMIT 5` and `OFFSET 5` overlapped. The sort of such a CTE now breaks ties by its other columns, which costs comparing them. The case is `sorted_cte`.

@@ -27,3 +27,7 @@ A correlated subquery over a sorted one numbers that one's rows first. The new r
 **Attacked.** With some 150 statements beside PostgreSQL, and 3,000 of the fuzzer's. Three holes were found, and mended. A key of `USING` became a side's column though only one of the two was `numeric`, and
 was then rounded or divided as the other. `HAVING true` was read as a key that was `true` too. And a subquery beside the rows of a sorted one shuffled them before `string_agg` or `lag` read them; they are now
 numbered, and sorted again, which costs that sort. The cases are `*-key_of_using`, `constant_key-having` and `sort_lost_to_a_subquery-*`.
+
+A second attack ran some 550 written statements and 25,000 random ones. Those three mends held, and `random()` and `numeric` had more holes. `random()` was drawn up to three times before `> ANY (subquery)`, once for all outer rows
+with equal values in a correlated subquery, and once for two equal aggregates. `gcd`, `lcm` and `log(b, x)` lost their `numeric`, and a cast of an epoch to a decimal lost its last digit.
+The cases are `random_twice-any`, `random_once-*`, `numeric_lost-gcd_and_log` and `numeric_lost-last_digit_of_an_epoch`. A correlated subquery with `random()` now runs once for each outer row.

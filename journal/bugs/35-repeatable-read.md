@@ -14,4 +14,4 @@ nothing for the rest of its message.
 
 **Tests.** Those of `repeatable_read` in `test_postgres_transactions.py`.
 
-**Attacked.** Read only. Nothing found.
+**Attacked.** Six ways to begin such a transaction, each with 13 things done in the middle of it while rows arrived: resets, savepoints, errors, cursors, DDL and prepared statements. The count and `now()` never changed.

@@ -14,4 +14,5 @@ facts.
 **Tests.** `test_an_answer_says_from_when_it_has_rows` in `test_postgres_answers.py` and `test_sql_command.py`, `test_console_horizon.py`,
 and the scenario `postgres-horizon`.
 
-**Attacked.** Read only, the port and the shell. Nothing found.
+**Attacked.** Thirteen statements on the port, plain and prepared: through a view, a subquery, joins, a cursor and `EXPLAIN ANALYZE`, and over expired times only. Each got its notice, but for a join to no rows,
+which never reads the table. The shell was only read.

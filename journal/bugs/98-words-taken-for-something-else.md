@@ -11,3 +11,5 @@ The first two are now `unsupported`, and the third is `bad_sql`. Nothing that th
 The cases `interval_cast`, `substring` and `window_call-from_the_end` of `test_sql_against_postgres.py` show it.
 
 **Attacked.** With other units and precisions of intervals and times, and other forms of `substring`. Each was answered as by PostgreSQL, or refused.
+A second attack found that only two plain literals were known for a pattern, and not `('2')`, `$$3$$` or a column. Their types now decide (`substring-pattern_*`).
+The precision of `INTERVAL (2) '...'` and the unit of `INTERVAL DAY '...'` were dropped, and are now refused (`interval_literal-*`).

@@ -9,7 +9,7 @@ use super::{DAY, SECOND};
 use crate::{Error, Result};
 
 /// With their hours east of Greenwich. As in PostgreSQL they have no daylight saving, even where a zone of that name has.
-const ABBREVIATIONS: [(&str, i8); 9] = [
+const ABBREVIATIONS: [(&str, i8); 10] = [
     ("UTC UCT GMT Z ZULU WET", 0),
     ("CET MET BST", 1),
     ("CEST EET", 2),
@@ -19,6 +19,7 @@ const ABBREVIATIONS: [(&str, i8); 9] = [
     ("CST MDT", -6),
     ("MST PDT", -7),
     ("PST", -8),
+    ("HST", -10),
 ];
 
 /// After so many seconds the calendar repeats, weekdays and all.

@@ -17,7 +17,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::{SetComparison, SetQuantifier};
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
-    Distinct, Expr, ExprSchemable, Join, JoinType, LogicalPlan, Operator, Sort, binary_expr, lit, when,
+    Distinct, Expr, ExprSchemable, Join, JoinType, LogicalPlan, Operator, Sort, binary_expr, cast, lit, when,
 };
 
 use super::checked::is_scalar_operation;
@@ -174,16 +174,18 @@ impl Unnester<'_> {
                 (negate_if(test.negated, is_positive(rows)), DataType::Boolean)
             }
             Expr::InSubquery(test) => {
-                let sought = match known {
-                    Some(known) if is_scalar_operation(&test.expr) => when(known, *test.expr).end()?,
-                    _ => *test.expr,
-                };
+                let sought = self.once(*test.expr, known, outer)?;
                 (
                     negate_if(test.negated, self.is_in(sought, inner, value, gives_rows(&plan), outer)?),
                     DataType::Boolean,
                 )
             }
-            Expr::SetComparison(test) => (self.compare(test, inner, value, outer)?, DataType::Boolean),
+            Expr::SetComparison(mut test) => {
+                if test.expr.is_volatile() {
+                    *test.expr = self.once(*test.expr, known, outer)?;
+                }
+                (self.compare(test, inner, value, outer)?, DataType::Boolean)
+            }
             _ => {
                 let ty = value.get_type(plan.schema())?;
                 let [any, rows] =
@@ -201,11 +203,28 @@ impl Unnester<'_> {
         Ok(checked)
     }
 
+    /// Makes a value a column of `outer`, computed only for the rows that reach it.
+    fn once(&self, value: Expr, reach: Reach, outer: &mut LogicalPlan) -> Result<Expr> {
+        let value = match reach {
+            Some(reach) if is_scalar_operation(&value) => when(reach, value).end()?,
+            _ => value,
+        };
+        let (computed, column) = self.names.define("", value);
+        *outer = algebra::extend(take(outer), vec![computed])?;
+        Ok(column)
+    }
+
     fn inner(&mut self, plan: &LogicalPlan, reach: Reach, outer: &mut LogicalPlan) -> Result<Inner> {
-        let read: Vec<Expr> = outer_columns(plan).into_iter().map(Expr::Column).collect();
+        let mut read: Vec<Expr> = outer_columns(plan).into_iter().map(Expr::Column).collect();
         let rows = if read.is_empty() {
             Keyed::new(plan.clone(), Vec::new())
         } else {
+            // Outer rows with the same values must not share one draw.
+            if algebra::is_volatile(plan) {
+                let (call, number) = self.names.define("", algebra::row_number(Vec::new(), Vec::new()));
+                *outer = algebra::window(take(outer), vec![call])?;
+                read.push(self.once(cast(number, DataType::Int64), None, outer)?);
+            }
             *outer = self.store(take(outer))?.read();
             let reaching = algebra::filter(outer.clone(), Vec::from_iter(reach))?;
             let values = self.store(distinct(reaching, read.clone())?)?;
@@ -240,8 +259,6 @@ impl Unnester<'_> {
         of_rows: bool,
         outer: &mut LogicalPlan,
     ) -> Result<Expr> {
-        let (computed, sought) = self.names.define("", sought);
-        *outer = algebra::extend(take(outer), vec![computed])?;
         let keys = inner.rows.keys;
         let values = self.store(distinct(inner.rows.plan, [keys.clone(), vec![value.clone()]].concat())?)?;
         let reading = inner.guarded.unwrap_or(Reading::Rows);

@@ -10,8 +10,10 @@ use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{LogicalPlan, WindowFrame, WindowFrameBound, WindowFrameUnits, cast};
+use datafusion::sql::sqlparser::ast::{self, Value};
 
 use super::{Binder, unsupported, wrong};
+use crate::syntax::{interval_literal, parameter_place};
 use crate::typing::TIMESTAMP;
 
 const DAY_MICROS: i128 = 86_400_000_000;
@@ -20,6 +22,48 @@ const MOST_YEARS: i128 = 10_000;
 const MOST_DIGITS: usize = 37;
 
 impl Binder<'_> {
+    /// DataFusion takes only a literal for a distance, and a parameter has become a cast of a string.
+    pub(super) fn write_out_parameters(&self, frame: &mut ast::WindowFrame) {
+        use ast::WindowFrameBound::{Following, Preceding};
+        let counts_rows = frame.units != ast::WindowFrameUnits::Range;
+        for bound in [&mut frame.start_bound].into_iter().chain(&mut frame.end_bound) {
+            if let Preceding(Some(distance)) | Following(Some(distance)) = bound
+                && let Some(literal) = self.literal_distance(distance, counts_rows)
+            {
+                **distance = literal;
+            }
+        }
+    }
+
+    /// In a statement that is only described, any value will do.
+    fn literal_distance(&self, distance: &ast::Expr, counts_rows: bool) -> Option<ast::Expr> {
+        use ast::DataType::{BigInt, Int, Interval, SmallInt};
+        let (value, is_interval) = match distance {
+            ast::Expr::Cast { expr, data_type: SmallInt(None) | Int(None) | BigInt(None), .. } => {
+                (&**expr, false)
+            }
+            ast::Expr::Cast { expr, data_type: Interval { fields: None, precision: None }, .. } => {
+                (&**expr, true)
+            }
+            other if counts_rows => (other, false),
+            _ => return None,
+        };
+        let ast::Expr::Value(value) = value else { return None };
+        let text = match (&value.value, self.unbound) {
+            (Value::SingleQuotedString(text), _) => text,
+            (Value::Null, Some(_)) => "0",
+            (Value::Placeholder(name), Some(unbound)) if !is_interval => {
+                unbound.types.borrow_mut().entry(parameter_place(name)?).or_insert(DataType::Int64);
+                "0"
+            }
+            _ => return None,
+        };
+        if !is_interval {
+            return Some(ast::Expr::value(Value::Number(text.parse::<u64>().ok()?.to_string(), false)));
+        }
+        interval_literal(text.parse().ok()?).ok()
+    }
+
     pub(super) fn settle_range(&self, call: &mut WindowFunction, input: &LogicalPlan) -> Result<()> {
         let frame = &mut call.params.window_frame;
         let written: Vec<String> = distances(frame).map(|distance| distance.to_string()).collect();

@@ -165,7 +165,7 @@ impl Binder<'_> {
             JoinConstraint::None => return self.join(left, kind, right, Vec::new()),
             JoinConstraint::On(test) => {
                 let both = scope.inner([&left.attributes[..], &right.attributes].concat());
-                let mut test = self.row_expr(test, &both, "ON")?;
+                let mut test = self.test(test, &both, "ON")?;
                 read_literal(&mut test, &DataType::Boolean)?;
                 return self.join(left, kind, right, vec![test]);
             }

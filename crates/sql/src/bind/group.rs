@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchemaRef, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
@@ -42,7 +43,8 @@ impl Computed {
 
     fn add(&mut self, expr: Expr, names: &Names) -> Result<usize> {
         check_width(self.0.len())?;
-        Ok(self.find(&expr).unwrap_or_else(|| {
+        let draws_anew = matches!(expr, Expr::AggregateFunction(_)) && expr.is_volatile();
+        Ok(self.find(&expr).filter(|_| !draws_anew).unwrap_or_else(|| {
             self.0.push((expr, names.fresh("")));
             self.0.len() - 1
         }))
@@ -94,7 +96,7 @@ impl Binder<'_> {
         for output in outputs {
             **output = grouping.restate(take(output))?;
         }
-        let having = having.map(|test| self.expr(test, scope)).transpose()?;
+        let having = having.map(|test| self.expr_as(test, scope, Some(&DataType::Boolean))).transpose()?;
         let restate = |test| if is_constant(&test) { Ok(test) } else { grouping.restate(test) };
         let having = having.map(restate).transpose()?;
         let plan = match &sets[..] {

@@ -21,6 +21,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, FetchType, Limit, LogicalPlan, SkipType, cast};
 use datafusion::sql::sqlparser::ast::{self, LimitClause, SetExpr};
 
@@ -61,7 +62,7 @@ impl Binder<'_> {
     fn query(&self, query: ast::Query, outer: &Scope) -> Result<LogicalPlan> {
         let mut scope = outer.inner(Vec::new());
         for cte in query.with.into_iter().flat_map(|with| with.cte_tables) {
-            let plan = self.query(*cte.query, &scope)?;
+            let plan = without_ties(self.query(*cte.query, &scope)?)?;
             let columns = from::renamed(shown_names(&plan), &cte.alias)?;
             scope.define(folded(&cte.alias.name), Cte::new(plan, columns))?;
         }
@@ -72,6 +73,12 @@ impl Binder<'_> {
         };
         let plan = match *query.body {
             SetExpr::Select(select) => self.select(*select, order, &scope)?,
+            // Parentheses hide nothing from the order.
+            SetExpr::Query(mut inner) if inner.order_by.is_none() && !order.is_empty() => {
+                let kind = ast::OrderByKind::Expressions(order);
+                inner.order_by = Some(ast::OrderBy { kind, interpolate: None });
+                self.query(*inner, &scope)?
+            }
             body => self.order_all(self.body(body, &scope)?, order, &scope)?,
         };
         match query.limit_clause {
@@ -135,6 +142,23 @@ impl Binder<'_> {
         }
         let kept = outputs(&input).into_iter().take(width).collect();
         self.project(input, kept)
+    }
+}
+
+/// Has a sort tell all rows apart that differ. Each reading of a CTE may ask for another number of its first rows, and they
+/// must agree on which those are.
+fn without_ties(plan: LogicalPlan) -> Result<LogicalPlan> {
+    match plan {
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) => {
+            Ok(plan.map_children(|input| without_ties(input).map(Transformed::yes))?.data)
+        }
+        LogicalPlan::Sort(mut sort) if algebra::outer_columns(&sort.input).is_empty() => {
+            let mut others = algebra::columns(&sort.input);
+            others.retain(|column| sort.expr.iter().all(|key| key.expr != *column));
+            sort.expr.extend(others.into_iter().map(|column| column.sort(true, false)));
+            Ok(LogicalPlan::Sort(sort))
+        }
+        other => Ok(other),
     }
 }
 

@@ -51,7 +51,7 @@ impl Binder<'_> {
         let Relation { mut plan, attributes } = self.relations(select.from, outer)?;
         let mut scope = outer.inner(attributes);
         if let Some(test) = select.selection {
-            plan = self.filter(plan, self.row_expr(test, &scope, "WHERE")?)?;
+            plan = self.filter(plan, self.test(test, &scope, "WHERE")?)?;
         }
         window::define_all(select.named_window, &mut scope, self.budget)?;
         scope.aliases = self.select_list(select.projection, &scope)?;

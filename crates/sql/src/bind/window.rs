@@ -47,12 +47,14 @@ fn has_window_function(window: &WindowSpec) -> bool {
 }
 
 /// Writes the window that a call names into the call.
-pub(super) fn spell_out(call: &mut Function, scope: &Scope, budget: &Budget) -> Result<()> {
-    let window = match call.over.take() {
+pub(super) fn spell_out(call: &mut Function, scope: &Scope, binder: &Binder) -> Result<()> {
+    let budget = binder.budget;
+    let mut window = match call.over.take() {
         Some(WindowType::NamedWindow(name)) => named(&name, scope, budget)?,
         Some(WindowType::WindowSpec(window)) => inherit(window, scope, budget)?,
         None => return Ok(()),
     };
+    window.window_frame.iter_mut().for_each(|frame| binder.write_out_parameters(frame));
     if window.window_frame.as_ref().is_some_and(has_odd_count) {
         return unsupported("a frame whose number of rows is not written as an integer");
     }

@@ -3,7 +3,7 @@
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 /// The tokens that give each away, where `_` is any one, and its name.
-const CONSTRUCTS: [(&str, &str); 20] = [
+const CONSTRUCTS: [(&str, &str); 28] = [
     ("EXCLUDE CURRENT ROW", "EXCLUDE in a frame"),
     ("EXCLUDE GROUP", "EXCLUDE in a frame"),
     ("EXCLUDE TIES", "EXCLUDE in a frame"),
@@ -24,6 +24,14 @@ const CONSTRUCTS: [(&str, &str); 20] = [
     (". * IS", "a whole row as a value"),
     (". * ::", "a whole row as a value"),
     ("WITH RECURSIVE", "WITH RECURSIVE"),
+    ("INTERVAL (", "a precision for an interval"),
+    ("AT LOCAL", "AT LOCAL"),
+    ("IS JSON", "IS JSON"),
+    ("UESCAPE", "UESCAPE"),
+    ("SIMILAR _ ESCAPE", "substring by a pattern of SIMILAR TO"),
+    ("LIKE ALL (", "LIKE ALL"),
+    ("ONLY OFFSET", "OFFSET after FETCH"),
+    ("FOR _ FROM", "FOR before FROM"),
 ];
 
 pub(super) fn construct(tokens: &[TokenWithSpan]) -> Option<&'static str> {

@@ -11,6 +11,9 @@ use super::folded;
 use crate::{SqlError, Statement};
 
 const MAX_NAME_BYTES: usize = 63;
+/// Words that never mean a column, unless they are in quotes.
+const VALUES: &str = "current_catalog current_date current_schema current_time current_timestamp current_user \
+    false localtime localtimestamp null session_user true";
 const CONSTRAINTS: [Keyword; 9] = [
     Keyword::CHECK,
     Keyword::COLLATE,
@@ -141,7 +144,12 @@ pub(super) fn names(parser: &mut Parser) -> Result<Vec<String>, SqlError> {
 }
 
 pub(super) fn column(parser: &mut Parser, verb: &str) -> Result<(String, Type, bool), SqlError> {
+    let is_quoted =
+        !matches!(&parser.peek_token_ref().token, Token::Word(word) if word.quote_style.is_none());
     let name = name(parser)?;
+    if !is_quoted && VALUES.split(' ').any(|value| value == name) {
+        return Err(SqlError::BadSql(format!("in a query {name} is a value; give the column another name")));
+    }
     let written = parser.parse_data_type()?;
     let ty = column_type(&written).ok_or_else(|| {
         SqlError::Unsupported(format!(

@@ -37,10 +37,10 @@ impl Bounded {
     }
 }
 
-/// Whether the parser is just inside `((SELECT ...) UNION ...)`, which it would take for a value in parentheses.
-fn starts_set_operation(parser: &Parser) -> bool {
+/// If the parser is just inside `((`, the token after the inner pair.
+fn after_inner_pair<'a>(parser: &'a Parser) -> Option<&'a Token> {
     if parser.get_current_token().token != Token::LParen || parser.peek_token_ref().token != Token::LParen {
-        return false;
+        return None;
     }
     let tokens = (parser.index()..).map(|index| &parser.token_at(index).token);
     let mut tokens = tokens.filter(|token| !matches!(token, Token::Whitespace(_)));
@@ -49,8 +49,52 @@ fn starts_set_operation(parser: &Parser) -> bool {
         depth += i32::from(**token == Token::LParen) - i32::from(**token == Token::RParen);
         depth == 0 || **token == Token::EOF
     });
+    tokens.next()
+}
+
+fn continues_query(token: &Token) -> bool {
     use Keyword::{EXCEPT, FETCH, INTERSECT, LIMIT, OFFSET, UNION};
-    matches!(tokens.next(), Some(Token::Word(word)) if matches!(word.keyword, UNION | INTERSECT | EXCEPT | LIMIT | OFFSET | FETCH))
+    is_keyword(token, &[UNION, INTERSECT, EXCEPT, LIMIT, OFFSET, FETCH])
+}
+
+/// Whether the parser is just inside `((SELECT ...) UNION ...)` or `(VALUES ...)`, which it would take for a value in parentheses.
+fn starts_query(parser: &Parser) -> bool {
+    let [first, second] = parser.peek_tokens_ref().map(|next| &next.token);
+    let is_values = is_keyword(first, &[Keyword::VALUES]) && *second == Token::LParen;
+    is_values && parser.get_current_token().token == Token::LParen
+        || after_inner_pair(parser).is_some_and(continues_query)
+}
+
+/// Takes the `IN (` of `IN ((SELECT 1), 2)`, where the parser would take the first value for all. Gives whether it is negated.
+fn take_start_of_list(parser: &mut Parser) -> Option<bool> {
+    let negated = is_keyword(&parser.peek_token_ref().token, &[Keyword::NOT]);
+    let before = usize::from(negated);
+    if !is_keyword(&parser.peek_nth_token_ref(before).token, &[Keyword::IN]) {
+        return None;
+    }
+    (0..before + 2).for_each(|_| parser.advance_token());
+    let follows_value = |next: &Token| {
+        *next != Token::RParen && !continues_query(next) && !is_keyword(next, &[Keyword::ORDER])
+    };
+    if after_inner_pair(parser).is_some_and(follows_value) {
+        return Some(negated);
+    }
+    (0..before + 2).for_each(|_| parser.prev_token());
+    None
+}
+
+fn rest_of_list(parser: &mut Parser, subject: Box<Expr>, negated: bool) -> Result<Expr, ParserError> {
+    let list = parser.parse_comma_separated(Parser::parse_expr)?;
+    parser.expect_token(&Token::RParen)?;
+    Ok(Expr::InList { expr: subject, list, negated })
+}
+
+/// Whether a precision or a unit stands between `INTERVAL` and its string. The parser would drop it.
+fn starts_qualified_interval(parser: &Parser) -> bool {
+    use Keyword::{DAY, HOUR, INTERVAL, MINUTE, MONTH, SECOND, YEAR};
+    let [first, second] = parser.peek_tokens_ref().map(|next| &next.token);
+    is_keyword(first, &[INTERVAL])
+        && (*second == Token::LParen || is_keyword(second, &[YEAR, MONTH, DAY, HOUR, MINUTE, SECOND]))
 }
 
 /// Stands before an operator that was written `OPERATOR(pg_catalog.*)`, and so ranks with `||`. No text gives this token.
@@ -165,8 +209,11 @@ impl Dialect for Bounded {
         if parser.parse_keywords(&[Keyword::CASE, Keyword::WHEN]) {
             return Some(case_chain(parser));
         }
+        if starts_qualified_interval(parser) {
+            return Some(parser.expected("a string after INTERVAL", parser.peek_nth_token(1)));
+        }
         trim_of_one_side(parser)
-            .or_else(|| starts_set_operation(parser).then(|| parser.parse_query().map(Expr::Subquery)))
+            .or_else(|| starts_query(parser).then(|| parser.parse_query().map(Expr::Subquery)))
     }
 
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
@@ -183,6 +230,9 @@ impl Dialect for Bounded {
         let test = match () {
             () if take_spelled_operator(parser) => {
                 return Some(left().and_then(|left| parser.parse_infix(*left, rank)));
+            }
+            () if let Some(negated) = take_start_of_list(parser) => {
+                return Some(left().and_then(|left| rest_of_list(parser, left, negated)));
             }
             () if parser.parse_keyword(BETWEEN) => {
                 return Some(left().and_then(|left| between(parser, left, false)));

@@ -33,6 +33,7 @@ use crate::{Session, SqlError, Statement, Tables, system};
 pub(crate) use dialect::spelled_operator;
 pub(crate) use names::default_name;
 pub(crate) use parameters::place as parameter_place;
+pub(crate) use scalars::interval_literal;
 pub(crate) use view::NewView;
 
 const MAX_TEXT_BYTES: usize = 1 << 20;
@@ -59,7 +60,7 @@ pub(crate) fn parse(
         return Err(SqlError::TooLarge("the statement is longer than 1 MiB; shorten it".into()));
     }
 
-    let tokens = tokenize(text)?;
+    let tokens = tokens::plain_strings(tokenize(text)?)?;
     numbers::refuse_letters(&tokens)?;
     let parameters::Filled { mut tokens, arrays, .. } = parameters::fill(tokens, &session.parameters)?;
     let names_system = system::is_named_in(&tokens);

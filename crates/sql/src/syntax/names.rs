@@ -4,6 +4,8 @@ use datafusion::sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr};
 
 use super::folded;
 
+const NAMELESS: &str = "?column?";
+
 pub(crate) fn default_name(expr: &Expr) -> String {
     let name = match expr {
         Expr::Identifier(name) => Some(name),
@@ -24,7 +26,10 @@ pub(crate) fn default_name(expr: &Expr) -> String {
                 _ => None,
             }
         }
-        Expr::Case { .. } => return "case".into(),
+        Expr::Case { else_result, .. } => {
+            let inherited = else_result.as_deref().map(default_name).filter(|name| name != NAMELESS);
+            return inherited.unwrap_or_else(|| "case".into());
+        }
         Expr::Extract { .. } => return "extract".into(),
         Expr::Substring { .. } => return "substring".into(),
         Expr::Exists { .. } => return "exists".into(),
@@ -32,5 +37,5 @@ pub(crate) fn default_name(expr: &Expr) -> String {
         Expr::Ceil { .. } => return "ceil".into(),
         _ => None,
     };
-    name.map_or_else(|| "?column?".into(), folded)
+    name.map_or_else(|| NAMELESS.into(), folded)
 }

@@ -22,10 +22,9 @@ pub(super) fn respell(expr: &mut Expr) -> Result<(), SqlError> {
 fn literal(expr: &mut Expr) -> Result<(), SqlError> {
     match expr {
         Expr::TypedString(typed) => *expr = cast(Expr::Value(typed.value.clone()), typed.data_type.clone()),
-        Expr::Interval(written) => *written = interval(written)?,
+        Expr::Interval(written) => *expr = interval_literal(interval(written)?)?,
         Expr::Value(value) => match &value.value {
             Value::Number(digits, _) => *expr = numbers::literal(digits)?,
-            Value::UnicodeStringLiteral(string) => *expr = text(string.clone()),
             Value::HexStringLiteral(_)
             | Value::SingleQuotedByteStringLiteral(_)
             | Value::NationalStringLiteral(_) => {
@@ -64,11 +63,20 @@ fn untyped_operands(expr: &mut Expr) {
         | Expr::IsUnknown(test)
         | Expr::IsNotUnknown(test) => assume(test, DataType::Boolean),
         Expr::UnaryOp { op: UnaryOperator::Plus, expr: number } => assume(number, DataType::DoublePrecision),
-        Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. })
-            if matches!(&*name.to_string().to_ascii_lowercase(), "bool_and" | "bool_or") =>
-        {
-            if let [FunctionArg::Unnamed(FunctionArgExpr::Expr(test))] = &mut list.args[..] {
-                assume(test, DataType::Boolean);
+        Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. }) => {
+            let (argument, ty) = match &*name.to_string().to_ascii_lowercase() {
+                "bool_and" | "bool_or" => (list.args.first_mut(), DataType::Boolean),
+                "percentile_cont" | "percentile_disc" | "quantile_disc" | "approx_quantile" => {
+                    (list.args.last_mut(), DataType::DoublePrecision)
+                }
+                "ntile" => (list.args.first_mut(), DataType::BigInt(None)),
+                "lag" | "lead" | "nth_value" | "approx_top_k" => {
+                    (list.args.get_mut(1), DataType::BigInt(None))
+                }
+                _ => return,
+            };
+            if let Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))) = argument {
+                assume(argument, ty);
             }
         }
         _ => {}
@@ -111,12 +119,6 @@ fn operator(expr: &mut Expr) -> Result<(), SqlError> {
                 _ => same,
             };
         }
-        // With two strings it takes a pattern and its escape.
-        Expr::Substring {
-            substring_from: Some(from), substring_for: Some(count), shorthand: false, ..
-        } if string(from).and(string(count)).is_some() => {
-            return Err(SqlError::unsupported("substring by a pattern of SIMILAR TO"));
-        }
         Expr::AtTimeZone { timestamp, time_zone } => {
             *expr = call("timezone", [take(time_zone), take(timestamp)])
         }
@@ -138,6 +140,13 @@ fn function(expr: &mut Expr) {
         } => {
             *expr = call("substring", [take(whole), take(from)]);
         }
+        Expr::Substring {
+            expr: whole,
+            substring_from: Some(from),
+            substring_for: Some(count),
+            shorthand: false,
+            ..
+        } => *expr = call("substring", [take(whole), take(from), take(count)]),
         Expr::Function(function) if function.over.is_none() && function.filter.is_none() => {
             match (&*function.name.to_string().to_ascii_lowercase(), &mut function.args) {
                 ("localtimestamp", FunctionArguments::None) => {
@@ -199,8 +208,7 @@ fn signed_number(digits: &str) -> Result<Expr, SqlError> {
     Ok(Expr::UnaryOp { op, expr: Box::new(numbers::literal(digits.trim_start_matches(['+', '-']))?) })
 }
 
-/// Reads the literal, and writes it again in a form that DataFusion cannot misread.
-fn interval(written: &ast::Interval) -> Result<ast::Interval, SqlError> {
+fn interval(written: &ast::Interval) -> Result<Interval, SqlError> {
     let unsupported = || SqlError::unsupported(written);
     let amount = match &*written.value {
         Expr::Value(value) if let Value::Number(digits, _) = &value.value => digits,
@@ -210,12 +218,22 @@ fn interval(written: &ast::Interval) -> Result<ast::Interval, SqlError> {
         && written.leading_precision.is_none()
         && written.fractional_seconds_precision.is_none();
     // A unit after the quotes cuts off all that is smaller, so only whole numbers of it are taken.
-    let Interval { months, days, micros } = match &written.leading_field {
+    Ok(match &written.leading_field {
         None => amount.parse()?,
         Some(unit) if is_plain && amount.parse::<i64>().is_ok() => format!("{amount} {unit}").parse()?,
         Some(_) => return Err(unsupported()),
-    };
-    micros.checked_mul(1000).ok_or_else(unsupported)?;
-    let value = Box::new(text(format!("{months} months {days} days {micros} microseconds")));
-    Ok(ast::Interval { value, leading_field: None, ..written.clone() })
+    })
+}
+
+/// In a form that DataFusion cannot misread.
+pub(crate) fn interval_literal(span: Interval) -> Result<Expr, SqlError> {
+    let Interval { months, days, micros } = span;
+    micros.checked_mul(1000).ok_or_else(|| SqlError::unsupported(format!("the interval '{span}'")))?;
+    Ok(Expr::Interval(ast::Interval {
+        value: Box::new(text(format!("{months} months {days} days {micros} microseconds"))),
+        leading_field: None,
+        leading_precision: None,
+        last_field: None,
+        fractional_seconds_precision: None,
+    }))
 }

@@ -1,7 +1,46 @@
-//! Spells out three short forms that the parser does not know. It would take `ISNULL` for a column's new name.
+//! Spells out the forms that the parser does not know. It would take `ISNULL`, or the rest of a string, for a column's new name.
 
 use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Word};
+
+use crate::SqlError;
+
+const BEFORE_A_DISTANCE: &[Keyword] =
+    &[Keyword::ROWS, Keyword::GROUPS, Keyword::RANGE, Keyword::BETWEEN, Keyword::AND];
+
+/// Gives all strings one form, and joins one that goes on in another line.
+pub(super) fn plain_strings(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>, SqlError> {
+    use Token::{DollarQuotedString, EscapedStringLiteral, SingleQuotedString, UnicodeStringLiteral};
+    let mut plain: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
+    let mut was_plain = false;
+    for TokenWithSpan { token, span } in tokens {
+        let (text, is_plain) = match token {
+            SingleQuotedString(text) => (text, true),
+            EscapedStringLiteral(text) | UnicodeStringLiteral(text) => (text, false),
+            DollarQuotedString(quoted) => (quoted.value, false),
+            other => {
+                plain.push(TokenWithSpan::new(other, span));
+                continue;
+            }
+        };
+        match plain.iter_mut().rfind(|last| !matches!(last.token, Token::Whitespace(_))) {
+            Some(TokenWithSpan { token: SingleQuotedString(first), span: so_far }) => {
+                if so_far.end.line == span.start.line {
+                    return Err(SqlError::BadSql(format!("a comma or an operator is missing{}", span.start)));
+                }
+                if !is_plain || !was_plain {
+                    return Err(SqlError::unsupported("a string with escapes that goes on in another line"));
+                }
+                first.push_str(&text);
+                so_far.end = span.end;
+                plain.pop_if(|last| matches!(last.token, Token::Whitespace(_)));
+            }
+            _ => plain.push(TokenWithSpan::new(SingleQuotedString(text), span)),
+        }
+        was_plain = is_plain;
+    }
+    Ok(plain)
+}
 
 pub(super) fn spell_out(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     let mut spelled = Vec::with_capacity(tokens.len());
@@ -18,12 +57,29 @@ pub(super) fn spell_out(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
                 push(Token::make_keyword("IS"));
                 push(Token::make_keyword("NULL"));
             }
+            // The parser would take these for functions. The binder knows what `user` means if no column has that name.
+            Token::Word(word) if before[2] == Token::Period || word.keyword == Keyword::USER => {
+                push(Token::Word(Word { keyword: Keyword::NoKeyword, ..word.clone() }));
+            }
+            from if is(from, &[Keyword::FROM])
+                && is(&before[1], &[Keyword::TRIM])
+                && before[2] == Token::LParen => {}
             from if is(from, &[Keyword::FROM])
                 && is(&before[0], &[Keyword::TRIM])
                 && is(&before[2], &[Keyword::BOTH, Keyword::LEADING, Keyword::TRAILING]) =>
             {
                 push(Token::SingleQuotedString(" ".into()));
                 push(from.clone());
+            }
+            // In `ROWS '2' PRECEDING` the parser would take the string for an interval.
+            side if is(side, &[Keyword::PRECEDING, Keyword::FOLLOWING])
+                && is(&before[1], BEFORE_A_DISTANCE)
+                && let Token::SingleQuotedString(digits) = &before[2]
+                && digits.parse::<u64>().is_ok() =>
+            {
+                let count = spelled.iter_mut().rfind(|earlier| earlier.token == before[2]);
+                count.expect("it came before").token = Token::Number(digits.clone(), false);
+                spelled.push(next.clone());
             }
             // `inet '10.0.0.1'`.
             Token::SingleQuotedString(_) if is_address_type(&before[2]) => {

@@ -20,7 +20,7 @@ use crate::{POSTGRES_VERSION, SqlError};
 const PLAIN: [(&str, &str); 7] = [
     ("current_database current_catalog", "'shardcount'"),
     ("current_schema", "'public'"),
-    ("current_user session_user current_role user pg_get_userbyid", "'admin'"),
+    ("current_user session_user current_role pg_get_userbyid", "'admin'"),
     ("pg_table_is_visible pg_type_is_visible", "true"),
     ("pg_encoding_to_char", "'UTF8'"),
     ("pg_is_in_recovery", "false"),

@@ -1,7 +1,7 @@
 //! Values that are `numeric` in PostgreSQL, and a `DOUBLE` or an integer here: means, quotients of decimals, and
 //! the fields that `extract` gives.
 //!
-//! Two operations would give another number for that: rounding a half, and `/`. So before an expression is typed,
+//! Three operations would give another number for that: rounding a half, `/`, and a cast to a decimal. So before an expression is typed,
 //! those of their operands that are `numeric` get the `numeric` operation. Typing folds constants and adds casts, after
 //! which nobody could tell, so each column that is `numeric` is noted under its name as it is made.
 
@@ -11,9 +11,9 @@ use std::collections::BTreeSet;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit};
 
-use super::{Budget, HUGEINT, built_in};
+use super::{Budget, HUGEINT, built_in, decimal};
 
 /// A value's type in PostgreSQL. Where two meet, the later one wins.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,7 +80,26 @@ pub(crate) struct Tracer<'a> {
 
 impl Tracer<'_> {
     pub fn keep_numeric(self, expr: Expr) -> Result<Expr> {
-        Ok(expr.transform_up(|node| self.respell(node).map(Transformed::yes))?.data)
+        let down = |node| self.rounded_cast(node).map(Transformed::yes);
+        Ok(expr.transform_down_up(down, |node| self.respell(node).map(Transformed::yes))?.data)
+    }
+
+    fn is_numeric_double(self, expr: &Expr) -> Result<bool> {
+        Ok(matches!(expr.get_type(self.schema), Ok(DataType::Float64)) && self.are_numeric([expr])?)
+    }
+
+    /// `round(x::NUMERIC, 2)` is a decimal, which could not be told once the needless cast has gone.
+    fn rounded_cast(self, mut expr: Expr) -> Result<Expr> {
+        if let Expr::ScalarFunction(call) = &mut expr
+            && call.func.name() == "round"
+            && let [Expr::ScalarFunction(inner), Expr::Literal(ScalarValue::Int64(Some(places @ 0..=18)), _)] =
+                &mut call.args[..]
+            && inner.name() == "numeric"
+            && self.is_numeric_double(&inner.args[0])?
+        {
+            return Ok(cast(inner.args.remove(0), decimal(38, *places as i8)));
+        }
+        Ok(expr)
     }
 
     /// Notes the column that the expression defines, if it defines one.
@@ -117,6 +136,21 @@ impl Tracer<'_> {
             {
                 *cast.expr = built_in("round").call(vec![std::mem::take(&mut cast.expr), lit(0i64)]);
                 Expr::Cast(cast)
+            }
+            // A cast of a double keeps 15 digits, and an epoch has 16. Its text has them all.
+            Expr::ScalarFunction(mut call)
+                if call.name() == "numeric" && self.is_numeric_double(&call.args[0])? =>
+            {
+                call.args.remove(0)
+            }
+            Expr::Cast(mut exact)
+                if let &DataType::Decimal128(_, places @ 5..) = exact.field.data_type()
+                    && self.is_numeric_double(&exact.expr)? =>
+            {
+                let rounded =
+                    built_in("round").call(vec![std::mem::take(&mut exact.expr), lit(i64::from(places))]);
+                *exact.expr = cast(rounded, DataType::Utf8);
+                Expr::Cast(exact)
             }
             Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right })
                 if (is_numeric(&left)? || is_numeric(&right)?) && is_integer(&left) && is_integer(&right) =>
@@ -165,11 +199,11 @@ impl Tracer<'_> {
     fn of_call(self, name: &str, arguments: &[Expr]) -> Result<Option<Kind>> {
         Ok(Some(match name {
             "date_part" | "numeric" | "div" => Kind::Numeric,
-            "round" | "trunc" if arguments.len() == 2 => Kind::Numeric,
+            "round" | "trunc" | "log" if arguments.len() == 2 => Kind::Numeric,
             "/" | "avg" | "var_pop" | "var_samp" | "variance" | "stddev_pop" | "stddev_samp" | "stddev" => {
                 self.widest(arguments)?.max(Kind::Numeric)
             }
-            "coalesce" | "nvl" | "nullif" | "greatest" | "least" => self.widest(arguments)?,
+            "coalesce" | "nvl" | "nullif" | "greatest" | "least" | "gcd" | "lcm" => self.widest(arguments)?,
             "abs" | "sum" | "min" | "max" | "quantile_disc" | "percentile_disc" | "mode" | "first"
             | "last" | "arg_min" | "arg_max" | "min_by" | "max_by" | "lag" | "lead" | "first_value"
             | "last_value" | "nth_value" => self.widest(arguments.first())?,

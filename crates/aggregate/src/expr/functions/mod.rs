@@ -79,6 +79,15 @@ pub(super) fn bind(name: &str, operands: Vec<Expr>) -> Result<Expr> {
     if let Some((_, op)) = CHOICES.into_iter().find(|(choice, _)| *choice == name) {
         return choice(name, op, operands);
     }
+    if let ("substring", [_, from, count]) = (name, &operands[..]) {
+        // Two strings are a pattern and its escape, and not numbers in quotes.
+        return match [from.ty, count.ty] {
+            [ValueType::Varchar, ValueType::Varchar] => {
+                Err(Error::Unsupported("substring by a pattern of SIMILAR TO".into()))
+            }
+            _ => bind("substr", operands),
+        };
+    }
     let (overload, types) = resolve(name, &operands)?;
     let operands: Vec<_> =
         operands.into_iter().zip(types).map(|(operand, ty)| operand.cast(ty).folded()).collect();
@@ -88,6 +97,7 @@ pub(super) fn bind(name: &str, operands: Vec<Expr>) -> Result<Expr> {
 /// What an argument should be sent as, if nothing else is known of it. Where overloads differ, it is the type that
 /// loses no fraction. `None` for text.
 pub fn argument_type(name: &str, place: usize, arguments: usize) -> Option<ValueType> {
+    let name = if (name, arguments) == ("substring", 3) { "substr" } else { name };
     let overloads = OVERLOADS.get(name)?.iter().filter(|overload| overload.parameters.len() == arguments);
     let taken: Vec<Parameter> = overloads.map(|overload| overload.parameters[place]).collect();
     let preferred = [Parameter::Of(ValueType::Varchar), Parameter::Of(ValueType::Double), Parameter::Numeric];
@@ -121,9 +131,16 @@ fn resolve(name: &str, operands: &[Expr]) -> Result<(&'static Overload, Vec<Valu
     let overloads = OVERLOADS.get(name).ok_or_else(|| Error::Unsupported(format!("the function {name}")))?;
     // A string stands for a value of another type only if no overload takes it as it is.
     let fitting = |read_strings| {
-        overloads.iter().find_map(|&overload| Some((overload, overload.takes(operands, read_strings)?)))
+        overloads
+            .iter()
+            .filter_map(move |&overload| Some((overload, overload.takes(operands, read_strings)?)))
     };
-    fitting(false).or_else(|| fitting(true)).ok_or_else(|| {
+    // It may then spell a fraction.
+    let strings_not_doubles = |(_, types): &(_, Vec<ValueType>)| {
+        let read = operands.iter().zip(types).filter(|(operand, _)| operand.ty == ValueType::Varchar);
+        read.filter(|(_, ty)| **ty != ValueType::Double).count()
+    };
+    fitting(false).next().or_else(|| fitting(true).min_by_key(strings_not_doubles)).ok_or_else(|| {
         let types: Vec<_> = operands.iter().map(|operand| operand.ty.to_string()).collect();
         Error::Unsupported(match &types[..] {
             [left, right] if !name.starts_with(char::is_alphabetic) => format!("{left} {name} {right}"),
