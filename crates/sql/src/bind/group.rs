@@ -5,11 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
+use std::ops::ControlFlow;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchemaRef, Result, ScalarValue};
-use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, lit};
 use datafusion::sql::sqlparser::ast::{self, GroupByExpr};
 use itertools::Itertools;
 
@@ -85,7 +86,17 @@ impl Binder<'_> {
         }
         let (keys, calls) = Default::default();
         let mut grouping = Grouping { keys, calls, input: input.schema().clone(), scope, names: self.names };
+        let has_plus = ast::visit_expressions(&items, |part| match part {
+            ast::Expr::UnaryOp { op: ast::UnaryOperator::Plus, .. } => ControlFlow::Break(()),
+            _ => ControlFlow::Continue(()),
+        });
         let sets = self.sets(items, &mut grouping)?;
+        // PostgreSQL takes `x` and a cast of it to its own type for one key, and `x` and `+x` for two.
+        if sets.len() > 1 && (has_plus.is_break() || grouping.has_key_and_its_cast()) {
+            return unsupported(
+                "a key of grouping sets that has a plus sign, or is another cast to its own type,",
+            );
+        }
         for (place, (key, _)) in grouping.keys.0.iter().enumerate() {
             // Only the column that GROUP BY names is NULL in a total, but by now the two look the same.
             let is_repeated = || outputs.iter().filter(|output| ***output == *key).count() > 1;
@@ -207,6 +218,13 @@ fn grouping_arguments(call: &Expr) -> Option<&[Expr]> {
 }
 
 impl Grouping<'_> {
+    fn has_key_and_its_cast(&self) -> bool {
+        self.keys.0.iter().any(|(key, _)| {
+            matches!(key, Expr::Cast(cast) if self.keys.find(&cast.expr).is_some()
+                && cast.expr.get_type(&self.input).is_ok_and(|ty| ty == *cast.field.data_type()))
+        })
+    }
+
     /// An expression over the input's rows, as one over the keys and the aggregates, to which it adds its own.
     fn restate(&mut self, expr: Expr) -> Result<Expr> {
         if let Some(key) = self.keys.find(&expr) {

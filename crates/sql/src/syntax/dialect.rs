@@ -248,6 +248,11 @@ impl Dialect for Bounded {
         Some(right.and_then(|right| Ok(test(left()?, Box::new(right)))))
     }
 
+    /// In `x::INT ARRAY` the last word is part of the type.
+    fn is_select_item_alias(&self, explicit: bool, word: &Keyword, parser: &mut Parser) -> bool {
+        explicit || *word != Keyword::ARRAY && self.is_column_alias(word, parser)
+    }
+
     as_postgres! {
         fn dialect() -> TypeId;
         fn is_identifier_start(ch: char) -> bool;
