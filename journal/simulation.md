@@ -41,6 +41,7 @@ The last went unseen in 41 seeds while the losses fell at any time in the 2 s af
 With 13 voters, chance no longer finds an old voter voting, nor a missing fence. `nemesis/old_logs.rs` has a script for each, and one run in 16 plays it.
 Both must break `durable`. A run that has lost a commit seldom reaches its end, so that promise then goes by the last census that was answered. Without the fence,
 the commit that is lost was made 10 s after its client had gone. So the script asks for a census on each side of the cut, and rows that a query has shown must stay too.
+A peer that has seen a lost commit starts afresh, as a real one does. That by itself breaks `one-history`.
 
 Once the relay did all the hedging, the three bugs in queries were planted anew, and caught by seeds 6, 1 and 0. Three more came with
 [recovery](lost-log.md) and [ownership](ownership.md):

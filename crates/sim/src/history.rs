@@ -60,6 +60,8 @@ pub struct History {
     pub last_census: Option<Answer>,
     /// What did not happen in time once everything had healed.
     pub stuck: Option<String>,
+    /// The first peer to find that the catalog has another history than its own, and when.
+    pub fork: Option<(PeerId, Millis)>,
     /// The snapshots that an operator's `recover` gave up.
     pub lost: Range<Snapshot>,
     /// Each retention that was asked for, in microseconds, and when.

@@ -25,6 +25,8 @@ pub struct Process {
     /// How many faults keep it frozen.
     pub pauses: u32,
     pub powered: Arc<AtomicBool>,
+    /// Ends if the peer asks to be started afresh.
+    life: JoinHandle<()>,
 }
 
 /// What a machine's wall clock says when its peer starts, and how many times faster than the peer's timers it runs.
@@ -54,12 +56,17 @@ impl Process {
         });
         let (peer, powered) = (Arc::new(OnceLock::new()), port.powered.clone());
         let (started, hardware) = (peer.clone(), machine.clone());
-        runtime.spawn(async move {
+        let life = runtime.spawn(async move {
             // It reads the clock, which only inside the runtime is the simulated one.
             let host = Host::new(Arc::new(disk), Arc::new(port), hardware);
-            _ = started.set(Peer::start(config, host).await.expect("a peer starts on any disk"));
+            let peer = Peer::start(config, host).await.expect("a peer starts on any disk");
+            started.get_or_init(|| peer).forked().await;
         });
-        Process { runtime, peer, machine, clock: now, pauses: 0, powered }
+        Process { runtime, peer, machine, clock: now, pauses: 0, powered, life }
+    }
+
+    pub fn has_forked(&self) -> bool {
+        self.life.is_finished()
     }
 
     /// Runs from `from` to `to`. The time of a pause passes at once, with every timer in it overdue.

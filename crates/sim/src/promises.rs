@@ -9,7 +9,7 @@ use crate::world::{IDLE_STEP, Millis};
 
 type Checker = fn(&History) -> Option<String>;
 
-pub const PROMISES: [(&str, Checker); 15] = [
+pub const PROMISES: [(&str, Checker); 16] = [
     ("durable", durable),
     ("exact", exact),
     ("bounded", bounded),
@@ -24,6 +24,7 @@ pub const PROMISES: [(&str, Checker); 15] = [
     ("expired-ranges", expired_ranges),
     ("errors", errors),
     ("available", available),
+    ("one-history", |history| history.fork.map(|(peer, when)| format!("{peer} started afresh at {when} ms"))),
     ("live", |history| history.stuck.clone()),
 ];
 

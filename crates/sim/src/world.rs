@@ -237,6 +237,12 @@ impl World {
             if !powered {
                 self.cut_power(peer);
             }
+            // That breaks a promise. But only if it starts afresh, as a real one does, can clients see what was lost.
+            if self.site(peer).process.as_ref().is_some_and(Process::has_forked) {
+                self.history.borrow_mut().fork.get_or_insert((peer, from));
+                self.kill(peer);
+                self.start(peer);
+            }
         }
         self.now.set(to);
         crate::log::set_time(to);
