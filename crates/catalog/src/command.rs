@@ -7,6 +7,7 @@
 //! the others a second delivery changes nothing, or nothing that matters.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use layout::{
@@ -171,6 +172,8 @@ pub enum Command {
         peer: PeerId,
         slow: bool,
     },
+    /// Refused unless they are a later edition, and of the same recovery. The leader sends this by itself.
+    SetPanels(Arc<crate::Panels>),
 }
 
 /// What a new group is for.
@@ -205,6 +208,8 @@ pub struct Commit {
     /// Whether some of its rows will expire long after those of other appends, or never. Such appends share stripes
     /// only with each other, or one sender's wrong clock would keep a whole cell's rows on its disks.
     pub outlasts: bool,
+    /// Ranges that cover its rows' times, in order, but for those that are behind the horizon already.
+    pub times: Vec<Range<i64>>,
     /// Times at which it has no row. They must cover the table's [`crate::Retention::closed_times`].
     pub no_rows_in: Range<i64>,
     /// A producer's name and sequence.
@@ -294,3 +299,6 @@ impl Proposal {
 
 /// `None` if the proposal's first delivery, if there was one, has been forgotten.
 pub(crate) type Verdict = Option<Outcome>;
+
+/// With the snapshot at which it was decided, which for a second delivery is that of the first.
+pub(crate) type Receipt = (Snapshot, Verdict);

@@ -1,11 +1,12 @@
 //! Everything that a peer takes from its machine: disk, network, randomness, the wall clock, threads and memory.
 //!
-//! Peer-side crates reach these only through a [`Host`], and take monotonic time only from `tokio::time`.
+//! Peer-side crates reach these only through a [`Host`], and take monotonic time from it or from `tokio::time`.
 //! Given other implementations of [`Disk`], [`Network`] and [`Machine`], the same code therefore runs in a
 //! simulation that a seed replays. This crate knows nothing of what is stored or sent.
 
 #![allow(clippy::disallowed_methods, reason = "this is where the real clock and threads come in")]
 
+mod account;
 mod capped;
 mod checkpoint;
 mod disk;
@@ -26,8 +27,9 @@ use std::time::{Duration, SystemTime};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+pub use account::Account;
 pub use capped::CappedDisk;
-pub use checkpoint::{Stop, checkpoint, could_fit, reserve};
+pub use checkpoint::{Stop, checkpoint, reserve};
 pub use disk::{Disk, File, LocalDisk, is_shortage};
 pub use flow::{Priority, Timetable};
 pub use machine::{Job, LocalMachine, Machine};
@@ -122,6 +124,11 @@ impl Host {
         self.machine.wall_clock()
     }
 
+    /// From some fixed moment. Unlike `tokio::time`, it goes on while the machine is suspended, as a lease must.
+    pub fn uptime(&self) -> Duration {
+        self.machine.uptime()
+    }
+
     /// One whose departures fall together with other peers', as far as their clocks agree.
     pub fn timetable(&self, period: Duration) -> Timetable {
         let wall_clock = self.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
@@ -160,6 +167,8 @@ impl Host {
     {
         let (done, outcome) = oneshot::channel();
         let (running, waiting) = checkpoint::Running::new(self.memory.clone());
+        let account = Account::current();
+        let work = move || account.during(work);
         let job = move || {
             if !done.is_closed() {
                 drop(done.send(running.during(|| catch_unwind(AssertUnwindSafe(work)))));

@@ -3,7 +3,7 @@
 //! Two peers that talk share one connection, made on first use and closed when idle. A call is never sent
 //! twice and has no timeout: the caller knows best when to give up, and hedges on [`Net::stalled`]. Calls are
 //! not ordered. This crate knows nothing of what the requests mean, nor of who belongs to the cluster beyond
-//! whose certificate is valid.
+//! whose certificate is valid, and who has been revoked.
 
 mod backlog;
 mod batches;
@@ -14,13 +14,15 @@ mod frame;
 mod handshake;
 mod health;
 pub mod identity;
+mod ledger;
 mod link;
 mod outbox;
 mod payload;
 mod read_ahead;
 mod twin;
+mod witnesses;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
 use std::io;
 use std::sync::Arc;
@@ -35,6 +37,7 @@ pub use call::{Meter, NetError, Received, Request};
 pub use frame::MAX_MESSAGE_BYTES;
 pub use health::Health;
 use identity::{Authority, Credentials};
+pub use ledger::Ledger;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PeerId(pub u32);
@@ -75,6 +78,8 @@ struct Shared {
     links: RwLock<BTreeMap<PeerId, Arc<link::Link>>>,
     /// The addresses of those that have no link yet, which in a large cluster is nearly all.
     strangers: Mutex<BTreeMap<PeerId, Box<str>>>,
+    revoked: Mutex<BTreeSet<PeerId>>,
+    witnesses: witnesses::Witnesses,
     dials: Semaphore,
     handlers: RwLock<BTreeMap<frame::Method, Arc<dyn call::Handler>>>,
     observer: RwLock<Option<call::Observer>>,
@@ -88,6 +93,7 @@ struct Shared {
     bytes_received: AtomicU64,
     stalls: AtomicU64,
     calls: Mutex<BTreeMap<&'static str, u64>>,
+    ledgers: Mutex<ledger::Ledgers>,
     open: AtomicUsize,
 }
 
@@ -104,6 +110,8 @@ impl Net {
             tls,
             links: RwLock::default(),
             strangers: Mutex::default(),
+            revoked: Mutex::default(),
+            witnesses: Default::default(),
             dials: Semaphore::new(handshake::DIALS_AT_ONCE),
             handlers: RwLock::default(),
             observer: RwLock::default(),
@@ -115,6 +123,7 @@ impl Net {
             bytes_received: AtomicU64::new(0),
             stalls: AtomicU64::new(0),
             calls: Mutex::default(),
+            ledgers: Mutex::default(),
             open: AtomicUsize::new(0),
         }));
         net.spawn(host::vital(net.clone().accept(listener)));

@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use super::alarm::TermEnds;
 use super::survey::Ledger;
-use super::{Entry, LogId, Membership, Vote, log};
-use crate::command::Verdict;
+use super::{Entry, LogId, Membership, Vote, log, room};
+use crate::command::Receipt;
 use crate::files;
 use crate::node::Node;
 use crate::roster::Roster;
@@ -49,7 +49,7 @@ impl Checkpoint {
         }
     }
 
-    pub fn apply(&mut self, entry: Entry) -> io::Result<Vec<Verdict>> {
+    pub fn apply(&mut self, entry: Entry) -> io::Result<Vec<Receipt>> {
         assert_eq!(entry.log_id.index, self.last.index + 1, "entries are applied in order");
         let mut proposals = Vec::new();
         match entry.payload {
@@ -88,7 +88,7 @@ impl Checkpoint {
 
     /// Returns the size of the file.
     pub fn save(&self, disk: &dyn Disk) -> io::Result<u64> {
-        files::replace(disk, FILE, [self])?.len()
+        room::lend(disk, |make_room| files::replace_in_chunks(disk, FILE, [self], make_room)?.len())
     }
 }
 

@@ -13,6 +13,7 @@ use catalog::{CellId, View};
 use flow::Claim;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use host::Account;
 use layout::{Digest, Snapshot, Table};
 use net::{Health, Meter, PeerId};
 use parking_lot::Mutex;
@@ -57,8 +58,7 @@ pub(crate) struct Root {
 }
 
 impl Root {
-    pub fn new(node: Arc<Node>, snapshot: Snapshot, options: Options) -> Arc<Root> {
-        let query = node.host.random();
+    pub fn new(node: Arc<Node>, query: u64, snapshot: Snapshot, options: Options) -> Arc<Root> {
         Arc::new_cyclic(|me| Root {
             me: me.clone(),
             tables: node.catalog.view(),
@@ -68,7 +68,7 @@ impl Root {
             options,
             began: Instant::now(),
             rounds: AtomicU32::new(0),
-            censuses: AtomicU32::new(u32::MAX),
+            censuses: AtomicU32::new(Account::of_root(query).round - 1),
             answered: Mutex::default(),
             report: Mutex::default(),
             aborted: Mutex::default(),
@@ -85,7 +85,8 @@ impl Root {
     /// peer holds permits, which that very work may need, so a round must end whether or not its asker polls it.
     async fn spawn_round(&self, job: &Job, ask: Option<&Ask>) -> Result<Gathered, Failure> {
         let (root, job, ask) = (self.me.upgrade().expect("it is borrowed"), job.clone(), ask.cloned());
-        let round = tokio::spawn(async move { root.round_of_retained(&job, ask.as_ref()).await });
+        let round = async move { root.round_of_retained(&job, ask.as_ref()).await };
+        let round = tokio::spawn(Account::of_root(self.query).scope(round));
         AbortOnDropHandle::new(round).await.unwrap_or_else(|error| match error.try_into_panic() {
             Ok(panic) => std::panic::resume_unwind(panic),
             Err(shutting_down) => Err(unable(shutting_down)),
@@ -139,8 +140,17 @@ impl Root {
         let ask_cell = async |(cell, relays)| {
             let earlier = self.answered.lock().get(&(name, cell)).cloned();
             let (job, ask) = (job.clone(), ask.clone());
-            let round =
-                Round { origin, cell, snapshot: self.snapshot, altered, job, ask, earlier, census_only };
+            let round = Round {
+                origin,
+                cell,
+                snapshot: self.snapshot,
+                altered,
+                job,
+                ask,
+                earlier,
+                census_only,
+                is_repeated: false,
+            };
             let mut gathered = self.ask_cell(view, relays, &round).await?;
             if gathered.lost.is_empty() && !census_only {
                 let avoided = Arc::new(std::mem::take(&mut gathered.avoided));
@@ -172,9 +182,12 @@ impl Root {
         relays.retain(|&relay| is_fit || relay != me);
         relays.truncate(RELAYS);
         relays.extend((!relays.contains(&me)).then_some(me));
-        let ask_first_of = async |relays: &[PeerId]| {
-            let ask = async |relay| Ok((relay, self.ask_relay(relay, round, meter).await?));
-            first_of(relays, |relay, _| ask(relay), |relay| node.net.stalled(relay)).await
+        let ask = async |relay, is_repeated| {
+            Ok((relay, self.ask_relay(relay, &Round { is_repeated, ..round.clone() }, meter).await?))
+        };
+        let ask_first_of = async |relays: &[PeerId], is_repeated: bool| {
+            let ask = |relay, before: &[PeerId]| ask(relay, is_repeated || !before.is_empty());
+            first_of(relays, ask, |relay| node.net.stalled(relay)).await
         };
         // Where there is one cell, each root is its own relay, and saves a hop.
         let is_only_cell = view.cells().len() == 1 && view.cell() == round.cell;
@@ -182,7 +195,7 @@ impl Root {
             (me, round.relay(node, view).await?)
         } else {
             relays.sort_by_cached_key(|&relay| node.net.health(relay) != Health::Up);
-            ask_first_of(&relays).await?
+            ask_first_of(&relays, false).await?
         };
         if !gathered.lost.is_empty() {
             relays.extend(relays::spares(node, view, round.cell, &relays));
@@ -193,7 +206,7 @@ impl Root {
                 break;
             };
             relays.sort_by_key(|&relay| relay != better);
-            (asked, gathered) = ask_first_of(&relays).await?;
+            (asked, gathered) = ask_first_of(&relays, true).await?;
         }
         gathered.report.network_bytes += meter.total();
         Ok(gathered)
@@ -234,8 +247,9 @@ impl Root {
             Failure::Data(error) => error,
             Failure::Dropped => self.abort(SqlError::UnknownTable(self.table_name(job)).into()),
             Failure::NoMeetingPlace => self.abort(QueryError::NoMeetingPlace),
+            // Another peer's want of memory would have become one of those below.
+            Failure::NoMemory => self.abort(SqlError::Aborted.into()),
             Failure::Busy
-            | Failure::NoMemory
             | Failure::Lengthy { .. }
             | Failure::NotBegun
             | Failure::Moved
@@ -302,6 +316,6 @@ impl Scatter for Root {
     }
 
     fn make_room(&self, bytes: usize) -> aggregate::Result<()> {
-        self.node.host.memory().try_room(bytes).map_err(|_| self.abort(QueryError::Overloaded))
+        self.node.host.memory().try_room(bytes).map_err(|_| self.abort(SqlError::Aborted.into()))
     }
 }
