@@ -66,6 +66,7 @@ its runs. No search lost a commit:
 | 4, 3, 1 | a leader; one candidate stands once; two followers restart, twice in all | 1,882,467 | in the tests |
 | 4, 3, 1 | the leader and a follower restart, twice in all; either of the others stands, once in all | 3,842,284 | in the tests |
 | 4, 3, 1 | the same, twice in all | 80,701,807 | once, on an earlier model |
+| 4, 3, 1 | a leader; anyone stands, any number of times in the next term; anyone restarts, twice in all | 121,719,992 | once |
 | 3, 2, see below | no leader; anyone stands, any number of times in two terms; anyone restarts, twice in all | 8,281,035 | in the tests |
 | 5, 3, see below | a leader; two candidates stand twice in all; one voter restarts | 14,023,433 | in the tests |
 

@@ -20,15 +20,16 @@ A promise that is still broken is no longer listed as "not promised". It keeps i
 | `test_caps.py` | a full peer that a restart takes off the list | `test_full_disk_reports.py` looks for that (bug 80) |
 | The digest in `crates/catalog/src/state/tests/log.rs` | it was taken anew under the same version | The version has been raised |
 | `at_once` in `test_memory.py` | none of 16 sorts answered, and no body with a long string | `test_large_sorts_together.py` demands an answer, and `test_memory_of_long_strings.py` has such bodies (bugs 51 and 45) |
+| `test_many_large_queries_at_once` | all 16 queries got `overloaded`, if one by itself was answered | `at_once` demands an answer from every crowd, of queries or of appends |
+| `test_recover.py` | any failure between a recovery and a whole cluster | Two tests ask at once, one of them while seven peers are still dead |
+| The simulation's `settled` | any pending rollup, beside a stranded stripe | None may be pending, and no stripe unreadable. Stripes are still stranded until newcomers join: that is bug 73, which has its own tests |
+| Two checks of health in `crates/net/tests/calls.rs` | a wrong health, if it passed within a minute | They are exact again, on a clock that moves only when the test says so. The third was so already. On a real clock a busy machine does make a peer late |
+| `busy_peers_are_waited_for...` in `crates/flow/src/hedge.rs` | any four peers | It names them, and their order |
 
 **Left as they are,** since a change to any of them needs runs under load, and none was made:
 
 - `aggregates_of_single_rows_do_reveal_them`, and the end of the test after it, in `crates/peer/tests/privacy`, still assert that a record leaks, and `forget_what_relays_got` still excuses relays.
   They are also the proof that the spy can see a leak. Their comments now name bug 57. No test that is expected to fail covers these two leaks.
-- The simulation's `replace` accepts stranded stripes, and pending rollups beside them, until newcomers have joined. Then it demands both whole. That is bug 73, as its comment now says.
-- `test_many_large_queries_at_once` in `test_memory.py` still passes if all 16 queries get `overloaded` and one by itself is answered. Only for sorts does another test ask for more.
-- `test_recover.py` waits for a whole cluster before its first query after a recovery. Without that wait it passed 6 of 6 at 5201993, but `recover` has changed since.
-- Three checks of health in `crates/net/tests/calls.rs` are "eventually" or on a stopped clock, and `busy_peers_are_waited_for...` in `crates/flow/src/hedge.rs` counts peers and does not name them. No wrong behaviour follows from either.
 
 **What it costs.** Nothing.
 

@@ -8,8 +8,8 @@ use crate::voter::quorum::quorum;
 use crate::{LOSSES, VOTERS};
 
 /// The real rule for one loss in place of four. Most bugs show only when a second disk goes bad after the first has
-/// rejoined. For two restarts the roles are dealt in advance, or the search would take hours: a leader, two voters that
-/// restart and a candidate.
+/// rejoined. For two restarts the roles are dealt in advance, or the search would have over 100 million states: a leader,
+/// two voters that restart and a candidate.
 const FOUR: Rejoining = Rejoining {
     voters: 4,
     quorum: 3,
