@@ -26,7 +26,7 @@ A promise that is still broken is no longer listed as "not promised". It keeps i
 | Two checks of health in `crates/net/tests/calls.rs` | a wrong health, if it passed within a minute | They are exact again, on a clock that moves only when the test says so. The third was so already. On a real clock a busy machine does make a peer late |
 | `busy_peers_are_waited_for...` in `crates/flow/src/hedge.rs` | any four peers | It names them, and their order |
 
-**Left as they are,** since a change to any of them needs runs under load, and none was made:
+**Left as they are:**
 
 - `aggregates_of_single_rows_do_reveal_them`, and the end of the test after it, in `crates/peer/tests/privacy`, still assert that a record leaks, and `forget_what_relays_got` still excuses relays.
   They are also the proof that the spy can see a leak. Their comments now name bug 57. No test that is expected to fail covers these two leaks.
