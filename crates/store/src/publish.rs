@@ -135,6 +135,9 @@ impl Store {
                 _ => (FileName::Usual, FileName::Spare),
             };
             let write = || {
+                if purpose == Purpose::Repair {
+                    shared.make_room_to_replace(stripe, bytes.len())?;
+                }
                 let file = disk.create(UNFINISHED)?;
                 purpose.write(disk, &*file, &bytes, 0)?;
                 file.sync()?;
@@ -192,6 +195,24 @@ impl Store {
 }
 
 impl Shared {
+    /// A full disk may have no room for a large fragment beside its rotten copy. That copy then goes first, since it is
+    /// known to be wrong and a sound one is at hand. One that is only unreadable stays.
+    fn make_room_to_replace(&self, stripe: StripeId, bytes: usize) -> io::Result<()> {
+        let (disk, path) = (&**self.host.disk(), FileName::Usual.path(stripe));
+        let is_rotten = matches!(
+            self.index.lock().stripes.get(&stripe),
+            Some(Held::Condemned(FragmentError::Corrupt, None))
+        );
+        if is_rotten
+            && Purpose::Repair.check(disk, bytes) == Err(StoreError::Full)
+            && let Ok(freed) = disk.open(&path).and_then(|file| file.len())
+            && Purpose::Repair.check(disk, bytes.saturating_sub(freed as usize)).is_ok()
+        {
+            disk.remove(&path)?;
+        }
+        Ok(())
+    }
+
     /// Whether a file can be made among the fragments.
     pub(crate) fn probe_publishing(&self) -> Result<(), StoreError> {
         let _alone = self.publishing.lock();
