@@ -12,7 +12,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [3](bugs/03-passing-read-errors.md), [4](bugs/04-dead-disk.md), [63](bugs/63-unreadable-file.md) | Errors of reading delete nothing, and a dead disk counts as dead | A peer with several slots takes no pieces while a segment that it must erase cannot be read. A voter with a damaged inode cannot vote until its file system is checked | | catalog; a fragment may be named `ID.spare` |
 | [5](bugs/05-wrong-clocks-and-an-outage.md) | Machines that are down count in a cell's time | Nothing expires while half of a cell's machines are away | | |
 | [6](bugs/06-scrub.md) | The scrub reads the device | Every byte is read from the device once in each period | | |
-| [7](bugs/07-pieces-behind-a-gap.md) | A member takes no piece behind a gap | A peer that has started takes no piece until it has reached the catalog. Appends under way in its groups make one more attempt | | |
+| [7](bugs/07-pieces-behind-a-gap.md) | A member takes no piece behind a gap | A peer that has started takes no piece until it has reached the catalog. Appends under way in its groups make one more attempt. Each sync of the log takes one more `open` | | |
 | [8](bugs/08-rows-behind-an-old-horizon.md) | Rows behind an old horizon are refused | | One such row refuses its whole append | wire, catalog |
 | [9](bugs/09-shared-producer-names.md), [10](bugs/10-producer-names-not-utf8.md) | A producer belongs to its token | While a token is replaced, its senders are refused until the old one is revoked | No load is resumed under a second valid token. No producer's name has U+FFFD, or is a listener's | wire, catalog |
 | [11](bugs/11-ddl-sent-twice.md), [39](bugs/39-statement-overflows-the-stack.md) | The client sends DDL once, and a query that ends peers to two at most | DDL takes one more round trip, and fails if its peer dies just then. A query fails if two peers die under it | | |
@@ -29,7 +29,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [34](bugs/34-postgres-values.md), [35](bugs/35-repeatable-read.md) | The PostgreSQL port keeps to PostgreSQL's rules | | An answer with a NUL in a string fails there. A transaction has one `now()` | |
 | [37](bugs/37-ranges-of-other-aggregates.md), [67](bugs/67-half-cut-relay.md) | A lost range is checked, and named in full | A query that fails takes more round trips, or up to 2 s if members are frozen | | wire |
 | [38](bugs/38-remembered-lookups.md) | A remembered look-up table needs ten fragments | One round trip for each look-up table of a query | | |
-| [41](bugs/41-full-disks-stop-the-catalog.md), [61](bugs/61-repair-at-the-cap.md), [80](bugs/80-full-disk-reports.md) | A full disk keeps room for the catalog and for repair | A disk takes up to 8 MiB fewer rows | | wire |
+| [41](bugs/41-full-disks-stop-the-catalog.md), [61](bugs/61-repair-at-the-cap.md), [80](bugs/80-full-disk-reports.md) | A full disk keeps room for the catalog and for repair | A disk takes up to 8 MiB fewer rows. A voter holds 1.5 times its checkpoint in reserve, if that is over 512 KiB | | wire |
 | [42](bugs/42-rows-in-many-hours.md) | Rollups' builds are bounded | | An append has rows in at most 250,000 hours. A rollup is abandoned if one stripe needs over 400,000 lines | |
 | [43](bugs/43-labels-fill-every-peer.md) | Labels are bounded | Past the limit, strings take more disk and are scanned more slowly | 16 MiB of labels, or about 90,000; 16 MiB of rollups' definitions | |
 | [44](bugs/44-sealing-wide-tables.md) | Wide tables have smaller stripes | | Over 41 columns, stripes close sooner: at 20,000 rows with 512 | |
@@ -46,7 +46,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [68](bugs/68-feeders-cut-off.md), [69](bugs/69-link-to-the-leader.md), [71](bugs/71-full-link.md), [75](bugs/75-other-ports.md) | Peers go round broken links | One more hop while a link is broken. Queries wait for a peer with a full link, and may time out | | wire |
 | [70](bugs/70-flapping-holders.md) | A peer that stalls twice stays out for the round | Its columns are rebuilt for the rest of that round, also after false alarms | | |
 | [74](bugs/74-feed-after-a-pause.md) | The history of changes is bounded | A peer that is over 16 MiB behind fetches a whole view | | |
-| [78](bugs/78-documented-statements-refused.md), [79](bugs/79-retained-snapshot-refused.md) | Documented statements and retained snapshots are answered | | | wire, catalog |
+| [78](bugs/78-documented-statements-refused.md), [79](bugs/79-retained-snapshot-refused.md) | Documented statements and retained snapshots are answered | A commit has about 16 more bytes, and up to 512 if its times are scattered | | wire, catalog |
 | [77](bugs/77-restored-plan.md) | The catalog refuses ids that are taken | An `invite` that loses a race takes other ids, which leaves gaps | | wire, catalog |
 | [83](bugs/83-fetching-ahead.md) | Nothing is fetched ahead | With stragglers, median waits were 1.2 to 2 times as long in one earlier comparison on 140 machines, and 16 of 800 queries were refused, where none had been | | wire |
 | [120](bugs/120-too-large-for-its-root.md) | A join that cannot fit is told so | A busy peer may say `too_large` to a join of millions of very short keys that would fit at rest | | |

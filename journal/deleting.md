@@ -27,6 +27,7 @@ Condemning deletes nothing. A fragment that is damaged or unreadable keeps its f
 | `Chore::Discard`, of a stripe that has moved | the same | Such a view gives the peer no seat in its group or in the next. The slot's member has said that it holds the fragment, or has been sent it (`upkeep::hand_over`; [bug 92](bugs/92-discard-without-hand-over.md)). A copy that cannot be read waits for that too. Only one that is damaged or incomplete does not |
 | `upkeep::strays` | a fragment of a cell that the peer has left | The same, by a fresh view of that cell |
 | `Store::publish` | the file that a new one replaces | The new one matches the digest and is synced before it is renamed. A file under the stripe's other name goes only after the directory is synced |
+| `make_room_to_replace` | a rotten file, on a disk that has no room for its replacement beside it | It has failed a checksum, and the replacement is in memory and matches the digest, so ten others were sound just now |
 | `publish::recover`, and a failed `publish` | `fragments/unfinished` | What it was made from is let go only once it has its real name |
 | `OwnedDisk::claim` | nothing | Other peers' files are moved aside. An error of reading a stamp moves nothing, and fails the opening |
 
@@ -49,3 +50,10 @@ Rollups' sheets, the stash and all caches are derived, and may go at any time (i
 - A wrong checksum is believed at once. The copy stays on the disk, but is not tried again until a restart, and a record of the log that fails it is not carried over to a new segment.
 - After a `recover` that undoes a move, a peer's copy may be the only one. If it is also unreadable at that time, the peer cannot tell the catalog which slot it is of. A file then stays until it can be read, unless
   the peer is given another slot of that stripe. Pieces in a part of the log that it could not read at its start are given up. Either counts as one lost disk.
+
+## Storms
+
+These rules were also tried on real processes, each with a file system of its own: 17 or 21 peers in one cell, and 32 in two. Four producers appended to two tables with a retention, some of it late, while columns were added. About once a second, up to six
+peers were killed, frozen or had their power cut, or one of their calls to the disk began to fail or to kill them: a read, write, sync, open, rename, removal or listing. Peers were drained and removed, and up to four disks were emptied, put back or
+rotted. Every half minute all power was cut and more disks were emptied, to make four, and then each acknowledged append was counted and summed. Five of those rounds also lost the end of the catalog's log, and went on by `recover`.
+In 45 rounds no row was lost or wrong, and the cluster became whole each time.

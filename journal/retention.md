@@ -31,7 +31,8 @@ or rows with no time, and the catalog puts those into stripes of their own.
 under that. With one step, every query in flight at midnight would have failed or begun again. With two, only one that outlasts the default timeout does.
 
 The catalog forgets the horizons under the floor, so its record does not grow. A snapshot whose horizon is forgotten can be answered only if
-no row that it saw is under the floor. The earliest time of any row that has expired decides that, with the ranges of snapshots that saw such a row
+no row that it saw is under the floor. The earliest time of any row that has expired decides that, with the ranges of snapshots that saw such a row.
+For those, each commit says at which times it has rows
 ([bug 79](bugs/79-retained-snapshot-refused.md)).
 
 ## What is in flight

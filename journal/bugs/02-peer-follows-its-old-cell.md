@@ -16,4 +16,5 @@ Three messages carry a cell's number. A peer that has another cell's fragments f
 
 Tests: `test_peer_that_changes_cell.py`, `test_removed_peer_returns.py`, and in `test_after_recover.py` the rows that are handed back.
 
-**Attacked.** Read only, also for a change of cell that meets `recover` or a fork. Nothing was found.
+**Attacked.** Run on two cells under appends. A peer was removed while it was frozen, or dead, and joined the other cell, where it became a member. Once it was then given back its old cell's
+disk. After four more losses every row was there. One of [the storms](../deleting.md#storms) had two cells, too.

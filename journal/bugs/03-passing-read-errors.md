@@ -22,3 +22,4 @@ Tests: `test_passing_read_errors.py`, `crates/store/tests/faults/read_errors.rs`
 **Attacked.** Five spells of failing reads on 3 or 6 of 17 peers, under appends, scrubs and moves, then a restart and four losses: nothing was lost. Each test of `read_errors.rs` fails
 once its part of the fix is taken out. But one lasting bad sector stopped a peer with several slots for good: its repair waited for the erasing of a segment that only this repair could free.
 A fragment that was moving to a peer likewise kept it from giving up the unreadable segment that the fragment waited for. Both are mended.
+The mends were run in [the storms](../deleting.md#storms), with reads, opens and removals that failed on up to six peers, also at their starts. Nothing was found.

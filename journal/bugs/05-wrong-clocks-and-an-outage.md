@@ -13,4 +13,5 @@ which only a minority could have decided. Its operator now removes just as many 
 
 **Tests.** `machines_that_are_down_still_outvote_wrong_clocks` in `expiry.rs`, and the scenario `clocks-alone` of `tools/promises`.
 
-**Attacked.** Read only, and no hole was found. The unit test fails when peers that are down are left out again.
+**Attacked.** Run on 20 peers, of which ten were 40 days ahead while the other ten were stopped a few at a time and started again, three times with other peers. No row expired. With eleven
+wrong clocks all did, which shows that the clocks were heard. The unit test fails when peers that are down are left out again.

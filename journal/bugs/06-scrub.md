@@ -13,4 +13,5 @@ It costs reading every byte from the device once in each period. The pages are d
 
 Tests: `test_scrub.py`, `test_rot_under_the_page_cache.py`.
 
-**Attacked.** Read only: the steps after a restart, and that every wrapper of a file passes on the dropping of pages. Nothing was found.
+**Attacked.** Run with rot on the device, in fragments and in the log, on six capped peers in turn, each of which restarted more often than the period. After a power cut and four further losses every row
+was there. But the scrub read an open stripe through its open files, and so passed a log that had been replaced by an older copy: see [bug 7](07-pieces-behind-a-gap.md).

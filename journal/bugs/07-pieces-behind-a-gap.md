@@ -15,4 +15,7 @@ takes no piece until it has reached the catalog. A piece waits for that for up t
 
 Tests: `test_appends_beside_an_emptied_disk.py`.
 
-**Attacked.** Read against old disks, late views and groups that come and go; nothing was found. The second test fails without the fix. It skips itself only if a restart takes over 11 s.
+**Attacked.** Emptied and old disks under appends, in [the storms](../deleting.md#storms), lost nothing. But a member whose log was deleted, or replaced by a copy, *while it ran* went on reading its old open files, and
+acknowledged pieces behind the gap. Its restart and four losses made those unreadable. With an older copy, status and the scrub saw nothing either. A piece now counts as there only if the file that has its segment's name
+is long enough. That is checked after each write, and for all pieces whenever a segment is begun. A receipt waits until what the write has found is taken into account. It costs one more `open` for each sync.
+All three cases of `test_so_does_one_after_a_running_members_log_was` fail without that.

@@ -21,3 +21,4 @@ The simulation accepts `bad_rows` only for an old row, and only after the retent
 **Attacked.** The refusal made a listener drop its whole batch for one record from a sender whose clock was never set: 1,001 records for one, and after a `RESET` that never ended.
 It now leaves out only those records, and counts them as `refused` (`test_a_record_behind_an_old_horizon_takes_no_others_with_it`). For loads, see [bug 125](125-loads-and-old-horizons.md).
 The catalog's test fails with its check taken out.
+The mend was run with a listener that was sent 3,000 fresh records and 150 from 1970, while the retention was set and reset 150 times. Every fresh one was stored.

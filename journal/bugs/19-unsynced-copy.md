@@ -11,4 +11,5 @@ It costs a few bytes of memory for each record.
 
 Test: `a_copy_that_was_never_synced_does_not_displace_a_later_one_that_was` in `crates/store/tests/faults/log.rs`.
 
-**Attacked.** Read against rewriting, erasing and a start that cannot read a segment. Its test fails if a start keeps only the first copy.
+**Attacked.** Run on six peers with disks of their own. The sync and the cutting off of a rewritten segment both failed, and the next rewrite worked. A restart, a tidying, a power cut and four further losses
+left every row. [The storms](../deleting.md#storms) failed syncs at random, too. Its test fails if a start keeps only the first copy.

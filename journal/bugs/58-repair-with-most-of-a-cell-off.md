@@ -12,4 +12,4 @@
 
 **Tests.** `test_repair_never_starts.py::test_after_drained_peers_were_switched_off`, and `the_loss_of_most_of_a_cell_is_believed_in_the_end`.
 
-**Attacked.** Read only: a split cell whose sides both reach the voters. Marks then change every 20 s or so, and nothing is deleted on them.
+**Attacked.** Run on 34 peers, of which 18 were drained and frozen. A member died, and the other 15 restarted in turn, one every 2 s. With a grace of 20 s it was replaced after 37.

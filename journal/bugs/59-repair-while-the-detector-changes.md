@@ -13,4 +13,4 @@ The waits for closing stripes, folding detours and deleting expired rows are kep
 
 **Tests.** `test_repair_never_starts.py::test_while_one_peers_link_comes_and_goes`, and `a_new_detector_gives_nobody_a_new_grace`.
 
-**Attacked.** Read only: counts from a stale view, and waits for expiry that are kept across turns. The worst is a repair that begins early.
+**Attacked.** Run with every living peer restarting in turn, the detectors too, as [bug 58](58-repair-with-most-of-a-cell-off.md) says. The grace ran out all the same.

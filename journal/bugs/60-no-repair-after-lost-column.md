@@ -9,4 +9,4 @@ stripes, and appends with the column go to new ones, which `recover` gives up wh
 
 Test: `test_recover_gives_up_a_column.py`.
 
-**Attacked.** Read only. Nothing was found.
+**Attacked.** Run in [the storms](../deleting.md#storms): columns were added, and stripes sealed and moved, in the ends that `recover` gave up. Every stripe was then repaired after four disks were emptied.

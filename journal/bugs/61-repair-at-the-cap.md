@@ -12,4 +12,6 @@ It costs one empty file made and removed for each repair.
 
 Test: `test_repair_at_the_cap.py`.
 
-**Attacked.** Read only. Nothing was found.
+**Attacked.** On a full cluster, all fragments of four peers rotted, four others were emptied, and four more rotted. All were mended. But sealing and rollups may leave only 32 MiB, and then a fragment of over 8 MiB had no
+room beside its rotten copy, and was fetched again for ever. That copy is now removed first if nothing else will do, once the sound one is in memory. A copy that is only unreadable stays.
+`test_and_one_that_is_too_large_to_be_written_beside_the_old` fails without that.

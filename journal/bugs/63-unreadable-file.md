@@ -17,3 +17,4 @@ Tests: `test_dead_disk.py` (the flipped inode, the frozen file system), `crates/
 **Attacked.** Every file of a voter and of another member was made unopenable at once: both started, were repaired, and outlived four further losses. The test in `files.rs` fails if the error is
 fatal, and if the trial is ignored. But a segment that could not be removed failed all erasing, so a peer with several slots never took a piece again. It now counts like one that cannot be read
 (`a_segment_that_cannot_be_removed_does_not_stop_the_erasing_of_others`).
+The mend was run in [the storms](../deleting.md#storms), with every removal failing on up to six peers for some seconds. All of them took pieces again.

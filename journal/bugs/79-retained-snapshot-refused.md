@@ -2,18 +2,24 @@
 
 **Partly fixed.**
 
-**How it showed.** A late row, four days old, went into the stripe of 99 fresh ones. Once it had expired, the snapshot from before it was refused.
+**How it showed.** A late row, four days old, went into the stripe of 99 fresh ones. Once it had expired, the snapshot from before it was refused. So was one whose append had rows on both sides of times that expired later.
 
-**Cause.** The catalog took a stripe's first snapshot for that of each of its rows. And it kept one number for all that had expired, so every later snapshot was refused too once its own horizon was forgotten.
+**Cause.** The catalog knew only the span of a stripe's times, and took its first snapshot for that of each of its rows. And it kept one number for all that had expired, so every later snapshot was refused too once its own horizon was forgotten.
 
-**Fix.** A stripe notes the appends that lowered its earliest time, and a table keeps the ranges of snapshots that saw a row which has expired since.
+**Fix.** A commit says in which runs of seconds its rows lie. The voters keep for each table at which times it has rows, and since which snapshot (`state::arrivals`). Rows that come in order make a single run.
+When a horizon passes some, the table notes the range of snapshots that saw them, and only those are refused.
 
-**Left.** The catalog knows an append's times only as a span of whole minutes. It keeps 16 such notes for a stripe and 64 ranges for a table. Past that it still errs towards refusing, and never towards a wrong answer.
+**Left.** Three bounds: 32 runs in an append, 512 in a table, and 1,500 ranges of snapshots. Within them a snapshot is refused only if it saw a row that is gone. Past the first two the narrowest gaps are taken to have rows, and a snapshot
+may be refused early by the width of such gaps. Past the third, the oldest snapshots are refused. None leads to a wrong answer.
 
-The last test of `test_horizon.py` shows it, and is expected to fail.
+No bounded catalog can be exact. Take a table with one row that never expires. Before each of *n* moves of the horizon, append a row that this move will pass, or do not. The snapshot from just before the move must be refused in the one case, and
+answered in the other. Those rows are then deleted, so the *n* bits can be kept nowhere else. The members could be asked about the rows that are still there, which would lift the first two bounds. But each move of a horizon would then be a query, which
+has to fail, or to guess as now, while a stripe is out of reach.
 
-**Cost.** A few more bytes for each stripe in the catalog.
+The last case of `test_horizon.py` passes the first bound, and is expected to fail.
 
-**Tests.** `test_horizon.py::test_a_snapshot_whose_rows_are_all_retained_is_still_answered`, and `a_late_row_costs_only_the_snapshots_that_saw_it`.
+**Cost.** A commit has about 16 bytes for each run, and its writer sorts the seconds of its rows. A voter keeps up to 12 KiB for each table. The commit and the catalog's state have another field, and a stripe has one fewer.
 
-**Attacked.** Read only, and no further hole was found. `a_late_row_costs_only_the_snapshots_that_saw_it` covers the ranges of snapshots; only `test_horizon.py` covers a stripe's notes. That test could wait for a count of stripes that had already gone by, and now waits for the final one.
+**Tests.** The last three tests of `test_horizon.py`, `a_late_row_costs_only_the_snapshots_that_saw_it`, and `a_snapshot_is_refused_if_it_saw_a_row_that_is_gone_and_otherwise_only_among_very_many_times`, which compares random histories with their rows.
+
+**Attacked.** The first fix was only read. The present one has been run in the simulation with `--alter`, which catches an old snapshot that answers without a row that it had.

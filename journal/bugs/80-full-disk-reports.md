@@ -12,4 +12,4 @@ It costs a new kind of receipt between peers.
 
 Tests: `test_full_disk_reports.py`.
 
-**Attacked.** Read only, but for the tests' new set-up, with which both still fail without the fix.
+**Attacked.** Run on a full cluster whose peers had rotted, been emptied and all been restarted. All 14 were listed and the refusal named the full disks. After `DROP TABLE` none was listed, and appends were taken.

@@ -10,4 +10,4 @@ It costs nothing.
 
 Test: `test_unfinished_fragment.py`.
 
-**Attacked.** Read only. Nothing was found.
+**Attacked.** Peers were killed at their renames and syncs in [the storms](../deleting.md#storms), and mended fragments at their caps. After the second and a `DROP TABLE`, no unfinished file was left.

@@ -11,4 +11,5 @@ It costs nothing.
 
 Test: `crates/peer/src/upkeep/tests.rs`.
 
-**Attacked.** Read only, with each line of [deleting.md](../deleting.md) beside the code. Nothing deletes pieces or fragments but what is listed there.
+**Attacked.** Run in [the storms](../deleting.md#storms), with fragments discarded as soon as they had moved. Up to six peers were drained, and twice one was then emptied, in an end of the log that `recover` then gave up. Peers restarted
+and their disks failed while they handed the fragments back. Every kept row stayed. Nothing deletes pieces or fragments but what [deleting.md](../deleting.md) lists.
