@@ -70,10 +70,19 @@ pub(crate) struct Round {
     pub ask: Arc<Ask>,
     /// Set if the cell has answered a round of this job, and so had enough of every stripe within reach.
     pub earlier: Option<Arc<Avoided>>,
-    /// Nothing is to be read. The reply only names the ranges that could not be.
-    pub census_only: bool,
+    pub aim: Aim,
     /// Another relay was asked first, and may never say what its work moved.
     pub is_repeated: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Aim {
+    Read,
+    /// Nothing is to be read. The reply only names the ranges that could not be.
+    Census,
+    /// A census of ranges that another relay has called lost. It decides only who is asked next, so a member that is known to
+    /// be alive need not have answered yet.
+    SecondOpinion,
 }
 
 /// The members that tasks were done without, by [`Portion::key`]. That says which leads have their partial results.

@@ -14,20 +14,25 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use layout::GroupId;
 use net::PeerId;
+use tokio::time::Instant;
 
 use super::{Relay, Wanted};
 use crate::error::{Failure, LostRange};
 use crate::merge::Gathered;
-use crate::protocol::{Census, StripeList};
+use crate::protocol::{Aim, Census, StripeList};
 
 /// How long the members that have not answered are waited for, before all are asked in full.
 const PATIENCE: Duration = Duration::from_millis(500);
+
+/// A peer whose link is full says every tick that it is alive.
+const HEARD_WITHIN: Duration = host::TICK.saturating_mul(2);
 
 /// What a group's members have said so far.
 #[derive(Default)]
 struct Count {
     yes: usize,
     no: usize,
+    answered: Vec<PeerId>,
 }
 
 impl Count {
@@ -50,14 +55,26 @@ impl Relay<'_> {
             let list = Arc::new(StripeList::new(id, snapshot, stripes.iter().map(|stripe| stripe.name.id)));
             group(id).members.iter().for_each(|&peer| by_member.entry(peer).or_default().push(list.clone()));
         }
-        let mut counts = by_group.keys().map(|&id| (id, Count::default())).collect();
+        let mut counts: BTreeMap<_, _> = by_group.keys().map(|&id| (id, Count::default())).collect();
         self.node.net.within(PATIENCE, self.count(by_member, &mut counts)).await;
 
-        let doubtful = by_group.into_iter().filter(|(id, _)| counts[id].yes < DATA);
+        let trusted = |id| {
+            let awaited = group(id).members.into_iter().filter(|peer| !counts[&id].answered.contains(peer));
+            awaited.filter(|&peer| self.round.aim == Aim::SecondOpinion && self.has_just_heard(peer)).count()
+        };
+        let doubtful = by_group.into_iter().filter(|&(id, _)| counts[&id].yes + trusted(id) < DATA);
         let ask_in_full = |(id, stripes): (_, Vec<&Wanted>)| {
             self.sum(group(id), stripes.into_iter().cloned().collect(), None, 0)
         };
         Ok(Gathered::all(doubtful.map(ask_in_full).collect(), self.node).await?.lost)
+    }
+
+    fn has_just_heard(&self, peer: PeerId) -> bool {
+        self.node
+            .net
+            .estimate(peer)
+            .heard
+            .is_some_and(|heard| Instant::from_std(heard).elapsed() < HEARD_WITHIN)
     }
 
     async fn count(
@@ -68,14 +85,15 @@ impl Relay<'_> {
         let ask = async |(peer, lists): (PeerId, Vec<Arc<StripeList>>)| {
             let census = Census { table: self.table.id, lists: lists.clone() };
             let reply = self.node.net.call(peer, census).await;
-            (lists, reply.ok().and_then(Result::ok).unwrap_or_default())
+            (peer, lists, reply.ok().and_then(Result::ok).unwrap_or_default())
         };
         let mut replies: FuturesUnordered<_> = by_member.into_iter().map(ask).collect();
         while !counts.values().all(Count::is_settled)
-            && let Some((lists, held)) = replies.next().await
+            && let Some((peer, lists, held)) = replies.next().await
         {
             for list in lists {
                 let count = counts.entry(list.group).or_default();
+                count.answered.push(peer);
                 if held.contains(&list.group) { count.yes += 1 } else { count.no += 1 }
             }
         }

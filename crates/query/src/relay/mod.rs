@@ -32,7 +32,7 @@ use crate::Node;
 use crate::error::{Failure, LostRange, unable};
 use crate::merge::Gathered;
 use crate::plan::{Bounds, Needs, SMALL_STEP, Span, Steps, fits, overlaps};
-use crate::protocol::Round;
+use crate::protocol::{Aim, Round};
 use crate::rollups::Candidate;
 use crate::traffic::Traffic;
 
@@ -115,7 +115,7 @@ impl Round {
         if view.has_lost(self.altered) || !fits(table, self.job.expressions(), &self.job.ranges) {
             return Err(unable("a job does not fit its table"));
         }
-        let is_later_page = self.ask.page() > 0 && !self.census_only;
+        let is_later_page = self.ask.page() > 0 && self.aim == Aim::Read;
         let _page = if is_later_page { node.pages.acquire().await.ok() } else { None };
 
         let (mut gathered, mut groups, mut traffic) =
@@ -197,7 +197,7 @@ impl<'a> Relay<'a> {
 
     /// A lost range ends it at once, but an answer waits to hear that there is none.
     async fn answer(&self, view: &View, wanted: &[Wanted]) -> Result<Gathered, Failure> {
-        if self.round.census_only {
+        if self.round.aim != Aim::Read {
             return Ok(Gathered { lost: self.census(view, wanted).await?, ..Gathered::default() });
         }
         if self.round.earlier.is_some() {

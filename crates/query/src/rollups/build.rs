@@ -21,7 +21,7 @@ use super::trim::Trim;
 use super::{Merge, Put, Read};
 use crate::error::{Failure, unable};
 use crate::plan::Span;
-use crate::protocol::{Origin, Round};
+use crate::protocol::{Aim, Origin, Round};
 use crate::quorum::{Quorum, first_ten};
 use crate::relay::{Relay, Wanted};
 use crate::{Node, Options};
@@ -202,7 +202,7 @@ impl Chain<'_> {
             job: job.clone(),
             ask: Arc::new(Ask::All),
             earlier: None,
-            census_only: false,
+            aim: Aim::Read,
             is_repeated: false,
         };
         let wanted = stripes.iter().filter_map(|stripe| Wanted::at(stripe, round.snapshot)).collect();

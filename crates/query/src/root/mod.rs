@@ -27,7 +27,7 @@ pub(crate) use self::relays::keep_connected;
 use crate::error::{Failure, LostRange, QueryError, unable};
 use crate::failover::first_of;
 use crate::merge::Gathered;
-use crate::protocol::{Avoided, Origin, Round};
+use crate::protocol::{Aim, Avoided, Origin, Round};
 use crate::quorum::digest_of;
 use crate::{Node, Options, Report};
 
@@ -148,7 +148,7 @@ impl Root {
                 job,
                 ask,
                 earlier,
-                census_only,
+                aim: if census_only { Aim::Census } else { Aim::Read },
                 is_repeated: false,
             };
             let mut gathered = self.ask_cell(view, relays, &round).await?;
@@ -224,7 +224,7 @@ impl Root {
         round: &Round,
         meter: &Meter,
     ) -> Option<PeerId> {
-        let census = &Round { census_only: true, ..round.clone() };
+        let census = &Round { aim: Aim::SecondOpinion, ..round.clone() };
         let ask = |&relay: &PeerId| async move { (relay, self.ask_relay(relay, census, meter).await) };
         let mut replies: FuturesUnordered<_> = relays.iter().map(ask).collect();
         let first = async {
