@@ -46,8 +46,9 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [70](bugs/70-flapping-holders.md) | A peer that stalls twice stays out for the round | Its columns are rebuilt for the rest of that round, also after false alarms | | |
 | [74](bugs/74-feed-after-a-pause.md) | The history of changes is bounded | A peer that is over 16 MiB behind fetches a whole view | | |
 | [78](bugs/78-documented-statements-refused.md), [79](bugs/79-retained-snapshot-refused.md) | Documented statements and retained snapshots are answered | | | wire, catalog |
+| [82](bugs/82-query-statistics.md) | Both ends count a call | A round that used a stand-in or a hedge takes one more round trip, with a call to each member. Every request is 12 bytes longer | | wire |
 | [83](bugs/83-fetching-ahead.md) | Nothing is fetched ahead | With stragglers, median waits were 1.2 to 2 times as long in one earlier comparison on 140 machines, and 16 of 800 queries were refused, where none had been | | wire |
-| [120](bugs/120-too-large-for-its-root.md) | A join that cannot fit is told so | A busy peer may say `too_large` to a join of millions of very short keys that would fit at rest | | |
+| [120](bugs/120-too-large-for-its-root.md) | A query that cannot fit its root is told so | It runs twice first. One that needs over three quarters of the budget may be told `too_large` though it would just fit | | |
 | [147](bugs/147-relay-from-outside-the-group.md) | A relay from outside the group gets a step last | Such a step may wait for a slow peer | | |
 
 ## Timings

@@ -107,5 +107,4 @@ The catalog had a timer on that path too. A root fetched its news from a voter o
 ## Counting the bytes of hedges that lose
 
 Bytes used to travel up with results, so a result that was dropped took its count with it. Now each peer has one meter for a round, and replies carry its reading. After a round in which calls were cancelled,
-the relay asks their peers for theirs. It does not ask a peer that is out, nor after small work, where that would put a wait back. So `network_bytes` still leaves out what those fetched in vain, and all of a
-relay that lost to another.
+the relay asks the members for theirs. At first it did not after small work, where that puts a wait back, and only callers counted. [Bug 82](bugs/82-query-statistics.md) changed both.

@@ -9,8 +9,9 @@ Pings to that peer waited behind the bulk that was on its way in, for longer tha
 The way out of such a peer is free, so it now says unasked that it is alive (`net::backlog`): once a second to each peer that sends it bulk, and to all peers while its own link is full. It takes that to be so when a sender of bulk
 and more than four peers in all have left its pings unanswered for a second. It then also bears a minute of silence itself. So queries wait for it, and may time out, but name no lost range.
 
-The bytes in flight to one peer are still not bounded, and a peer that has no connection to it yet may not get one while the link is full.
+A peer that has no connection to it yet may not get one while the link is full, and such a root still named a lost range. It asks other relays for a second opinion, but they could not get the member's answer in time either.
+For that opinion a member now counts if it has been heard from in the last 2 s. The round then goes to that relay, which takes its own census and waits. The bytes in flight to one peer are still not bounded.
 
-It costs one small frame a second on each connection that carries bulk. There is a new kind of frame. `test_narrow_link.py` shows it.
+It costs one small frame a second on each connection that carries bulk. There is a new kind of frame, and a round says what it is for. The two tests of `test_narrow_link.py` show it.
 
-**Attacked.** Read only, and no hole was found.
+**Attacked.** With four peers dead, and one link of 60 KiB/s or two of 200 kept full, 36 queries timed out or got `no_quorum`, and none named a range. A root that was restarted meanwhile did: that is the hole above.

@@ -10,9 +10,15 @@ Keys are now numbered one family at a time when no such peer is left ([bug 56](5
 Outsiders' blind families are dealt round each run of ids. That changes which family an outsider is blind to, once. It is even over the cell, but a group's outsiders are whichever peers it left out.
 Dealing by rank among those was rejected: a peer's blind family would change whenever a stripe moved, and it could then piece records together.
 
-**What is left cannot be mended while invariant 1 stands.** An expression is evaluated at a peer that has its columns' values. Every peer is blind to a family of each row, so one that names every family but *f* needs a peer that is blind to just *f*.
+**With under five peers to a family, what is left cannot be mended while invariant 1 stands.** An expression is evaluated at a peer that has its columns' values. Every peer is blind to a family of each row, so one that names every family but *f* needs a peer that is blind to just *f*.
 To survive any four losses, each of the F families needs five such peers: 15 peers for three families, 20 for four and 40 for eight, if they were dealt perfectly. A group has 14, so some family has only 14 / F, rounded down.
 Only computing on secret shares would avoid that. An expression that leaves out k families has about k times as many places. docs/sql.md gives the thresholds.
+
+Choosing a peer's blind family only when it is first needed would not help: ask for each family's expression five times, each time with the peers out that did it before.
+
+**That does not excuse every failure.** With P peers in a cell the best dealing survives P / F losses, rounded down, less one, and ours can do worse, since outsiders' families follow their ids and not what their group lacks.
+Twenty peers and eight families could survive one loss, and do not. It would take dealing by rank among the outsiders of each stripe's *first* group, which the catalog does not keep, and tasks cut by that group.
+Every outsider would also be shown once more a family that it was denied. That was not done.
 
 `test_four_losses_and_wide_keys.py`, `test_keys_and_measures_need_no_peer_that_may_see_them_all` and `outsiders_are_blind_to_the_families_evenly` show what is fixed.
 `test_a_product_of_columns_is_answered` on 14 peers, and `test_one_frozen_peer_of_twenty_fails_no_query`, show what is not, and are expected to fail.

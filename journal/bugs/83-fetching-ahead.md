@@ -12,4 +12,4 @@ The published results of runs with stragglers were measured with fetching ahead.
 
 `test_a_query_of_one_day_moves_no_values_of_other_days` shows it.
 
-**Attacked.** Read only. Nothing of fetching ahead is left in the code, and no test went with it.
+**Attacked.** With four peers dead, a `GROUP BY`, an exact quantile and a top-k each read one day of twelve, and one query of all days timed out. In the 8 s after each, all peers together sent about 25 KB, of 4 to 48 MB before.

@@ -19,12 +19,11 @@ A promise that is still broken is no longer listed as "not promised". It keeps i
 | `ask_confined` in the fuzzer | a refused `GROUP BY` | Gone: the answer is expected (bug 72) |
 | `test_caps.py` | a full peer that a restart takes off the list | `test_full_disk_reports.py` looks for that (bug 80) |
 | The digest in `crates/catalog/src/state/tests/log.rs` | it was taken anew under the same version | The version has been raised |
+| `aggregates_of_single_rows_do_reveal_them`, and the end of the test after it | they asserted that a record leaks | Three tests that are expected to fail assert that none does. They cover what `forget_what_relays_got` leaves out of the others (bug 57) |
 | `at_once` in `test_memory.py` | none of 16 sorts answered, and no body with a long string | `test_large_sorts_together.py` demands an answer, and `test_memory_of_long_strings.py` has such bodies (bugs 51 and 45) |
 
 **Left as they are,** since a change to any of them needs runs under load, and none was made:
 
-- `aggregates_of_single_rows_do_reveal_them`, and the end of the test after it, in `crates/peer/tests/privacy`, still assert that a record leaks, and `forget_what_relays_got` still excuses relays.
-  They are also the proof that the spy can see a leak. Their comments now name bug 57. No test that is expected to fail covers these two leaks.
 - The simulation's `replace` accepts stranded stripes, and pending rollups beside them, until newcomers have joined. Then it demands both whole. That is bug 73, as its comment now says.
 - `test_many_large_queries_at_once` in `test_memory.py` still passes if all 16 queries get `overloaded` and one by itself is answered. Only for sorts does another test ask for more.
 - `test_recover.py` waits for a whole cluster before its first query after a recovery. Without that wait it passed 6 of 6 at 5201993, but `recover` has changed since.
