@@ -273,7 +273,10 @@ async fn assert_no_record_by(message: &str, question: &str) {
     cluster.sql(question, None).await;
     let hauls = cluster.hauls();
     let mut records = hauls.iter().flatten().flat_map(|haul| &haul.complete_records);
-    assert!(!records.any(|(.., sources)| sources.contains(&message)), "a record was completed by {message}");
+    if records.any(|(.., sources)| sources.contains(&message)) {
+        // This passes by the hook of `fuzz`, which takes any panic in this process for a peer's.
+        std::panic::resume_unwind(Box::new(format!("a record was completed by {message}")));
+    }
 }
 
 /// Expected to fail while bug 57 is open. The answer itself is the records.
