@@ -36,7 +36,9 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
 pub enum NetError {
     #[error("{0} cannot be reached")]
     Unreachable(PeerId),
-    #[error("{0} does not serve this request: it is still starting, or runs another version")]
+    #[error(
+        "{0} does not serve this request: it is still starting, reaches too few peers, or runs another version"
+    )]
     NotServed(PeerId),
     #[error("the connection to {0} was lost before the reply")]
     Lost(PeerId),
@@ -167,6 +169,9 @@ impl Net {
             let handler = handler.downcast::<Typed<R>>().map_err(|_| NetError::NotServed(peer))?;
             return Ok(handler.0(peer, request).await);
         }
+        if !self.may_exchange(peer, R::NAME).await {
+            return Err(NetError::Unreachable(peer));
+        }
         let message =
             encode(&Head(Method::of::<R>(), Account::current()).to_bytes(), &request, &request.shared())
                 .map_err(|refusal| NetError::refused(peer, refusal))?;
@@ -182,6 +187,10 @@ impl Net {
         count(sent);
         let payload = reply.await?;
         count(payload.len());
+        // This process may have been paused for long meanwhile.
+        if !self.may_exchange(peer, R::NAME).await {
+            return Err(NetError::Lost(peer));
+        }
         self.decode(peer, R::NAME, true, payload).await.ok_or(NetError::Garbled(peer))
     }
 
@@ -196,6 +205,9 @@ impl Net {
         let serve = async {
             count(message.len());
             let handler = self.handler(method).ok_or(Refusal::NotServed)?;
+            if !self.may_exchange(from, handler.name()).await {
+                return Err(Refusal::NotServed);
+            }
             handler.handle(self.clone(), from, message).await.inspect(|reply| count(reply.len()))
         };
         account.scope(serve).await
