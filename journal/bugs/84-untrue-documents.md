@@ -19,6 +19,7 @@ A promise that is still broken is no longer listed as "not promised". It keeps i
 | `ask_confined` in the fuzzer | a refused `GROUP BY` | Gone: the answer is expected (bug 72) |
 | `test_caps.py` | a full peer that a restart takes off the list | `test_full_disk_reports.py` looks for that (bug 80) |
 | The digest in `crates/catalog/src/state/tests/log.rs` | it was taken anew under the same version | The version has been raised |
+| `aggregates_of_single_rows_do_reveal_them`, and the end of the test after it | they asserted that a record leaks | Three tests that are expected to fail assert that none does. They cover what `forget_what_relays_got` leaves out of the others (bug 57) |
 | `at_once` in `test_memory.py` | none of 16 sorts answered, and no body with a long string | `test_large_sorts_together.py` demands an answer, and `test_memory_of_long_strings.py` has such bodies (bugs 51 and 45) |
 | `test_many_large_queries_at_once` | all 16 queries got `overloaded`, if one by itself was answered | `at_once` demands an answer from every crowd, of queries or of appends |
 | `test_recover.py` | any failure between a recovery and a whole cluster | Two tests ask at once, one of them while seven peers are still dead |
@@ -28,8 +29,6 @@ A promise that is still broken is no longer listed as "not promised". It keeps i
 
 **Left as they are:**
 
-- `aggregates_of_single_rows_do_reveal_them`, and the end of the test after it, in `crates/peer/tests/privacy`, still assert that a record leaks, and `forget_what_relays_got` still excuses relays.
-  They are also the proof that the spy can see a leak. Their comments now name bug 57. No test that is expected to fail covers these two leaks.
 
 **What it costs.** Nothing.
 
