@@ -17,6 +17,9 @@ and one that runs on stops within 30 s, as long as at most three others have mis
 That one question is answered to all who are not known to be revoked, so founding and a blackout need no order. The witnesses are the next peers of the cell, or else the seeds and voters. Only if too few of those answer
 are callers asked, and peers that a witness refers to, so one living seed is still enough. Nobody is cut off for good on a witness's word. Revocations that travel with each handshake would have let a thief revoke everybody.
 
+A first version refused calls whenever its witnesses' word had run out. That made a peer with a full link look lost again (bug 71), and `test_narrow_link.py` failed. Now late answers count too, and
+such a peer holds its calls until they have come.
+
 **Still open.** Five or more peers that all missed the revocation, or are stolen, and that hear nobody else, clear the thief to each other. And a running peer that is cut off just before a revocation takes up to 30 s.
 
 No rule closes the first altogether. Take a peer with an empty disk whose seeds are gone. If it hears only from a stolen machine with *n* peers, it gets the very bytes that it would get from *n* honest ones, had

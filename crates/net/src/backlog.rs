@@ -50,6 +50,10 @@ impl Net {
 
     /// Whether a connection's silence may only mean that others are filling this peer's link.
     pub(crate) fn is_link_full(&self) -> bool {
-        self.0.backlog.lock().seen.is_some_and(|seen| seen.elapsed() < LASTS)
+        self.was_link_full(LASTS)
+    }
+
+    pub(crate) fn was_link_full(&self, within: Duration) -> bool {
+        self.0.backlog.lock().seen.is_some_and(|seen| seen.elapsed() < within)
     }
 }

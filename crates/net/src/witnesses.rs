@@ -14,8 +14,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{Net, PeerId, Request};
 
@@ -24,9 +24,11 @@ const NEEDED: usize = 4;
 /// For how long a witness's word counts. It runs from the asking, so a reply that has lain in a paused process is worth nothing.
 const VALID: Duration = Duration::from_secs(30);
 const RENEW_EVERY: Duration = Duration::from_secs(10);
-/// A call waits so long for witnesses, as after a start or a pause.
+/// A call waits so long for the next witness, as after a start or a pause.
 const HOLD: Duration = Duration::from_secs(1);
-/// For a witness that answers pings.
+/// For so long after this peer's link was full, answers may still be stuck in it.
+const DRAINING: Duration = Duration::from_secs(10);
+/// Another is asked after so long, even if the witness answers pings.
 const ASK_LIMIT: Duration = Duration::from_secs(2);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(25);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
@@ -84,6 +86,8 @@ pub(crate) struct Witnesses {
 #[derive(Default)]
 struct Heard {
     lists: Lists,
+    /// Those whose answers are on their way.
+    awaited: BTreeSet<PeerId>,
     /// Since when too few have answered. No call waits for them then.
     in_vain: Option<Instant>,
 }
@@ -91,17 +95,6 @@ struct Heard {
 impl Witnesses {
     fn with<T>(&self, work: impl FnOnce(&mut Heard) -> T) -> T {
         work(self.heard.lock().get_or_insert_default())
-    }
-
-    /// `None` if more witnesses are about to answer.
-    fn verdict(&self, peer: PeerId) -> Option<bool> {
-        let (heard, now) = (self.heard.lock(), Instant::now());
-        match &*heard {
-            Some(Heard { lists, in_vain }) if !lists.clear(peer, now) => {
-                (in_vain.is_some() || lists.lacking(|asked| now < asked + VALID) == 0).then_some(false)
-            }
-            _ => Some(true),
-        }
     }
 }
 
@@ -129,7 +122,7 @@ impl Net {
             peers.append(&mut referred);
             peers.extend(self.connected().into_iter().map(|(peer, _)| peer));
             referred = self.ask_witnesses(peers, grace, began).await;
-            let in_vain = self.0.witnesses.with(|Heard { lists, in_vain }| {
+            let in_vain = self.0.witnesses.with(|Heard { lists, in_vain, .. }| {
                 lists.0.retain(|_, (asked, _)| asked.elapsed() < VALID);
                 *in_vain = (lists.lacking(|asked| asked >= began) > 0).then(|| in_vain.unwrap_or(began));
                 *in_vain
@@ -146,47 +139,81 @@ impl Net {
     async fn ask_witnesses(&self, peers: Vec<PeerId>, grace: Duration, began: Instant) -> Vec<PeerId> {
         let (witnesses, mut seen) = (&self.0.witnesses, BTreeSet::from([self.me()]));
         let wants_referrals = witnesses.with(|heard| heard.in_vain.is_some());
-        let ask = |peer| async move {
-            let call = self.within(ASK_LIMIT.max(grace), self.call(peer, WhoIsRevoked { wants_referrals }));
-            tokio::select! {
-                biased;
-                reply = call => Some((peer, reply?.ok()?)),
-                () = self.stays_silent(peer, grace.max(self.timeout() * 4)) => None,
+        let ask = |peer| {
+            // A late answer counts too, or a slow link would never bring any.
+            let (net, (done, referrals)) = (self.clone(), oneshot::channel());
+            self.spawn(async move { _ = done.send(net.hear_witness(peer, wants_referrals).await) });
+            async move {
+                tokio::select! {
+                    biased;
+                    referrals = self.within(ASK_LIMIT.max(grace), referrals) => referrals?.ok()?,
+                    () = self.stays_silent(peer, grace.max(self.timeout() * 4)) => None,
+                }
             }
         };
-        let mut peers = peers.into_iter().filter(|&peer| seen.insert(peer));
+        let is_free = |peer| witnesses.with(|heard| heard.awaited.insert(peer));
+        let mut peers = peers.into_iter().filter(|&peer| seen.insert(peer) && is_free(peer));
         let (mut calls, mut referred) = (FuturesUnordered::new(), Vec::new());
         loop {
             let lacking = witnesses.with(|heard| heard.lists.lacking(|asked| asked >= began));
             calls.extend(peers.by_ref().take(lacking.saturating_sub(calls.len())).map(ask));
-            let Some(reply) = calls.next().await else { return referred };
-            let Some((witness, (revoked, referrals))) = reply else { continue };
-            witnesses.with(|heard| heard.lists.0.insert(witness, (began, revoked)));
-            witnesses.changed.notify_waiters();
-            for (peer, address) in referrals.into_iter().take(REFERRALS).filter(|it| it.0 != self.me()) {
+            let Some(referrals) = calls.next().await else { return referred };
+            for (peer, address) in
+                referrals.into_iter().flatten().take(REFERRALS).filter(|it| it.0 != self.me())
+            {
                 self.suggest(peer, address);
                 referred.push(peer);
             }
         }
     }
 
+    /// Notes its list, and gives its referrals.
+    async fn hear_witness(&self, peer: PeerId, wants_referrals: bool) -> Option<Vec<(PeerId, String)>> {
+        let asked = Instant::now();
+        let reply = timeout(VALID, self.call(peer, WhoIsRevoked { wants_referrals })).await;
+        let referrals = self.0.witnesses.with(|heard| {
+            heard.awaited.remove(&peer);
+            let (revoked, referrals) = reply.ok()?.ok()?;
+            heard.lists.0.insert(peer, (asked, revoked));
+            Some(referrals)
+        })?;
+        self.0.witnesses.changed.notify_waiters();
+        Some(referrals)
+    }
+
+    /// `None` if more witnesses are about to answer. A peer whose link is full is slow, and must not seem to be out.
+    fn verdict(&self, peer: PeerId) -> Option<bool> {
+        let now = Instant::now();
+        let is_in_vain = match &*self.0.witnesses.heard.lock() {
+            Some(Heard { lists, in_vain, .. }) if !lists.clear(peer, now) => {
+                if lists.lacking(|asked| now < asked + VALID) == 0 {
+                    return Some(false);
+                }
+                in_vain.is_some()
+            }
+            _ => return Some(true),
+        };
+        (is_in_vain && !self.was_link_full(DRAINING)).then_some(false)
+    }
+
     /// Whether the request of this name may pass between this peer and `peer`.
     pub(crate) async fn may_exchange(&self, peer: PeerId, name: &str) -> bool {
-        let witnesses = &self.0.witnesses;
-        if let Some(verdict) = if name == WhoIsRevoked::NAME { Some(true) } else { witnesses.verdict(peer) } {
+        if let Some(verdict) = if name == WhoIsRevoked::NAME { Some(true) } else { self.verdict(peer) } {
             return verdict;
         }
         let wait = async {
             loop {
-                let changed = witnesses.changed.notified();
-                match witnesses.verdict(peer) {
-                    Some(verdict) => return verdict,
-                    None => changed.await,
+                let changed = self.0.witnesses.changed.notified();
+                if let Some(verdict) = self.verdict(peer) {
+                    return verdict;
+                }
+                if self.within(HOLD, changed).await.is_none() && !self.was_link_full(DRAINING) {
+                    return false;
                 }
             }
         };
         // Boxed, since every call would be the larger for it.
-        Box::pin(self.within(HOLD, wait)).await == Some(true)
+        Box::pin(wait).await
     }
 }
 
