@@ -6,14 +6,13 @@
 use std::sync::Arc;
 
 use code::{DATA, Decoder, Recipe};
-use layout::{ColumnId, Family, Part, Position, Slice, Slot, Symbols, Type, WORDS_TO_A_LINE};
+use layout::{Family, Part, Position, Slice, Slot, Symbols};
 use pack::Packed;
 
 use crate::describe::Shape;
 use crate::gather::{Errand, Purpose};
 use crate::lanes::{Lanes, Pick, Want, Width};
 use crate::scan::{ByStripe, Stamp, digest_of};
-use crate::slice::USUAL_HEAP_WORDS;
 use crate::{Context, ReadError, Reader, Result};
 
 /// Symbols decoded at a time: ten inputs of this many fit a core's cache.
@@ -42,17 +41,12 @@ impl Order {
         DATA * self.wants.iter().zip(&self.shapes).map(of_stripe).sum::<usize>()
     }
 
-    /// What the ten replies take for a stripe that has more strings than usual. The guess is far too low for those.
+    /// What the ten replies take for stripes of long strings. The guess is far too low for those.
     pub fn bytes_of_long_strings(&self) -> usize {
-        let Context { view, scan, table, .. } = &self.context;
-        let is_text = |&id: &ColumnId| table.schema.column(id).ty == Type::Varchar;
-        let stripes =
-            scan.stripes.iter().zip(&self.wants).filter(|(_, want)| want.columns.iter().any(is_text));
-        let summaries = stripes.filter_map(|(name, _)| Some(view.stripe(name.id)?.summary));
-        // Otherwise its weight may be that of its lines.
-        let of_strings = summaries.filter(|summary| summary.weight > summary.rows / 4);
-        let words = of_strings.map(|summary| summary.weight as usize * WORDS_TO_A_LINE);
-        DATA * size_of::<i64>() * words.filter(|&words| words > USUAL_HEAP_WORDS).sum::<usize>()
+        let words = |(stripe, want): (usize, &Want)| {
+            self.context.long_strings(stripe, &want.columns, want.rows.as_ref())
+        };
+        DATA * size_of::<i64>() * self.wants.iter().enumerate().map(words).sum::<usize>()
     }
 
     /// Data first, as it is narrower than parity, and last the target, whose holder is out.
@@ -77,7 +71,9 @@ impl Reader {
 
         let mut inputs: Vec<Vec<Input>> = shapes.iter().map(|_| Vec::new()).collect();
         let fewest = |inputs: &[Vec<Input>]| inputs.iter().map(Vec::len).min().unwrap_or(DATA);
+        let mut met_full_member = false;
         let accept = |slot, reply: ByStripe<Vec<Symbols>>| {
+            met_full_member |= matches!(reply, Err(ReadError::NoRoom));
             for (stripe, part) in reply.unwrap_or_default().into_iter().take(shapes.len()).enumerate() {
                 let expected =
                     Stamp::new(scan.group, slot, asked, &scan.stripes[stripe], shapes[stripe].lines());
@@ -90,7 +86,8 @@ impl Reader {
         };
         self.gather(scan, errand, &request, slots, DATA, accept).await;
         if fewest(&inputs) < DATA {
-            return Err(ReadError::TooFew { reachable: fewest(&inputs) as u8 });
+            let too_few = ReadError::TooFew { reachable: fewest(&inputs) as u8 };
+            return Err(if met_full_member { ReadError::NoRoom } else { too_few });
         }
 
         let (wants, names, may_stash) = (

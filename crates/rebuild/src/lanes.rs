@@ -136,6 +136,11 @@ impl Reader {
         context.check_seat(from, |seat| seat.is_some_and(|slot| seat == mine || may_decode(slot)))?;
 
         let fragments: Vec<_> = self.own_fragments(&context).collect();
+        let bytes = |(stripe, (fragment, want)): (usize, (&Option<Fragment>, &Want))| {
+            Some(context.reply_bytes(stripe, fragment.as_ref()?.lines(), &want.columns, want.rows.as_ref()))
+        };
+        let bytes = fragments.iter().zip(request.wants.iter()).enumerate().filter_map(bytes).sum();
+        let _room = self.room_for_reply(bytes, request.purpose).await?;
         let priority = request.purpose.priority();
         let read = move || {
             let asked = digest_of(&request);

@@ -16,6 +16,7 @@ mod hop;
 mod lanes;
 mod repair;
 mod ring;
+mod room;
 mod scan;
 mod show;
 mod sight;

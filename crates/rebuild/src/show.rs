@@ -47,6 +47,16 @@ pub(crate) struct Show {
     pub purpose: Purpose,
 }
 
+impl Show {
+    /// `lines` has each stripe's.
+    pub fn reply_bytes(&self, context: &Context, lines: impl Iterator<Item = usize>) -> usize {
+        let bytes = |(stripe, lines): (usize, usize)| {
+            context.reply_bytes(stripe, lines, &self.columns, self.rows[stripe].as_ref())
+        };
+        lines.enumerate().map(bytes).sum()
+    }
+}
+
 /// One column of one stripe.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Shown {
@@ -94,7 +104,10 @@ impl Reader {
         let (mut rebuilt, mut failure) = (false, ReadError::TooFew { reachable: 0 });
         let mut accept = |slot: Slot, reply: Result<Showing>| {
             let showing = reply.unwrap_or_else(|error| {
-                failure = error;
+                // Without that member there may be too few, but asking again later may still help.
+                if failure != ReadError::NoRoom {
+                    failure = error;
+                }
                 Showing { stripes: Vec::new(), network_bytes: 0 }
             });
             errand.meter.add(showing.network_bytes);
@@ -148,6 +161,8 @@ impl Reader {
 
         let stripes = if slot == diagonal.holder(family, request.slice) {
             let fragments: Vec<_> = self.own_fragments(&context).collect();
+            let lines = fragments.iter().map(|own| own.as_ref().map_or(0, store::Fragment::lines));
+            let _room = self.room_for_reply(request.reply_bytes(&context, lines), request.purpose).await?;
             let read = move || {
                 let part = |(fragment, rows): (Option<store::Fragment>, &Option<Selection>)| {
                     let fragment = fragment?;

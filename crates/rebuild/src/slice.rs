@@ -15,7 +15,7 @@ use crate::show::{Show, Shown, is_dense};
 use crate::{BATCHES_AT_ONCE, Context, Local, ReadError, Reader, Result, Scan, WAIT_FOR_ROOM, lacking};
 
 /// The catalog closes a stripe at this, and a task begins only with room for it. One append of long strings may have more.
-pub(crate) const USUAL_HEAP_WORDS: usize = 1 << 20;
+const USUAL_HEAP_WORDS: usize = 1 << 20;
 /// A heap is held packed, unpacked, as bytes and as strings.
 const BYTES_TO_READ_A_WORD: usize = 32;
 
@@ -68,7 +68,7 @@ impl Reader {
 
         let mut batches = Vec::new();
         for family in families.iter() {
-            batches.extend(data.plan(family, columns, rows, excepted));
+            batches.extend(data.plan(&context, family, columns, rows, excepted));
         }
         let fetches: Vec<_> =
             batches.iter().map(|batch| data.fetch(self, &context, &errand, batch, excepted)).collect();
@@ -124,6 +124,7 @@ impl SliceData {
     /// Cuts what this peer does not hold of a family into batches, and notes which stripes are sparse.
     fn plan(
         &mut self,
+        context: &Context,
         family: Family,
         columns: &[ColumnId],
         rows: &[Selection],
@@ -154,7 +155,7 @@ impl SliceData {
                     symbols = 0;
                 }
             }
-            symbols += lines * width;
+            symbols += lines * width + context.long_strings(stripe, &columns, self.sparse.get(&stripe));
         }
         batches
     }
@@ -178,6 +179,8 @@ impl SliceData {
             avoid: errand.avoid,
             purpose: errand.purpose,
         };
+        let bytes = request.reply_bytes(&context, shapes.iter().map(Shape::lines));
+        let _room = reader.room_for_reply(bytes, errand.purpose).await?;
         let (stripes, rebuilt) = reader.show(&context, errand, request, &shapes).await?;
         Ok((batch, stripes, rebuilt))
     }
