@@ -45,6 +45,7 @@ pub(crate) struct Writer {
     labels: encode::Admitter,
     draw: deliver::LatestDraw,
     sender: deliver::Sender,
+    turns: deliver::Turns,
     pub slots: deliver::Slots,
 }
 
@@ -54,8 +55,15 @@ impl Writer {
     }
 
     pub(crate) fn new(net: Net, store: &Store) -> Writer {
-        let (permits, labels, draw) = Default::default();
-        Writer { permits, labels, draw, sender: deliver::Sender::new(net), slots: deliver::Slots::new(store) }
+        let (permits, labels, draw, turns) = Default::default();
+        Writer {
+            permits,
+            labels,
+            draw,
+            turns,
+            sender: deliver::Sender::new(net),
+            slots: deliver::Slots::new(store),
+        }
     }
 }
 

@@ -9,6 +9,7 @@ mod lags;
 mod receive;
 mod send;
 mod slots;
+mod turns;
 
 use std::time::Duration;
 
@@ -32,6 +33,7 @@ use self::send::Reply;
 pub(super) use self::send::Sender;
 pub(crate) use self::slots::Slots;
 use self::slots::Tag;
+pub(super) use self::turns::Turns;
 use super::Producer;
 use crate::{Error, Peer};
 

@@ -43,6 +43,8 @@ pub(in crate::append) enum Receipt {
 impl Peer {
     pub(crate) fn serve_pieces(&self) {
         let peer = self.clone();
+        self.0.net.serve(move |_, request| peer.clone().await_turn(request));
+        let peer = self.clone();
         self.0.net.serve(move |writer, Put(pieces)| {
             // In a task of its own: a write cannot be called back, and must count as arriving until it has ended.
             let taking = tokio::spawn(peer.clone().take(writer, pieces));
@@ -51,6 +53,8 @@ impl Peer {
     }
 
     async fn take(self, writer: PeerId, pieces: Vec<Piece>) -> Vec<Receipt> {
+        let turns = pieces.iter().filter_map(|piece| self.0.writer.turns.take(piece.staged.append));
+        let _turns: Vec<_> = turns.collect();
         let clear = async |piece: &Piece| match self.0.intake.can_use(&piece.staged).await {
             true => self.make_way_for_piece(piece).await,
             false => Err(Receipt::Failed),

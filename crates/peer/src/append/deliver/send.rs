@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::lags::Lags;
 use super::receive::{Piece, Put, Receipt};
+use super::turns::{AwaitTurn, LARGE_BYTES};
 use super::{LONGEST, TICK, UNWATCHED};
 
 /// By bytes. A piece of that size travels alone, so that small ones overtake it. A busy writer's append waits half
@@ -89,9 +90,24 @@ async fn call(net: Net, member: PeerId, batch: Vec<Waiting>, lags: Arc<Mutex<Lag
         net.stays_silent(member, TICK).await;
         std::future::pending().await
     };
+    let put = async {
+        // A large piece travels alone.
+        if let [Piece { staged, .. }] = &pieces[..]
+            && staged.piece.byte_len() >= LARGE_BYTES
+        {
+            let turn = AwaitTurn { append: staged.append, bytes: staged.piece.byte_len() };
+            tokio::select! {
+                biased;
+                turn = net.call(member, turn) => turn?,
+                // It would only keep this peer's memory, and take the turn of a piece that is needed.
+                () = replies[0].delivery.closed() => return Ok(Vec::new()),
+            }
+        }
+        net.call(member, Put(pieces)).await
+    };
     let answer = tokio::select! {
         biased;
-        answer = timeout(LONGEST, net.call(member, Put(pieces))) => answer,
+        answer = timeout(LONGEST, put) => answer,
         never = watch => never,
     };
     lags.lock().ended(member, sent, Instant::now());
