@@ -23,6 +23,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -160,14 +161,17 @@ impl Host {
     {
         let (done, outcome) = oneshot::channel();
         let (running, waiting) = checkpoint::Running::new(self.memory.clone());
+        // It belongs to the future, so that what it holds is freed with that, however long the queue is.
+        let work = Arc::new(Mutex::new(Some(work)));
+        let queued = Arc::downgrade(&work);
         let job = move || {
-            if !done.is_closed() {
+            if let Some(work) = queued.upgrade().and_then(|work| work.lock().take()) {
                 drop(done.send(running.during(|| catch_unwind(AssertUnwindSafe(work)))));
             }
         };
         self.machine.run_compute(priority, Box::new(job));
         async move {
-            let _waiting = waiting;
+            let _waiting = (waiting, work);
             finished(outcome).await
         }
     }

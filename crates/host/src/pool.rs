@@ -295,6 +295,15 @@ mod tests {
         assert_eq!(*order.lock(), ["kept"]);
     }
 
+    #[tokio::test]
+    async fn dropped_work_lets_go_of_its_memory_before_its_turn() {
+        let (host, input) = (one_core(), Arc::new(()));
+        let _busy = occupy(&host, Priority::Normal);
+        let held = input.clone();
+        drop(host.compute(Priority::Normal, move || drop(held)));
+        assert_eq!(Arc::strong_count(&input), 1);
+    }
+
     #[cfg(target_os = "linux")]
     #[tokio::test]
     async fn work_that_had_to_wait_is_no_nicer_for_it() {
