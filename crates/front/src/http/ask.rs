@@ -18,6 +18,7 @@ use peer::{Answer, Error, Options, Role};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use sql::OutputColumn;
+use tokio::time::{Instant, timeout_at};
 
 use super::error::Refusal;
 use super::{Bearer, Front, trace};
@@ -55,13 +56,16 @@ pub async fn ask(
     let question = Question::parse(&bytes).map_err(|error| {
         Refusal::bad_request(format!(r#"send a JSON object such as {{"sql": "SELECT ..."}}: {error}"#))
     })?;
-    let answer = front.peer.sql(permit, &question.sql, question.options()).await?;
+    let options = question.options();
+    let deadline = Instant::now() + options.timeout;
+    let answer = front.peer.sql(permit, &question.sql, options).await?;
     let trace = (question.trace == Some(true)).then(|| trace::in_json(front.peer.id(), &answer.stats.report));
     let memory = front.host.memory().clone();
     let chunks = if answer.output.rows() * answer.output.columns.len() <= INLINE_CELLS {
         render(answer, trace, &memory)
     } else {
-        front.host.compute(Priority::Urgent, move || render(answer, trace, &memory)).await
+        let rendered = front.host.compute(Priority::Urgent, move || render(answer, trace, &memory));
+        timeout_at(deadline, rendered).await.unwrap_or(Err(Error::Timeout))
     }?;
     let length = chunks.iter().map(String::len).sum::<usize>().to_string();
     let body = Body::from_stream(stream::iter(chunks).map(Ok::<_, Infallible>));
@@ -117,6 +121,7 @@ fn render(answer: Answer, trace: Option<Value>, memory: &Memory) -> Result<Vec<S
             return Err(Error::TooLarge(advice));
         }
         if out.len() >= CHUNK_BYTES {
+            host::checkpoint(0).map_err(|_| Error::Timeout)?;
             memory.try_room(2 * out.len()).map_err(|_| Error::Overloaded)?;
             bytes += out.len();
             out.shrink_to_fit();
