@@ -69,8 +69,6 @@ pub(crate) enum Shown {
 pub(crate) struct Showing {
     /// By stripe, then by column.
     stripes: Vec<Option<Stamped<Vec<Shown>>>>,
-    /// What rebuilding them cost.
-    network_bytes: u64,
 }
 
 impl Request for Show {
@@ -108,9 +106,8 @@ impl Reader {
                 if failure != ReadError::NoRoom {
                     failure = error;
                 }
-                Showing { stripes: Vec::new(), network_bytes: 0 }
+                Showing { stripes: Vec::new() }
             });
-            errand.meter.add(showing.network_bytes);
             for (stripe, part) in showing.stripes.into_iter().take(shapes.len()).enumerate() {
                 let expected =
                     Stamp::new(scan.group, slot, asked, &scan.stripes[stripe], shapes[stripe].lines());
@@ -157,7 +154,7 @@ impl Reader {
             context.check_sight(from, request.slice, families)?;
         }
         let (asked, group) = (digest_of(&request), request.scan.group);
-        let errand = Errand { avoid: request.avoid, purpose: request.purpose, ..Errand::default() };
+        let errand = Errand { avoid: request.avoid, purpose: request.purpose };
 
         let stripes = if slot == diagonal.holder(family, request.slice) {
             let fragments: Vec<_> = self.own_fragments(&context).collect();
@@ -183,7 +180,7 @@ impl Reader {
         } else {
             return Err(ReadError::Blind);
         };
-        Ok(Showing { stripes, network_bytes: errand.meter.total() })
+        Ok(Showing { stripes })
     }
 }
 
