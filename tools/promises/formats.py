@@ -171,8 +171,8 @@ def bodies(n):
     Administrator(n.run, "definer", []).define("CREATE TABLE IF NOT EXISTS largest (n BIGINT, words VARCHAR)")
     lines = b"".join(b"%07d,%055d\n" % (number, number) for number in range(2 ** 20 - 1))
     body = b"n,words\n" + lines + b"0," + b"x" * 53 + b"\n"
-    for sequence, (sent, encoding, code) in enumerate([(body + b"\n", {}, "too_large"), (body, {}, "ok"), (gzip.compress(body, 1), {"Content-Encoding": "gzip"}, "ok"),
-                                                       (gzip.compress(body + b"\n", 1), {"Content-Encoding": "gzip"}, "too_large")], 1):
+    for sequence, (more, encoding) in enumerate(itertools.product((b"\n", b""), ({}, {"Content-Encoding": "gzip"})), 1):
+        sent, code = gzip.compress(body + more, 1) if encoding else body + more, "too_large" if more else "ok"
         event = deliver(n, f"/v1/tables/largest/rows?producer=largest&sequence={sequence}", {"Content-Type": CSV} | encoding, sent)
         n.expect(judge.VALUES, f"a body of 64 MiB, or a byte more, with {encoding}: {event['body']}", outcome(event), code)
     n.kill(n.some(4))

@@ -259,13 +259,16 @@ def crowds(n):
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     head = f"POST /v1/tables/logs/rows HTTP/1.1\r\nHost: peer\r\nAuthorization: Bearer {n.cluster.token}\r\nContent-Type: text/csv\r\n".encode()
+    # Most of a TLS hello of 65,000 bytes, in records of 16,000.
+    hello = b"".join(b"\x16\x03\x01\x3e\x80" + start.ljust(16_000, b"\0") for start in (b"\x01\0\xfd\xe8", b"", b"", b""))
     kinds = {  # the port, the number of connections, and all that each sends
         "idle": [("http", 2200, b""), ("postgres", 2200, b""), ("listen", 400, b"")],
         "long heads": [("http", 2200, b"GET /v1/ping HTTP/1.1\r\nX: " + b"x" * 120_000), ("postgres", 300, struct.pack("!i", 2 ** 31 - 1) + bytes(100_000)),
                        ("listen", 400, b"\x16\x03\x01\x40\0\x01\xff\xff\xff" + bytes(9000))],
+        "long handshakes": [("http", 2200, hello), ("postgres", 2200, hello), ("listen", 400, hello)],
         "slow bodies": [("http", 700, head + b"Content-Length: %d\r\n\r\n" % size + b"0" * 9000) for size in (20_000, 1 << 20, 64 << 20)],
     }
-    for kind in n.rounds(*kinds, at_least=3):
+    for kind in n.rounds(*kinds, at_least=4):
         victims = n.voters()[:1]
         victims += n.some(1, but=victims)
         with within_memory(n, kind), contextlib.ExitStack() as stack:
@@ -273,7 +276,11 @@ def crowds(n):
                 place = (n.cluster.peers[peer] | n.cluster.settings(peer))[port]
                 for _ in range(count):
                     with contextlib.suppress(OSError):
-                        stack.enter_context(connect(place, 0.05)).sendall(sent)
+                        link = stack.enter_context(connect(place, 0.05))
+                        if port == "postgres" and sent == hello:
+                            link.sendall(struct.pack("!ii", 8, 80877103))
+                            link.recv(1)
+                        link.sendall(sent)
             n.log("fault", action=f"crowd ({kind})", peers=[], at=victims)
             n.kill(n.some(2, but=victims))  # so that peers need new connections too
             n.mend()

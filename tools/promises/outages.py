@@ -11,6 +11,7 @@ import judge
 import tables
 from audit.cluster import Stuck, poll
 from audit.history import outcome
+from nemesis import both_ways
 from peers import number
 from scenarios import UNREPEATED, remove_for_good, scenario
 from workload import PATIENCE, Producer
@@ -116,13 +117,16 @@ def try_to_recover(n, peers):
 
 
 def serve_both_sides(n, old):
-    """Whatever either side answers or acknowledges is judged like all else. Then the sides meet."""
+    """Whatever either side answers or acknowledges is judged like all else."""
     loyalist, until = Producer(n.run, "loyalist", "logs", (1, 9), 0, producer=None), time.monotonic() + 30
     while time.monotonic() < until:
         for side in (n.everyone(old), old):
             loyalist.appends(n.rng.choice(side))
             n.client.ask(tables.CENSUS, "logs", n.rng.choice(side), timeout=2)
             n.client.ask("SELECT 1", peer=n.rng.choice(side), timeout=2)  # which needs no stripe, and names a snapshot
+
+
+def reunite(n):
     n.mend(repaired=True)
     n.must_serve()
 
@@ -144,6 +148,7 @@ def recover_after_departures(n, witnesses_disks):
     n.rest(7, 8)
     try_to_recover(n, others)
     serve_both_sides(n, old)
+    reunite(n)
 
 
 @scenario(30, "--grace-seconds", 3600, without=UNREPEATED)
@@ -171,6 +176,7 @@ def cross_over(n, old, peers):
     n.isolate(old + peers)
     n.start(peers)
     serve_both_sides(n, old + peers)
+    reunite(n)
 
 
 @scenario(30, "--grace-seconds", 3600, without=UNREPEATED)
@@ -195,3 +201,21 @@ def recover_and_newcomers(n):
     recover_without(n, old := old_side(n))
     n.run.gone -= set(newcomers)
     cross_over(n, old, newcomers)
+
+
+@scenario(30, "--grace-seconds", 3600, without=UNREPEATED)
+def recover_with_a_twin(n):
+    """The cluster is cut in half. One peer of the nine voters' side is started again on the other, which is told to `recover`."""
+    n.rest(6, 8)
+    old = old_side(n)
+    old += n.some(1, but=old + n.voters())
+    n.run.gone |= {f"p{len(n.cluster.peers)}"}  # no client is sent to it
+    twin, others = n.cluster.add_double(old[-1]), n.everyone(old)
+    n.cut(old, both_ways(old, [*others, twin]))
+    n.cluster.start([twin])
+    n.rest(8, 9)
+    try_to_recover(n, others)
+    serve_both_sides(n, old)
+    n.cluster.kill([twin])
+    n.kill(old[-1:])
+    reunite(n)

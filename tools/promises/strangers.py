@@ -1,6 +1,7 @@
 """Scenarios of what must stay hidden or shut out: the wire, stolen peers, invitations, logs, other versions, and complete records."""
 import contextlib
 import ctypes
+import functools
 import itertools
 import json
 import re
@@ -17,7 +18,7 @@ from pathlib import Path
 import judge
 import tables
 from audit.cluster import connect, poll
-from audit.history import field, outcome
+from audit.history import outcome
 from formats import need
 from peers import address, number
 from scenarios import scenario
@@ -25,6 +26,7 @@ from workload import PATIENCE, Administrator, Client
 
 REMOTE = "192.0.2.9"  # given to this run's own loopback device, as the address of another machine
 MARK = "markedvalue"
+REQUEST, REPLIES, REFUSALS = 0, (2, 3), range(5, 9)  # kinds of frame between peers
 
 
 def contents(files):
@@ -34,17 +36,29 @@ def contents(files):
 
 
 def greeter(n, credentials):
-    """Gives a function that opens a peer's port with these credentials, or none, and says whether that peer returns its hello."""
+    """Gives a function that opens a peer's port with these credentials, or none, and says whether that peer returns its hello.
+
+    Given a `call`, it says whether the peer answers that. The frames are those of crates/net/src/frame.rs.
+    """
     context = ssl.create_default_context(cafile=n.cluster.home / "plan/config/authority.pem")
     if credentials:
         (file := n.cluster.home / "credentials.pem").write_text(credentials["certificate"] + credentials["key"])
         context.load_cert_chain(file)
 
-    def greets(peer, as_peer, version):
-        with contextlib.suppress(OSError), context.wrap_socket(
-                connect(n.cluster.settings(peer)["listen"], 5), server_hostname=f"{peer}.shardcount.internal") as link:
+    def greets(peer, as_peer, version, call=None):
+        with contextlib.suppress(OSError, struct.error), context.wrap_socket(
+                connect(n.cluster.settings(peer)["listen"], 5), server_hostname=f"{peer}.shardcount.internal") as link, link.makefile("rb") as heard:
             link.sendall(b"SHRD" + bytes([version, 3, number(as_peer), 1, 0]))
-            return link.recv(4) == b"SHRD"
+            magic, length = struct.unpack("4sxB", heard.read(6))
+            if not call:
+                return magic == b"SHRD"
+            method = functools.reduce(lambda digest, byte: (digest ^ byte) * 0x01000193 % 2 ** 32, call, 0x811C9DC5)
+            link.sendall(struct.pack("<BHII", REQUEST, 4, 1, method))
+            while True:
+                heard.read(length)
+                kind, length, _ = struct.unpack("<BHI", heard.read(7))
+                if kind in (*REPLIES, *REFUSALS):
+                    return kind in REPLIES
         return False
 
     return greets
@@ -109,7 +123,8 @@ def strangers(n):
             fault(n.some(3))
             n.settle("/v1/tables/marked/rows", tables.csv(["n", "words"], [[at, f"{MARK}{at % 50}"] for at in range(700)]))
             n.settle("/v1/tables/marked/rows", tables.csv(["n", "words"], [[MARK, MARK]]))
-            for sql in ("SELECT words, count(*) FROM marked GROUP BY 1", "SELECT sum(words::INT) FROM marked", "SELECT max(n) FROM marked WHERE words ~ (words || '(')"):
+            for sql in ("SELECT words, count(*) FROM marked GROUP BY 1", "SELECT sum(words::INT) FROM marked",
+                        "SELECT max(n) FROM marked WHERE words ~ (words || '(')"):
                 n.settle("/v1/sql", {"sql": sql, "route": "rebuilt"})
             n.mend(repaired=True)
     n.expect(judge.UNTESTED, "packets between peers, and clients' words in the clear", [seen[7402, "all"] > 1000, seen[7400, "clear"] > 0], [True, True])
@@ -130,7 +145,8 @@ def strangers(n):
                         link, server_hostname=address(peer)))
                 link.sendall(struct.pack("!ii", 20, 3 << 16) + b"user\0admin\0\0")
                 reply = link.recv(4096)
-                n.expect(judge.TLS, f"whether a remote login gets SCRAM, or a refusal without TLS: {reply}", b"SCRAM-SHA-256" in reply or not tls and reply[:1] == b"E", True)
+                n.expect(judge.TLS, f"whether a remote login gets SCRAM, or a refusal without TLS: {reply}",
+                         b"SCRAM-SHA-256" in reply or not tls and reply[:1] == b"E", True)
         limits = Path(f"/proc/{n.cluster.processes[peer].pid}/limits").read_text()
         n.expect(judge.LOGS, "the limits on a core dump", re.search(r"core file size +(\S+) +(\S+)", limits).groups(), ["0", "0"])
 
@@ -176,17 +192,26 @@ def stolen_peer(n):
     n.save_disks(old := n.some(1, but=n.voters()))
     stolen, greets, version = steal(n)
     dead, paused, cut, empty = ([peer] for peer in n.some(4, but=old + n.voters()[:9]))
+
+    def serves(peers):
+        return greets(peers[0], stolen, version, b"catalog.survey")
+
+    n.run.require(judge.UNTESTED, "a call to be answered before the revocation", lambda: serves(dead))
     n.kill(dead)
     n.pause(paused)
     n.isolate(cut)
     revoke(n, stolen)
     n.wipe(old, old=True)
     n.wipe(empty)
+    n.isolate(dead + old + empty)  # so that the thief comes before the news
     n.start(dead + paused + old + empty)
-    greeted, until = set(), time.monotonic() + 10
-    while time.monotonic() < until:
-        greeted |= {how for how, (peer,) in dict(dead=dead, paused=paused, cut=cut, old=old, empty=empty).items() if greets(peer, stolen, version)}
-    n.expect(judge.STOLEN, "returning peers that greet a revoked one", sorted(greeted), [])
+    for what, kinds in (("restarted", {"dead": dead, "old": old, "empty": empty}), ("running", {"paused": paused, "cut off": cut})):
+        served, until = set(), time.monotonic() + 6
+        while time.monotonic() < until:
+            served |= {kind for kind, peers in kinds.items() if serves(peers)}
+        n.expect(judge.STOLEN, f"{what} peers that missed a revocation, and answer the thief's call", sorted(served), [])
+    n.mend()
+    n.expect(judge.STOLEN, "peers that have caught up, and greet the thief", [peer for peer in n.everyone() if greets(peer, stolen, version)], [])
 
 
 @scenario(20)
