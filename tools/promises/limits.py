@@ -43,9 +43,15 @@ def producers(n):
         with ThreadPoolExecutor(6) as pool:
             n.run.require(judge.PRODUCERS, "the room to run out", lambda: not any(list(pool.map(make_up, [client] * 6, [table] * 6))), 3 * PATIENCE)
 
+    def send_all(keys, sequence):
+        with ThreadPoolExecutor(16) as pool:
+            return dict(zip(keys, pool.map(lambda key: send(*key, sequence)["body"], keys)))
+
+    def retry(keys, sequence):
+        n.expect(judge.PRODUCERS, "retries with another reply", [[key[2], reply] for key, reply in send_all(keys, sequence).items() if reply != replies[key]], [])
+
     def check(sequences):
-        for key, first in replies.items():
-            n.expect(judge.PRODUCERS, f"a retry by {key[2]}", send(*key, sequences)["body"], first)
+        retry(replies, sequences)
         for table in ("one", "two", "three"):
             sql = f"SELECT n, count(*) FROM {table} GROUP BY 1 ORDER BY 1"
             got = n.run.require(judge.AVAILABLE, sql, lambda: field(n.client.send("order", "/v1/sql", {"sql": sql}), "body", "rows"))
@@ -66,13 +72,11 @@ def producers(n):
     n.kill(n.everyone())
     n.mend(repaired=True)
     check(1)
-    for key in replies:
-        replies[key] = send(*key, 2)["body"]
+    replies.update(send_all(replies, 2))
     check(2)
     n.expect(judge.PRODUCERS, "a new producer, with no room", make_up(honest, "one"), False)
     n.settle("/v1/tables/one/producers/forget", {"prefix": "runaway-"})
-    for key in (key for key in replies if key[:2] != (runaway, "one")):
-        n.expect(judge.PRODUCERS, f"a retry by {key[2]}, when others were forgotten", send(*key, 2)["body"], replies[key])
+    retry([key for key in replies if key[:2] != (runaway, "one")], 2)
     n.expect(judge.PRODUCERS, "a new producer, with room again", make_up(honest, "one"), True)
 
 
