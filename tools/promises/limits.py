@@ -4,6 +4,7 @@ import itertools
 import os
 import re
 import resource
+import ssl
 import struct
 import threading
 import time
@@ -15,6 +16,7 @@ import tables
 from audit.cluster import connect
 from audit.history import field, outcome, snapshot
 from formats import CSV, need, post
+from peers import address
 from pgwire import Session
 from scenarios import scenario
 from workload import PATIENCE, Administrator, Client
@@ -265,14 +267,17 @@ def crowds(n):
     head = f"POST /v1/tables/logs/rows HTTP/1.1\r\nHost: peer\r\nAuthorization: Bearer {n.cluster.token}\r\nContent-Type: text/csv\r\n".encode()
     # Most of a TLS hello of 65,000 bytes, in records of 16,000.
     hello = b"".join(b"\x16\x03\x01\x3e\x80" + start.ljust(16_000, b"\0") for start in (b"\x01\0\xfd\xe8", b"", b"", b""))
+    long_head = b"GET /v1/ping HTTP/1.1\r\nX: " + b"x" * 120_000
+    trusting = ssl.create_default_context(cafile=n.cluster.home / "plan/config/authority.pem")
     kinds = {  # the port, the number of connections, and all that each sends
         "idle": [("http", 2200, b""), ("postgres", 2200, b""), ("listen", 400, b"")],
-        "long heads": [("http", 2200, b"GET /v1/ping HTTP/1.1\r\nX: " + b"x" * 120_000), ("postgres", 300, struct.pack("!i", 2 ** 31 - 1) + bytes(100_000)),
+        "long heads": [("http", 2200, long_head), ("postgres", 300, struct.pack("!i", 2 ** 31 - 1) + bytes(100_000)),
                        ("listen", 400, b"\x16\x03\x01\x40\0\x01\xff\xff\xff" + bytes(9000))],
         "long handshakes": [("http", 2200, hello), ("postgres", 2200, hello), ("listen", 400, hello)],
+        "under TLS": [("http", 2100, long_head[:16_000]), ("postgres", 2100, struct.pack("!i", 4000) + bytes(3000))],
         "slow bodies": [("http", 700, head + b"Content-Length: %d\r\n\r\n" % size + b"0" * 9000) for size in (20_000, 1 << 20, 64 << 20)],
     }
-    for kind in n.rounds(*kinds, at_least=4):
+    for kind in n.rounds(*kinds, at_least=5):
         victims = n.voters()[:1]
         victims += n.some(1, but=victims)
         with within_memory(n, kind), contextlib.ExitStack() as stack:
@@ -281,9 +286,12 @@ def crowds(n):
                 for _ in range(count):
                     with contextlib.suppress(OSError):
                         link = stack.enter_context(connect(place, 0.05))
-                        if port == "postgres" and sent == hello:
+                        if port == "postgres" and kind in ("long handshakes", "under TLS"):
                             link.sendall(struct.pack("!ii", 8, 80877103))
                             link.recv(1)
+                        if kind == "under TLS":
+                            link.settimeout(2)
+                            link = stack.enter_context(trusting.wrap_socket(link, server_hostname=address(peer)))
                         link.sendall(sent)
             n.log("fault", action=f"crowd ({kind})", peers=[], at=victims)
             n.kill(n.some(2, but=victims))  # so that peers need new connections too
