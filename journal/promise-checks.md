@@ -1,7 +1,7 @@
 # Runs of the promise check
 
 [tools/promises](../tools/promises/README.md) records real peers and clients under faults, and judges the record against the frozen list of promises.
-All of these runs were on one machine of 32 cores, which was busy with other work: the load average was between 20 and 370.
+All of these runs were on one machine of 32 cores, which was busy with other work: the load average was between 20 and 670.
 
 | binary | seed | what | passed | answers judged | appends | faults |
 | --- | ---: | --- | --- | ---: | ---: | ---: |
@@ -13,11 +13,31 @@ All of these runs were on one machine of 32 cores, which was busy with other wor
 | d829ac3 | 1110 | all | 55 of 56 | 63,071 | 38,209 | 734 |
 | d829ac3 | 1110, 1112 | `refusals` again, and eight scenarios | 9 of 9 | 9,777 | 7,033 | 160 |
 | 32db851 | 1113 | seven scenarios, for what had changed since | 7 of 7 | 11,559 | 6,470 | 126 |
+| f3b1eb3 | 1120 | all, run by one who had merged the code | 56 of 56 | 72,942 | not noted | 795 |
+| f3b1eb3 | 2101 | all, with the audit, before any scenario was added | 54 of 56 | 45,545 | 26,700 | 548 |
+| f3b1eb3 | 2102 to 2106 | the first runs of 18 new scenarios and 6 that were changed | 18 of 29 | 44,019 | 24,012 | 393 |
+| f3b1eb3 | 2107 | those again, less the ones for bugs 22 and 53, and `wide-keys-among-more` | 20 of 20 | 30,855 | 19,018 | 249 |
+| f3b1eb3 | 2108 to 2110 | `recover-with-a-twin`, and three that had been changed again | 1 of 5 | 10,387 | 6,431 | 56 |
 
-No answer was wrong, and no acknowledged row was lost. Four answers could not be judged, since too many appends were in doubt.
+Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only in the five scenarios for bug 22, but see bug 202 below.
+Four answers up to seed 1113, and five on 2101, could not be judged, since too many appends were in doubt.
 
-## The four failures
+## What broke on f3b1eb3
 
+- **[Bug 22](bugs/22-paused-voters-after-recover.md), in five ways.** Voters that `recover` had given up answered from the old catalog, and acknowledged appends that were then lost:
+  `recover-and-forget` (2102), `recover-after-restarts`, `recover-after-rollbacks` and `recover-and-newcomers` (2105), and `recover-with-a-twin` (2108).
+- **[Bug 53](bugs/53-revoked-peer-gets-in.md).** In `stolen-peer` (2102, 2108), peers that had missed a revocation answered the thief: one that was cut off, and those that had restarted.
+- **[Bug 202](bugs/202-snapshot-of-a-statement.md), which is new.** In `storm-in-cells` (2101), an answer used a view's text one snapshot before the one that the DDL's reply named. The voters' logs show that the reply was at fault.
+- **[Bug 203](bugs/203-unfinished-handshakes.md), which is new.** In `crowds` (2109, 2110), unfinished TLS handshakes took peers to about 370 MiB. The scenario's earlier runs had no such crowd.
+- **[Bug 73](bugs/73-spares-used-up.md).** In `strangers` on 20 peers (2102), a stripe was stranded after several faults and a revocation. That scenario is about other things, and now has 32.
+
+## The other failures
+
+- **`listener-and-load`, 2101.** As on 1101, the resumed load did not end within 180 s, at a load average of 300 to 600. It had not stalled: the catalog's log shows it going on
+  steadily, up to its 887th append of 1,000. It commits a mark for nearly every append, one at a time, and other appends took 0.5 s. The limit is unchanged.
+- **`bodies`, 2102.** A slip in the scenario ended it early. It was mended, and run on the same seed.
+- **`privacy`, 2102 and 2103.** Its search was too slow, and both runs were stopped by hand.
+- **`strangers`, 2102 to 2104.** Three slips in how it made a catalog of another version, and read the peer's last words.
 - **`listener-and-load`, 1101.** The resumed load of 1,000 appends did not end within 180 s. The load average was about 300, and other appends took 0.8 s each.
   With the same limit it passed on seeds 1107 and 1110.
 - **`twins`, 1102.** A slip in the new scenario's own code, which ended it before it tested anything.
@@ -31,9 +51,31 @@ No answer was wrong, and no acknowledged row was lost. Four answers could not be
 With five old disks, one more than is promised, `silent-voters` loses commits of 13 voters, and the judge says so (223aebb, seed 1104).
 The scenarios of `recover` that are meant to give something up now check that they did.
 
+With syncs that do nothing, `power` loses every table (f3b1eb3, seed 2199). If each peer claims a machine of its own, `machines` loses rows (2198).
+`privacy` finds 700 complete records in the memory of each peer that received an append, where they may be, and tells fragments from noise. `strangers` finds its words in what clients send in the clear.
+The other scenarios from 2102 on have not been seen to fail, unless they are named above.
+
 The binary of 5201993 fails `silent-voters`, `rotten-voters`, `read-errors`, `reset-retention`, `twins` and `recover-a-column` for the bugs that they aim at (seed 1103).
-`removed-peers`, `rotated-tokens`, `dead-disks` and `wide-keys` did not bring out bugs 2, 9, 4 and 72 in it, in one or two runs each. They add load and faults, but only those bugs' own tests show the fixes.
+`removed-peers`, `rotated-tokens`, `dead-disks` and `wide-keys` at first did not bring out bugs 2, 9, 4 and 72 in it. Each has gained a step, and now does (seed 2102):
+
+| scenario | what it gained | on 5201993 |
+| --- | --- | --- |
+| `removed-peers` | the peer starts by a seed that has not heard of its removal, and is then one of only 14 that take appends in its new cell | 9 fragments are left with four peers out |
+| `rotated-tokens` | a second token sends the producer's next sequence, and a successor other rows under its latest | both get 200, and the owner's 16 rows are acknowledged as 1 |
+| `dead-disks` | a disk dies while nothing is written, and four more peers go once status shows nothing degraded | the table cannot be read |
+| `wide-keys` | a table of eight families, grouped by each seven of them | no answer in 60 s |
+
 The other new scenarios were not run on it.
+
+## The corrections to `bad-loads` and `refusals`, reviewed
+
+By one who had written neither them nor the code.
+
+**`bad-loads` is sound.** Promise 71 says "just the rows before it", which could mean all of them. Its source says "the first so many rows stored and no others, says how many", and
+the brief says nothing of `load`. The scenario demands that, and the most that whole appends allow. It did not check that the file is named, a change in the last row that was sent, or `--bad-rows`. Now it does.
+
+**`refusals` is sound, but had dropped a case.** Promise 61 is that a token does no other role's work, not which refusal it gets. But the peer that is asked to revoke itself was no longer tried. It is again:
+either refusal will do, and the peer must go on serving. The scenario also checks now that a refused table and a refused token do not exist.
 
 ## What changed in the judge
 
@@ -45,5 +87,4 @@ Three more tamperings in the self-test hold the judge to just that much.
 
 ## Not checked
 
-The sync of promise 2, and promises 7, 24, 30, 56, 58, 59, 63, 64, 69, 80 and 81. Most of 9, 34, 65, 66 and 78, and the parts of others that the list marks, unless
-[the check's README](../tools/promises/README.md#beyond-the-frozen-list) names them. No scenario aims at the bugs that are still open.
+[The check's README](../tools/promises/README.md#beyond-the-frozen-list) says what is checked only in part, and why. Of the bugs that are still open, scenarios aim only at 22, 53 and 203.
