@@ -15,7 +15,7 @@ All of these runs were on one machine of 32 cores, which was busy with other wor
 | 32db851 | 1113 | seven scenarios, for what had changed since | 7 of 7 | 11,559 | 6,470 | 126 |
 | f3b1eb3 | 1120 | all, run by one who had merged the code | 56 of 56 | 72,942 | not noted | 795 |
 | f3b1eb3 | 2101 | all, with the audit, before any scenario was added | 54 of 56 | 45,545 | 26,700 | 548 |
-| f3b1eb3 | 2102 to 2106 | the first runs of 18 new scenarios and 6 that were changed | 18 of 29 | 44,019 | 24,012 | 393 |
+| f3b1eb3 | 2102 to 2106 | the first runs of 18 new scenarios and 6 that were changed | 19 of 30 | 44,019 | 24,012 | 393 |
 | f3b1eb3 | 2107 | those again, less the ones for bugs 22 and 53, and `wide-keys-among-more` | 20 of 20 | 30,855 | 19,018 | 249 |
 | f3b1eb3 | 2108 to 2110 | `recover-with-a-twin`, and three that had been changed again | 1 of 5 | 10,387 | 6,431 | 56 |
 
