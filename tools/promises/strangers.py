@@ -53,7 +53,7 @@ def greeter(n, credentials):
             if not call:
                 return magic == b"SHRD"
             method = functools.reduce(lambda digest, byte: (digest ^ byte) * 0x01000193 % 2 ** 32, call, 0x811C9DC5)
-            link.sendall(struct.pack("<BHII", REQUEST, 4, 1, method))
+            link.sendall(struct.pack("<BHII12x", REQUEST, 16, 1, method))
             while True:
                 heard.read(length)
                 kind, length, _ = struct.unpack("<BHI", heard.read(7))
