@@ -5,7 +5,6 @@ import struct
 import time
 
 from cluster import connect, eventually
-from known_issues import open_bug
 from test_memory import within_the_limit
 
 ASKS_FOR_TLS = struct.pack("!ii", 8, 80877103)
@@ -13,8 +12,6 @@ ASKS_FOR_TLS = struct.pack("!ii", 8, 80877103)
 HELLO = b"".join(b"\x16\x03\x01\x3e\x80" + start.ljust(16_000, b"\0") for start in (b"\x01\0\xfd\xe8", b"", b"", b""))
 
 
-# On a slow machine the first handshakes may be given up before the last have begun.
-@open_bug(203, every_time=False)
 def test_a_crowd_of_long_hellos_at_both_ports(start_cluster):
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))

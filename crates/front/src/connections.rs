@@ -17,6 +17,7 @@ use host::{Memory, Stream};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
+use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 
 use crate::FREE_BYTES;
@@ -25,7 +26,7 @@ use crate::pace::Pace;
 const MAX_CONNECTIONS: usize = 2048;
 /// While more than this many have shown no token, it is one of them that is closed.
 const MAX_STRANGERS: usize = MAX_CONNECTIONS / 4;
-/// For HTTP heads and PostgreSQL messages, beyond what each connection has free.
+/// For TLS handshakes, HTTP heads and PostgreSQL messages, beyond what each connection has free.
 const MAX_BUFFERED_BYTES: usize = 16 << 20;
 /// How fast a client must read while memory is short.
 pub const ANSWER_BYTES_PER_SECOND: usize = 4 << 20;
@@ -145,7 +146,13 @@ impl Connection {
         self.update(|entry| entry.has_token = true);
     }
 
-    /// The same stream, with what passes through it counted.
+    /// The same stream, with what is read from it counted. This goes below TLS, which has buffers of its own.
+    pub fn count_reads<S: Stream>(&self, stream: S) -> impl Stream + use<S> {
+        let connection = self.clone();
+        InspectReader::new(stream, move |bytes| connection.note_read(bytes.len()))
+    }
+
+    /// The same stream, which fails if the client reads too slowly while memory is short.
     pub fn watch(&self, stream: Box<dyn Stream>) -> Box<dyn Stream> {
         let pace = Pace::new(ANSWER_BYTES_PER_SECOND);
         Box::new(Watched { stream, connection: self.clone(), pace, blocked: None })
@@ -212,10 +219,7 @@ impl Watched {
 
 impl AsyncRead for Watched {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
-        self.connection.note_read(buffer.filled().len() - before);
-        Poll::Ready(Ok(()))
+        Pin::new(&mut self.stream).poll_read(cx, buffer)
     }
 }
 

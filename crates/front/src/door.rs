@@ -17,6 +17,8 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
+use crate::connections::Connection;
+
 /// For a client's first bytes and its handshake.
 const GREETING: Duration = Duration::from_secs(30);
 const TLS_HANDSHAKE: u8 = 22;
@@ -79,20 +81,24 @@ impl Door {
         Self { passage: Arc::new(passage), ..self }
     }
 
-    pub(crate) async fn admit_http(&self, stream: TcpStream) -> io::Result<Visitor> {
+    pub(crate) async fn admit_http(&self, stream: TcpStream, connection: &Connection) -> io::Result<Visitor> {
         let greet = async {
             let mut first = [0];
             stream.peek(&mut first).await?;
             if first == [TLS_HANDSHAKE] {
-                return self.secure(stream).await;
+                return self.secure(connection.count_reads(stream)).await;
             }
-            Ok(self.plain(is_local(&stream)?, stream))
+            Ok(self.plain(is_local(&stream)?, connection.count_reads(stream)))
         };
         timeout(GREETING, greet).await?
     }
 
     /// Reads no further than the request for TLS, so that nothing sent in the clear can pass for encrypted.
-    pub(crate) async fn admit_postgres(&self, mut stream: TcpStream) -> io::Result<Visitor> {
+    pub(crate) async fn admit_postgres(
+        &self,
+        mut stream: TcpStream,
+        connection: &Connection,
+    ) -> io::Result<Visitor> {
         let greet = async {
             let mut first = [0; 8];
             stream.read_exact(&mut first).await?;
@@ -102,16 +108,17 @@ impl Door {
             }
             if first == POSTGRES_ASKS_TLS {
                 stream.write_all(b"S").await?;
-                return self.secure(stream).await;
+                return self.secure(connection.count_reads(stream)).await;
             }
             let local = is_local(&stream)?;
             let (reader, writer) = stream.into_split();
-            Ok(self.plain(local, tokio::io::join(Cursor::new(first).chain(reader), writer)))
+            let stream = tokio::io::join(Cursor::new(first).chain(reader), writer);
+            Ok(self.plain(local, connection.count_reads(stream)))
         };
         timeout(GREETING, greet).await?
     }
 
-    async fn secure(&self, stream: TcpStream) -> io::Result<Visitor> {
+    async fn secure(&self, stream: impl Stream) -> io::Result<Visitor> {
         let stream = Box::new(Box::pin(self.tls.accept(stream)).await?);
         Ok(Visitor { stream: (self.passage)(stream), private: true, local: false })
     }

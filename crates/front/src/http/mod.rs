@@ -81,7 +81,7 @@ pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
 }
 
 async fn converse(stream: TcpStream, connection: Connection, door: Door, private: Router, public: Router) {
-    let (router, mut stream) = match door.admit_http(stream).await {
+    let (router, mut stream) = match door.admit_http(stream, &connection).await {
         Ok(visitor) => (if visitor.private { private } else { public }, connection.watch(visitor.stream)),
         Err(error) => return tracing::debug!(%error, "an HTTP client did not get in"),
     };

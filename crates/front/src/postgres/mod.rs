@@ -57,7 +57,7 @@ pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
 }
 
 async fn converse(port: &Port, stream: TcpStream, connection: Connection) -> io::Result<()> {
-    let Visitor { stream, private, local } = port.door.admit_postgres(stream).await?;
+    let Visitor { stream, private, local } = port.door.admit_postgres(stream, &connection).await?;
     let mut wire = Wire::new(stream, connection);
     let method = private.then_some(if local { Method::Password } else { Method::Scram });
     match login::log_in(port, &mut wire, method).await {
