@@ -231,7 +231,7 @@ def invitations(n):
         n.expect(judge.INVITED, "a newcomer's files with the authority's key", [str(file) for file in files if key in files[file]], [])
         return any(b"PRIVATE KEY" in content for content in files.values())
 
-    spent, brief = [invite()], invite("--expires-in", 2)
+    spent, unused, brief = [invite()], [], invite("--expires-in", 2)
     n.expect(judge.INVITED, "an invitation", joins(spent[0], next(homes)), True)
     for fault in n.rounds(n.kill, n.pause, n.isolate, at_least=3):
         token, leader = invite(), n.voters()[:1]
@@ -243,11 +243,13 @@ def invitations(n):
             n.mend()
         joined = sum(race.result() for race in racing) + joins(token, next(homes))
         n.expect(judge.INVITED, f"whether at most one joined, of which {joined} did", joined <= 1, True)
-        spent.append(token)
+        (spent if joined else unused).append(token)
     n.wipe(n.voters()[:4])
     n.kill(n.everyone())
     n.mend(repaired=True)
     n.expect(judge.INVITED, "spent and expired invitations that work", sum(joins(token, next(homes)) for token in (*spent, brief)), 0)
+    for token in unused:  # every attempt failed, so it may still work once
+        n.expect(judge.INVITED, "an unused invitation that works twice", joins(token, next(homes)) and joins(token, next(homes)), False)
 
     for _ in range(5):
         with n.run.quiet():
