@@ -1,7 +1,7 @@
 # Runs of the promise check
 
 [tools/promises](../tools/promises/README.md) records real peers and clients under faults, and judges the record against the frozen list of promises.
-All of these runs were on one machine of 32 cores, which was busy with other work: the load average was between 20 and 670.
+All of these runs were on one machine of 32 cores, which was busy with other work: the load average was between 20 and 1,280.
 
 | binary | seed | what | passed | answers judged | appends | faults |
 | --- | ---: | --- | --- | ---: | ---: | ---: |
@@ -18,9 +18,11 @@ All of these runs were on one machine of 32 cores, which was busy with other wor
 | f3b1eb3 | 2102 to 2106 | the first runs of 18 new scenarios and 6 that were changed | 19 of 30 | 44,019 | 24,012 | 393 |
 | f3b1eb3 | 2107 | those again, less the ones for bugs 22 and 53, and `wide-keys-among-more` | 20 of 20 | 30,855 | 19,018 | 249 |
 | f3b1eb3 | 2108 to 2110 | `recover-with-a-twin`, and three that had been changed again | 1 of 5 | 10,387 | 6,431 | 56 |
+| f3b1eb3 | 2111 | `recover-and-newcomers`, for comparison | 0 of 1 | 4,159 | 2,202 | 6 |
+| f62f4ad | 2111, 2112 | the five for bug 22, `stolen-peer`, `strangers` and `invitations`; four of them twice | 8 of 12 | 19,517 | 6,690 | 120 |
 
-Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only in the five scenarios for bug 22, but see bug 202 below.
-Four answers up to seed 1113, and five on 2101, could not be judged, since too many appends were in doubt.
+Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only on f3b1eb3, in the five scenarios for bug 22, but see bug 202 below.
+Four answers up to seed 1113, five on 2101 and 27 on 2111 could not be judged, since too many appends were in doubt.
 
 ## What broke on f3b1eb3
 
@@ -30,6 +32,15 @@ Four answers up to seed 1113, and five on 2101, could not be judged, since too m
 - **[Bug 202](bugs/202-snapshot-of-a-statement.md), which is new.** In `storm-in-cells` (2101), an answer used a view's text one snapshot before the one that the DDL's reply named. The voters' logs show that the reply was at fault.
 - **[Bug 203](bugs/203-unfinished-handshakes.md), which is new.** In `crowds` (2109, 2110), unfinished TLS handshakes took peers to about 370 MiB. The scenario's earlier runs had no such crowd.
 - **[Bug 73](bugs/73-spares-used-up.md).** In `strangers` on 20 peers (2102), a stripe was stranded after several faults and a revocation. That scenario is about other things, and now has 32.
+
+## On f62f4ad
+
+No answer was wrong, and no row lost. In `recover-after-restarts`, `recover-after-rollbacks` and `recover-with-a-twin` the recovery was refused, which they accept.
+
+- **`recover-and-newcomers`, 2111, is not fully traced.** After `recover`, no append was taken for 61 s. The catalog gained a voter only every 7 to 10 s while the 14 others were cut off, and one every second or two once they were back.
+  The load average was about 1,270. It did not come about again: seed 2112 passed, and in one more run and a small test the wait was 4 and 5 s, as on f3b1eb3. A guess is that each step waited for silent arbiters.
+- **`stolen-peer`, 2112.** A peer that runs on while it is cut off still answers the thief, which is what is left of bug 53. Those that restart no longer do. On 2111 the thief's call had the old form, and tested nothing.
+- **`invitations`, 2111.** Under that load all seven attempts at one invitation failed, and the scenario then took it for spent. It was used just once. Now it may work once later, and not twice.
 
 ## The other failures
 
