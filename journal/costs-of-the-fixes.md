@@ -51,6 +51,9 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [83](bugs/83-fetching-ahead.md) | Nothing is fetched ahead | With stragglers, median waits were 1.2 to 2 times as long in one earlier comparison on 140 machines, and 16 of 800 queries were refused, where none had been | | wire |
 | [120](bugs/120-too-large-for-its-root.md) | A join that cannot fit is told so | A busy peer may say `too_large` to a join of millions of very short keys that would fit at rest | | |
 | [147](bugs/147-relay-from-outside-the-group.md) | A relay from outside the group gets a step last | Such a step may wait for a slow peer | | |
+| [195](bugs/195-long-strings-on-their-way.md) | Fetched columns ask for room at both ends | Stripes of long strings are rebuilt one at a time. A member without room may make a large rebuild `overloaded` | | |
+| [196](bugs/196-pieces-pile-up.md) | A large piece waits for its turn | One more round trip from 512 KiB on. A disk with very slow syncs takes fewer large appends, since fewer share a sync | 16 MiB of large pieces at a member at a time | wire |
+| [197](bugs/197-answer-after-the-timeout.md) | The timeout covers writing out the answer | A long answer that is computed just in time gets `timeout` | | |
 
 ## Timings
 

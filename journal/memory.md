@@ -110,7 +110,8 @@ appends and 555 queries, with 40% of its CPU stolen, had no wrong or failed answ
 samples but one the largest under 220. But **one peer reached 308 MiB** for a moment, and nothing had been refused room. It was not profiled. The
 likeliest cause is what a member reads and queues for others' rebuilds, which asks for no room, after a freeze or on a slow link. The old code was not
 run beside it. A later starved run took one peer to 732 MiB. Voters were then found to send a whole view for every request that waited at a restarted peer
-([faults.md](faults.md)), which may have been both; that is mended, and the starved runs were not repeated.
+([faults.md](faults.md)), which may have been both; that is mended, and the starved runs were not repeated then. Replies for rebuilds and large pieces now ask for room too:
+[bug 85](bugs/85-seen-and-never-traced.md) has what was run.
 
 With a ceiling, freed pages can stay longer. 20 heavy queries, 1.3 s apart on average, on 60 million rows and a noisy machine, one run each:
 
