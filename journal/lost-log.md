@@ -21,7 +21,7 @@ So the members that stayed up had joined the pieces under another digest, and on
 | **keep only what is known to be committed** | a voter notes its commit index in its log, without a sync. It loses what was committed in the last moment, or after a power cut what had not been written back. The snapshot that is printed is exact |
 
 At first only the chosen log's own note was read. A follower's log is as long as the leader's, but it hears of a commit later, so in 3 of 20
-runs on a busy machine `recover` gave up an append that the surviving leader had noted. The notes of all who answer now count.
+runs on a busy machine `recover` gave up an append that the surviving leader had noted. The notes of all who answer now count, and so do their marks ([bug 198](bugs/198-recover-drops-the-last-append.md)).
 
 ## The siblings
 

@@ -372,6 +372,45 @@ async fn of_recoveries_at_once_exactly_one_succeeds() {
     assert_eq!(rows(&cluster).await, 2);
 }
 
+/// In place of Raft's message with entries, and with how far they are committed.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Unheard;
+
+impl net::Request for Unheard {
+    type Reply = ();
+    const NAME: &'static str = "raft.append";
+}
+
+/// The followers that are left take the append's entry, and then listen to the leader no more, as in an election.
+#[tokio::test]
+async fn a_recovery_keeps_an_append_whose_leader_was_lost_just_after_acknowledging_it() {
+    const PRODUCER: &str = "the last before the loss";
+    // An election that comes before the acknowledgement spoils an attempt.
+    for _ in 0..5 {
+        let mut cluster =
+            Cluster::start(18, Settings { voter_grace_ms: 600_000, ..Settings::default() }).await;
+        let voters = cluster.voters().await;
+        for &voter in &voters[5..] {
+            let net = cluster.peer(voter).net;
+            cluster.peer(voter).net.on_frame(move |frame| {
+                let has_it = frame.payload.windows(PRODUCER.len()).any(|it| it == PRODUCER.as_bytes());
+                if frame.name == <Unheard as net::Request>::NAME && has_it {
+                    net.serve(|_, Unheard| std::future::pending());
+                }
+            });
+        }
+        let leader = cluster.peer(voters[0]);
+        let Ok(acknowledged) = leader.append_as(cluster.table, Some((PRODUCER.into(), 1))).await else {
+            continue;
+        };
+        cluster.kill(voters[..5].to_vec());
+        let overrule = async || cluster.bystander().run(|it| async move { Ok(it.overrule().await) }).await;
+        let kept = eventually(async || overrule().await.unwrap().ok()).await.kept;
+        return assert!(kept >= acknowledged, "{acknowledged} was acknowledged, and {kept} kept");
+    }
+    panic!("no append was acknowledged");
+}
+
 #[tokio::test]
 async fn half_of_the_peers_cannot_recover_since_the_other_half_might() {
     let mut cluster = cluster().await;

@@ -140,10 +140,12 @@ pub(super) fn surely_best(heard: &Heard) -> Result<(PeerId, &Ledger, Vote), Doub
 impl Voter {
     fn ledger(&self) -> Ledger {
         let (vote, last) = self.log.position();
+        // An acknowledgement waits for marks, and not for Raft's own notice, which an election may have cut off.
+        let committed = self.told.lock().iter().copied().fold(self.log.committed(), LogId::max);
         Ledger::new(
             vote,
             last,
-            self.log.committed(),
+            committed,
             self.log.last_membership().as_ref().unwrap_or(self.replica.checkpoint().membership.membership()),
         )
     }

@@ -1,0 +1,16 @@
+# 198. `recover` gave up an acknowledged append that the voters who were left all had
+
+**Fixed.**
+
+Found while trying to bring about [bug 85](85-seen-and-never-traced.md). On a starved core, `of_recoveries_at_once_exactly_one_succeeds` once counted one row where two had been acknowledged. It kills five voters just after an append.
+
+A recovery keeps what any voter that answers knows to be committed ([lost-log.md](../lost-log.md)), and each said only what Raft had told it. But an acknowledgement does not wait for Raft's notice. It waits for seven voters to take
+the entry's *mark*. Followers that have begun an election ignore the old leader's notice, and still take its mark. If that leader is then lost with four others, nobody counted the entry as committed.
+
+That run's log shows many elections, but not whether this is what happened in it. The test below makes it happen, and loses the append every time without the fix.
+
+A voter now reports its mark too, which is always of a committed entry. Of the seven that took it, two are left after five losses. Marks are in memory, so if those two have restarted as well, the last moment's appends can still be given up, as `recover` warns.
+
+**Cost.** None.
+
+**Tests.** `a_recovery_keeps_an_append_whose_leader_was_lost_just_after_acknowledging_it`, in `catalog/tests/faults.rs`.
