@@ -9,7 +9,7 @@ use std::time::Duration;
 use host::Host;
 use layout::{AppendId, Schema, Snapshot, Summary, TableId, Type};
 use net::{Net, PeerId};
-use shardcount_catalog::{Catalog, CatalogError, Command, Commit, Config, Outcome, Settings};
+use shardcount_catalog::{Catalog, CatalogError, Command, Commit, Config, Outcome, Refusal, Settings};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
@@ -114,9 +114,15 @@ impl Cluster {
         cluster.revive(0..peers).await;
         let columns = ["a", "b"].map(|name| (name.to_owned(), Type::Int, true));
         let schema = Box::new(Schema::new(columns.to_vec(), None, Vec::new()).unwrap());
-        let created = cluster.peer(0).propose(Command::CreateTable { name: "t".into(), schema }).await;
-        let Ok((_, Outcome::Table(table))) = created else { panic!("creating a table gave {created:?}") };
-        cluster.table = table;
+        let (peer, command) = (cluster.peer(0), Command::CreateTable { name: "t".into(), schema });
+        // On a busy machine elections may outlast a proposal, which is then in doubt.
+        let decided = async || {
+            Some(peer.propose(command.clone()).await).filter(|it| *it != Err(CatalogError::NoQuorum))
+        };
+        let (snapshot, outcome) = eventually(decided).await.unwrap();
+        assert!(matches!(outcome, Outcome::Table(_) | Outcome::Refused(Refusal::TableExists)), "{outcome:?}");
+        let view = async || peer.run(|it| async move { it.view_at(snapshot, None).await }).await.ok();
+        cluster.table = eventually(view).await.table("t").unwrap().id;
         cluster.robust().await;
         cluster
     }
