@@ -108,7 +108,8 @@ draining, or shares a failure domain without need is replaced by a learner that 
 - Two minutes later in that run, two more voters failed to come back under a leader that still seemed to commit. **The cause is not
   known.** A busy compute pool on the leader, and returned voters that do not acknowledge, were both tried in tests and did not
   reproduce it. The same load on the fixed code (34 deaths, 17 of them wiped, and 17 freezes) failed none of 1,400 queries, and
-  every voter was back within 1.6 s. A voter that stays out now logs which step fails.
+  every voter was back within 1.6 s. A voter that stays out now logs which step fails. Over 200 later restarts under
+  starvation did not bring it about either ([bug 85](bugs/85-seen-and-never-traced.md)).
 - The simulation lost an acknowledged commit: four voters had old disks, and the fifth that had it was given up though it had been running for 8 s.
   The voters that gave it up had been frozen themselves, counted that as waiting, and missed it in one survey as they woke. Now each voter's silence is
   counted by itself, and a survey adds 2 s at most. That run also showed that **the alarm can miss a loss.** Only peers that followed the feed
