@@ -13,4 +13,4 @@ who hold them anyway. A turn that is not used within 3 s goes to the next, so th
 **Cost.** One more round trip for a large piece, and a new message. Fewer large pieces share a sync. With syncs of 2 s, on 14 peers where nobody can go round that disk, 13 bodies of 60 MB at once were all stored in under half a minute before, some at a second try.
 Now five were, and the others got `too_few_peers`, most of them also at the next try.
 
-**Tests.** `test_starved_peers.py`, the second.
+**Tests.** `test_starved_peers.py`, the second. The load that had reached 283 MiB now peaks at 224 and 238.

@@ -17,10 +17,11 @@ On 14 peers, one at a time was starved, stopped by turns, or given a slow link o
 | 12 clients, strings of 300 bytes, 3 runs | f3b1eb3 | 239 to 270: bug 195 |
 | 1 or 12 clients, strings of 30,000 bytes, 4 runs | f3b1eb3 | 735 to 999: bug 195 |
 | the same, 5 runs | with the fixes | 212 to 221 |
+| the loads that had reached 283 and 270, twice and once | with the fixes | 224 and 238; 223 |
 | the rough benchmark on 28 peers and 6 cores: 8 million rows, and three times the queries that they could answer, for 50 s | with the fixes | 218, and no wrong answer |
 
 **Not shown:** that these were the causes then. The benchmark has no long strings and few large pieces. Its starved runs had more rows and lasted far longer, and were not repeated at that size. They may have met the whole views that voters
-used to send ([memory.md](../memory.md)), which was mended before. The second and third loads were not run again with the fixes, but for bug 196's test.
+used to send ([memory.md](../memory.md)), which was mended before.
 By reading, these still ask for no room: small pieces and replies, a member's term in a ring, and requests that are still arriving.
 
 ## Queries were still open 20 s after the end
@@ -36,7 +37,7 @@ On 18 peers, under appends, 1 to 6 voters at a time were killed and started agai
 
 | code | cores | rounds | what came of it |
 | --- | --- | --- | --- |
-| f3b1eb3 | two, beside 2 loops | 62 | 204 restarts, each ready within 12 s. All 27,928 acknowledged rows were there once |
+| f3b1eb3 | two, beside 2 loops | 63 | 204 restarts, each ready within 12 s. All 27,928 acknowledged rows were there once |
 | later | one, beside 3 loops | 19 | each ready within 6 s. The run ended when its shell's hangup killed three stopped peers |
 | later | a sliver of one | 7 | Three rounds took 18 to 43 s, in which at most 9 appends were committed. All came back, and all 236 rows were there once |
 
@@ -55,10 +56,10 @@ All of `catalog/tests/faults.rs` ran at once, which is about 400 peers.
 
 The set-up gave its first command one try of 5 s, though `no_quorum` is a fair reply while elections go on. It now sends it again, as a client would.
 
-So the timeouts can be had by starving. In the run with half a core, hardly a voter got past its cluster's founding in 85 s. That looks like plain want of CPU, since an election's timeout is fixed, but the single timeouts were not traced.
+So the timeouts can be had by starving. In the run with half a core, no test ended in 85 s. That looks like plain want of CPU, since an election's timeout is fixed, but the single timeouts were not traced.
 Which three tests had timed out at first is not known.
 
 ## 1,000 peers
 
-Two runs of the rough benchmark on 1,000 peers on one busy machine, with the fixes of 195 to 197, had 10 peers frozen by turns. They had 395 freezes and 12 deaths, 5 with the disk emptied. All 424 answers were right, and no query failed or was refused.
+Two runs of the rough benchmark on 1,000 peers on one busy machine, with the fixes for memory, had 10 peers frozen by turns. They had 395 freezes and 12 deaths, 5 with the disk emptied. All 424 answers were right, and no query failed or was refused.
 The tables had 2.3 and 0.4 million rows, since the loading was cut short. An earlier try, on f3b1eb3, got about two cores, took almost no appends, and was given up before any query.
