@@ -19,7 +19,7 @@ def serves(cluster, peer, stolen, scratch):
     """Whether a peer tells one who has the stolen peer's files what it knows of the catalog."""
     method = functools.reduce(lambda hash, byte: (hash ^ byte) * 0x01000193 % 2**32, b"catalog.survey", 0x811C9DC5)
     with contextlib.suppress(OSError, struct.error), hello_from(cluster, peer, stolen, scratch) as link, link.makefile("rb") as heard:
-        link.sendall(struct.pack("<BHII", REQUEST, 4, 1, method))
+        link.sendall(struct.pack("<BHII12x", REQUEST, 16, 1, method))
         heard.read(struct.unpack("5xB", heard.read(6))[0])
         while True:
             kind, length, _ = struct.unpack("<BHI", heard.read(7))
