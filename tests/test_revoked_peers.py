@@ -84,7 +84,7 @@ def test_a_peer_that_is_cut_off_from_before_a_revocation_refuses_within_half_a_m
     cluster.freeze(absent)
     lapse = time.monotonic() + WITNESS_VALID
     time.sleep(5)  # Until then its last question for news is open, and the answer would tell of the revocation.
-    cluster.command("revoke", f"p{stolen}")
+    eventually(lambda: [cluster.request(f"/v1/peers/p{stolen}/revoke", "")], "the revocation")
     cluster.kill(*cluster.healthy())
     time.sleep(max(0, lapse - time.monotonic()))
     cluster.thaw(absent)
