@@ -45,6 +45,14 @@ def test_an_id_that_nobody_has_is_revoked_only_on_purpose(start_cluster):
     assert "revoked" in refused(cluster.request, "/v1/peers/p13/undrain", "").message
 
 
+def test_revoke_passes_over_frozen_peers(start_cluster):
+    cluster = start_cluster(peers=17)
+    frozen = without_a_vote(cluster)
+    with cluster.while_frozen(*frozen):
+        for _ in range(12):  # Each begins at a random peer.
+            cluster.command("revoke", f"p{frozen[0]}")
+
+
 def test_a_revocation_outlasts_a_recovery_that_gives_it_up(start_cluster, tmp_path):
     cluster = start_cluster(peers=16)
     voters = voters_of(cluster)

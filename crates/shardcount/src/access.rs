@@ -78,7 +78,8 @@ pub fn revoke(args: RevokeArgs) -> anyhow::Result<()> {
         // The thief holds that peer's certificate, and must not be handed an administrator's token.
         let client = args.connect.client_without(Some(&args.stolen))?;
         let action = if args.unlisted { "revoke-unlisted" } else { "revoke" };
-        client.post_once(&format!("/v1/peers/{}/{action}", args.stolen), &json!({})).await?;
+        // It may be done twice, so a frozen peer need not be waited for.
+        client.post(&format!("/v1/peers/{}/{action}", args.stolen)).await?;
         println!("{} is cut off for good, and its fragments will be rebuilt on other peers.", args.stolen);
         Ok(())
     })
