@@ -76,6 +76,9 @@ already on its way. Now the leader is cut off from five voters for a moment firs
 | **fdb8608, seeds 400,000 to 409,999** | **10,000** | **0** | |
 | with sync markers, and in part with the relay's hedging, from seeds 700,000, 710,000 and 720,000 | 1,587 | 2 | voters that had been frozen gave up a live one ([voters.md](voters.md)) |
 | with that mended, from seed 730,000 | 170 | 0 | |
+| f3b1eb3, mostly with stricter faults and checks, from seeds 2,000,000, 2,010,000 and 2,020,000 | 1,317 | 0 | |
+| 9a63eb1, from seed 2,030,000 | 452 | 2 | a rollup that waited for dead peers ([bug 84](bugs/84-untrue-documents.md)); and 2030367 with `--alter`, not traced: the catalog stopped answering once four peers had been replaced and four more had died |
+| fd18347, from seed 2,040,000 | 289 | 0 | |
 
 The first long run had 566,535 acknowledgements, 1,113,764 answers, and 5,014 queries that rightly named lost ranges. It took
 18,700 s of CPU, or five minutes on ten machines of eight cores. `simulate 100000 --count 10000` makes such a run on one. With `--large`, 30 peers behave as they would among thousands.
