@@ -15,11 +15,11 @@ REQUEST, REPLY, REFUSALS = 0, 2, range(5, 9)  # kinds of frame, as in crates/net
 WITNESS_VALID = 30  # seconds, as in crates/net/src/witnesses.rs
 
 
-def serves(cluster, peer, stolen, scratch):
-    """Whether a peer tells one who has the stolen peer's files what it knows of the catalog."""
-    method = functools.reduce(lambda hash, byte: (hash ^ byte) * 0x01000193 % 2**32, b"catalog.survey", 0x811C9DC5)
+def serves(cluster, peer, stolen, scratch, call=b"catalog.survey", argument=b""):
+    """Whether a peer answers one who has the stolen peer's files. The usual call asks what it knows of the catalog."""
+    method = functools.reduce(lambda hash, byte: (hash ^ byte) * 0x01000193 % 2**32, call, 0x811C9DC5)
     with contextlib.suppress(OSError, struct.error), hello_from(cluster, peer, stolen, scratch) as link, link.makefile("rb") as heard:
-        link.sendall(struct.pack("<BHII12x", REQUEST, 16, 1, method))
+        link.sendall(struct.pack("<BHII12x", REQUEST, 16 + len(argument), 1, method) + argument)
         heard.read(struct.unpack("5xB", heard.read(6))[0])
         while True:
             kind, length, _ = struct.unpack("<BHI", heard.read(7))
@@ -97,3 +97,28 @@ def test_a_peer_that_is_cut_off_from_before_a_revocation_refuses_within_half_a_m
     time.sleep(max(0, lapse - time.monotonic()))
     cluster.thaw(absent)
     assert not serves(cluster, absent, stolen, tmp_path)
+
+
+@open_bug(53, every_time=False)
+def test_a_peer_that_wakes_just_after_a_revocation_refuses_at_once(start_cluster, tmp_path):
+    cluster = start_cluster(peers=15)
+    stolen, absent = without_a_vote(cluster)
+    cluster.kill(stolen)
+    cluster.freeze(absent)
+    time.sleep(5)  # as above
+    eventually(lambda: [cluster.request(f"/v1/peers/p{stolen}/revoke", "")], "the revocation")
+    cluster.kill(*cluster.healthy())
+    cluster.thaw(absent)
+    assert not serves(cluster, absent, stolen, tmp_path)
+
+
+@open_bug(53, every_time=False)
+def test_a_peer_that_was_down_during_a_revocation_tells_the_thief_nothing(start_cluster, tmp_path):
+    cluster = start_cluster(peers=15)
+    stolen, absent = without_a_vote(cluster)
+    cluster.kill(stolen, absent)
+    cluster.command("revoke", f"p{stolen}")
+    with cluster.while_frozen(*cluster.healthy()):
+        cluster.restart(absent, wait=False)
+        eventually(lambda: refused(cluster.request, "/v1/ready", peer=absent), "the peer to start")
+        assert not serves(cluster, absent, stolen, tmp_path, b"net.who_is_revoked", b"\1")

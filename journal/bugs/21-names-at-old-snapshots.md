@@ -1,6 +1,6 @@
 # 21. Names are bound in the newest catalog, whatever the snapshot
 
-**Fixed.**
+**Partly fixed.**
 
 After `DROP` and `CREATE`, or `CREATE OR REPLACE VIEW`, an old snapshot silently gave another answer. A query that named no snapshot could get no rows, at a snapshot from before the `DROP`.
 `ADD COLUMN` did the same to `*`, `NATURAL JOIN` and bare names.
@@ -22,6 +22,9 @@ Every peer keeps up to 2 MiB of former views. Those that read a dropped table go
 The catalog's state and its feed have new fields.
 
 `test_old_snapshots_and_ddl.py`, `test_remade_table_race.py`, `test_repeatable_read_does_not_count_nothing_when_its_table_is_made_anew` and the scenario `remade-tables` show it.
+
+**Left.** That bound is less than promise 18, by which a snapshot is answered while its rows are retained. Ten replacements of one view of 300 KB cost every other view its former texts.
+`test_a_snapshot_keeps_its_view_however_often_another_is_replaced` is expected to fail.
 
 **Attacked.** Twenty statements were asked again at an old snapshot after columns, tables and views had come and gone: stars, natural joins, aliases, unions, CTEs and views over them.
 One answer changed. A table could be called `pg_type`, and once it was dropped the name stood for the system table. A table or a view is now refused such a name

@@ -32,7 +32,7 @@ The thief can also still shake hands with a peer that has not heard, and gets it
 **Cost.** Each peer makes five small calls every 10 s, and keeps those connections. It makes up to five more handshakes at its start, with seeds and voters, and works a round trip later. A peer that has reached fewer than five others for 30 s
 deals with none of them, and is back about a second after they are. There is one new request.
 
-**Tests.** `test_revoked_peers.py`, in which the case of five peers is expected to fail; two in `witnesses.rs`; and one each in `test_after_recover.py` and `test_lesser_and_revoked.py`.
+**Tests.** `test_revoked_peers.py`, in which three are expected to fail: five peers, one that wakes, and the witnesses' question; two in `witnesses.rs`; and one each in `test_after_recover.py` and `test_lesser_and_revoked.py`.
 The test of a peer that was down used to ask that a hello gets no answer. Peers that all start at once must answer each other's, so it now makes a call.
 
 **Attacked.** The first part was only read. The witnesses have yet to be attacked by anyone but their author.

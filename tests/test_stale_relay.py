@@ -1,0 +1,36 @@
+"""A relay that is cut off from the voters does not hear that rows have expired. Its word that they are lost must not reach the client."""
+import itertools
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster import Refused, eventually
+from installation import install, own_network  # noqa: F401
+from known_issues import open_bug
+from test_feeders_cut_off import PEERS, cell_whose_feeders_do_not_vote
+
+
+@open_bug(204, every_time=False)
+def test_rows_that_are_deleted_under_a_query_are_called_expired(own_network, install):
+    cluster = install(PEERS, flags=["--cell-size", PEERS // 2, "--grace-seconds", 3600, "--expiry-seconds", 1])
+    cluster.ask("CREATE TABLE t (a INT, b INT)")
+    cluster.ask("CREATE TABLE old (ts TIMESTAMP, b INT)")
+    (feeders, cell), voters = cell_whose_feeders_do_not_vote(cluster), cluster.voters()
+    snapshot = cluster.deliver("old", "ts,b\n2020-01-01 00:00:00,1\n", peer=feeders[0])["snapshot"]
+    roots = [peer for peer in range(PEERS) if peer not in cell + voters]
+
+    def last_word(root):
+        deadline = time.monotonic() + 30
+        while time.monotonic() < deadline:
+            try:
+                assert cluster.rows("SELECT sum(b) FROM old", snapshot=snapshot, peer=root) == [[1]]
+            except Refused as error:
+                if error.code == "range_unavailable":
+                    return error.message
+
+    for peer in feeders:
+        eventually(lambda: cluster.ask("SELECT 1", peer=peer), "a feeder to have the snapshot")
+    cluster.cut(*itertools.product(feeders[:1], voters + cell))
+    with ThreadPoolExecutor(len(roots)) as pool:
+        words = pool.map(last_word, roots)
+        eventually(lambda: cluster.ask("ALTER TABLE old SET (retention = '1 day')", peer=voters[0]), "a retention")
+        assert [word for word in words if "expired" not in str(word)] == []
