@@ -10,7 +10,7 @@ from pathlib import Path
 import judge
 import tables
 from audit.cluster import Stuck, poll
-from audit.history import outcome
+from audit.history import field, outcome
 from nemesis import both_ways
 from peers import number
 from scenarios import UNREPEATED, remove_for_good, scenario
@@ -109,10 +109,16 @@ def old_side(n):
 def try_to_recover(n, peers):
     """It may refuse, where it cannot be sure that the old voters have stopped. Returns whether it succeeded."""
     def succeeds():
-        return outcome(n.client.send("order", "/v1/catalog/recover", {}, n.rng.choice(peers), timeout=PATIENCE, recovers=True)) == "ok"
+        event = n.client.send("order", "/v1/catalog/recover", {}, n.rng.choice(peers), timeout=PATIENCE, recovers=True)
+        replies.append((outcome(event), field(event, "body", "error", "message") or ""))
+        return outcome(event) == "ok"
 
+    replies = []
     recovered = poll(succeeds, 20, every=2)
-    n.log("note", recovered=recovered)
+    n.log("note", recovered=recovered, replies=sorted(set(replies)))
+    n.expect(judge.RECOVER, f"whether `recover` succeeded, or said that too few peers answer: {replies[-1]}",
+             recovered or any("over half of the peers" in message for _, message in replies), True)
+    n.expect(judge.ERRORS, "other errors of `recover`", sorted({code for code, _ in replies} - {"ok", "bad_request", *judge.TRANSIENT}), [])
     return recovered
 
 

@@ -27,6 +27,8 @@ from workload import PATIENCE, Administrator, Client
 REMOTE = "192.0.2.9"  # given to this run's own loopback device, as the address of another machine
 MARK = "markedvalue"
 REQUEST, REPLIES, REFUSALS = 0, (2, 3), range(5, 9)  # kinds of frame between peers
+# Two calls. The second is the one that a peer takes before its witnesses have spoken.
+SURVEY, WHO_IS_REVOKED = b"catalog.survey", b"net.who_is_revoked"
 
 
 def contents(files):
@@ -53,7 +55,8 @@ def greeter(n, credentials):
             if not call:
                 return magic == b"SHRD"
             method = functools.reduce(lambda digest, byte: (digest ^ byte) * 0x01000193 % 2 ** 32, call, 0x811C9DC5)
-            link.sendall(struct.pack("<BHII12x", REQUEST, 16, 1, method))
+            argument = b"\1" * (call == WHO_IS_REVOKED)  # which asks for addresses too
+            link.sendall(struct.pack("<BHII12x", REQUEST, 16 + len(argument), 1, method) + argument)
             while True:
                 heard.read(length)
                 kind, length, _ = struct.unpack("<BHI", heard.read(7))
@@ -167,12 +170,14 @@ def strangers(n):
     sound = dict(contents(n.cluster.directory(stolen).glob("catalog/*")))
     for file in sound:
         file.write_bytes(of_next_version(sound[file]))
+    log = n.cluster.home / f"{stolen}.log"
+    said_before = log.stat().st_size
     n.start([stolen])
     n.killed.add(stolen)
     poll(lambda: not n.cluster.alive(stolen), 20)
     n.expect(judge.VERSIONS, "whether a peer with another version's catalog runs, says so, and leaves it alone", [
-        n.cluster.alive(stolen), "has version" in (n.cluster.home / f"{stolen}.log").read_text(errors="replace"),
-        all(content == of_next_version(sound[file]) for file, content in contents(sound))], [False, True, True])
+        n.cluster.alive(stolen), b"has version" in log.read_bytes()[said_before:],
+        dict(contents(sound)) == {file: of_next_version(sound[file]) for file in sound}], [False, True, True])
     n.kill([stolen])
     for file in sound:
         file.write_bytes(sound[file])
@@ -186,17 +191,27 @@ def strangers(n):
         n.mend()
 
 
+@scenario(20, prepare=talkative)
+def strangers_among_few(n):
+    """As `strangers`, where so many faults can use up the spares."""
+    strangers(n)
+
+
 @scenario(20)
 def stolen_peer(n):
     """A peer is revoked while others are dead, paused or cut off, and others go back to old or empty disks. The thief tries them as they return."""
     n.save_disks(old := n.some(1, but=n.voters()))
     stolen, greets, version = steal(n)
     dead, paused, cut, empty = ([peer] for peer in n.some(4, but=old + n.voters()[:9]))
+    kinds, served, over = {"dead": dead, "old": old, "empty": empty, "paused": paused, "cut off": cut}, set(), threading.Event()
 
-    def serves(peers):
-        return greets(peers[0], stolen, version, b"catalog.survey")
+    def try_until_over(kind, call):
+        while not over.wait(0.05):
+            if greets(kinds[kind][0], stolen, version, call):
+                served.add((kind, call))
 
-    n.run.require(judge.UNTESTED, "a call to be answered before the revocation", lambda: serves(dead))
+    for call in (SURVEY, WHO_IS_REVOKED):
+        n.run.require(judge.UNTESTED, "a call to be answered before the revocation", lambda: greets(dead[0], stolen, version, call))
     n.kill(dead)
     n.pause(paused)
     n.isolate(cut)
@@ -204,13 +219,20 @@ def stolen_peer(n):
     n.wipe(old, old=True)
     n.wipe(empty)
     n.isolate(dead + old + empty)  # so that the thief comes before the news
-    n.start(dead + paused + old + empty)
-    for what, kinds in (("restarted", {"dead": dead, "old": old, "empty": empty}), ("running", {"paused": paused, "cut off": cut})):
-        served, until = set(), time.monotonic() + 6
-        while time.monotonic() < until:
-            served |= {kind for kind, peers in kinds.items() if serves(peers)}
-        n.expect(judge.STOLEN, f"{what} peers that missed a revocation, and answer the thief's call", sorted(served), [])
-    n.mend()
+    with ThreadPoolExecutor(2 * len(kinds)) as pool:  # all at once, from before they wake until they have caught up
+        trying = [pool.submit(try_until_over, *pair) for pair in itertools.product(kinds, (SURVEY, WHO_IS_REVOKED))]
+        try:
+            n.start(dead + paused + old + empty)
+            n.each(dead + old + empty, judge.UNTESTED, "to listen", lambda peer: outcome(n.client.send("order", "/v1/ping", None, peer)) == "ok")
+            n.rest(6, 6)
+            n.mend()
+        finally:
+            over.set()
+    for future in trying:
+        future.result()
+    for what, call, among in (("restarted", SURVEY, ["dead", "old", "empty"]), ("running", SURVEY, ["paused", "cut off"]), ("any", WHO_IS_REVOKED, kinds)):
+        n.expect(judge.STOLEN, f"{what} peers that missed a revocation, and answer the thief's {call.decode()}",
+                 [kind for kind in among if (kind, call) in served], [])
     n.expect(judge.STOLEN, "peers that have caught up, and greet the thief", [peer for peer in n.everyone() if greets(peer, stolen, version)], [])
 
 
@@ -226,12 +248,18 @@ def invitations(n):
 
     def joins(token, home):
         with contextlib.suppress(subprocess.TimeoutExpired):
-            subprocess.run([n.cluster.binary, "join", token, "--dir", home], capture_output=True, timeout=PATIENCE)
+            if b"has been used" in subprocess.run([n.cluster.binary, "join", token, "--dir", home], capture_output=True, timeout=PATIENCE).stderr:
+                called_spent.add(token)
         files = dict(contents(home.rglob("*")))
         n.expect(judge.INVITED, "a newcomer's files with the authority's key", [str(file) for file in files if key in files[file]], [])
         return any(b"PRIVATE KEY" in content for content in files.values())
 
-    spent, unused, brief = [invite()], [], invite("--expires-in", 2)
+    spent, called_spent, joined, brief = [invite()], set(), Counter(), invite("--expires-in", 2)
+
+    def is_spent(token):
+        joined[token] += joins(token, next(homes))
+        return token in called_spent
+
     n.expect(judge.INVITED, "an invitation", joins(spent[0], next(homes)), True)
     for fault in n.rounds(n.kill, n.pause, n.isolate, at_least=3):
         token, leader = invite(), n.voters()[:1]
@@ -241,15 +269,18 @@ def invitations(n):
             fault(leader)
             n.rest(2, 5)
             n.mend()
-        joined = sum(race.result() for race in racing) + joins(token, next(homes))
-        n.expect(judge.INVITED, f"whether at most one joined, of which {joined} did", joined <= 1, True)
-        (spent if joined else unused).append(token)
+        joined[token] = sum(race.result() for race in racing)
+        n.run.require(judge.INVITED, "an invitation to be used, and then refused", lambda: is_spent(token))
+        n.expect(judge.INVITED, f"whether at most one joined, of which {joined[token]} did", joined[token] <= 1, True)
+        spent.append(token)
     n.wipe(n.voters()[:4])
     n.kill(n.everyone())
     n.mend(repaired=True)
-    n.expect(judge.INVITED, "spent and expired invitations that work", sum(joins(token, next(homes)) for token in (*spent, brief)), 0)
-    for token in unused:  # every attempt failed, so it may still work once
-        n.expect(judge.INVITED, "an unused invitation that works twice", joins(token, next(homes)) and joins(token, next(homes)), False)
+    called_spent.clear()
+    joined.clear()
+    for token in (*spent, brief):  # an attempt that fails for another reason shows nothing
+        n.run.require(judge.INVITED, "a spent or expired invitation to be refused", lambda: is_spent(token))
+    n.expect(judge.INVITED, "spent and expired invitations that work", joined.total(), 0)
 
     for _ in range(5):
         with n.run.quiet():
@@ -331,12 +362,13 @@ def privacy(n):
         n.settle(path, body, receivers[1])
         if sequence == 35:
             search("disk", n.everyone())
-    search("memory", receivers)
+    search("memory", n.everyone())
     search("disk", n.everyone())
     n.expect(judge.UNTESTED, "whether the search finds each value of a one-row append on some disk",
              {value for row in rows[:30] for value in row} <= set().union(*seen["disk"].values()), True)
     n.log("note", complete_at_the_receivers=[*map(complete, receivers)])
-    seen["memory"].clear()
+    for peer in receivers:
+        seen["memory"][peer].clear()
     n.kill(receivers)  # only they may have had whole records
     n.mend(repaired=True)
 
