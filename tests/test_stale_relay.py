@@ -5,11 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Refused, eventually
 from installation import install, own_network  # noqa: F401
-from known_issues import open_bug
 from test_feeders_cut_off import PEERS, cell_whose_feeders_do_not_vote
 
 
-@open_bug(204, every_time=False)
 def test_rows_that_are_deleted_under_a_query_are_called_expired(own_network, install):
     cluster = install(PEERS, flags=["--cell-size", PEERS // 2, "--grace-seconds", 3600, "--expiry-seconds", 1])
     cluster.ask("CREATE TABLE t (a INT, b INT)")

@@ -202,7 +202,7 @@ impl Root {
         }
         while !gathered.lost.is_empty() {
             relays.retain(|&relay| relay != asked);
-            let Some(better) = self.relay_that_lacks_nothing(&relays, round, meter).await else {
+            let Some(better) = self.relay_that_lacks_nothing(&relays, round, meter).await? else {
                 break;
             };
             relays.sort_by_key(|&relay| relay != better);
@@ -220,25 +220,27 @@ impl Root {
         }
     }
 
-    /// The first of `relays` to find ten fragments of all the round's stripes.
+    /// The first of `relays` to find ten fragments of all the round's stripes. It fails if one knows that they were deleted,
+    /// which a relay that is cut off from the catalog takes for a loss.
     async fn relay_that_lacks_nothing(
         &self,
         relays: &[PeerId],
         round: &Round,
         meter: &Meter,
-    ) -> Option<PeerId> {
+    ) -> Result<Option<PeerId>, Failure> {
         let census = &Round { aim: Aim::SecondOpinion, ..round.clone() };
         let ask = |&relay: &PeerId| async move { (relay, self.ask_relay(relay, census, meter).await) };
         let mut replies: FuturesUnordered<_> = relays.iter().map(ask).collect();
         let first = async {
             loop {
-                let (relay, reply) = replies.next().await?;
-                if reply.is_ok_and(|gathered| gathered.lost.is_empty()) {
-                    return Some(relay);
+                match replies.next().await? {
+                    (relay, Ok(gathered)) if gathered.lost.is_empty() => return Some(Ok(relay)),
+                    (_, Err(Failure::Dropped)) => return Some(Err(Failure::Dropped)),
+                    _ => {}
                 }
             }
         };
-        self.node.net.within(SECOND_OPINION, first).await.flatten()
+        self.node.net.within(SECOND_OPINION, first).await.flatten().transpose()
     }
 
     /// The round's one reply, or else the query's error.
