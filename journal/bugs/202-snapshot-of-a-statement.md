@@ -15,3 +15,7 @@ So the query was right, and the reply to the DDL was not. The same goes for ever
 
 **Tests.** `test_snapshot_of_a_statement.py`, which freezes the leader while the voters sync. It does not hit that moment every time.
 `a_second_delivery_is_told_the_snapshot_of_the_first` does.
+
+**Attacked.** Views were replaced and dropped, and tables and tokens made, while the leader froze. Most got `no_quorum`. The five that were answered took effect, and the DDL at just its snapshot.
+Every statement of DDL and every change of tokens is among the remembered commands, refusals too, so `IF NOT EXISTS` gets its first outcome. A peer sends a proposal again only under the same id,
+and one that has been forgotten gets `no_quorum`.

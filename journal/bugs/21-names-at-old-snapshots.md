@@ -28,3 +28,8 @@ One answer changed. A table could be called `pg_type`, and once it was dropped t
 (`test_no_name_is_taken_that_a_drop_would_give_back_to_a_system_table`). One that has it already is still read.
 
 That fix first kept no old texts, and so refused the old snapshots of a replaced view. `test_each_snapshot_keeps_the_views_that_it_had` shows that they are answered, and the promise check's judge no longer excuses the refusal.
+
+The former views were then attacked. Three clients ran some 2,500 random statements of DDL on views over views, tables and columns, while three asked at 5,000 pairs of a view and a snapshot, again and again.
+No answer changed, and in the runs that dropped no table none turned into a refusal. A `REPEATABLE READ` session kept its views. Past the 2 MiB, old snapshots were refused, whatever had the name by then.
+One hole was found. A view that `recover` gave up had answered at kept snapshots, and a new one of that name then answered there otherwise. A view that is made after a recovery therefore
+reaches back only to that recovery (`test_a_new_view_does_not_answer_for_one_that_was_given_up`).

@@ -44,6 +44,11 @@ impl FreedNames {
         }
     }
 
+    /// Any name may have been in use until this snapshot.
+    pub fn forget_up_to(&mut self, snapshot: Snapshot) {
+        *self = Self { recent: OrdMap::new(), forgotten: snapshot };
+    }
+
     /// From this snapshot on, nothing has had the name.
     pub fn free_since(&self, name: &str) -> Snapshot {
         self.recent.get(name).copied().unwrap_or(self.forgotten)

@@ -25,6 +25,8 @@ impl State {
         self.snapshot = resumed;
         self.serial += gap;
         self.recent.forget_up_to(resumed);
+        // A view that a lost entry made may have been read at the kept snapshots.
+        self.freed_names.forget_up_to(resumed);
         self.filling.clear();
         for (cell, before) in self.holdings.clone() {
             let holdings = &mut self.holdings[&cell];
