@@ -185,6 +185,7 @@ impl Planner {
             let name = match ty {
                 DataType::Interval(_) => "INTERVAL".into(),
                 DataType::Time64(_) => "TIME".into(),
+                DataType::Timestamp(_, Some(_)) => "TIMESTAMPTZ".into(),
                 _ if is_address(&ty) => "INET".into(),
                 _ => output::sql_name(&ty),
             };

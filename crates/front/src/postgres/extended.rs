@@ -22,6 +22,9 @@ use super::statement::Outcome;
 use super::values::{self, postgres_type};
 use super::wire::{Fields, malformed};
 
+/// These look a name up, and so cannot be described before it is known.
+const LOOK_UPS: [&str; 6] =
+    ["regclass", "regtype", "to_regclass", "to_regtype", "current_setting", "set_config"];
 /// For a session's statements, and again for its portals without their rows.
 const MAX_KEPT_BYTES: usize = 4 << 20;
 const MAX_PORTALS: usize = 64;
@@ -343,7 +346,8 @@ impl Session<'_> {
     /// have one type in both places.
     async fn settle_types(&mut self, statement: &Prepared, parameters: &mut [Parameter]) -> Result<()> {
         let repeated = statement.repeated_without_type();
-        if repeated.is_empty() {
+        let looks_up = |word: &str| LOOK_UPS.iter().any(|name| name.eq_ignore_ascii_case(word));
+        if repeated.is_empty() || (script::Tokens { rest: &statement.text }).any(looks_up) {
             return Ok(());
         }
         let found = self.foresee(&statement.text, statement.unbound()?).await?.parameters;

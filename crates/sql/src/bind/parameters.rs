@@ -118,6 +118,7 @@ impl Unbound {
             }
             Expr::ScalarFunction(call) => match call.name() {
                 "numeric" => all(Some(NUMERIC)),
+                "timezone" => second(ValueType::timestamptz()),
                 "coalesce" | "nvl" | "nullif" | "greatest" | "least" => {
                     all(self.type_among(operands, around)?)
                 }
