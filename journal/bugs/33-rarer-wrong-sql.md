@@ -31,3 +31,6 @@ numbered, and sorted again, which costs that sort. The cases are `*-key_of_using
 A second attack ran some 550 written statements and 25,000 random ones. Those three mends held, and `random()` and `numeric` had more holes. `random()` was drawn up to three times before `> ANY (subquery)`, once for all outer rows
 with equal values in a correlated subquery, and once for two equal aggregates. `gcd`, `lcm` and `log(b, x)` lost their `numeric`, and a cast of an epoch to a decimal lost its last digit.
 The cases are `random_twice-any`, `random_once-*`, `numeric_lost-gcd_and_log` and `numeric_lost-last_digit_of_an_epoch`. A correlated subquery with `random()` now runs once for each outer row.
+
+A third attack found that the mend for epochs had a price. A quotient that was cast to `NUMERIC` was no longer rounded to 15 digits, so `trunc((share * 100)::NUMERIC)` gave 28 for 0.29. Further digits are now kept only
+from a billion up, by `round(x, places)` too (`numeric_noisy-*`).

@@ -15,6 +15,9 @@ use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Ope
 
 use super::{Budget, HUGEINT, built_in, decimal};
 
+/// More than any double has.
+const ALL_PLACES: i64 = 400;
+
 /// A value's type in PostgreSQL. Where two meet, the later one wins.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
@@ -88,7 +91,7 @@ impl Tracer<'_> {
         Ok(matches!(expr.get_type(self.schema), Ok(DataType::Float64)) && self.are_numeric([expr])?)
     }
 
-    /// `round(x::NUMERIC, 2)` is a decimal, which could not be told once the needless cast has gone.
+    /// `round(x::NUMERIC, 2)` is a decimal, which could not be told once the cast has gone.
     fn rounded_cast(self, mut expr: Expr) -> Result<Expr> {
         if let Expr::ScalarFunction(call) = &mut expr
             && call.func.name() == "round"
@@ -137,11 +140,11 @@ impl Tracer<'_> {
                 *cast.expr = built_in("round").call(vec![std::mem::take(&mut cast.expr), lit(0i64)]);
                 Expr::Cast(cast)
             }
-            // A cast of a double keeps 15 digits, and an epoch has 16. Its text has them all.
+            // A cast of a double keeps 15 digits, and an epoch has 16. `round` keeps that one, and so does its text.
             Expr::ScalarFunction(mut call)
                 if call.name() == "numeric" && self.is_numeric_double(&call.args[0])? =>
             {
-                call.args.remove(0)
+                built_in("round").call(vec![call.args.remove(0), lit(ALL_PLACES)])
             }
             Expr::Cast(mut exact)
                 if let &DataType::Decimal128(_, places @ 5..) = exact.field.data_type()
@@ -174,6 +177,8 @@ impl Tracer<'_> {
         Ok(match expr {
             // A number that is written is `numeric` unless it fits a `BIGINT`.
             Expr::Literal(ScalarValue::UInt64(_) | ScalarValue::Decimal128(..), _) => Kind::Numeric,
+            // It was in quotes, and has only taken the type of what it met.
+            Expr::Literal(ScalarValue::Float64(_), _) => Kind::Other,
             Expr::Literal(..) | Expr::Cast(_) | Expr::TryCast(_) => Kind::of(&ty()),
             Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
                 self.numerics.of_column(column, &ty())

@@ -60,6 +60,8 @@ pub(super) fn common_type(types: &[DataType]) -> Option<DataType> {
 pub(crate) fn read_literal(expr: &mut Expr, beside: &DataType) -> Result<()> {
     let Expr::Literal(ScalarValue::Utf8(Some(text)), _) = expr else { return Ok(()) };
     let ty = match beside {
+        // As without the quotes. A wider literal counts as `numeric`, and would be divided as one.
+        &HUGEINT if text.trim().parse::<i64>().is_ok() => DataType::Int64,
         DataType::Decimal128(..) => {
             let (mantissa, exponent) = text.trim().split_once(['e', 'E']).unwrap_or((text.trim(), "0"));
             let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));

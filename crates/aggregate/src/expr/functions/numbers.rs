@@ -118,10 +118,11 @@ fn as_decimal(x: f64, places: i64, how: Rounding) -> Result<f64> {
         }
     }
     let decimal = Numeric::from_double(x)?;
+    // A large double has digits that count beyond those of the decimal, such as an epoch's last. A small one's are noise.
+    let has_more = places > decimal.scale && x.abs() >= 1e9;
     match how {
-        // The double has digits beyond those of the decimal.
-        TowardZero if places > decimal.scale && places == 0 => Ok(x.trunc()),
-        _ if places > decimal.scale => Ok(if places == 0 { x.round() } else { x }),
+        TowardZero if has_more && places == 0 => Ok(x.trunc()),
+        _ if has_more => Ok(if places == 0 { x.round() } else { x }),
         _ => finite(true, decimal.rounded(places, how).to_double()),
     }
 }
