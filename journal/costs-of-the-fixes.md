@@ -20,7 +20,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [14](bugs/14-load-claims-too-much.md), [26](bugs/26-guessed-type-merges.md) | `load` checks its input and its table | One read of the catalog for each append | A column with both `1` and `1.0` is guessed to be text | An earlier version's load cannot be resumed |
 | [15](bugs/15-peer-runs-twice.md) | A peer that runs twice ends | Two such processes that are both restarted end each other in turn | | |
 | [18](bugs/18-dir-overwritten.md), [76](bugs/76-founding-with-host.md), [77](bugs/77-restored-plan.md) | `host` and `invite` remember what they gave out | A restarted founder admits no machine until it reaches the catalog, and needs a valid administrator's token | | catalog, the founder's reply, two more files in `config/` |
-| [21](bugs/21-names-at-old-snapshots.md) | Names are bound at their snapshot | A query that races with DDL reads the snapshot twice | Every peer keeps up to 2 MiB of former views. The snapshots of older ones get `unknown_table` | wire, catalog |
+| [21](bugs/21-names-at-old-snapshots.md) | Names are bound at their snapshot | A query that races with DDL reads the snapshot twice | Every peer keeps up to 2 MiB of former views. The snapshots of older ones get `unknown_table`. A view that is made after `recover` is not read at snapshots before it | wire, catalog |
 | [22](bugs/22-paused-voters-after-recover.md) | Voters answer under a lease from a panel of arbiters | `recover` takes 5 to 7 s longer, and needs nine peers at least. Every request needs half of the peers that are counted as up. After a blackout both take up to five more than half: to recover 14 peers, 12. The leader calls up to 127 each second. When an arbiter comes, goes or restarts, there are two commits and every arbiter syncs twice. `drain` waits about half a second for that | | wire, catalog |
 | [23](bugs/23-column-numbers-reused.md), [60](bugs/60-no-repair-after-lost-column.md) | `ADD COLUMN` closes open stripes | One short stripe in each group that was writing | | catalog |
 | [25](bugs/25-values-stored-changed.md) | Parquet and Arrow are read strictly | | A big-endian Arrow stream is refused | |
@@ -52,6 +52,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [120](bugs/120-too-large-for-its-root.md) | A join that cannot fit is told so | A busy peer may say `too_large` to a join of millions of very short keys that would fit at rest | | |
 | [147](bugs/147-relay-from-outside-the-group.md) | A relay from outside the group gets a step last | Such a step may wait for a slow peer | | |
 | [170](bugs/170-column-called-user.md), [171](bugs/171-parameter-with-two-types.md) | Columns and parameters keep their meaning | A statement that repeats a parameter without a type is bound twice | A column called `localtime`, `current_user` or the like needs quotes | |
+| [171](bugs/171-parameter-with-two-types.md), [175](bugs/175-escapes.md), [176](bugs/176-numbers-in-quotes.md) | Strings and parameters are read as PostgreSQL reads them | One more pass over each statement | A parameter that is an instant is described as `TIMESTAMPTZ`. A sum is truncated by a whole divisor in quotes too | |
 
 ## Timings
 

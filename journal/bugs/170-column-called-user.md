@@ -11,3 +11,5 @@ In a query the word is a function. PostgreSQL refuses it as a column's name, and
 That refusal is all that it costs.
 
 Test: `test_a_column_is_not_taken_for_a_value_of_the_session` in `test_sql_against_postgres.py`.
+
+**Attacked.** With `user` quoted, qualified, ambiguous, as an alias and as a key, and with keywords after `pg_catalog.`. Nothing was wrong.

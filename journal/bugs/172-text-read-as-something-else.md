@@ -14,3 +14,5 @@
 Some columns of answers have other names than before, which are PostgreSQL's.
 
 The cases `string-*`, `order-*`, `cast-*`, `twin_keys-*` and `zone-*` of `test_sql_against_postgres.py` show them.
+
+**Attacked.** With some 60 statements beside PostgreSQL. These mends held. The escapes of strings were wrong too: see [bug 175](175-escapes.md).

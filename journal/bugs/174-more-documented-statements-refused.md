@@ -15,3 +15,6 @@
 Each is now answered. Eight rarer constructs that got `bad_sql`, such as `AT LOCAL`, get `unsupported`. It costs nothing.
 
 The cases `list-*`, `values-*`, `quoted-*` and `trim-from_alone`, and `test_a_frame_takes_a_parameter`, of `test_sql_against_postgres.py` show them.
+
+**Attacked.** With some 50 statements beside PostgreSQL and the version before. No answer was wrong. `RANGE '86400' PRECEDING` over times, which was a number of seconds, now gets the advice to write an interval.
+A subquery could not be called `top` or `sample`, and now can (`name-*`). `FROM ONLY t` and `trim(BOTH FROM a, b)` now get `unsupported` (`only-*`, `trim-list_after_from`).

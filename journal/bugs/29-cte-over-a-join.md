@@ -14,3 +14,5 @@ The root keeps those rows until the query ends. It saves a scan for each further
 
 **Attacked.** With 15 statements that read a CTE several times over ties: under joins, `IN`, `EXISTS`, set operations, `ROLLUP` and correlated subqueries. One hole was found. If the CTE was sorted and its readers
 had the limits, each asked the peers for another number of groups, and `LIMIT 5` and `OFFSET 5` overlapped. The sort of such a CTE now breaks ties by its other columns, which costs comparing them. The case is `sorted_cte`.
+
+That mend was tried on CTEs of two million groups, and with intervals, addresses and `random()` among their columns. None was refused that had been answered, and at most 40% more bytes travelled.

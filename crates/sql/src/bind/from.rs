@@ -86,6 +86,12 @@ impl Binder<'_> {
             TableFactor::Function { name, args, alias, with_ordinality: false, .. } => {
                 (self.table_function(name, args, alias.as_ref(), &scope.inner(earlier.to_vec()))?, alias)
             }
+            // The parser takes `ONLY t` for a table and its alias.
+            TableFactor::Table { name, alias: Some(_), .. }
+                if name.to_string().eq_ignore_ascii_case("only") =>
+            {
+                return unsupported("ONLY before a table");
+            }
             TableFactor::Table { name, alias, args: None, .. } => (self.table(name, scope)?, alias),
             TableFactor::Derived { lateral, subquery, alias, .. } => {
                 let plan =

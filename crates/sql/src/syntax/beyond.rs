@@ -3,7 +3,7 @@
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 /// The tokens that give each away, where `_` is any one, and its name.
-const CONSTRUCTS: [(&str, &str); 28] = [
+const CONSTRUCTS: [(&str, &str); 31] = [
     ("EXCLUDE CURRENT ROW", "EXCLUDE in a frame"),
     ("EXCLUDE GROUP", "EXCLUDE in a frame"),
     ("EXCLUDE TIES", "EXCLUDE in a frame"),
@@ -32,6 +32,9 @@ const CONSTRUCTS: [(&str, &str); 28] = [
     ("LIKE ALL (", "LIKE ALL"),
     ("ONLY OFFSET", "OFFSET after FETCH"),
     ("FOR _ FROM", "FOR before FROM"),
+    ("FROM ONLY", "ONLY before a table"),
+    ("JOIN ONLY", "ONLY before a table"),
+    ("TRIM ( _ _ FROM _ ,", "a list after FROM in trim"),
 ];
 
 pub(super) fn construct(tokens: &[TokenWithSpan]) -> Option<&'static str> {

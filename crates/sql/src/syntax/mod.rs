@@ -10,6 +10,7 @@ mod clauses;
 mod ddl;
 mod depth;
 mod dialect;
+mod escapes;
 mod joins;
 mod names;
 mod numbers;
@@ -89,6 +90,7 @@ pub(crate) fn parse(
 fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>, SqlError> {
     let text = text.trim_end();
     let _room = host::reserve(size::of_tokens(text))?;
+    let text = &escapes::settle(text)?;
     let mut tokens =
         Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().map_err(ParserError::from)?;
     // Each blank is a token by itself.

@@ -46,7 +46,12 @@ pub(super) fn spell_out(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     let mut spelled = Vec::with_capacity(tokens.len());
     // The last three tokens that are not white space, the latest last.
     let mut before = [Token::EOF, Token::EOF, Token::EOF];
-    for next in tokens {
+    let mut tokens = tokens.into_iter();
+    while let Some(next) = tokens.next() {
+        let amount_follows = || {
+            let after = tokens.as_slice().iter().find(|after| !matches!(after.token, Token::Whitespace(_)));
+            after.is_some_and(|after| matches!(after.token, Token::Number(..) | Token::LParen))
+        };
         let is = |token: &Token, keywords: &[Keyword]| matches!(token, Token::Word(word) if keywords.contains(&word.keyword));
         let is_name = before[2] == Token::Period || is(&before[2], &[Keyword::AS]);
         let mut push = |token| spelled.push(TokenWithSpan::new(token, next.span));
@@ -59,6 +64,12 @@ pub(super) fn spell_out(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             }
             // The parser would take these for functions. The binder knows what `user` means if no column has that name.
             Token::Word(word) if before[2] == Token::Period || word.keyword == Keyword::USER => {
+                push(Token::Word(Word { keyword: Keyword::NoKeyword, ..word.clone() }));
+            }
+            // And these for the clauses of other dialects, though they are likely names for a subquery.
+            Token::Word(word)
+                if matches!(word.keyword, Keyword::TOP | Keyword::SAMPLE) && !amount_follows() =>
+            {
                 push(Token::Word(Word { keyword: Keyword::NoKeyword, ..word.clone() }));
             }
             from if is(from, &[Keyword::FROM])
