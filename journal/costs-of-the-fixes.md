@@ -55,6 +55,9 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [147](bugs/147-relay-from-outside-the-group.md) | A relay from outside the group gets a step last | Such a step may wait for a slow peer | | |
 | [170](bugs/170-column-called-user.md), [171](bugs/171-parameter-with-two-types.md) | Columns and parameters keep their meaning | A statement that repeats a parameter without a type is bound twice | A column called `localtime`, `current_user` or the like needs quotes | |
 | [171](bugs/171-parameter-with-two-types.md), [175](bugs/175-escapes.md), [176](bugs/176-numbers-in-quotes.md) | Strings and parameters are read as PostgreSQL reads them | One more pass over each statement | A parameter that is an instant is described as `TIMESTAMPTZ`. A sum is truncated by a whole divisor in quotes too | |
+| [195](bugs/195-long-strings-on-their-way.md) | Fetched columns ask for room at both ends | Stripes of long strings are rebuilt one at a time. A member without room may make a large rebuild `overloaded` | | |
+| [196](bugs/196-pieces-pile-up.md) | A large piece waits for its turn | One more round trip from 512 KiB on. A disk with very slow syncs takes fewer large appends, since fewer share a sync | 16 MiB of large pieces at a member at a time | wire |
+| [197](bugs/197-answer-after-the-timeout.md) | The timeout covers writing out the answer | A long answer that is computed just in time gets `timeout` | | |
 
 ## Timings
 

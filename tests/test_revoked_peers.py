@@ -19,7 +19,7 @@ def serves(cluster, peer, stolen, scratch):
     """Whether a peer tells one who has the stolen peer's files what it knows of the catalog."""
     method = functools.reduce(lambda hash, byte: (hash ^ byte) * 0x01000193 % 2**32, b"catalog.survey", 0x811C9DC5)
     with contextlib.suppress(OSError, struct.error), hello_from(cluster, peer, stolen, scratch) as link, link.makefile("rb") as heard:
-        link.sendall(struct.pack("<BHII", REQUEST, 4, 1, method))
+        link.sendall(struct.pack("<BHII12x", REQUEST, 16, 1, method))
         heard.read(struct.unpack("5xB", heard.read(6))[0])
         while True:
             kind, length, _ = struct.unpack("<BHI", heard.read(7))
@@ -43,6 +43,14 @@ def test_an_id_that_nobody_has_is_revoked_only_on_purpose(start_cluster):
     cluster.kill(13)
     cluster.command("revoke", "p13")
     assert "revoked" in refused(cluster.request, "/v1/peers/p13/undrain", "").message
+
+
+def test_revoke_passes_over_frozen_peers(start_cluster):
+    cluster = start_cluster(peers=17)
+    frozen = without_a_vote(cluster)
+    with cluster.while_frozen(*frozen):
+        for _ in range(12):  # Each begins at a random peer.
+            cluster.command("revoke", f"p{frozen[0]}")
 
 
 def test_a_revocation_outlasts_a_recovery_that_gives_it_up(start_cluster, tmp_path):
@@ -84,7 +92,7 @@ def test_a_peer_that_is_cut_off_from_before_a_revocation_refuses_within_half_a_m
     cluster.freeze(absent)
     lapse = time.monotonic() + WITNESS_VALID
     time.sleep(5)  # Until then its last question for news is open, and the answer would tell of the revocation.
-    cluster.command("revoke", f"p{stolen}")
+    eventually(lambda: [cluster.request(f"/v1/peers/p{stolen}/revoke", "")], "the revocation")
     cluster.kill(*cluster.healthy())
     time.sleep(max(0, lapse - time.monotonic()))
     cluster.thaw(absent)
