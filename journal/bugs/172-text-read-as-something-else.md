@@ -16,3 +16,5 @@ Some columns of answers have other names than before, which are PostgreSQL's.
 The cases `string-*`, `order-*`, `cast-*`, `twin_keys-*` and `zone-*` of `test_sql_against_postgres.py` show them.
 
 **Attacked.** With some 60 statements beside PostgreSQL. These mends held. The escapes of strings were wrong too: see [bug 175](175-escapes.md).
+But joining strings copied all tokens while no room was reserved. Eight statements of 130,000 values then took their root past 256 MiB in 5 of 28 tries, and
+`test_statements_that_each_fit_keep_their_root_within_its_memory_together[values]` failed now and then. It is now done in place, and the most in 84 tries was 221 MiB.

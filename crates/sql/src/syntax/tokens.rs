@@ -8,23 +8,27 @@ use crate::SqlError;
 const BEFORE_A_DISTANCE: &[Keyword] =
     &[Keyword::ROWS, Keyword::GROUPS, Keyword::RANGE, Keyword::BETWEEN, Keyword::AND];
 
-/// Gives all strings one form, and joins one that goes on in another line.
-pub(super) fn plain_strings(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>, SqlError> {
+/// Gives all strings one form, and joins one that goes on in another line. It works in place, since no room is reserved for a copy.
+pub(super) fn plain_strings(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>, SqlError> {
     use Token::{DollarQuotedString, EscapedStringLiteral, SingleQuotedString, UnicodeStringLiteral};
-    let mut plain: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
-    let mut was_plain = false;
-    for TokenWithSpan { token, span } in tokens {
+    let (mut kept, mut was_plain) = (0, false);
+    for place in 0..tokens.len() {
+        let TokenWithSpan { token, span } = std::mem::replace(&mut tokens[place], TokenWithSpan::new_eof());
         let (text, is_plain) = match token {
             SingleQuotedString(text) => (text, true),
             EscapedStringLiteral(text) | UnicodeStringLiteral(text) => (text, false),
             DollarQuotedString(quoted) => (quoted.value, false),
             other => {
-                plain.push(TokenWithSpan::new(other, span));
+                (tokens[kept], kept) = (TokenWithSpan::new(other, span), kept + 1);
                 continue;
             }
         };
-        match plain.iter_mut().rfind(|last| !matches!(last.token, Token::Whitespace(_))) {
-            Some(TokenWithSpan { token: SingleQuotedString(first), span: so_far }) => {
+        match tokens[..kept]
+            .iter_mut()
+            .enumerate()
+            .rfind(|(_, last)| !matches!(last.token, Token::Whitespace(_)))
+        {
+            Some((last, TokenWithSpan { token: SingleQuotedString(first), span: so_far })) => {
                 if so_far.end.line == span.start.line {
                     return Err(SqlError::BadSql(format!("a comma or an operator is missing{}", span.start)));
                 }
@@ -33,13 +37,14 @@ pub(super) fn plain_strings(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithS
                 }
                 first.push_str(&text);
                 so_far.end = span.end;
-                plain.pop_if(|last| matches!(last.token, Token::Whitespace(_)));
+                kept = last + 1;
             }
-            _ => plain.push(TokenWithSpan::new(SingleQuotedString(text), span)),
+            _ => (tokens[kept], kept) = (TokenWithSpan::new(SingleQuotedString(text), span), kept + 1),
         }
         was_plain = is_plain;
     }
-    Ok(plain)
+    tokens.truncate(kept);
+    Ok(tokens)
 }
 
 pub(super) fn spell_out(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
