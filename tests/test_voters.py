@@ -49,3 +49,15 @@ def test_a_rolling_restart_that_waits_for_ready_never_takes_the_quorum(start_clu
         eventually(lambda: cluster.request("/v1/ready", peer=peer) == {}, "it to be ready")
     assert cluster.rows("SELECT count(*) FROM t") == [[1]]
     assert_serves_and_lost_nothing(cluster)
+
+
+def test_a_catalog_that_is_called_robust_just_after_a_death_bears_four_more_and_a_power_cut(start_cluster):
+    cluster = start_cluster(peers=16)
+    cluster.ask("CREATE TABLE t (a INT, b INT)")
+    voters = cluster.status()["catalog"]["voters"]
+    cluster.kill(next(peer for peer in cluster.healthy() if f"p{peer}" not in voters))
+    eventually(lambda: cluster.status()["catalog"]["robust"], "a robust catalog")
+    living = cluster.healthy()
+    cluster.kill(*living)
+    cluster.restart(*living[4:], wait=False)
+    assert eventually(lambda: cluster.rows("SELECT count(*) FROM t"), "an answer") == [[0]]

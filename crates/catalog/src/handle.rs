@@ -177,10 +177,16 @@ impl Catalog {
         }
     }
 
-    /// Whether the catalog would survive 4 more losses: all 13 voters answer, have caught up, and share no
+    /// Whether the voters would survive 4 more losses: all 13 answer, have caught up, and share no
     /// failure domain without need.
     pub async fn robust(&self) -> bool {
         !self.view().common.are_needlessly_crowded(&self.voters()) && self.0.all_voters_ready().await
+    }
+
+    /// Whether the voters would get a lease after 4 more losses and a blackout. A dead peer counts against that until it has
+    /// been marked down and taken off the panel. It asks until a voter answers.
+    pub async fn has_arbiters_to_spare(&self) -> bool {
+        self.0.has_arbiters_to_spare().await
     }
 
     /// Whether enough voters answer for a commit. Reads need fewer.

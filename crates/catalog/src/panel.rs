@@ -51,6 +51,8 @@ pub(crate) enum Quorum {
     /// As for a claim, but a panel of under 17 must be able to replace four peers that a blackout took. It then shares only
     /// three or four arbiters with a lease from named processes (see bug 150 in the journal).
     Change,
+    /// So many that there would be a lease without any four of them, even after a blackout.
+    Reserve,
 }
 
 impl Quorum {
@@ -64,6 +66,7 @@ impl Quorum {
             Quorum::Lease => (half, sharing_five_with(most)),
             Quorum::Claim => (most, sharing_five_with(half)),
             Quorum::Change => (most, sharing_five_with(half.max(most.min(2 * LOSSES + 1)))),
+            Quorum::Reserve => (sharing_five_with(most) + LOSSES, sharing_five_with(most) + LOSSES),
         }
     }
 }

@@ -29,6 +29,8 @@ use crate::{Command, files};
 
 const FILE: &str = "panels";
 pub(super) const ASK_LIMIT: Duration = Duration::from_secs(2);
+/// As long as status waits for any other peer.
+const RESERVE_LIMIT: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(500);
 /// How often the leader looks for arbiters that have restarted, besides after a join.
 const POLL_EVERY: Duration = Duration::from_secs(5);
@@ -74,6 +76,15 @@ pub(super) struct IsLeaving(PeerId, Snapshot);
 impl Request for IsLeaving {
     type Reply = bool;
     const NAME: &'static str = "catalog.is_leaving";
+}
+
+/// Asks a voter whether a [`Quorum::Reserve`] answers it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct HasReserve;
+
+impl Request for HasReserve {
+    type Reply = bool;
+    const NAME: &'static str = "catalog.has_reserve";
 }
 
 /// What any peer keeps as an arbiter.
@@ -158,6 +169,24 @@ impl Node {
 
     pub async fn is_leaving_the_panel(&self, peer: PeerId, drained: Snapshot) -> bool {
         self.hedged(|| self.voters_by_health(), ASK_LIMIT, IsLeaving(peer, drained)).await
+    }
+
+    pub(super) async fn answer_has_reserve(self: Arc<Self>, _: PeerId, _: HasReserve) -> Option<bool> {
+        let voter = self.voter()?;
+        let panels = voter.replica.read(|state| self.panels_in(state));
+        let vouch = Motion::Vouch { log_end: voter.log_end() };
+        let agreed = self.within(RESERVE_LIMIT, self.carry(&vouch, Quorum::Reserve, panels, &[])).await;
+        Some(matches!(agreed, Ok(Some(_))))
+    }
+
+    pub async fn has_arbiters_to_spare(&self) -> bool {
+        let voters = || {
+            let (mut voters, leader) = (self.voters_by_health(), self.leader());
+            // It is connected to the arbiters already.
+            voters.sort_by_key(|&voter| Some(voter) != leader || !self.is_healthy(voter));
+            voters
+        };
+        self.hedged(voters, RESERVE_LIMIT, HasReserve).await
     }
 
     /// Also learns where the arbiters are.

@@ -77,6 +77,7 @@ impl Node {
         self.serve(Node::answer_barrier);
         self.serve(Node::answer_arbitrate);
         self.serve(Node::answer_is_leaving);
+        self.serve(Node::answer_has_reserve);
         self.serve(Node::answer_fence);
         self.serve(Node::answer_check);
         self.serve(Node::answer_borrow);

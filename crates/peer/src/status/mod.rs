@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use catalog::{CellId, Condition, View, seniority};
 use futures::future::join_all;
-use layout::{PARITY, Snapshot};
+use layout::{PARITY, Snapshot, WIDTH};
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -182,10 +182,14 @@ impl Peer {
         let lost = timeout(PATIENCE, catalog.survey_lost_snapshot());
         let (robust, writable) =
             (timeout(PATIENCE * 2, catalog.robust()), timeout(PATIENCE * 2, catalog.writable()));
-        let (surveys, robust, writable, lost) = tokio::join!(surveys, robust, writable, lost);
-        let [robust, writable] = [robust, writable].map(|it| fresh.is_some() && it == Ok(true));
+        let spare = timeout(PATIENCE * 2, catalog.has_arbiters_to_spare());
+        let (surveys, robust, spare, writable, lost) = tokio::join!(surveys, robust, spare, writable, lost);
+        let [robust, spare, writable] = [robust, spare, writable].map(|it| fresh.is_some() && it == Ok(true));
         let mut all = Survey::default();
         let surveys = surveys.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let up = view.peers().len().saturating_sub(surveys.iter().map(|it| it.silent.len()).sum());
+        // No panel has fewer than 14 arbiters. With fewer peers it is the stripes that cannot spare four.
+        let robust = robust && (spare || up < WIDTH);
         for Survey { silent, groups, stripes, pending_rollups, .. } in &surveys {
             all.pending_rollups += pending_rollups;
             all.silent.extend(silent);
@@ -211,7 +215,7 @@ impl Peer {
             groups: all.groups,
             peers: PeerCounts {
                 total: view.peers().len(),
-                up: view.peers().len().saturating_sub(all.silent.len()),
+                up,
                 down: all.silent.iter().map(PeerId::to_string).collect(),
                 draining: names(|peer| peer.draining),
                 full: names(|peer| peer.is_full()),
