@@ -277,6 +277,8 @@ pub enum Refusal {
     ClosedTimes,
     #[error("the producer belongs to another token")]
     ForeignProducer,
+    #[error("a voter's disk is full")]
+    VoterFull,
 }
 
 /// A command as it is stored in the log.

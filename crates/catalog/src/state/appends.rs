@@ -18,6 +18,8 @@ pub(super) const MOST_WEIGHT: u64 = 1 << 17;
 /// Sealing and repair hold a whole fragment several times over, so a wide table's stripes close early too: at so many
 /// lines times columns, which is 8 MiB of doubles.
 const MOST_SYMBOLS: u64 = 1 << 20;
+/// So few producers fit into what a full disk leaves for the catalog, also if all voters share it.
+const FEW_PRODUCERS_BYTES: u64 = 256 << 10;
 
 impl State {
     pub(super) fn stripe(&self, id: StripeId) -> Result<&Stripe, Refusal> {
@@ -97,6 +99,14 @@ impl State {
             return Err(Refusal::TooMany);
         }
         let (snapshot, rows) = (self.snapshot, summary.rows);
+        // Full disks refuse rows, and so new producers. One that brings none would still take room from the catalog.
+        if rows == 0
+            && new_producer.is_some()
+            && self.producers.bytes() > FEW_PRODUCERS_BYTES
+            && self.seated.iter().filter_map(|voter| self.common.peers.get(voter)).any(|it| it.is_full())
+        {
+            return Err(Refusal::VoterFull);
+        }
         if rows > 0 {
             if !self.group(group).is_ok_and(|group| group.open && group.floor <= born) {
                 return Err(Refusal::GroupClosed);

@@ -134,7 +134,9 @@ impl State {
         // These leave no record, and their reasons can pass before another delivery comes.
         let may_pass = matches!(
             outcome,
-            Outcome::Refused(Refusal::ForeignProducer | Refusal::TooMany | Refusal::ClosedTimes)
+            Outcome::Refused(
+                Refusal::ForeignProducer | Refusal::TooMany | Refusal::ClosedTimes | Refusal::VoterFull
+            )
         );
         if remembered && (!sequenced || may_pass) {
             self.recent.remember(id, self.snapshot, outcome);

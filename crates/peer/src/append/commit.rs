@@ -19,6 +19,7 @@ impl Peer {
             (_, Outcome::Refused(Refusal::StaleSequence { latest })) => Err(Error::StaleSequence { latest }),
             (_, Outcome::Refused(Refusal::ForeignProducer)) => Err(Error::ForeignProducer),
             (_, Outcome::Refused(Refusal::TooMany)) => Err(Error::TooManyProducers),
+            (_, Outcome::Refused(Refusal::VoterFull)) => Err(Error::DisksFull),
             (_, Outcome::Refused(Refusal::LookupFull)) => Err(lookup::full(table)),
             (_, Outcome::Refused(Refusal::Revoked)) => Err(Error::Unauthorized),
             (_, Outcome::Refused(Refusal::UnknownTable)) => Err(Error::UnknownTable(table.name.clone())),

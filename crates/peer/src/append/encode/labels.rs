@@ -49,8 +49,12 @@ impl Peer {
         *admitter.counter.lock() = Some(counter);
 
         if !common.is_empty() {
-            // The catalog decides. This only spares it proposals that it would refuse at every append.
-            let mut room = self.0.catalog.view().room_for_labels(table.id);
+            let view = self.0.catalog.view();
+            // Rows that full disks are going to refuse must not take what those have left for the catalog.
+            let has_disks =
+                view.peers_of(view.cell()).filter(|peer| !peer.is_full()).count() >= layout::WIDTH;
+            // The catalog decides on its budget. This only spares it proposals that it would refuse at every append.
+            let mut room = if has_disks { view.room_for_labels(table.id) } else { 0 };
             common.retain(|(_, text)| Labels::charge(text, &mut room));
         }
         if !common.is_empty()
