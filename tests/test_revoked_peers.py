@@ -88,6 +88,7 @@ def test_peers_that_were_down_during_a_revocation_refuse_before_they_have_caught
 def test_a_peer_that_is_cut_off_from_before_a_revocation_refuses_within_half_a_minute(start_cluster, tmp_path):
     cluster = start_cluster(peers=15)
     stolen, absent = without_a_vote(cluster)
+    eventually(lambda: serves(cluster, absent, stolen, tmp_path), "a call before the revocation")
     cluster.kill(stolen)
     cluster.freeze(absent)
     lapse = time.monotonic() + WITNESS_VALID
@@ -97,3 +98,13 @@ def test_a_peer_that_is_cut_off_from_before_a_revocation_refuses_within_half_a_m
     time.sleep(max(0, lapse - time.monotonic()))
     cluster.thaw(absent)
     assert not serves(cluster, absent, stolen, tmp_path)
+
+
+def test_status_knows_who_is_up_though_they_are_too_few_to_vouch_for_each_other(start_cluster):
+    cluster = start_cluster()
+    cluster.ask("CREATE TABLE t (a INT, b INT)")
+    cluster.deliver("t", "a,b\n1,2\n")
+    eventually(lambda: cluster.rows("SELECT count(*) FROM t", peer=0) == [[1]], "the row")
+    cluster.kill(*range(5, 14))
+    time.sleep(WITNESS_VALID)
+    eventually(lambda: cluster.status(peer=0)["peers"]["down"] == [f"p{peer}" for peer in range(5, 14)], "the dead alone to be down")

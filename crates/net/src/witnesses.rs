@@ -181,6 +181,12 @@ impl Net {
         Some(referrals)
     }
 
+    /// Whether `peer` is there, although too few witnesses speak for it.
+    pub async fn is_only_a_witness(&self, peer: PeerId) -> bool {
+        self.verdict(peer) == Some(false)
+            && self.call(peer, WhoIsRevoked { wants_referrals: false }).await.is_ok()
+    }
+
     /// `None` if more witnesses are about to answer. A peer whose link is full is slow, and must not seem to be out.
     fn verdict(&self, peer: PeerId) -> Option<bool> {
         let now = Instant::now();

@@ -42,7 +42,7 @@ impl Request for WhatIsLacking {
 
 enum Reply {
     Lacks(BTreeSet<StripeId>),
-    /// It is there, but behind or too busy.
+    /// It is there, but behind, too busy, or not vouched for.
     CannotTell,
     Gone,
 }
@@ -127,6 +127,7 @@ impl Peer {
             match self.0.net.call(peer, WhatIsLacking(view.cell(), view.snapshot())).await {
                 Ok(Some(stripes)) => (peer, Reply::Lacks(stripes)),
                 Ok(None) | Err(NetError::Overloaded(_)) => (peer, Reply::CannotTell),
+                Err(_) if self.0.net.is_only_a_witness(peer).await => (peer, Reply::CannotTell),
                 Err(_) => (peer, Reply::Gone),
             }
         };
