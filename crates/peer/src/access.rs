@@ -5,7 +5,7 @@
 //! token for the catalog to check. Until a peer has a view it goes by the tokens on its disk, and with none there it
 //! lets nobody in.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
@@ -222,7 +222,7 @@ impl Peer {
         }
     }
 
-    /// The witnesses are the next peers of its cell, on other machines if there are any. Until it has a view they are its
+    /// The witnesses are the next peers of its cell, each on another machine if there are enough. Until it has a view they are its
     /// seeds and the voters on its disk.
     pub(crate) fn start_asking_witnesses(&self) {
         let peer = self.clone();
@@ -235,7 +235,8 @@ impl Peer {
             let own = me.id.0 as usize % others.len().max(1);
             others.rotate_left(own);
             let crowds = if fellows.is_empty() { me.settings.catalog.expected_peers / CROWD } else { 0 };
-            (fellows.iter().map(|it| it.id).chain(others).collect(), WITNESS_GRACE * (crowds + 1))
+            let machines = fellows.iter().map(|it| (it.id, it.domain.as_str()));
+            (machine_by_machine(machines).chain(others).collect(), WITNESS_GRACE * (crowds + 1))
         };
         tokio::spawn(host::vital(self.0.net.clone().keep_asking_witnesses(known)));
     }
@@ -289,4 +290,26 @@ pub(crate) async fn read_revoked(host: &Host) -> BTreeSet<PeerId> {
     let bytes = host.blocking(read).await.unwrap_or_default();
     let pairs = bytes.as_chunks().0.iter().map(|&pair| u64::from_le_bytes(pair));
     pairs.filter(|&pair| pair as u32 == !(pair >> 32) as u32).map(|pair| PeerId(pair as u32)).collect()
+}
+
+/// The first peer of each machine, then the second of each, and so on. An invited machine's ids are next to each other, and
+/// if it is stolen, its peers must not be all the witnesses that somebody asks.
+fn machine_by_machine<'a>(peers: impl Iterator<Item = (PeerId, &'a str)>) -> impl Iterator<Item = PeerId> {
+    let mut turns = BTreeMap::new();
+    let with_turn =
+        |(peer, machine)| (*turns.entry(machine).and_modify(|turn| *turn += 1).or_insert(0), peer);
+    let mut peers = Vec::from_iter(peers.map(with_turn));
+    peers.sort_by_key(|&(turn, _)| turn);
+    peers.into_iter().map(|(_, peer)| peer)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_machine_gives_a_second_witness_before_every_other_has_given_one() {
+        let peers = (0..).map(PeerId).zip(["stolen", "stolen", "stolen", "a", "a", "b", "c"]);
+        assert_eq!(Vec::from_iter(machine_by_machine(peers).map(|peer| peer.0)), [0, 3, 5, 6, 1, 4, 2]);
+    }
 }
