@@ -18,3 +18,5 @@ a quarter cannot tell, and says `overloaded` until that work has ended.
 **Tests.** `test_hostile_statements.py::test_a_join_that_can_never_fit_is_too_large`, which also watches the memory, and `a_query_is_too_large_only_if_it_has_twice_filled_its_root_by_itself`.
 
 **Attacked.** With 21 forms of join, window and grouping over 2 to 14 million rows, and the other hostile statements between them. None got `overloaded`. The highest peak of a join was 234 MiB, and of any statement 245.
+Six forms of join at eight sizes were answered wherever they had been before the fix. Joins that fill most of a root were asked again and again beside other joins, windows, groupings and large appends, in 15 mixes.
+Some got `overloaded`, and none `too_large`.

@@ -21,3 +21,4 @@ After such a change each chunk is checked twice.
 
 **Attacked.** With the fix taken out, the first two fail. The third, of times that were closed before a resumption, passes: it guards against the fix's own risk. A retention that was lifted under a
 load from a pipe left later rows stored, and a load of Parquet could never be finished. Both are mended, as above, and have the last two tests. A load of Parquet that had been refused with later rows stored was resumed to the exact count.
+Loads of CSV and of Parquet were each killed and resumed 12 times, while the retention was lifted and set again under them. Both ended with the exact count and sum.

@@ -14,13 +14,13 @@ It cannot know that it missed one, so now every peer asks (`net/src/witnesses.rs
 its calls and believes its replies only while four others, and most of those asked, have left that peer off their lists within the last 30 s. So a peer that has just started never deals with the thief,
 and one that runs on stops within 30 s, as long as at most three others have missed the revocation too or are stolen.
 
-That one question is answered to all who are not known to be revoked, so founding and a blackout need no order. The witnesses are the next peers of the cell, or else the seeds and voters. Only if too few of those answer
+That one question is answered to all who are not known to be revoked, so founding and a blackout need no order. The witnesses are the next peers of the cell, machine by machine, or else the seeds and voters. Only if too few of those answer
 are callers asked, and peers that a witness refers to, so one living seed is still enough. Nobody is cut off for good on a witness's word. Revocations that travel with each handshake would have let a thief revoke everybody.
 
 A first version refused calls whenever its witnesses' word had run out. That made a peer with a full link look lost again (bug 71), and `test_narrow_link.py` failed. Now late answers count too, and
 such a peer holds its calls until they have come.
 
-**Still open.** Five or more peers that all missed the revocation, or are stolen, and that hear nobody else, clear the thief to each other. And a running peer that is cut off just before a revocation takes up to 30 s.
+**Still open.** Five or more peers that all missed the revocation, or are stolen, and that ask only each other, clear the thief to each other. That happens if they hear nobody else, or are on the five machines that a peer asks first. And a running peer that is cut off just before a revocation takes up to 30 s.
 
 No rule closes the first altogether. Take a peer with an empty disk whose seeds are gone. If it hears only from a stolen machine with *n* peers, it gets the very bytes that it would get from *n* honest ones, had
 there been no revocation. It must join those (bug 62), so it joins these. Signed views do not help, since the thief has the signed view from before. Certificates that expire would, but they need right clocks and an authority that is always
@@ -32,7 +32,12 @@ The thief can also still shake hands with a peer that has not heard, and gets it
 **Cost.** Each peer makes five small calls every 10 s, and keeps those connections. It makes up to five more handshakes at its start, with seeds and voters, and works a round trip later. A peer that has reached fewer than five others for 30 s
 deals with none of them, and is back about a second after they are. There is one new request.
 
-**Tests.** `test_revoked_peers.py`, in which the case of five peers is expected to fail; two in `witnesses.rs`; and one each in `test_after_recover.py` and `test_lesser_and_revoked.py`.
+**Tests.** `test_revoked_peers.py`, in which the case of five peers is expected to fail; two in `witnesses.rs` and one in `peer/src/access.rs`; and one each in `test_after_recover.py` and `test_lesser_and_revoked.py`.
 The test of a peer that was down used to ask that a hello gets no answer. Peers that all start at once must answer each other's, so it now makes a call.
 
-**Attacked.** The first part was only read. The witnesses have yet to be attacked by anyone but their author.
+**Attacked.** The first part was only read. These were run with and without witnesses: founding by peers that start over 70 s, an invitation with four peers dead, blackouts with four peers or machines gone, pauses of 33 s of
+the tenth member and of all, a frozen cell with an emptied peer in it, a tenth member with a round trip of 1.5 s, and cuts of 8 to 36 s. All ended alike, and at most 1.3 s later. While a tenth member that is back from a long cut gathers its
+witnesses, queries get `range_unavailable`, as they did during the cut: for 0.8 s more in that run.
+
+Two things were mended. With five peers left, status called the four others down. It now asks a peer that it may not deal with the one question that all answer. And by reading: the next five ids can be one invited machine, so
+if that was stolen, its peers were the only witnesses asked. A machine now gives a second witness only after every other has given one.

@@ -23,3 +23,4 @@ So `test_network_bytes_has_the_work_of_peers_that_freeze_meanwhile`, which wants
 It costs 12 bytes in every request between peers. A round that used a stand-in or a hedge takes one more round trip, with a small call to each member. It waits for a slow one for an eighth of its own time, and not at all for a silent one.
 
 **Attacked.** `rows_by_route` was exact in all of 1,307 queries during which peers died and froze.
+With one or four peers frozen, the median times of three small queries were within the noise of those without ledgers.
