@@ -88,6 +88,7 @@ def test_peers_that_were_down_during_a_revocation_refuse_before_they_have_caught
 def test_a_peer_that_is_cut_off_from_before_a_revocation_refuses_within_half_a_minute(start_cluster, tmp_path):
     cluster = start_cluster(peers=15)
     stolen, absent = without_a_vote(cluster)
+    eventually(lambda: serves(cluster, absent, stolen, tmp_path), "a call before the revocation")
     cluster.kill(stolen)
     cluster.freeze(absent)
     lapse = time.monotonic() + WITNESS_VALID
@@ -122,3 +123,13 @@ def test_a_peer_that_was_down_during_a_revocation_tells_the_thief_nothing(start_
         cluster.restart(absent, wait=False)
         eventually(lambda: refused(cluster.request, "/v1/ready", peer=absent), "the peer to start")
         assert not serves(cluster, absent, stolen, tmp_path, b"net.who_is_revoked", b"\1")
+
+
+def test_status_knows_who_is_up_though_they_are_too_few_to_vouch_for_each_other(start_cluster):
+    cluster = start_cluster()
+    cluster.ask("CREATE TABLE t (a INT, b INT)")
+    cluster.deliver("t", "a,b\n1,2\n")
+    eventually(lambda: cluster.rows("SELECT count(*) FROM t", peer=0) == [[1]], "the row")
+    cluster.kill(*range(5, 14))
+    time.sleep(WITNESS_VALID)
+    eventually(lambda: cluster.status(peer=0)["peers"]["down"] == [f"p{peer}" for peer in range(5, 14)], "the dead alone to be down")
