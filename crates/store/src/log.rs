@@ -161,6 +161,13 @@ impl Log {
         self.next
     }
 
+    /// Whether one has been deleted from outside. The head is looked up at each write, so alone it needs no listing.
+    pub fn misses_a_segment(&self) -> bool {
+        let lacks_one =
+            |listed: Vec<Segment>| self.segments.keys().any(|it| listed.binary_search(it).is_err());
+        self.segments.len() > 1 && Segment::list(&**self.host.disk()).is_ok_and(lacks_one)
+    }
+
     pub fn has_unread(&self) -> bool {
         !self.unread.is_empty()
     }

@@ -224,8 +224,10 @@ impl Shared {
             let mut index = self.index.lock();
             records.into_iter().for_each(|(record, _)| index.stage_synced(record));
         }
-        // The head is given up if it is gone. These pieces must then not be taken to continue what was in it.
-        let is_in_doubt = log.next_number() != number || self.queue.lock().misses_staged;
+        // The head is given up if it is gone. These pieces must then not be taken to continue what was in it, or in
+        // an older segment that is gone.
+        let is_in_doubt =
+            log.next_number() != number || log.misses_a_segment() || self.queue.lock().misses_staged;
         drop(log);
         if is_in_doubt {
             let misses_staged = self.notice_missing_pieces();
