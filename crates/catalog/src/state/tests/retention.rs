@@ -130,6 +130,18 @@ fn a_late_row_costs_only_the_snapshots_that_saw_it() {
     assert_eq!(Vec::from_iter(answered), [false, true, false]);
 }
 
+#[test]
+fn rows_on_both_sides_of_earlier_ones_are_all_noted() {
+    let mut script = Script::retaining();
+    script.append_times(1, (20, 20));
+    script.append_times(21, (10, 30));
+    script.expire(25);
+    let snapshot = script.state.snapshot;
+    script.expire(40);
+    script.delete(40, &[]);
+    assert!(script.retention().horizon_for(snapshot, None).is_err());
+}
+
 /// With rows at a few times it is exact. With more than the catalog keeps apart, it still gives no wrong answer.
 #[test]
 fn a_snapshot_is_refused_if_it_saw_a_row_that_is_gone_and_otherwise_only_among_very_many_times() {
