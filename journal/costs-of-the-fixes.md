@@ -12,7 +12,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [3](bugs/03-passing-read-errors.md), [4](bugs/04-dead-disk.md), [63](bugs/63-unreadable-file.md) | Errors of reading delete nothing, and a dead disk counts as dead | A peer with several slots takes no pieces while a segment that it must erase cannot be read. A voter with a damaged inode cannot vote until its file system is checked | | catalog; a fragment may be named `ID.spare` |
 | [5](bugs/05-wrong-clocks-and-an-outage.md) | Machines that are down count in a cell's time | Nothing expires while half of a cell's machines are away | | |
 | [6](bugs/06-scrub.md) | The scrub reads the device | Every byte is read from the device once in each period | | |
-| [7](bugs/07-pieces-behind-a-gap.md) | A member takes no piece behind a gap | A peer that has started takes no piece until it has reached the catalog. Appends under way in its groups make one more attempt. Each sync of the log takes one more `open` | | |
+| [7](bugs/07-pieces-behind-a-gap.md) | A member takes no piece behind a gap | A peer that has started takes no piece until it has reached the catalog. Appends under way in its groups make one more attempt. Each sync of the log takes one more `open`, and a listing of its segments | | |
 | [8](bugs/08-rows-behind-an-old-horizon.md) | Rows behind an old horizon are refused | | One such row refuses its whole append | wire, catalog |
 | [9](bugs/09-shared-producer-names.md), [10](bugs/10-producer-names-not-utf8.md) | A producer belongs to its token | While a token is replaced, its senders are refused until the old one is revoked | No load is resumed under a second valid token. No producer's name has U+FFFD, or is a listener's | wire, catalog |
 | [11](bugs/11-ddl-sent-twice.md), [39](bugs/39-statement-overflows-the-stack.md) | The client sends DDL once, and a query that ends peers to two at most | DDL takes one more round trip, and fails if its peer dies just then. A query fails if two peers die under it | | |
@@ -54,10 +54,11 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [83](bugs/83-fetching-ahead.md) | Nothing is fetched ahead | With stragglers, median waits were 1.2 to 2 times as long in one earlier comparison on 140 machines, and 16 of 800 queries were refused, where none had been | | wire |
 | [120](bugs/120-too-large-for-its-root.md) | A query that cannot fit its root is told so | It runs twice first. One that needs over three quarters of the budget may be told `too_large` though it would just fit | | |
 | [147](bugs/147-relay-from-outside-the-group.md) | A relay from outside the group gets a step last | Such a step may wait for a slow peer | | |
+| [155](bugs/155-catalog-grows-on-full-disks.md) | Appends that store no row do not grow the catalog on full disks | While a voter is full, an empty append under a new name may get `too_few_peers` | | wire, catalog |
 | [170](bugs/170-column-called-user.md), [171](bugs/171-parameter-with-two-types.md) | Columns and parameters keep their meaning | A statement that repeats a parameter without a type is bound twice | A column called `localtime`, `current_user` or the like needs quotes | |
 | [171](bugs/171-parameter-with-two-types.md), [175](bugs/175-escapes.md), [176](bugs/176-numbers-in-quotes.md) | Strings and parameters are read as PostgreSQL reads them | One more pass over each statement | A parameter that is an instant is described as `TIMESTAMPTZ`. A sum is truncated by a whole divisor in quotes too | |
-| [195](bugs/195-long-strings-on-their-way.md) | Fetched columns ask for room at both ends | Stripes of long strings are rebuilt one at a time. A member without room may make a large rebuild `overloaded` | | |
-| [196](bugs/196-pieces-pile-up.md) | A large piece waits for its turn | One more round trip from 512 KiB on. A disk with very slow syncs takes fewer large appends, since fewer share a sync | 16 MiB of large pieces at a member at a time | wire |
+| [195](bugs/195-long-strings-on-their-way.md) | Fetched columns ask for room at both ends | Stripes of long strings are rebuilt one at a time, which took three times as long. A member without room may make a large rebuild `overloaded` | | |
+| [196](bugs/196-pieces-pile-up.md) | A large piece waits for its turn | One more round trip from 512 KiB on. A disk with very slow syncs takes fewer large appends, since fewer share a sync: a quarter as many with syncs of 1 s | 16 MiB of large pieces at a member at a time | wire |
 | [197](bugs/197-answer-after-the-timeout.md) | The timeout covers writing out the answer | A long answer that is computed just in time gets `timeout` | | |
 
 ## Timings

@@ -19,3 +19,5 @@ Tests: `test_appends_beside_an_emptied_disk.py`.
 acknowledged pieces behind the gap. Its restart and four losses made those unreadable. With an older copy, status and the scrub saw nothing either. A piece now counts as there only if the file that has its segment's name
 is long enough. That is checked after each write, and for all pieces whenever a segment is begun. A receipt waits until what the write has found is taken into account. It costs one more `open` for each sync.
 All three cases of `test_so_does_one_after_a_running_members_log_was` fail without that.
+A second attack deleted only an older segment of an open stripe, and left the one that was being written. That went unseen too. So the log's directory is now listed after each sync, if it should have several segments.
+`test_and_one_after_only_an_older_segment_of_it_was_deleted` fails without that. Bytes that are changed in place are rot, which counts as one of the four losses until a read or the scrub has found it.

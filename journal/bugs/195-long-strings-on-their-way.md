@@ -15,3 +15,6 @@ it reads. A member that finds none in 3 s says so, and if that leaves too few th
 **Cost.** A stand-in rebuilds such stripes one at a time. A rebuild or a fetch of over 512 KiB may wait for room at a member, or be refused there. The count is of all of a stripe's strings, so it is too high for a query that reads only its short ones.
 
 **Tests.** `test_starved_peers.py`, the first: 515 and 798 MiB without the fix, and 214 with it. The case that showed it now peaks at 217 MiB, and at 221 with twelve clients and a slow link.
+
+**Attacked.** Five queries over 290 MB of long and short strings, alone and some of them six at once, with no peer out, four frozen and four dead. None hung, was told `overloaded` or gave a wrong answer. The heaviest took 4.4 s with four out, where it had taken 1.6.
+Six of it at once took 15 s and 30, where they had taken 6 and 8, and one of those twelve passed its timeout of 30 s.

@@ -14,3 +14,6 @@ who hold them anyway. A turn that is not used within 3 s goes to the next, so th
 Now five were, and the others got `too_few_peers`, most of them also at the next try.
 
 **Tests.** `test_starved_peers.py`, the second. The load that had reached 283 MiB now peaks at 224 and 238.
+
+**Attacked.** On 18 peers, ten bodies of 30 MB at once were all stored with four peers slow, frozen or dead, as before. Nothing hung. But on 14 peers, where nobody can go round a slow disk, the cost is high. With one disk whose syncs took 1 s,
+52 clients that kept sending bodies of 18 MB had 91 stored, where it had been 379. With four disks at 2 s, 11 of 52 bodies of 9 MB were stored at the first try, where all had been. A piece whose turn comes late is written though its append has given up.

@@ -11,3 +11,6 @@ TLS hello, and no more. Both peers that were treated so took about 370 MiB, wher
 **Fix.** What a client sends is now counted below TLS, so a handshake counts, and so does anything else that TLS holds back. It costs nothing that a real client would notice: its hello has a few KB.
 
 **Tests.** `test_unfinished_handshakes.py`, and the scenario `crowds`.
+
+**Attacked.** Over TLS: bodies of 60 MB, one of 21 MB in chunks of 100 bytes, 600 requests with heads of 60 KB on one connection, 60 PostgreSQL messages of 900 KB on another, and 15 and 100 such sessions at once, the latter with 100 KB. None was closed.
+Of 40 sessions that sent 900 KB at once, half were closed, with and without TLS: that is the limit of 16 MiB.

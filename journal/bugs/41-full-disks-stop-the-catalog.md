@@ -17,3 +17,4 @@ Tests: `test_full_reserve.py`.
 **Attacked.** A checkpoint is written beside the last one, and may be far larger than 20 MiB. With one of 34 MB, 32 MiB free and a restart, no voter could start, so queries and `DROP TABLE` got `no_quorum` for good.
 The drafts that had failed stayed, too, and kept the disk full. They are now removed. And a voter whose checkpoint is over 512 KiB holds one and a half times its size in `catalog/room`, and gives that up while it needs it
 (`voter::room`). That costs each voter as much disk, and on a full disk the writing of it again after each checkpoint. The same run then answered. The test in `room.rs` fails without it.
+With caps of 74 MiB and a catalog that grew until the disks were full, every peer kept to its cap, and the cluster answered and dropped a table after a restart. On a shared disk, that growth was [bug 155](155-catalog-grows-on-full-disks.md).

@@ -15,3 +15,4 @@ Test: `test_repair_at_the_cap.py`.
 **Attacked.** On a full cluster, all fragments of four peers rotted, four others were emptied, and four more rotted. All were mended. But sealing and rollups may leave only 32 MiB, and then a fragment of over 8 MiB had no
 room beside its rotten copy, and was fetched again for ever. That copy is now removed first if nothing else will do, once the sound one is in memory. A copy that is only unreadable stays.
 `test_and_one_that_is_too_large_to_be_written_beside_the_old` fails without that.
+That was attacked in turn, on a full peer. A fragment that could not be opened stayed. One that was moved away and back was whole afterwards. The peer was killed three times just after it had removed the rotten copy, and mended it each time.

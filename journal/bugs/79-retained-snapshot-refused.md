@@ -23,3 +23,6 @@ The last case of `test_horizon.py` passes the first bound, and is expected to fa
 **Tests.** The last three tests of `test_horizon.py`, `a_late_row_costs_only_the_snapshots_that_saw_it`, and `a_snapshot_is_refused_if_it_saw_a_row_that_is_gone_and_otherwise_only_among_very_many_times`, which compares random histories with their rows.
 
 **Attacked.** The first fix was only read. The present one has been run in the simulation with `--alter`, which catches an old snapshot that answers without a row that it had.
+On real processes, 48 tables got old rows as CSV, NDJSON, Arrow and Parquet and from a listener: with columns in another order or left out, NULL times, the years 1, 1969 and 9999, every unit and a zone, a time column that was added later,
+and over 32 and 512 runs. Retentions were then set, reset, lengthened and shortened. Of 2,172 queries at old snapshots, 1,375 gave their first answer and the rest were refused. A writer that is ahead of a `recover` was only read: its commit is under every group's floor.
+The test of random histories failed for six of seven breakages of `arrivals`. `rows_on_both_sides_of_earlier_ones_are_all_noted` was added for the seventh.
