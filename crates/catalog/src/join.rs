@@ -135,7 +135,7 @@ impl Node {
     }
 
     /// Says where this peer is, and that it is up. Returns the snapshot from which that is known.
-    async fn announce(&self) -> Snapshot {
+    pub async fn announce(&self) -> Snapshot {
         let (address, domain) = (self.net.address().to_owned(), self.config.domain.clone());
         let join = Proposal::new(
             0,

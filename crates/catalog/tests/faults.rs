@@ -11,7 +11,8 @@ use std::time::Duration;
 use common::{Cluster, SEEDS, eventually};
 use futures::future::join_all;
 use parking_lot::Mutex;
-use shardcount_catalog::{CatalogError, Command, OverruleError, Settings};
+use shardcount_catalog::{CatalogError, Command, OverruleError, Overruled, Settings};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 const PEERS: u32 = 16;
@@ -419,8 +420,7 @@ async fn a_recovery_keeps_an_append_whose_leader_was_lost_just_after_acknowledgi
             continue;
         };
         cluster.kill(voters[..5].to_vec());
-        let overrule = async || cluster.bystander().run(|it| async move { Ok(it.overrule().await) }).await;
-        let kept = eventually(async || overrule().await.unwrap().ok()).await.kept;
+        let kept = recover(cluster.bystander()).await.kept;
         return assert!(kept >= acknowledged, "{acknowledged} was acknowledged, and {kept} kept");
     }
     panic!("no append was acknowledged");
@@ -537,4 +537,100 @@ async fn stop(clients: Vec<tokio::task::JoinHandle<()>>) {
         client.abort();
         assert!(client.await.unwrap_err().is_cancelled());
     }
+}
+
+/// Tries until it succeeds.
+async fn recover(peer: common::Peer) -> Overruled {
+    eventually(async || peer.run(|it| async move { Ok(it.overrule().await) }).await.unwrap().ok()).await
+}
+
+#[tokio::test]
+async fn a_recovery_that_stalls_keeps_what_was_acknowledged_meanwhile() {
+    let mut cluster = Cluster::start(18, Settings { voter_grace_ms: 600_000, ..Settings::default() }).await;
+    let (voters, recovering) = (cluster.voters().await, cluster.bystander());
+    cluster.kill(voters[8..].to_vec());
+    // It stops when it has copied the best log for the second time, just before its claim.
+    let (copied, stalled, (go_on, wait)) =
+        (Arc::new(AtomicU64::new(0)), Arc::new(Notify::new()), std::sync::mpsc::channel::<()>());
+    let (copies, stalls, wait) = (copied.clone(), stalled.clone(), Mutex::new(wait));
+    recovering.net.on_frame(move |frame| {
+        if frame.name == "catalog.fetch" && frame.is_reply && copies.fetch_add(1, Relaxed) == 1 {
+            stalls.notify_one();
+            let _ = wait.lock().recv();
+        }
+    });
+    let meanwhile = async {
+        stalled.notified().await;
+        cluster.revive(voters[8..].to_vec()).await;
+        let acknowledged = append_at(&cluster, || cluster.peer(voters[0])).await;
+        drop(go_on);
+        acknowledged
+    };
+    let recovery = eventually(async || {
+        let outcome = recovering.run(|it| async move { Ok(it.overrule().await) }).await;
+        (copied.load(Relaxed) > 1).then_some(outcome)
+    });
+    let (recovery, acknowledged) = tokio::join!(recovery, meanwhile);
+    assert_eq!(rows(&cluster).await, 1, "{acknowledged} was acknowledged, and then came {recovery:?}");
+}
+
+#[tokio::test]
+async fn the_log_of_a_recovery_that_was_lost_does_not_outrank_later_ones() {
+    let mut cluster = Cluster::start(18, Settings { voter_grace_ms: 600_000, ..Settings::default() }).await;
+    let early = cluster.voters().await[8..].to_vec();
+    cluster.kill(early.clone());
+    recover(cluster.bystander()).await;
+    cluster.robust().await;
+
+    // Only a paused peer keeps that recovery's log. The next starts from the older ones, at a peer with a lower id.
+    let lost = cluster.voters().await[1..].to_vec();
+    cluster.freeze([cluster.voters().await[0]]);
+    cluster.kill(lost.clone());
+    for &peer in &lost {
+        fs::remove_file(cluster.directory(peer).join("catalog/checkpoint")).unwrap();
+    }
+    let lowest = *early.iter().min().unwrap();
+    cluster.launch([lost, early].concat());
+    recover(cluster.peer(lowest)).await;
+    cluster.robust().await;
+    let acknowledged = append(&cluster).await;
+
+    let voters = cluster.voters().await;
+    cluster.thaw();
+    cluster.kill(voters[8..].to_vec());
+    let kept = recover(cluster.peer(voters[0])).await.kept;
+    assert!(kept >= acknowledged, "{acknowledged} was acknowledged, and {kept} kept");
+}
+
+/// A request for a voter's mark: the cluster, the roster twice, and the term, leader and index of an entry to cover.
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+struct Exchange([u64; 3], Option<[u64; 3]>);
+
+impl net::Request for Exchange {
+    type Reply = (Option<()>, Option<[u64; 3]>);
+    const NAME: &'static str = "catalog.exchange";
+}
+
+/// A leader that wakes after a recovery follows the new roster with the mark that it was spreading.
+#[tokio::test]
+async fn the_new_voters_help_to_acknowledge_no_entry_that_was_given_up() {
+    let mut cluster = Cluster::start(18, Settings { voter_grace_ms: 600_000, ..Settings::default() }).await;
+    cluster.kill(cluster.voters().await[8..].to_vec());
+    let (voter, seen) = (cluster.bystander(), Arc::new(Mutex::new(None)));
+    let kept = recover(voter.clone()).await.kept.0;
+    cluster.robust().await;
+    let (sees, reader) = (seen.clone(), cluster.peer(cluster.voters().await.into_iter().min().unwrap()));
+    voter.net.on_frame(move |frame| {
+        if frame.name == <Exchange as net::Request>::NAME && !frame.is_reply {
+            *sees.lock() = postcard::from_bytes::<Exchange>(frame.payload).ok();
+        }
+    });
+    let covers = async |index| {
+        reader.count().await.ok()?;
+        let (Exchange(head, _), net, to) = ((*seen.lock())?, reader.net.clone(), voter.net.me());
+        let ask = |_| async move { Ok(net.call(to, Exchange(head, Some([1, 0, index]))).await) };
+        reader.run(ask).await.unwrap().ok()?.1
+    };
+    eventually(async || covers(kept).await).await;
+    assert_eq!(covers(kept + 1).await, None);
 }

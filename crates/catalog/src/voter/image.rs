@@ -141,8 +141,10 @@ impl Image {
     /// members have joined them to their stripes under those, for good.
     pub fn committed_state(self, elsewhere: &[LogId]) -> io::Result<State> {
         let Image { mut checkpoint, entries, committed, .. } = self;
-        // A log holds the leader's entries up to any entry that the two share.
-        let is_committed = |entry: &Entry| entry.log_id == committed || elsewhere.contains(&entry.log_id);
+        // With an entry, all that its leader wrote before are committed, and all that come before those in any log.
+        let is_committed = |Entry { log_id, .. }: &Entry| {
+            elsewhere.iter().chain([&committed]).any(|it| it.leader_id == log_id.leader_id && it >= log_id)
+        };
         let known = entries.iter().rposition(is_committed).map_or(0, |last| last + 1);
         for entry in entries.into_iter().take(known) {
             checkpoint.apply(entry)?;
@@ -260,5 +262,25 @@ impl super::Voter {
         // In this order: a purge in between leaves the checkpoint newer, not a gap.
         let (vote, entries) = self.log.contents();
         Image::new(Some(vote), self.replica.checkpoint(), entries)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::entry::RaftEntry;
+    use openraft::impls::leader_id_adv::LeaderId;
+
+    use super::*;
+    use crate::Settings;
+    use crate::roster::ClusterId;
+
+    #[test]
+    fn a_mark_beyond_a_log_shows_that_its_own_leader_s_entries_are_committed() {
+        let id = |term, index| LogId::new(LeaderId { term, node_id: 0 }, index);
+        let state = State::new(ClusterId(0), Settings::default());
+        let checkpoint = Checkpoint::first(id(0, 0), [(PeerId(0), String::new())].into(), state);
+        let image = Image::new(None, checkpoint, [id(1, 1), id(1, 2), id(3, 3)].map(Entry::new_blank).into());
+        let kept = |mark| image.clone().committed_state(&[mark]).unwrap().snapshot.0;
+        assert_eq!([id(1, 1), id(1, 5), id(2, 5), id(3, 5), id(4, 5)].map(kept), [1, 2, 0, 3, 0]);
     }
 }

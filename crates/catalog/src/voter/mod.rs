@@ -31,6 +31,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flow::Batching;
 use futures::FutureExt;
+use layout::Snapshot;
 use net::PeerId;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::AppendEntriesRequest;
@@ -205,6 +206,13 @@ impl Voter {
 
     /// `None` if this voter's word does not count for that roster.
     pub fn raise_mark(&self, roster: u64, at_least: Option<LogId>) -> Option<LogId> {
+        // A leader that was given up may follow the news here, with an entry that it would then acknowledge.
+        let is_lost = |mark: LogId| {
+            self.replica.read(|state| state.common.lost.iter().any(|it| it.contains(&Snapshot(mark.index))))
+        };
+        if at_least.is_some_and(is_lost) {
+            return None;
+        }
         let mut told = self.told.lock();
         let (applied, settled) = self.replica.progress();
         let mark = told.as_mut()?;

@@ -4,6 +4,7 @@
 //! has enlisted others. Terms, snapshots and ids leap ahead, so none that was given out is used again. Of two
 //! peers that try this at once, `claim` lets one go on.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use super::lease::LEASE;
 use super::survey::{Heard, best, holders, surely_best};
 use crate::Access;
 use crate::node::{Node, RETRY};
+use crate::roster::Roster;
 use crate::state::State;
 
 /// More entries, terms and ids than a lost end of the log can have had: two months of the busiest log.
@@ -74,29 +76,51 @@ impl Node {
         let panels = self.find_arbiters(self.panels_in(&self.best_state(&heard).await?), &heard).await?;
         heard = self.survey_members(self.seeds().chain(heard.into_keys()).chain(panels.ids())).await;
         let mut state = self.best_state(&heard).await?;
-        let (source, ledger, vote) = best(&heard).ok_or(OverruleError::NoLog)?;
-        let silent = ledger.silent(&heard).into_iter().collect();
-        let kept = state.snapshot;
         // An earlier recovery may have been lost too, and its roster must not outrank this one. Rounding gives
         // rivals the same index, so that the loser's roster does not outrank the winner's either.
-        let index = (kept.0.max(replaces) + GAP).next_multiple_of(GAP);
-        state.skip(index - kept.0);
-        let last = LogId::new(LeaderId { term: vote.leader_id.term + GAP, node_id: self.me().0 }, index);
-        let alone = [(self.me(), self.net.address().to_owned())].into();
-        let mut checkpoint = Checkpoint::first(last, alone, state);
-        let panels = self.claim(Claim { replaces, roster: checkpoint.roster() }, panels, &heard).await?;
-        checkpoint.state.panels = Arc::new(panels.recovered_at(index));
-        tracing::warn!(%source, %kept, ?silent, "restarting the catalog on the operator's word");
+        let index = (state.snapshot.0.max(replaces) + GAP).next_multiple_of(GAP);
+        let alone = BTreeMap::from([(self.me(), self.net.address().to_owned())]);
+        let roster =
+            Roster { cluster: state.cluster, index, voters: vec![self.me()], members: alone.clone() };
+        let panels = self.claim(Claim { replaces, roster: Arc::new(roster) }, panels, &heard).await?;
         // No voter that was given up may still be answering when the new catalog begins to.
         sleep(LEASE).await;
+        // Until now the old voters could have come back and acknowledged more.
+        let later = self.survey_members(heard.keys().copied().chain(panels.ids())).await;
+        if let Ok(newer) = self.best_state(&later).await
+            && newer.snapshot > state.snapshot
+        {
+            (state, heard) = (newer, later);
+        }
+        let kept = state.snapshot;
+        if kept.0 >= index || self.known_roster().await.index != index {
+            return Err(OverruleError::Overtaken);
+        }
+        let (source, ledger, vote) = best(&heard).ok_or(OverruleError::NoLog)?;
+        let silent = ledger.silent(&heard).into_iter().collect();
+        tracing::warn!(%source, %kept, ?silent, "restarting the catalog on the operator's word");
+        state.skip(index - kept.0);
+        state.panels = Arc::new(panels.recovered_at(index));
+        // Logs rank by their terms, and that of a lost recovery may turn up again. So terms leap as far as the index.
+        let term = (vote.leader_id.term + GAP).max(index);
+        let last = LogId::new(LeaderId { term, node_id: self.me().0 }, index);
+        let checkpoint = Checkpoint::first(last, alone, state);
         self.start_from(checkpoint).await?;
         Ok(Overruled { source, kept, resumed: Snapshot(index), silent })
     }
 
     /// A read would not do, since it needs fewer voters.
     async fn commit_something(&self) {
-        while self.barrier(self.who_leads().await).await.is_none() {
-            sleep(RETRY).await;
+        let directly = async {
+            while self.barrier(self.who_leads().await).await.is_none() {
+                sleep(RETRY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = directly => {}
+            // A proposal finds a way round, if only this peer's link to the leader is broken.
+            _ = self.announce() => {}
         }
     }
 
@@ -122,7 +146,8 @@ impl Node {
         let last = best(heard).ok_or(OverruleError::NoLog)?.1.last;
         let image =
             self.fetch_any(self.by_health(holders(heard, last)), last).await.ok_or(OverruleError::NoLog)?;
-        let marks: Vec<_> = heard.values().flat_map(|it| &it.ledger).map(|ledger| ledger.committed).collect();
+        let ledgers = heard.values().flat_map(|it| &it.ledger);
+        let marks: Vec<_> = ledgers.flat_map(|it| it.mark.into_iter().chain([it.committed])).collect();
         let replayed = self.host.blocking(move || image.committed_state(&marks));
         let mut state = replayed.await.map_err(|_| OverruleError::NoLog)?;
         if let Some(newer) = self.tokens().filter(|tokens| tokens.snapshot > state.snapshot) {

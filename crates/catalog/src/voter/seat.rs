@@ -163,7 +163,7 @@ impl Node {
                 image = orders.recv() => ordered = image,
             }
             voter.end().await;
-            *self.seat.stored.lock() = Some(voter.image().ledger());
+            *self.seat.stored.lock() = Some(voter.ledger());
             self.seat.ready.send_replace(false);
             self.host.memory().exempt(0);
             self.seat.voter.send_replace(None);

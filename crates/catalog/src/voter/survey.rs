@@ -61,6 +61,8 @@ pub(crate) struct Ledger {
     pub last: LogId,
     /// The last entry that it knows to be committed.
     pub committed: LogId,
+    /// Another such entry, which its log may lack. An acknowledgement waits for marks, and not for Raft's own notice.
+    pub mark: Option<LogId>,
     /// The voters by the log's last membership, committed or not: two sets during a change.
     pub voters: Vec<BTreeSet<PeerId>>,
     /// Whether it once went further. It may still be the best, but it counts as a lost disk.
@@ -71,7 +73,7 @@ impl Ledger {
     pub(super) fn new(vote: Vote, last: LogId, committed: LogId, membership: &MembershipOf<Types>) -> Ledger {
         let voters =
             membership.get_joint_config().iter().map(|set| set.iter().copied().map(PeerId).collect());
-        Ledger { vote, last, committed, voters: voters.collect(), damaged: false }
+        Ledger { vote, last, committed, mark: None, voters: voters.collect(), damaged: false }
     }
 }
 
@@ -138,16 +140,15 @@ pub(super) fn surely_best(heard: &Heard) -> Result<(PeerId, &Ledger, Vote), Doub
 }
 
 impl Voter {
-    fn ledger(&self) -> Ledger {
+    pub(super) fn ledger(&self) -> Ledger {
         let (vote, last) = self.log.position();
-        // An acknowledgement waits for marks, and not for Raft's own notice, which an election may have cut off.
-        let committed = self.told.lock().iter().copied().fold(self.log.committed(), LogId::max);
-        Ledger::new(
+        let ledger = Ledger::new(
             vote,
             last,
-            committed,
+            self.log.committed(),
             self.log.last_membership().as_ref().unwrap_or(self.replica.checkpoint().membership.membership()),
-        )
+        );
+        Ledger { mark: *self.told.lock(), ..ledger }
     }
 }
 
