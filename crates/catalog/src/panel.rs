@@ -4,7 +4,7 @@
 //! a quorum has stored, an arbiter of every later quorum remembers, though 4 peers have empty or old disks or run twice. For a
 //! panel names a process for each arbiter, and there are two ways to make a quorum:
 //!
-//! - about half of those very processes, which have forgotten nothing and are in one place each;
+//! - over half of those very processes, which have forgotten nothing and are in one place each;
 //! - a few more of any processes, so many that they share five arbiters with the other quorum.
 //!
 //! Nothing here does I/O: `voter::arbiter` asks and answers.
@@ -45,11 +45,11 @@ fn lot(peer: PeerId) -> u64 {
 
 #[derive(Clone, Copy)]
 pub(crate) enum Quorum {
-    /// Two of these need not meet.
+    /// Two of these meet too, so that voters that run twice cannot serve on both sides of a cut.
     Lease,
     Claim,
-    /// As for a claim, but a panel of under 17 must be able to replace four peers that a blackout took. It then shares only
-    /// three or four arbiters with a lease from named processes (see bug 150 in the journal).
+    /// As for a claim, but a panel of under 16 must be able to replace four peers that a blackout took. It then shares only
+    /// four arbiters with a lease from named processes (see bug 150 in the journal).
     Change,
     /// So many that there would be a lease without any four of them, even after a blackout.
     Reserve,
@@ -58,14 +58,14 @@ pub(crate) enum Quorum {
 impl Quorum {
     /// How many of so many arbiters it takes: of the processes that the panel names, and of any.
     fn sizes(self, arbiters: usize) -> (usize, usize) {
-        let half = arbiters.div_ceil(2);
+        let over_half = arbiters / 2 + 1;
         // With fewer than nine, a lease could not spare four arbiters after a blackout.
-        let most = (arbiters / 2 + 1).max(2 * LOSSES + 1).min(arbiters);
+        let most = over_half.max(2 * LOSSES + 1).min(arbiters);
         let sharing_five_with = |other: usize| (arbiters + LOSSES + 1 - other).min(arbiters);
         match self {
-            Quorum::Lease => (half, sharing_five_with(most)),
-            Quorum::Claim => (most, sharing_five_with(half)),
-            Quorum::Change => (most, sharing_five_with(half.max(most.min(2 * LOSSES + 1)))),
+            Quorum::Lease => (over_half, sharing_five_with(most)),
+            Quorum::Claim => (most, sharing_five_with(over_half)),
+            Quorum::Change => (most, sharing_five_with(most)),
             Quorum::Reserve => (sharing_five_with(most) + LOSSES, sharing_five_with(most) + LOSSES),
         }
     }
@@ -174,14 +174,14 @@ mod tests {
             };
             let [lease, claim, change] = sizes(arbiters);
             assert!(meet(claim, lease) && meet(claim, claim) && meet(claim, change));
-            assert!(meet(change, lease) || arbiters < 17);
+            assert!(meet(change, lease) && meet(lease, lease) || arbiters < 16);
             assert!(lease.1.max(change.1) + LOSSES <= arbiters);
             assert!(
                 lease.0 <= claim.0 && lease.1 <= claim.1,
                 "whoever took a claim can give the new voters a lease"
             );
         }
-        assert_eq!([14, 24].map(sizes), [[(7, 10), (9, 12), (9, 10)], [(12, 16), (13, 17), (13, 17)]]);
+        assert_eq!([14, 24].map(sizes), [[(8, 10), (9, 11), (9, 10)], [(13, 16); 3]]);
     }
 
     #[test]
@@ -194,7 +194,7 @@ mod tests {
         let changing = Panels::first(panel(0..24)).changing_to(panel(10..24));
         let suffice = |(ids, process)| changing.have_quorum(Quorum::Change, &ayes(ids, process));
         assert_eq!([(0..18, 1), (12..24, 1), (11..24, 1)].map(suffice), [false, false, true]);
-        assert_eq!([(8..24, 2), (7..24, 2)].map(suffice), [false, true]);
+        assert_eq!([(9..24, 2), (8..24, 2)].map(suffice), [false, true]);
         assert!(changing.changed().unwrap().have_quorum(Quorum::Change, &ayes(15..24, 1)));
     }
 }
