@@ -107,3 +107,4 @@ def test_while_the_catalog_is_down_only_a_valid_administrator_can_recover(start_
     recover(emptied, heir)
     assert eventually(lambda: cluster.rows("SELECT count(*) FROM t", peer=emptied), "an answer") == [[1]]
     assert refused(cluster.ask, "SELECT 1", peer=emptied, token=root).code == "unauthorized"
+    cluster.await_whole()

@@ -116,11 +116,14 @@ impl Cluster {
         let schema = Box::new(Schema::new(columns.to_vec(), None, Vec::new()).unwrap());
         let (peer, command) = (cluster.peer(0), Command::CreateTable { name: "t".into(), schema });
         // On a busy machine elections may outlast a proposal, which is then in doubt.
+        let attempts = AtomicU32::new(0);
         let decided = async || {
+            attempts.fetch_add(1, Relaxed);
             Some(peer.propose(command.clone()).await).filter(|it| *it != Err(CatalogError::NoQuorum))
         };
         let (snapshot, outcome) = eventually(decided).await.unwrap();
-        assert!(matches!(outcome, Outcome::Table(_) | Outcome::Refused(Refusal::TableExists)), "{outcome:?}");
+        let made_before = attempts.into_inner() > 1 && outcome == Outcome::Refused(Refusal::TableExists);
+        assert!(made_before || matches!(outcome, Outcome::Table(_)), "{outcome:?}");
         let view = async || peer.run(|it| async move { it.view_at(snapshot, None).await }).await.ok();
         cluster.table = eventually(view).await.table("t").unwrap().id;
         cluster.robust().await;
