@@ -18,10 +18,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use hyper::Method;
+use rand::seq::SliceRandom;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 pub use race::Attempts;
 use race::Race;
@@ -32,6 +35,11 @@ use transport::{Request, Transport};
 pub use trust::Trust;
 
 const SQL: &str = "/v1/sql";
+const PING: &str = "/v1/ping";
+/// If so many peers do not answer, the request itself shows why.
+const MOST_PINGS: usize = 32;
+/// When all have been pinged and none has answered, they may only be slow, and get so many more silences.
+const LAST_TURNS: usize = 5;
 
 /// One append, named so that sending it twice stores it once.
 pub struct Batch<'a> {
@@ -97,12 +105,30 @@ impl Client {
 
     /// For what needs no body, and may be done twice.
     pub async fn post(&self, path: &str) -> Result<Value, Failure> {
-        self.send(&Request { method: Method::POST, ..Request::get(path) }).await.0
+        self.awake().await.send(&Request { method: Method::POST, ..Request::get(path) }).await.0
     }
 
-    /// For what must not be done twice: it is sent once, to the first peer that takes a connection.
+    /// For what must not be done twice: it is sent once, to a peer that has just answered.
     pub async fn post_once(&self, path: &str, body: &Value) -> Result<Value, Failure> {
-        self.once().send(&Request::post(path, body)).await.0
+        self.awake().await.once().send(&Request::post(path, body)).await.0
+    }
+
+    /// A client that begins at the first peer to answer a ping, if any does. A ping needs no token, no catalog and no
+    /// memory. It costs nothing either, so each silent peer is waited for no longer than the one before.
+    async fn awake(&self) -> Client {
+        let mut others = Vec::from_iter((0..self.peers()).filter(|&peer| peer != self.home));
+        others.shuffle(&mut rand::rng());
+        let ping = async |peer| (peer, self.transport.send(peer, &Request::get(PING)).await);
+        let mut pings = FuturesUnordered::new();
+        let turns = [self.home].into_iter().chain(others).take(MOST_PINGS).map(Some);
+        for peer in turns.chain([None; LAST_TURNS]) {
+            pings.extend(peer.map(ping));
+            let heard = timeout(self.policy.silence, pings.next()).await;
+            if let Ok(Some((peer, Ok(_) | Err(Failure::Refused { .. })))) = heard {
+                return self.at(peer);
+            }
+        }
+        self.clone()
     }
 
     fn once(&self) -> Client {
@@ -164,7 +190,7 @@ impl Client {
 
     async fn send<T: DeserializeOwned>(&self, request: &Request) -> (Result<T, Failure>, Attempts) {
         let mut race = Race::new(self, request);
-        let reply = tokio::time::timeout(self.policy.limit, race.run()).await;
+        let reply = timeout(self.policy.limit, race.run()).await;
         let body = reply.unwrap_or(Err(Failure::TimedOut(self.policy.limit)));
         let parse = |body: Bytes| serde_json::from_slice(&body).map_err(|e| Failure::Garbled(e.to_string()));
         (body.and_then(parse), race.attempts)

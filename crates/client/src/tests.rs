@@ -87,6 +87,18 @@ async fn what_may_be_sent_only_once_passes_over_dead_peers_and_no_others() {
     assert!(post(vec![peer(Some(OVERLOADED)).await, peer(Some(ANSWER)).await]).await.is_err());
 }
 
+/// Waits that grow fivefold, as a query's do, would pass the limit at the third.
+#[tokio::test]
+async fn a_command_passes_over_any_number_of_frozen_peers() {
+    let mut addresses = futures::future::join_all([None; 8].map(peer)).await;
+    addresses.push(peer(Some(ANSWER)).await);
+    let policy =
+        Policy { silence: Duration::from_secs(1), limit: Duration::from_secs(20), ..Policy::RELAXED };
+    let (client, body) = (Client::new(addresses, "token").with(policy), json!({}));
+    let (twice, once) = tokio::join!(client.post("/"), client.post_once("/", &body));
+    assert!(twice.is_ok() && once.is_ok(), "{twice:?}, {once:?}");
+}
+
 #[tokio::test]
 async fn once_the_reserve_is_spent_an_overloaded_cluster_gets_a_tenth_more_attempts() {
     let addresses = vec![peer(Some(OVERLOADED)).await, peer(Some(OVERLOADED)).await];

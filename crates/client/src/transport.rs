@@ -17,8 +17,8 @@ use serde_json::Value;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::Failure;
 use crate::trust::{Trust, tls_config};
+use crate::{Failure, PING};
 
 const LARGEST_REPLY: usize = 1 << 30;
 /// To all peers together.
@@ -171,7 +171,7 @@ impl Transport {
         let transport = self.clone();
         tokio::spawn(async move {
             // Any reply is a sign of life, even a 404, and `send` has noted it.
-            let ping = Request::get("/v1/ping");
+            let ping = Request::get(PING);
             let _ = timeout(PING_LIMIT, transport.send_through(&transport.ping_pool, peer, &ping)).await;
             transport.peers[peer].pinging.store(false, Ordering::Relaxed);
         });
