@@ -18,4 +18,5 @@ covers the files that were there.
 `test_peer_files.py::test_no_other_user_can_enter_a_peers_directory`.
 
 **Attacked.** Seven rollups were made to fail on a stored value with escape sequences. With a cast to `DATE`, the value still reached status, the map and the logs: "the spelling ... is not
-supported" is another kind of error, and only one kind was stripped. Now both are, and the kinds that may pass are listed one by one. The test has that case. No escape reached the commands' output.
+supported" is another kind of error, and only one kind was stripped. Now both are, and the kinds that may pass are listed one by one. The test has that case.
+That also hid a rollup's own limits, such as too many buckets, as `test_hostile_appends.py` showed. They are now a kind of their own. No escape reached the commands' output.

@@ -39,6 +39,9 @@ pub enum Error {
         "the joined columns are too large to send to the peers: aggregate the log by its join keys, and join the result"
     )]
     JoinTooLarge,
+    /// A limit of rollups, in words that quote no value.
+    #[error("{0} is not supported")]
+    UnfitRollup(String),
 }
 
 impl Error {
@@ -63,7 +66,8 @@ impl Error {
             | Self::Aborted
             | Self::ManyRows
             | Self::TooManyDigits
-            | Self::JoinTooLarge => self.to_string(),
+            | Self::JoinTooLarge
+            | Self::UnfitRollup(_) => self.to_string(),
         }
     }
 

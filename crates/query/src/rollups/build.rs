@@ -121,7 +121,7 @@ impl Chain<'_> {
             rollup::Error::TooLong if are_several => Failure::Data(aggregate::Error::TooLarge),
             // These quote no value, so status may show them.
             rollup::Error::TooLong | rollup::Error::TooWide => {
-                Failure::Data(aggregate::Error::Unsupported(error.to_string()))
+                Failure::Data(aggregate::Error::UnfitRollup(error.to_string()))
             }
             _ => Failure::Data(aggregate::Error::Invalid(error.to_string())),
         };
