@@ -77,6 +77,7 @@ impl Node {
         self.serve(Node::answer_barrier);
         self.serve(Node::answer_arbitrate);
         self.serve(Node::answer_is_leaving);
+        self.serve(Node::answer_has_reserve);
         self.serve(Node::answer_fence);
         self.serve(Node::answer_check);
         self.serve(Node::answer_borrow);
@@ -163,7 +164,7 @@ impl Node {
                 image = orders.recv() => ordered = image,
             }
             voter.end().await;
-            *self.seat.stored.lock() = Some(voter.image().ledger());
+            *self.seat.stored.lock() = Some(voter.ledger());
             self.seat.ready.send_replace(false);
             self.host.memory().exempt(0);
             self.seat.voter.send_replace(None);
