@@ -20,9 +20,11 @@ All of these runs were on one machine of 32 cores, which was busy with other wor
 | f3b1eb3 | 2108 to 2110 | `recover-with-a-twin`, and three that had been changed again | 1 of 5 | 10,387 | 6,431 | 56 |
 | f3b1eb3 | 2111 | `recover-and-newcomers`, for comparison | 0 of 1 | 4,159 | 2,202 | 6 |
 | f62f4ad | 2111, 2112 | the five for bug 22, `stolen-peer`, `strangers` and `invitations`; four of them twice | 8 of 12 | 19,517 | 6,690 | 120 |
+| 7b7752d | 2201 | all, with the audit | 73 of 75 | 76,990 | 47,864 | 857 |
+| 7b7752d | 2202 | the eight that were then made stricter, or added | 7 of 8 | 8,826 | 5,517 | 91 |
 
 Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only on f3b1eb3, in the five scenarios for bug 22, but see bug 202 below.
-Four answers up to seed 1113, five on 2101 and 27 on 2111 could not be judged, since too many appends were in doubt.
+Four answers up to seed 1113, five on 2101, 27 on 2111 and seven on 2201 could not be judged, since too many appends were in doubt.
 
 ## What broke on f3b1eb3
 
@@ -41,6 +43,24 @@ No answer was wrong, and no row lost. In `recover-after-restarts`, `recover-afte
   The load average was about 1,270. It did not come about again: seed 2112 passed, and in one more run and a small test the wait was 4 and 5 s, as on f3b1eb3. A guess is that each step waited for silent arbiters.
 - **`stolen-peer`, 2112.** A peer that runs on while it is cut off still answers the thief, which is what is left of bug 53. Those that restart no longer do. On 2111 the thief's call had the old form, and tested nothing.
 - **`invitations`, 2111.** Under that load all seven attempts at one invitation failed, and the scenario then took it for spent. It was used just once. Now it may work once later, and not twice.
+
+## On 7b7752d
+
+No answer was wrong, and no row lost. The load average was between 130 and 280. Nothing was run again after a failure.
+
+- **`feeders-cut-off`, 2201: [bug 204](bugs/204-expired-rows-called-lost.md), which is new.** Rows that were deleted under a query were called out of reach, with three peers cut off. It was traced, and a test brings it about.
+- **`stolen-peer`, 2201 and 2202: what is left of bug 53.** A running peer that is cut off answers the thief. That breaks promise 64, which allows no delay. On 2202 the thief also asked whom peers know to be revoked, and those that had restarted answered that too.
+
+Reading the documents against the list found two more, each now shown by a test: [bug 205](bugs/205-clocks-stopped-in-a-pause.md), a stale answer that no scenario brings about, and the bound on former views of [bug 21](bugs/21-names-at-old-snapshots.md).
+These are narrower than the list too, and are recorded only as costs or limits:
+
+| promise | what is less | since |
+| --- | --- | --- |
+| 53 | Over half of the peers are not always enough for `recover`. It takes nine, and up to five more than half if they have restarted: 12 of 14, or 17 of 24 | bug 22 |
+| 51 | Voters that return with their disks do not go on while over half of the peers stay away, or after a blackout somewhat fewer. Nor after a `recover` whose client hung up, until it is run again | bug 22 |
+| 58 | Large appends that wait too long for a member with a slow disk get `too_few_peers`, and not `overloaded`, though all 14 are there | bug 196 |
+| 71 | A load can fail with later rows stored, if a retention is lengthened while a row behind its horizon is on its way | bug 125 |
+| 18 | The system tables list the newest tables at any snapshot | always |
 
 ## The other failures
 
@@ -87,6 +107,19 @@ the brief says nothing of `load`. The scenario demands that, and the most that w
 
 **`refusals` is sound, but had dropped a case.** Promise 61 is that a token does no other role's work, not which refusal it gets. But the peer that is asked to revoke itself was no longer tried. It is again:
 either refusal will do, and the peer must go on serving. The scenario also checks now that a refused table and a refused token do not exist.
+
+## The corrections to the scenarios of 2102 to 2111, reviewed
+
+By one who had written neither them nor the code.
+
+- **`bodies` is sound.** It sends the same values and the same four sizes as before.
+- **`privacy` is sound.** The quicker search finds the same values. It now also searches the memory of the other peers right after the appends.
+- **`strangers` was less strict.** The peer's words could be anywhere in its log, and a catalog file that it deleted counted as left alone. Both are mended. Going from 20 peers to 32 had stepped round bug 73, so `strangers-among-few` runs it on 20 again.
+- **`invitations` was less strict.** An invitation could fail on a mended cluster for any reason, and any failure passed for a refusal. Now it must be refused as used within 60 s, after one success at most, and again after the blackout.
+- **`stolen-peer` was less strict.** It had gone from any greeting to one call, which left out the call that peers do answer. It came to the paused peer 6 s after that woke, did not see that the restarted ones listened, and stopped before the network healed.
+  Now the thief makes both calls to all five, from before they start until they have caught up. A bare hello is still not held against a peer that has not heard.
+- **The refused `recover`** in `recover-after-restarts`, `recover-after-rollbacks` and `recover-with-a-twin` is allowed. In each, nine voters still run and can commit, and promise 53 has it refused while there is a majority.
+  But any error, or no reply, passed for that refusal. Now it must say that too few peers answer.
 
 ## What changed in the judge
 
