@@ -3,8 +3,8 @@ import re
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-# The first is a fault of tests themselves, and nobody has brought the second about again.
-WITHOUT_A_TEST = {84, 85}
+# Nobody has brought it about again.
+WITHOUT_A_TEST = {85}
 
 
 def unfixed():

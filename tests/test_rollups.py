@@ -2,6 +2,7 @@
 import json
 import random
 import shutil
+import time
 from datetime import datetime, timedelta
 from pathlib import Path
 
@@ -220,6 +221,30 @@ def test_a_rollup_goes_on_serving_while_dead_members_are_replaced(start_cluster)
     with cluster.while_frozen(14, 15, 16, 17):
         eventually(lambda: "by rollup" in plan(cluster, sql), "ten members with sheets")
         check(cluster, sql, served=None)
+
+
+def test_a_rollup_that_needs_dead_members_is_built_afresh_but_only_after_their_grace(start_cluster):
+    """No peer can take their slots, and one of the ten that are left has lost its sheets."""
+    grace = 15
+    cluster = start_cluster(peers=14, flags=["--stripe-rows", 3000, "--grace-seconds", grace])
+    cluster.ask(TABLE.format("bereft"))
+    append(cluster, "bereft", 0)
+    cluster.ask(ROLLUP.format("bereft"))
+    await_rollups(cluster)
+    sheets = [Path(peer["dir"]) / "rollups" for peer in cluster.peers]
+    eventually(lambda: all(any(folder.glob("*")) for folder in sheets), "every member to have its sheets")
+    cluster.await_whole()
+    voters = cluster.status()["catalog"]["voters"]
+    bereft, *others = sorted(range(14), key=lambda peer: f"p{peer}" in voters)
+
+    began = time.monotonic()
+    cluster.kill(bereft, *others[:4])
+    shutil.rmtree(sheets[bereft])
+    cluster.restart(bereft)
+    sql = SERVED[0].format("bereft")
+    eventually(lambda: "by rollup" in plan(cluster, sql), "the ten to serve the rollup")
+    assert time.monotonic() - began > grace
+    check(cluster, sql, served=None)
 
 
 def test_one_group_keeps_a_rollup_for_its_cell_and_hides_no_loss_of_another(start_cluster):

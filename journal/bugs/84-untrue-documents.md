@@ -1,6 +1,6 @@
 # 84. The documents said untrue things, and some tests expected a failure as if it were right
 
-**Partly fixed.**
+**Fixed.**
 
 **How it showed.** A review found 24 statements of the README, ARCHITECTURE.md and docs/ that were untrue. Several tests asserted a loss or a leak.
 
@@ -23,14 +23,9 @@ A promise that is still broken is no longer listed as "not promised". It keeps i
 | `at_once` in `test_memory.py` | none of 16 sorts answered, and no body with a long string | `test_large_sorts_together.py` demands an answer, and `test_memory_of_long_strings.py` has such bodies (bugs 51 and 45) |
 | `test_many_large_queries_at_once` | all 16 queries got `overloaded`, if one by itself was answered | `at_once` demands an answer from every crowd, of queries or of appends |
 | `test_recover.py` | any failure between a recovery and a whole cluster | Two tests ask at once, one of them while seven peers are still dead |
-| The simulation's `settled` | an unreadable stripe among the stranded ones | None may be unreadable. Stripes are still stranded until newcomers join: that is bug 73, which has its own tests |
+| The simulation's `settled` | an unreadable stripe among the stranded ones, and a pending rollup beside them | None may be unreadable, and no rollup pending ([bug 188](188-rollup-waits-for-dead-members.md)). Stripes are still stranded until newcomers join: that is bug 73, which has its own tests |
 | Two checks of health in `crates/net/tests/calls.rs` | a wrong health, if it passed within a minute | They are exact again, on a clock that moves only when the test says so. The third was so already. On a real clock a busy machine does make a peer late |
 | `busy_peers_are_waited_for...` in `crates/flow/src/hedge.rs` | any four peers | It names them, and their order |
-
-**Left as they are:**
-
-- The simulation's `settled` accepts pending rollups beside stranded stripes, until newcomers have joined. Without that, one seed of 1,644 failed: three peers were dead, and members that kept asking for the
-  rollup's sheets seem to have found fewer than ten. A chain starts afresh only if five members say that they lack them (`Chain::read`). Counting those that are marked down too might mend it, and was not tried. Answers are not affected.
 
 **What it costs.** Nothing.
 

@@ -22,6 +22,7 @@ mod upkeep;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use catalog::{Catalog, View};
 use host::Host;
@@ -85,7 +86,8 @@ impl Peer {
         let catalog = Catalog::start(catalog, host.clone(), net.clone()).await?;
         let stash_bytes = u64::from(settings.stash_mib) << 20;
         let reader = Reader::start(host.clone(), net.clone(), catalog.clone(), store.clone(), stash_bytes);
-        let engine = Engine::start(host.clone(), net.clone(), catalog.clone(), reader.clone());
+        let grace = Duration::from_millis(settings.grace_ms);
+        let engine = Engine::start(host.clone(), net.clone(), catalog.clone(), reader.clone(), grace);
         let peer = Self(Arc::new(Parts {
             config,
             host,

@@ -29,6 +29,7 @@ mod traffic;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use catalog::Catalog;
 use host::{Cache, Host};
@@ -80,6 +81,8 @@ struct Node {
     partials: Arc<partials::Partials>,
     lookups: Arc<root::Lookups>,
     rollups: rollups::RollupStore,
+    /// For how long a rollup waits for members that are down, if it cannot be read without them.
+    grace: Duration,
     inboxes: member::Inboxes,
     pages: Semaphore,
     crowd: memory::Crowd,
@@ -99,7 +102,7 @@ impl Node {
 }
 
 impl Engine {
-    pub fn start(host: Host, net: Net, catalog: Catalog, reader: Reader) -> Engine {
+    pub fn start(host: Host, net: Net, catalog: Catalog, reader: Reader, grace: Duration) -> Engine {
         let node = Arc::new(Node {
             rollups: rollups::RollupStore::new(host.clone()),
             partials: host.memory().enrol(partials::Partials::default()),
@@ -111,6 +114,7 @@ impl Engine {
             net,
             catalog,
             reader,
+            grace,
             rows_scanned: Arc::default(),
         });
         macro_rules! serve {

@@ -90,8 +90,7 @@ impl World {
         let settled = async || {
             let status = self.status(self.any_running()).await?;
             let peers = status.peers.up == self.running().len() && status.peers.full.is_empty();
-            // A rollup's chain may need the very members that are gone.
-            let idle = status.stripes.moving == 0 && (status.rollups.pending == 0 || excused(&status) > 0);
+            let idle = status.stripes.moving == 0 && status.rollups.pending == 0;
             let stripes =
                 idle && status.stripes.degraded == excused(&status) && status.stripes.unreadable == 0;
             // With too few peers for all the voters it must go on committing, and must not claim to bear four more losses.

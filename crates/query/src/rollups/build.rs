@@ -143,7 +143,7 @@ impl Chain<'_> {
                 let named =
                     builds[1..].iter().filter(|build| build.sheets.iter().any(|sheet| sheet.names > 0));
                 let named: Vec<_> = builds[..1].iter().chain(named).cloned().collect();
-                Some(self.read(Read::all_sheets(self.group.id, &named, Some(NO_TIME))).await?)
+                Some(self.read(Read::all_sheets(self.group.id, &named, Some(NO_TIME)), false).await?)
             }
         };
         let job = Arc::new(definition.job(table));
@@ -243,9 +243,10 @@ impl Chain<'_> {
         })
     }
 
-    /// Rebuilds this member's sheets of a build from ten others'.
-    pub async fn mend(&self, build: &Arc<Build>, slot: Slot) -> Result<(), Failure> {
-        let quorum = self.read(Read::all_sheets(self.group.id, std::slice::from_ref(build), None)).await?;
+    /// Rebuilds this member's sheets of a build from ten others'. It is [`Failure::Missing`] if there are not ten.
+    pub async fn mend(&self, build: &Arc<Build>, slot: Slot, has_waited: bool) -> Result<(), Failure> {
+        let read = Read::all_sheets(self.group.id, std::slice::from_ref(build), None);
+        let quorum = self.read(read, has_waited).await?;
         let count = build.sheets.len();
         let rebuild = move || {
             let sheet = |sheet| {
@@ -258,15 +259,22 @@ impl Chain<'_> {
         self.node.rollups.put(Leaf { build: build.id, slot, sheets }).await
     }
 
-    /// Starts the chain afresh if five members have lost what is asked for.
-    async fn read(&self, read: Read) -> Result<Quorum<Vec<Sheet>>, Failure> {
-        match first_ten(self.node, self.group, &read).await {
-            Ok(quorum) => Ok(quorum),
-            Err(shortfall) if shortfall.lacking > PARITY => {
-                self.start_afresh().await.and(Err(Failure::Unable))
-            }
-            Err(_) => Err(Failure::Unable),
+    /// Starts the chain afresh if five members have lost what is asked for. Those that are down count too, once the
+    /// asker `has_waited` for them, and if enough are left to keep a new chain.
+    async fn read(&self, read: Read, has_waited: bool) -> Result<Quorum<Vec<Sheet>>, Failure> {
+        let shortfall = match first_ten(self.node, self.group, &read).await {
+            Ok(quorum) => return Ok(quorum),
+            Err(shortfall) => shortfall,
+        };
+        let is_gone = |&(peer, slot): &(_, Slot)| {
+            !self.view.is_up(peer) && shortfall.present.iter().all(|(present, _)| *present != slot)
+        };
+        let gone = catalog::seats(&self.group.members).filter(is_gone).count();
+        let given_up = if has_waited && self.view.has_ten_up(self.group) { gone } else { 0 };
+        if shortfall.lacking + given_up > PARITY {
+            self.start_afresh().await?;
         }
+        Err(Failure::Missing(Vec::new()))
     }
 
     /// Has every member that answers keep its sheets. Returns their numbers of lines if ten did.

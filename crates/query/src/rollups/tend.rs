@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use super::build::Chain;
 use crate::Node;
+use crate::error::Failure;
 
 /// The least time between two looks at a catalog that changes with every append.
 const PACE: Duration = Duration::from_millis(100);
@@ -25,6 +26,9 @@ const LONGER: u32 = 4;
 
 /// For each chain at which this peer may get a turn.
 type Stalls = BTreeMap<RollupId, Stall>;
+
+/// For each build that this peer lacks, since when it has not found ten members that have it.
+type Unreadable = BTreeMap<BuildId, Instant>;
 
 /// Stripes have waited behind a chain's `last` build since then.
 #[derive(Clone, Copy)]
@@ -48,10 +52,10 @@ pub(crate) async fn tend(node: Arc<Node>) {
     node.rollups.recover().await;
     let mut views = node.catalog.watch();
     let mut unlisted: BTreeMap<BuildId, Instant> = BTreeMap::new();
-    let mut stalls = Stalls::new();
+    let (mut stalls, mut unreadable) = (Stalls::new(), Unreadable::new());
     loop {
         let view = views.borrow_and_update().clone();
-        let (listed, failed) = work(&node, &view, &mut stalls).await;
+        let (listed, failed) = work(&node, &view, &mut stalls, &mut unreadable).await;
 
         let (now, held) = (Instant::now(), node.rollups.held());
         let strays = held.difference(&listed).filter(|_| view.peer(node.net.me()).is_some());
@@ -68,17 +72,29 @@ pub(crate) async fn tend(node: Arc<Node>) {
 }
 
 /// Returns the builds that this peer should hold, and whether anything must be tried again.
-async fn work(node: &Node, view: &View, stalls: &mut Stalls) -> (BTreeSet<BuildId>, bool) {
+async fn work(
+    node: &Node,
+    view: &View,
+    stalls: &mut Stalls,
+    unreadable: &mut Unreadable,
+) -> (BTreeSet<BuildId>, bool) {
     let (me, held) = (node.net.me(), node.rollups.held());
     let (mut listed, mut failed) = (BTreeSet::new(), false);
-    let earlier = std::mem::take(stalls);
+    let (earlier, was_unreadable) = (std::mem::take(stalls), std::mem::take(unreadable));
     for rollup in view.rollups() {
         let Some(group) = view.keeper(rollup.id) else { continue };
         let Some(slot) = group.slot_of(me) else { continue };
         let chain = Chain { node, view, group, rollup };
         for build in chain.builds() {
             listed.insert(build.id);
-            failed |= !held.contains(&build.id) && chain.mend(build, slot).await.is_err();
+            if !held.contains(&build.id) {
+                let since = was_unreadable.get(&build.id).copied().unwrap_or_else(Instant::now);
+                let mended = chain.mend(build, slot, since.elapsed() >= node.grace).await;
+                if let Err(Failure::Missing(_)) = mended {
+                    unreadable.insert(build.id, since);
+                }
+                failed |= mended.is_err();
+            }
         }
         let has_turn = match place_in_line(&chain) {
             Some(0) => true,
