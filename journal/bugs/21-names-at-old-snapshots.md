@@ -1,6 +1,6 @@
 # 21. Names are bound in the newest catalog, whatever the snapshot
 
-**Fixed.**
+**Partly fixed.**
 
 After `DROP` and `CREATE`, or `CREATE OR REPLACE VIEW`, an old snapshot silently gave another answer. A query that named no snapshot could get no rows, at a snapshot from before the `DROP`.
 `ADD COLUMN` did the same to `*`, `NATURAL JOIN` and bare names.
@@ -23,8 +23,16 @@ The catalog's state and its feed have new fields.
 
 `test_old_snapshots_and_ddl.py`, `test_remade_table_race.py`, `test_repeatable_read_does_not_count_nothing_when_its_table_is_made_anew` and the scenario `remade-tables` show it.
 
+**Left.** That bound is less than promise 18, by which a snapshot is answered while its rows are retained. Ten replacements of one view of 300 KB cost every other view its former texts.
+`test_a_snapshot_keeps_its_view_however_often_another_is_replaced` is expected to fail.
+
 **Attacked.** Twenty statements were asked again at an old snapshot after columns, tables and views had come and gone: stars, natural joins, aliases, unions, CTEs and views over them.
 One answer changed. A table could be called `pg_type`, and once it was dropped the name stood for the system table. A table or a view is now refused such a name
 (`test_no_name_is_taken_that_a_drop_would_give_back_to_a_system_table`). One that has it already is still read.
 
 That fix first kept no old texts, and so refused the old snapshots of a replaced view. `test_each_snapshot_keeps_the_views_that_it_had` shows that they are answered, and the promise check's judge no longer excuses the refusal.
+
+The former views were then attacked. Three clients ran some 2,500 random statements of DDL on views over views, tables and columns, while three asked at 5,000 pairs of a view and a snapshot, again and again.
+No answer changed, and in the runs that dropped no table none turned into a refusal. A `REPEATABLE READ` session kept its views. Past the 2 MiB, old snapshots were refused, whatever had the name by then.
+One hole was found. A view that `recover` gave up had answered at kept snapshots, and a new one of that name then answered there otherwise. A view that is made after a recovery therefore
+reaches back only to that recovery (`test_a_new_view_does_not_answer_for_one_that_was_given_up`).
