@@ -16,3 +16,5 @@ A chain whose home has fewer than ten members up still waits for them, or for pe
 **Cost.** The rollup is built again from all its stripes, though the dead might have come back a little later.
 
 **Tests.** `test_rollups.py::test_a_rollup_that_needs_dead_members_is_built_afresh_but_only_after_their_grace`. The simulation's `settled` now allows no pending rollup.
+No run of 619 waited for one. Nor did any of 450 more in which each cluster of one cell lost three or four peers for good, though 32 of those took the new way. Six of the 32 were run
+without it, and three then failed.
