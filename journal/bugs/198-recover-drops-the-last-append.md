@@ -11,6 +11,10 @@ That run's log shows many elections, but not whether this is what happened in it
 
 A voter now reports its mark too, which is always of a committed entry. Of the seven that took it, two are left after five losses. Marks are in memory, so if those two have restarted as well, the last moment's appends can still be given up, as `recover` warns.
 
-**Cost.** None.
+**Cost.** The reply to a survey has one more field.
 
-**Tests.** `a_recovery_keeps_an_append_whose_leader_was_lost_just_after_acknowledging_it`, in `catalog/tests/faults.rs`.
+**Tests.** `a_recovery_keeps_an_append_whose_leader_was_lost_just_after_acknowledging_it`, in `catalog/tests/faults.rs`, and the unit test in `voter/image.rs`.
+
+**Attacked.** By reading, and with that unit test. A mark comes from a barrier, an applied entry or another mark, so it is never of an uncommitted entry, and the alarm does not read it. But at first it took the place of the voter's own note.
+A mark beyond the end of the best log then matched no entry, and hid a note that did. Both are now reported, and a mark vouches for all earlier entries of its leader.
+[199](199-a-lost-recovery-outranks-later-ones.md) and [200](200-recover-of-a-working-catalog.md) are two more ways in which `recover` dropped what a log had.

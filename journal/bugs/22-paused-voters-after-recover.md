@@ -17,10 +17,10 @@ once a quorum has the first on disk, which an arbiter refuses after a claim. Eve
 **Why it is safe.** Take the newest panels that a claim has met. If the old voters had gone past them, a quorum of them would have stored that before it took the claim, and the claim would have met newer ones.
 A voter that lags is sent forward in the same way. So every lease is asked of a panel that took the claim, and needs only that two quorums share an arbiter that remembers.
 
-For that, a panel names the process that each arbiter runs, and the leader keeps that up to date. A process forgets nothing and is in one place, so among the named ones half are enough for a lease and over half
-for a claim, as before. A quorum that counts any other process is larger, so that it shares five arbiters with the other side's: on 24 peers it is 16 for a lease and 17 for a claim. Four bad disks or twins leave one.
+For that, a panel names the process that each arbiter runs, and the leader keeps that up to date. A process forgets nothing and is in one place, so among the named ones over half are enough, for a lease and
+for a claim. A quorum that counts any other process is larger, so that it shares five arbiters with the other side's: on 24 peers it is 16. Four bad disks or twins leave one.
 A claim takes nine at least, or a lease could not spare four after a blackout. A change takes as many as a claim, but never more than all but four, or the dead could not be replaced.
-Under 17 arbiters it can therefore miss seven lagging voters, if three or four peers run on both sides. Those voters are then stale without any recovery, which is [bug 150](150-voters-on-both-sides-of-a-cut.md).
+Under 16 arbiters it can therefore miss seven lagging voters, if four peers run on both sides. Those voters are then stale without any recovery, which is [bug 150](150-voters-on-both-sides-of-a-cut.md).
 
 **The limit.** It is four arbiters that have forgotten a claim or a change of the panel, or run twice. One that is still on the panel counts only until the leader has told it again, which takes seconds.
 No design can bear five. Four of 14 peers may stay out after a blackout, so ten must be able to serve. A recovery is for five voters that are gone, so nine must be able to recover. The two sets may share just five.
@@ -28,7 +28,7 @@ If those go back to their earlier disks, the ten have exactly what they would ha
 four of them may be second processes of peers on the other side.
 And no lease can notice a pause that stops every clock, as some hypervisors do. Only asking the arbiters for every single read would.
 
-**Cost.** If over half of the peers go out at once, every request gets `no_quorum` until enough are back, even with all voters alive. Nor can those peers be marked down, drained or removed meanwhile.
+**Cost.** If half of the peers go out at once, every request gets `no_quorum` until enough are back, even with all voters alive. Nor can those peers be marked down, drained or removed meanwhile.
 After a blackout it takes up to five more than half, and so does a recovery: [operating.md](../../docs/operating.md#when-the-catalog-has-lost-its-quorum) has the table. `recover` takes 5 to 7 s longer.
 The leader makes a small call to each arbiter once a second, and each voter one to the leader. When an arbiter comes, goes or restarts, there are two commits, and each arbiter syncs a small file twice.
 `drain` waits for that, about half a second. The messages, the catalog's state and the file `catalog/panels` are new.
@@ -36,4 +36,10 @@ The leader makes a small call to each arbiter once a second, and each voter one 
 **Tests.** The first eight in `test_after_recover.py`: voters that are paused, paused and then alone, cut off alive, ahead of the recovered log, and joined by new peers; four peers that forget the recovery, four that
 run on both sides, and a claim that cannot be stored. The unit tests in `panel.rs` check the quorums for every size, and the one in `lease.rs` a machine that sleeps.
 
-**Attacked.** The present form has not been, beyond those tests. If its client hangs up during the wait, a recovery ends with the old catalog stopped and no new one. Running it again works.
+**Attacked.** The argument was read against the code, and no way was found for two claims, or a claim and a later lease, to miss each other. What comes before and after the claim had three holes, and a fourth is mended here:
+[199](199-a-lost-recovery-outranks-later-ones.md), [200](200-recover-of-a-working-catalog.md) and the rest of [198](198-recover-drops-the-last-append.md). A leader that was paused while it spread a mark follows the new roster when it wakes,
+and the new voters took that mark. Only leaving its seat in time kept it from acknowledging a lost entry. They now refuse the mark of a snapshot that was given up
+(`the_new_voters_help_to_acknowledge_no_entry_that_was_given_up` in `catalog/tests/faults.rs` sends one; the race itself was not brought about).
+These were run and did no harm: 13 recoveries spread over 10 s, of which one succeeded; a recovery as soon as an arbiter had stored a change of the panel, on 24 peers, with two arbiters emptied afterwards;
+and a blackout of 15 peers with every `catalog/panels` damaged, followed by a recovery. Nothing was run with over 127 peers.
+If its client hangs up during the wait, a recovery ends with the old catalog stopped and no new one. Running it again works.
