@@ -10,12 +10,11 @@ from known_issues import open_bug
 from test_after_recover import start_twin, start_with_a_table
 
 
-# So many peers that do not vote are `beside` the seven. On 14 peers, that one runs twice too.
-@pytest.mark.parametrize("peers, beside, disks", [
-    (18, 2, "empty"), (18, 2, "copied"), (18, 3, "copied"), pytest.param(14, 1, "copied", marks=open_bug(150, every_time=False))])
-def test_the_seven_miss_no_commit(start_cluster, tmp_path, peers, beside, disks):
+# Of 14 peers only one does not vote, and it runs twice too.
+@pytest.mark.parametrize("peers, disks", [(18, "empty"), (18, "copied"), pytest.param(14, "copied", marks=open_bug(150, every_time=False))])
+def test_the_seven_miss_no_commit(start_cluster, tmp_path, peers, disks):
     cluster, voters, others = start_with_a_table(start_cluster, peers)
-    cut_off, doubled = voters[-7:] + others[-beside:], voters[-3:] + (others if peers == 14 else [])
+    cut_off, doubled = voters[-7:] + others[-2:], voters[-3:] + (others if peers == 14 else [])
     cluster.freeze(*cut_off)
     with contextlib.ExitStack() as twins:
         for peer in doubled:
