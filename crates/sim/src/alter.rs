@@ -56,7 +56,10 @@ impl World {
         let no_stripes = async || self.status(self.any_running()).await.filter(|it| it.stripes.total == 0);
         self.eventually("the catalog has no stripes", no_stripes).await?;
         self.answer(self.any_running(), Question::CENSUS, None).await?;
-        let has_data = |peer| self.site(peer).disk.sizes().keys().any(|name| is_data(name));
+        let has_data = |peer| {
+            let file = self.site(peer).disk.sizes().into_keys().find(|name| is_data(name));
+            file.inspect(|file| tracing::debug!(%peer, file, "still on disk")).is_some()
+        };
         let no_files = async || (!self.running().into_iter().any(has_data)).then_some(());
         self.eventually("no disk has a fragment or a rollup", no_files).await
     }

@@ -1,6 +1,6 @@
 //! What the store holds, in memory. No I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use layout::{AppendId, Entry, Slot, SlotSet, StripeId};
@@ -45,6 +45,8 @@ impl Held {
 pub struct Index {
     pub staged: BTreeMap<AppendId, Arc<Record>>,
     pub stripes: BTreeMap<StripeId, Held>,
+    /// Those that have been entered in `stripes` since upkeep last asked.
+    pub newcomers: BTreeSet<StripeId>,
     pub damaged: watch::Sender<u64>,
     /// Whether the log may hold records that have died since it was last tidied.
     pub untidy: bool,
@@ -102,6 +104,7 @@ impl Index {
         if !self.stripes.contains_key(&stripe) {
             let open = Open::new(stripe, self.staged.get(&append)?.slot, self.next_generation());
             self.stripes.insert(stripe, Held::Open(Arc::new(open)));
+            self.newcomers.insert(stripe);
         }
         self.stripes[&stripe].pieces().cloned()
     }
@@ -110,7 +113,10 @@ impl Index {
     pub fn set(&mut self, stripe: StripeId, held: Option<Held>) -> Option<Generation> {
         self.note_deaths();
         let before = match held {
-            Some(held) => self.stripes.insert(stripe, held),
+            Some(held) => {
+                self.newcomers.insert(stripe);
+                self.stripes.insert(stripe, held)
+            }
             None => self.stripes.remove(&stripe),
         };
         before?.generation()

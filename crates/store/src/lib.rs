@@ -22,7 +22,7 @@ mod staging;
 mod verify;
 mod whole;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -215,6 +215,11 @@ impl Store {
     /// Every stripe of which something is here, damaged or not.
     pub fn stripes(&self) -> Vec<StripeId> {
         self.0.index.lock().stripes.keys().copied().collect()
+    }
+
+    /// The stripes of which something has come since this was last asked, whoever brought it.
+    pub fn take_newcomers(&self) -> BTreeSet<StripeId> {
+        std::mem::take(&mut self.0.index.lock().newcomers)
     }
 
     pub fn has_any_of(&self, stripe: StripeId) -> bool {

@@ -82,6 +82,7 @@ impl Member {
                 () = sleep_until(tick) => {
                     tick = self.peer.0.host.next_tick();
                     self.follow();
+                    self.review_newcomers();
                     let commands = abandoned.sweep(&store, &self.view, Instant::now());
                     if tidying.is_empty() {
                         let can_tell = is_settled && !self.view.lists_elsewhere(self.peer.id());
@@ -145,6 +146,13 @@ impl Member {
         self.view.stripes_changed_since(&earlier).into_iter().for_each(|stripe| self.review(stripe));
         if earlier.snapshot().0 == 0 || earlier.cell() != self.view.cell() {
             self.review_store();
+        }
+    }
+
+    /// A reader may join pieces, or another peer hand a fragment over, just as the stripe goes. No later view speaks of it.
+    fn review_newcomers(&mut self) {
+        if self.view.snapshot().0 > 0 {
+            self.peer.0.store.take_newcomers().into_iter().for_each(|stripe| self.review(stripe));
         }
     }
 

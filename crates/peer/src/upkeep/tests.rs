@@ -24,11 +24,36 @@ async fn a_view_that_is_older_than_a_stripe_discards_no_fragment_of_it() {
     // As if the slot had moved away from the outsider.
     let has_held = Command::HasHeld { stripe: stripe.id, peer: outsider.id(), slot: whole.slot };
     assert!(outsider.propose_all(vec![has_held]).await);
-    // Its own upkeep passes over the stripe meanwhile, and does not look again while nothing changes.
+    // Its own upkeep passes over the stripe meanwhile. When it finds the fragment, it lets that linger.
     tokio::time::sleep(Duration::from_millis(200)).await;
     outsider.0.store.install(whole).await.unwrap();
     outsider.clone().perform(old, stripe.id, Chore::Discard).await.unwrap();
     assert!(outsider.0.store.has_any_of(stripe.id));
+}
+
+#[tokio::test]
+async fn a_fragment_that_is_installed_after_its_stripe_has_gone_is_deleted() {
+    let cluster = Cluster::start(15).await;
+    cluster.append(0, 1, 30).await.unwrap();
+    let view = cluster.peers[0].fresh_view().await.unwrap();
+    let stripe = view.all_stripes().next().unwrap();
+    let holder = &cluster.peers[view.group(stripe.group).unwrap().members[0].0 as usize];
+    let whole = holder.0.reader.fragment(&view, &stripe.name()).unwrap().whole().unwrap();
+    let is_deleted = async || {
+        let gone = async {
+            while holder.0.store.has_any_of(stripe.id) {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(30), gone).await.is_ok()
+    };
+
+    assert!(holder.propose_all(vec![Command::DropTable { table: stripe.table, cascade: false }]).await);
+    assert!(is_deleted().await);
+    // Until that chore is over, upkeep would look at the stripe again anyway.
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    holder.0.store.install(whole).await.unwrap();
+    assert!(is_deleted().await);
 }
 
 /// Otherwise a part of its log that it cannot read would stay, and with it whatever must be erased before that fragment comes.
