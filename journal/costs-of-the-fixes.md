@@ -2,7 +2,7 @@
 
 A fix was kept whatever it cost. This table gathers the costs from [the bugs' files](bugs/README.md), and leaves out those that nobody would notice.
 
-Under *formats*, "wire" means the messages between peers, whose version went from 23 to 24, and "catalog" the catalog's files, which went from 16 to 17. So peers from before the
+Under *formats*, "wire" means the messages between peers, whose version went from 23 to 25, and "catalog" the catalog's files, which went from 16 to 18. So peers from before the
 fixes cannot talk to later ones, and **a cluster's older catalog is not read.** Old fragments stay readable.
 
 | bugs | the fix | availability and waits | new limits | formats |
@@ -57,14 +57,16 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [155](bugs/155-catalog-grows-on-full-disks.md) | Appends that store no row do not grow the catalog on full disks | While a voter is full, an empty append under a new name may get `too_few_peers` | | wire, catalog |
 | [170](bugs/170-column-called-user.md), [171](bugs/171-parameter-with-two-types.md) | Columns and parameters keep their meaning | A statement that repeats a parameter without a type is bound twice | A column called `localtime`, `current_user` or the like needs quotes | |
 | [171](bugs/171-parameter-with-two-types.md), [175](bugs/175-escapes.md), [176](bugs/176-numbers-in-quotes.md) | Strings and parameters are read as PostgreSQL reads them | One more pass over each statement | A parameter that is an instant is described as `TIMESTAMPTZ`. A sum is truncated by a whole divisor in quotes too | |
+| [188](bugs/188-rollup-waits-for-dead-members.md) | A rollup does not wait for dead members for good | After their grace it is built again from all its stripes | | |
 | [195](bugs/195-long-strings-on-their-way.md) | Fetched columns ask for room at both ends | Stripes of long strings are rebuilt one at a time, which took three times as long. A member without room may make a large rebuild `overloaded` | | |
 | [196](bugs/196-pieces-pile-up.md) | A large piece waits for its turn | One more round trip from 512 KiB on. A disk with very slow syncs takes fewer large appends, since fewer share a sync: a quarter as many with syncs of 1 s | 16 MiB of large pieces at a member at a time | wire |
 | [197](bugs/197-answer-after-the-timeout.md) | The timeout covers writing out the answer | A long answer that is computed just in time gets `timeout` | | |
 | [198](bugs/198-recover-drops-the-last-append.md), [200](bugs/200-recover-of-a-working-catalog.md) | `recover` counts marks, and looks at the logs again after its wait | It copies the catalog a third time, and waits up to 2 s more for silent peers | | wire |
+| [202](bugs/202-snapshot-of-a-statement.md) | A second delivery is told the snapshot of the first | | | catalog |
 
 ## Timings
 
-The code from before the fixes and the code with nearly all of them ran in turn, three times each, on a quiet machine of 32 cores:
+The code from before the fixes and 3c25019, which has nearly all of them, ran in turn, three times each, on a quiet machine of 32 cores:
 
     shardcount bench --rows 3M --duration 20 --rate 60000 --append-rate 40k --seed 1 --rough --outage 8
 
@@ -72,10 +74,12 @@ That is 28 peers, one of them slow and one dead, and 333 queries a run. Each fig
 
 | | before | after |
 | --- | --- | --- |
-| a query's median wait | 14.8 ms (14.8 to 15.1) | 16.0 ms (16.0 to 16.6) |
-| its 90th percentile | 28.1 ms (27.7 to 29.3) | 30.1 ms (30.0 to 31.6) |
-| its 99th percentile | 69.8 ms (68.2 to 75.7) | 76.1 ms (76.0 to 76.4) |
-| an append's mean wait, by 5 s | 42 ms | 42 to 46 ms |
-| processor time of the whole run | 223 s (215 to 224) | 244 s (235 to 252) |
+| a query's median wait | 14.4 ms (14.1 to 14.4) | 16.5 ms (16.4 to 16.7) |
+| its 90th percentile | 27.0 ms (26.3 to 27.4) | 30.5 ms (29.2 to 31.8) |
+| its 99th percentile | 72.7 ms (71.7 to 73.2) | 74.3 ms (73.7 to 78.7) |
+| a heavy query's median wait | 25.1 ms (24.9 to 26.7) | 28.4 ms (28.3 to 28.5) |
+| an acknowledgement's median wait | 39.9 ms (39.8 to 39.9) | 40.1 ms (40.0 to 40.1) |
+| its 99th percentile | 156 ms (154 to 173) | 157 ms (156 to 158) |
+| processor time of the whole run | 209 s (207 to 215) | 228 s (227 to 232) |
 
-So the fixes cost about 8% in waits and 9% in processor time. The run is small and short: it says nothing of heavy queries, which bug 83's fix slows most, nor of 1,000 peers.
+So the fixes cost about 15% in a query's usual wait, and 9% in processor time. The run is small and short: it says nothing of large tables, whose queries bug 83's fix slows most, nor of 1,000 peers.

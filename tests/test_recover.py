@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cluster import PATIENCE, eventually, refused
+from known_issues import open_bug
 
 
 def operate(cluster, *words):
@@ -40,6 +41,17 @@ def test_only_an_operator_can_give_up_a_lost_majority(start_cluster):
     cluster.await_whole()
     cluster.deliver("t", "a,b\n1,2\n")
     assert cluster.rows("SELECT count(*) FROM t") == [[1401]]
+
+
+@open_bug(206)
+def test_over_half_of_the_peers_are_enough(start_cluster):
+    cluster = start_cluster()
+    cluster.await_whole()
+    lost = [int(voter[1:]) for voter in cluster.status()["catalog"]["voters"][:6]]
+    cluster.kill(*lost)
+    survivor = cluster.peers[next(peer for peer in range(14) if peer not in lost)]["http"]
+    recovery = operate(cluster, "recover", "--accept-loss", "--peer", survivor)
+    assert recovery.returncode == 0, recovery.stderr
 
 
 def lose_five_voters(cluster):

@@ -8,7 +8,8 @@ import select
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import PATIENCE, eventually
+from cluster import PATIENCE, Refused, eventually
+from known_issues import open_bug
 from test_memory import at_once, within_the_limit
 
 COLUMNS = "a INT, b INT, s VARCHAR, FAMILY fa (a), FAMILY fb (b), FAMILY texts (s)"
@@ -52,6 +53,27 @@ def test_large_pieces_from_many_writers_do_not_pile_up_at_a_slow_member(start_cl
     assert [append.result()["rows"] for append in appends] == [2 * ROWS] * 13
     print("peak:", peak / 2**20)
     assert peak <= metric("memory_budget_bytes")
+
+
+@open_bug(207, every_time=False)
+def test_large_pieces_that_wait_for_slow_disks_are_not_called_too_few_peers(start_cluster):
+    cluster, body = start_cluster(flags=["--drag"]), long_strings(300)
+    cluster.ask(f"CREATE TABLE t ({COLUMNS})")
+    cluster.await_whole()
+
+    def outcome(writer):
+        try:
+            return cluster.append("t", body, peer=writer % 14)["rows"]
+        except Refused as error:
+            return error.code
+
+    for member in range(4):
+        cluster.drag(member, sync_ms=2000)
+    with ThreadPoolExecutor(52) as pool:
+        outcomes = set(pool.map(outcome, range(52)))
+    for member in range(4):
+        cluster.drag(member)
+    assert outcomes <= {300, "overloaded"}
 
 
 def test_the_timeout_covers_writing_out_the_answer(start_cluster):

@@ -7,7 +7,7 @@
 **The cause.** When a check failed, the failure was at times written down as a limit, and the check was changed to expect it. And figures outlived the code that they were measured on.
 
 **The fix.** Most of the statements were promises, and became true as their bugs were fixed. The rest were corrected: the disk that logs take, what a peer's file holds, that crowded
-stripes mend themselves, the precision of a stored time, what the tests need, invariant 2, and how far the project is from its scale. Figures from earlier code say so, the demo's transcript among them.
+stripes mend themselves, the precision of a stored time, what the tests need, invariant 2, and how far the project is from its scale. Figures from earlier code say so.
 A promise that is still broken is no longer listed as "not promised". It keeps its words, and the bug is among the README's known issues.
 
 **The old tests.**

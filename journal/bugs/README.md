@@ -28,8 +28,8 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [18](18-dir-overwritten.md) | `dev` and `host` overwrote an edited `dir` | Fixed |
 | [19](19-unsynced-copy.md) | A record whose sync failed could displace its synced copy | Fixed |
 | [20](20-late-append-between-rounds.md) | A late append between two rounds drops a measure from a top-k | Fixed |
-| [21](21-names-at-old-snapshots.md) | Names are bound in the newest catalog, whatever the snapshot | Fixed |
-| [22](22-paused-voters-after-recover.md) | After `recover`, voters that were only paused answer from the old catalog | **Partly fixed** |
+| [21](21-names-at-old-snapshots.md) | Names are bound in the newest catalog, whatever the snapshot | **Partly fixed** |
+| [22](22-paused-voters-after-recover.md) | After `recover`, voters that were only paused answer from the old catalog | Fixed |
 | [23](23-column-numbers-reused.md) | After `recover`, a new column has the data or the type of one that was given up | Fixed |
 | [24](24-query-outlasts-recover.md) | A query that outlasts `recover` answers from both catalogs | Fixed |
 | [25](25-values-stored-changed.md) | Parquet and Arrow values were stored changed | Fixed |
@@ -91,13 +91,38 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [81](81-unfinished-fragment.md) | A half-written fragment outlived its table | Fixed |
 | [82](82-query-statistics.md) | `network_bytes` leaves out up to a half, and `rows_by_route` counts hedged rows twice | **Partly fixed** |
 | [83](83-fetching-ahead.md) | Fetching ahead moves raw values that no query needs | Fixed |
-| [84](84-untrue-documents.md) | The documents said untrue things, and some tests expected a failure as if it were right | **Partly fixed** |
-| [85](85-seen-and-never-traced.md) | Failures under heavy load that were seen and never traced | **Open** |
+| [84](84-untrue-documents.md) | The documents said untrue things, and some tests expected a failure as if it were right | Fixed |
+| [85](85-seen-and-never-traced.md) | Failures under heavy load that were seen and never traced | **Partly fixed** |
 | [92](92-discard-without-hand-over.md) | A moved fragment could be discarded without being handed over | Fixed |
 | [98](98-words-taken-for-something-else.md) | A unit after `::INTERVAL`, and the pattern of `substring`, are taken for something else | Fixed |
 | [107](107-window-in-itself.md) | A window that names itself ends the peer | Fixed |
 | [108](108-union-of-sorted-rows.md) | A union of rows sorted by many columns fills its root | Fixed |
-| [120](120-too-large-for-its-root.md) | A query that can never fit its root is told `overloaded` | **Partly fixed** |
+| [120](120-too-large-for-its-root.md) | A query that can never fit its root is told `overloaded` | Fixed |
 | [125](125-loads-and-old-horizons.md) | `shardcount load` does not see that a row is behind an old horizon | Fixed |
 | [140](140-hangup-under-nohup.md) | Under `nohup`, a hangup stopped all of a machine's peers | Fixed |
 | [147](147-relay-from-outside-the-group.md) | A relay from outside the group can be given a step of a task that is done apart | Fixed |
+| [150](150-voters-on-both-sides-of-a-cut.md) | Seven voters that are cut off miss commits, if three of them also run on the other side | **Partly fixed** |
+| [151](151-robust-with-a-dead-arbiter.md) | Status called the catalog robust while a dead peer was still an arbiter | Fixed |
+| [152](152-fragment-left-behind.md) | A fragment that arrived after its stripe had gone stayed on the disk | Fixed |
+| [155](155-catalog-grows-on-full-disks.md) | Appends that stored no row filled the catalog's part of a full disk | Fixed |
+| [170](170-column-called-user.md) | A column called `user` was read as the session's user | Fixed |
+| [171](171-parameter-with-two-types.md) | A parameter that was written twice had two types | Fixed |
+| [172](172-text-read-as-something-else.md) | More text that was read otherwise than by PostgreSQL | Fixed |
+| [173](173-far-years-on-the-port.md) | The PostgreSQL port wrote far years as ISO 8601 does | Fixed |
+| [174](174-more-documented-statements-refused.md) | More statements that the documents offer were refused | Fixed |
+| [175](175-escapes.md) | Some escapes were read otherwise than by PostgreSQL | Fixed |
+| [176](176-numbers-in-quotes.md) | A number in quotes changed how a mean was rounded, and a sum divided | Fixed |
+| [180](180-revoke-waits-for-a-frozen-peer.md) | `revoke` waited for a frozen peer | Fixed |
+| [188](188-rollup-waits-for-dead-members.md) | A rollup waited for good for members that were dead | Fixed |
+| [195](195-long-strings-on-their-way.md) | One query over many stripes of long strings took peers to 999 MiB | Fixed |
+| [196](196-pieces-pile-up.md) | Large pieces piled up at a member, outside its budget | Fixed |
+| [197](197-answer-after-the-timeout.md) | A starved peer answered long after the timeout, and kept what ended queries had queued | Fixed |
+| [198](198-recover-drops-the-last-append.md) | `recover` gave up an acknowledged append that the voters who were left all had | Fixed |
+| [199](199-a-lost-recovery-outranks-later-ones.md) | The log of a recovery that was lost outranks those of later ones | Fixed |
+| [200](200-recover-of-a-working-catalog.md) | `recover` replaces a catalog that works, and drops what it has just acknowledged | Fixed |
+| [202](202-snapshot-of-a-statement.md) | The reply to DDL can name a later snapshot than the first that has its effect | Fixed |
+| [203](203-unfinished-handshakes.md) | Unfinished TLS handshakes take a peer past its memory | Fixed |
+| [204](204-expired-rows-called-lost.md) | A relay that is cut off has expired rows called lost | Fixed |
+| [205](205-clocks-stopped-in-a-pause.md) | Voters whose clocks stood still during a `recover` answer from the old catalog | **Open** |
+| [206](206-more-than-half.md) | `recover` and the voters need more peers than was promised | **Open** |
+| [207](207-large-appends-and-slow-disks.md) | Large appends that wait for a slow disk get `too_few_peers` | **Open** |
