@@ -56,8 +56,8 @@ These are narrower than the list too, and are recorded only as costs or limits:
 
 | promise | what is less | since |
 | --- | --- | --- |
-| 53 | Over half of the peers are not always enough for `recover`. It takes nine, and up to five more than half if they have restarted: 12 of 14, or 17 of 24 | bug 22 |
-| 51 | Voters that return with their disks do not go on while over half of the peers stay away, or after a blackout somewhat fewer. Nor after a `recover` whose client hung up, until it is run again | bug 22 |
+| 53 | Over half of the peers are not always enough for `recover`. It takes nine, and up to five more than half if they have restarted: 11 of 14, or 16 of 24 | bug 22 |
+| 51 | Voters that return with their disks do not go on while half of the peers or more stay away, or after a blackout somewhat fewer. Nor after a `recover` whose client hung up, until it is run again | bug 22 |
 | 58 | Large appends that wait too long for a member with a slow disk get `too_few_peers`, and not `overloaded`, though all 14 are there | bug 196 |
 | 71 | A load can fail with later rows stored, if a retention is lengthened while a row behind its horizon is on its way | bug 125 |
 | 18 | The system tables list the newest tables at any snapshot | always |
@@ -120,6 +120,22 @@ By one who had written neither them nor the code.
   Now the thief makes both calls to all five, from before they start until they have caught up. A bare hello is still not held against a peer that has not heard.
 - **The refused `recover`** in `recover-after-restarts`, `recover-after-rollbacks` and `recover-with-a-twin` is allowed. In each, nine voters still run and can commit, and promise 53 has it refused while there is a majority.
   But any error, or no reply, passed for that refusal. Now it must say that too few peers answer.
+
+## Changes to tests up to be6b78d, reviewed
+
+By reading, by one who had written neither them nor the code.
+
+- **The sizes of quorums in `panel.rs` are sound.** The new numbers follow from a lease of over half. The test of how quorums meet is stricter: it holds from 16 arbiters on, not 17, and for two leases too.
+- **`test_four_peers_that_run_on_both_sides...` is as strict.** It still stands on both sides of the bound, which has moved by one: 15 of 24 are refused, and 16 recover. That the twelve who are left have no lease is not checked there,
+  but in `panel.rs`, and for nine of 18 in `test_voters_on_both_sides.py`.
+- **`test_voters_on_both_sides.py` is stricter.** Copied disks on 18 peers must now pass, and 14 peers are a new case that is expected to fail. It checks no read if the second side commits nothing, which is a right outcome too.
+- **The catalog tests' first table** may now be proposed again after `NoQuorum`, and may exist only then. That is set-up, and a client would do the same. These tests no longer notice a first election that outlasts one proposal.
+- **`test_recover.py` is as strict.** It waits again for a whole cluster, now after the query and not before it.
+- **`test_old_snapshots_and_ddl.py` is stricter.** It checks the first answer and the statement's own snapshot again. The five cases that allowed a refusal now demand the old answer.
+- **`strangers`, `invitations`, `stolen-peer` and the refused `recover` are stricter,** and each can fail. The thief's two calls are shown to be answered before the revocation, and an invitation must be refused in so many words.
+  The three scenarios in which `recover` is refused do not try what comes after one.
+- **`robust` with four spare arbiters ([bug 151](bugs/151-robust-with-a-dead-arbiter.md)) is a truer statement.** The simulation already took `robust` as its leave to destroy more peers, and must still see it come true.
+  So it does destroy them some seconds later, but what it leaves out has five peers away at a blackout, and promise 27 covers four. With just 13 peers up `robust` is still untrue, which a run showed.
 
 ## What changed in the judge
 

@@ -14,3 +14,6 @@ A cluster in which only 13 peers answer is left out, since no panel is that smal
 **Cost.** Each status is one more small call from the leader to each arbiter. For those few seconds after a death every stripe counts as degraded, as it does while a voter is replaced. The message is new.
 
 **Tests.** `test_a_catalog_that_is_called_robust_just_after_a_death...` in `test_voters.py`, and the simulation.
+
+**Attacked.** On be6b78d, with one of 14 peers dead that had no vote. Status called the catalog robust, as the exception above has it. After four more deaths and a blackout the nine voters did not answer
+within 60 s, and did once a tenth peer was back. Five peers were away, so no promise of the list is broken. But with 13 peers up `robust` says more than is true, and operating.md names no exception.

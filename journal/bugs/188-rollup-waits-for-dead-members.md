@@ -18,3 +18,5 @@ A chain whose home has fewer than ten members up still waits for them, or for pe
 **Tests.** `test_rollups.py::test_a_rollup_that_needs_dead_members_is_built_afresh_but_only_after_their_grace`. The simulation's `settled` now allows no pending rollup.
 No run of 619 waited for one. Nor did any of 450 more in which each cluster of one cell lost three or four peers for good, though 32 of those took the new way. Six of the 32 were run
 without it, and three then failed.
+
+**Attacked.** Only by reading, which found no hole. No member counts both as lacking and as gone, one that is up but out of the asker's reach counts as neither, and starting afresh too soon would only waste work.

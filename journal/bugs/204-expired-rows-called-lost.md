@@ -13,3 +13,6 @@ By reading, a query that names no snapshot then fails too, where it should begin
 **Fix.** A second opinion of `Dropped` ends the round, as one from the first relay does. The root then looks at the latest view. It costs nothing.
 
 **Tests.** `test_stale_relay.py`, which cuts off a single feeder.
+
+**Attacked.** `feeders-cut-off` passed on be6b78d with another seed, which shows little, since the window is narrow. By reading, the first relay's word still stands if no other relay gives its opinion within 2 s,
+for the root does not then look at the horizon itself. That would be the wrong error, and no wrong rows. It was not brought about.
