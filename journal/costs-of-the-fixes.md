@@ -66,7 +66,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 
 ## Timings
 
-The code from before the fixes and 3c25019, which has nearly all of them, ran in turn, three times each, on a quiet machine of 32 cores:
+The code from before the fixes and a2c5bee, which has nearly all of them, ran in turn, three times each, on a quiet machine of 32 cores:
 
     shardcount bench --rows 3M --duration 20 --rate 60000 --append-rate 40k --seed 1 --rough --outage 8
 

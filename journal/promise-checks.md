@@ -121,7 +121,7 @@ By one who had written neither them nor the code.
 - **The refused `recover`** in `recover-after-restarts`, `recover-after-rollbacks` and `recover-with-a-twin` is allowed. In each, nine voters still run and can commit, and promise 53 has it refused while there is a majority.
   But any error, or no reply, passed for that refusal. Now it must say that too few peers answer.
 
-## Changes to tests up to be6b78d, reviewed
+## Changes to tests up to 0e360f1, reviewed
 
 By reading, by one who had written neither them nor the code.
 

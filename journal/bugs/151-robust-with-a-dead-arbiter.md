@@ -15,5 +15,5 @@ A cluster in which only 13 peers answer is left out, since no panel is that smal
 
 **Tests.** `test_a_catalog_that_is_called_robust_just_after_a_death...` in `test_voters.py`, and the simulation.
 
-**Attacked.** On be6b78d, with one of 14 peers dead that had no vote. Status called the catalog robust, as the exception above has it. After four more deaths and a blackout the nine voters did not answer
+**Attacked.** On 0e360f1, with one of 14 peers dead that had no vote. Status called the catalog robust, as the exception above has it. After four more deaths and a blackout the nine voters did not answer
 within 60 s, and did once a tenth peer was back. Five peers were away, so no promise of the list is broken. But with 13 peers up `robust` says more than is true, and operating.md names no exception.

@@ -14,5 +14,5 @@ By reading, a query that names no snapshot then fails too, where it should begin
 
 **Tests.** `test_stale_relay.py`, which cuts off a single feeder.
 
-**Attacked.** `feeders-cut-off` passed on be6b78d with another seed, which shows little, since the window is narrow. By reading, the first relay's word still stands if no other relay gives its opinion within 2 s,
+**Attacked.** `feeders-cut-off` passed on 0e360f1 with another seed, which shows little, since the window is narrow. By reading, the first relay's word still stands if no other relay gives its opinion within 2 s,
 for the root does not then look at the horizon itself. That would be the wrong error, and no wrong rows. It was not brought about.
