@@ -42,10 +42,14 @@ type Passage = dyn Fn(Box<dyn Stream>) -> Box<dyn Stream> + Send + Sync;
 #[derive(Clone, Copy, Default, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum Plaintext {
+    // Not the default, since local scripts would need TLS too. Choose it if others can watch the machine's own
+    // traffic, or a proxy on it passes on remote clients. Nothing was measured. See journal/postgres-port.md.
     Never,
     /// From the peer's own machine
     #[default]
     Local,
+    // Not the default, since it gives tokens away. Choose it only on a trusted network, for clients that have no
+    // TLS. What it saves was not measured, and it has no journal entry: see docs/security.md.
     /// Anyone on the way can read them
     Anywhere,
 }

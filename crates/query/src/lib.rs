@@ -56,13 +56,22 @@ pub struct Engine(Arc<Node>);
 /// Ways to steer a query, for tests and measurements. None of them changes its answer.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Options {
+    // Off by default, since the cheapest route is then taken. Set it to test or time another. It is not meant to
+    // gain anything. See journal/routes.md.
     /// The cheapest route that may be taken. With `Rebuilt`, holders are treated as if they were out.
     pub route: Option<Route>,
+    // Off by default, since it only costs: dashboards took 92 ms, not 18 (one run, in docs/results.md). Turn it on
+    // to check a rollup's answer against the rows, or to time a scan. See journal/rollups.md.
     pub no_rollups: bool,
+    // Off by default, since one frozen holder then holds up the query. Turn it on to measure hedging, or where no
+    // peer stalls and cores are scarce: on 315 calm peers, nine to a core, p50 and p99 were 162 and 952 ms,
+    // against 176 and 1,230, and 155 and 1,005, with hedges. So no gain was shown. See journal/tail-of-a-cell.md.
     /// A holder is waited for until its call fails, however slow it is or was.
     pub no_hedges: bool,
     /// Nobody waits for the answer, so other work goes first.
     pub background: bool,
+    // Off by default, since it takes up to 24 lists of 14 peers from every cell: on 42 peers a coded sum moved
+    // 6,985 bytes, not 6,955. Turn it on to see who did the work. It gains no speed. See journal/console.md.
     /// The report names the peers that took part. Other queries are spared those bytes.
     pub trace: bool,
 }

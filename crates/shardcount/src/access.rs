@@ -66,6 +66,8 @@ pub struct RevokeArgs {
     /// The stolen peer, such as p7
     #[arg(value_name = "PEER")]
     stolen: String,
+    // Off by default, so that a mistyped id is not reported as revoked. Turn it on for a stolen peer that status
+    // does not list. There is nothing to measure. See journal/bugs/53-revoked-peer-gets-in.md.
     /// Take an id that status does not list: of a peer that was removed, or was invited and has yet to join
     #[arg(long)]
     unlisted: bool,

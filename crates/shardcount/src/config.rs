@@ -47,19 +47,36 @@ pub struct PeerFile {
     pub threads: Option<NonZero<usize>>,
     /// The most private memory that it should take. By default 256.
     memory_mib: Option<u32>,
+    // Off by default, since only the operator knows what else needs the disk, and a peer at its cap takes no more
+    // rows. Set it where the disk is shared: it keeps that room free. There is no gain in speed, and none was
+    // measured. See journal/caps.md.
     /// The most that its files may take.
     pub disk_mib: Option<u32>,
+    // Off by default, since scans and repairs then take longer. Set it where the processor has other work, as on a
+    // switch. Under queries that took 60% of a core, a peer used 1.50 s in 7.49 s at 20, and 1.53 s in 30.4 s at 5
+    // (one run each). See journal/caps.md.
     /// The share of one core that it keeps to.
     pub cpu_percent: Option<NonZero<u32>>,
+    // Off by default, since it takes the right to lower niceness. Set it with dozens of peers to a core, so that
+    // voters and feeders, for whom whole cells wait, go first. Its gain was not measured apart from two other
+    // changes, with which 1.5 queries a second no longer stopped appends. See journal/crowded-machines.md.
     /// For its I/O thread, while [`peer::Peer::is_on_duty`].
     pub duty_niceness: Option<i8>,
+    // Off by default, since the operator must bring the certificate. Set it if clients should not have to be given
+    // the cluster's own authority. There is nothing to measure, and no journal entry: see docs/security.md.
     /// What clients are shown, if not the peer's own certificate.
     tls: Option<TlsFiles>,
     #[serde(default)]
     plaintext: front::Plaintext,
+    // Off by default, since whoever can write the drag's file can slow the peer, and polling it cost 0.05% of a
+    // core (journal/fleet-control.md). Turn it on only to test slow disks and links on several machines. It gains
+    // no speed. See journal/slow-peers.md.
     /// Whether it may be given `--drag` though it is not on loopback.
     #[serde(default)]
     pub may_drag: bool,
+    // None by default, since each opens a port that takes rows without a token. Add one where devices send syslog
+    // or flows, to do without a collector of their own. In one run a TCP sender's messages were stored at 215,000
+    // a second, and an idle peer with four listeners had 6.0 MiB, against 5.5 to 6.2. See journal/listeners.md.
     #[serde(default)]
     pub listeners: Vec<collector::Listener>,
     pub peer: peer::Config,
@@ -199,6 +216,7 @@ pub struct Tuning {
     /// The most private memory that each peer should take [default: 256]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(64..))]
     memory_mib: Option<u32>,
+    // This and the next two are off by default. `PeerFile` says why, and when to set them.
     /// The most that each peer's files may take, of which 64 are a reserve that holds no rows [default: the whole disk]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(72..))]
     disk_mib: Option<u32>,

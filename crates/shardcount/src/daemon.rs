@@ -35,6 +35,7 @@ pub struct Args {
     /// How its log, on standard error, is written
     #[arg(long, value_enum, default_value = "text", env = "SHARDCOUNT_LOG_FORMAT")]
     log_format: LogFormat,
+    // Off by default, and only for tests: see `PeerFile::may_drag`, and journal/slow-peers.md.
     /// As `dev --drag` gives it
     #[arg(long, value_name = "FILE", hide = true)]
     drag: Option<PathBuf>,

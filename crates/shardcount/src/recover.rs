@@ -8,6 +8,8 @@ use crate::connect::{Connect, block_on};
 
 #[derive(clap::Args)]
 pub struct Args {
+    // Off by default, since a recovery cannot be undone. Turn it on to get a catalog back whose voters are gone
+    // for good. There is no gain to measure. See journal/two-recoveries.md.
     /// Appends that only the lost voters knew of will be lost, though they were acknowledged
     #[arg(long)]
     accept_loss: bool,

@@ -43,9 +43,13 @@ struct Args {
     /// Run this many seeds from that one on, on all cores.
     #[arg(long)]
     count: Option<u64>,
+    // Off by default, so that seeds also try small clusters. Turn it on after a change to feeds or relays. Two of
+    // its first 48 seeds found bugs. See journal/crowded-machines.md.
     /// Always two cells, and so feeders and relays.
     #[arg(long)]
     large: bool,
+    // Off by default, so that seeds also try tables that keep all their rows. Turn it on after a change to
+    // retention or to schemas. How much more it finds was not measured. See journal/retention.md.
     /// Add a column and let rows expire under load, while some clocks are years wrong.
     #[arg(long)]
     alter: bool,

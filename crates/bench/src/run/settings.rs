@@ -86,9 +86,12 @@ pub struct Settings {
     /// Ask only these queries or classes, separated by commas
     #[arg(long, value_name = "NAMES", value_delimiter = ',', help_heading = "Load")]
     pub only: Vec<String>,
+    // Off by default, since analysts' windows have edges. Turn it on to time the coded route, which then needs no
+    // holders. That is another workload, and no gain. See journal/stragglers.md.
     /// Widen every query's time range to whole hours
     #[arg(long, help_heading = "Load")]
     pub whole_hours: bool,
+    // This and the next two are off by default. `query::Options` says why, and when to turn them on.
     /// Have every query pass over the rollups
     #[arg(long, help_heading = "Load")]
     pub no_rollups: bool,
@@ -114,6 +117,8 @@ pub struct Settings {
     #[arg(long, value_name = "SECONDS", help_heading = "Load")]
     pub idle: Option<u64>,
 
+    // Off by default, so that a run gives the calm figures. Turn it on to see what stragglers and deaths cost. It
+    // gains nothing. See journal/slow-peers.md.
     /// Slow and kill peers while queries run
     #[arg(long, help_heading = "Faults")]
     pub rough: bool,
@@ -157,6 +162,8 @@ pub struct Settings {
     /// Report the answers as unchecked if checking takes longer
     #[arg(long, value_name = "SECONDS", default_value_t = 3_600, help_heading = "Limits")]
     pub check_limit: u64,
+    // Off by default, since a wrong answer would pass. Turn it on only if the check takes too much time or memory.
+    // What it saves was not measured. See journal/benchmark-harness.md.
     /// Do not check the answers
     #[arg(long, help_heading = "Limits")]
     pub no_check: bool,

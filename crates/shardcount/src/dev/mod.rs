@@ -25,6 +25,7 @@ pub struct Args {
     /// Where the cluster lives. Given again, it brings the same cluster back
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
+    // Off by default, and only for tests: see `PeerFile::may_drag`, and journal/slow-peers.md.
     /// Let a benchmark or a test slow each peer's disk and link, through the file that cluster.json names as its `drag`
     #[arg(long)]
     drag: bool,

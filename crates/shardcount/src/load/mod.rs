@@ -38,9 +38,14 @@ pub struct Args {
     /// The most rows in one append
     #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..))]
     batch_rows: u32,
+    // Off by default, so that a mistyped name makes no table, and since types and families are only guessed. Turn
+    // it on to try out a file without writing its `CREATE TABLE`. There is nothing to measure, and no journal
+    // entry.
     /// If there is no such table, create one that fits the rows of the first append
     #[arg(long)]
     create: bool,
+    // Off by default, so that a load which succeeds has stored every row. Set it for input with stray lines, which
+    // would each stop the load. No gain was measured. See journal/resuming-loads.md.
     /// Write the lines of CSV or NDJSON that do not fit the table to this new file, and go on. Of Arrow and Parquet it
     /// takes only rows from before the table's retained_from, as Arrow
     #[arg(long, value_name = "FILE")]

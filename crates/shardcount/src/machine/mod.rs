@@ -55,6 +55,7 @@ pub struct Args {
     /// The administrator's token, for cluster.json. The founding machine makes it the first one [default: a new one there]
     #[arg(long, env = "SHARDCOUNT_TOKEN", hide_env_values = true, value_parser = secret)]
     token: Option<String>,
+    // Off by default, and only for tests: see `PeerFile::may_drag`, and journal/slow-peers.md.
     /// Let a benchmark or a test slow each peer's disk and link, through the file that cluster.json names as its `drag`
     #[arg(long)]
     drag: bool,
