@@ -24,7 +24,7 @@ append two above the latest, and goes on from there.
 
 `syslog_loose`, `netflow_parser`, `sflow-parser` and `etherparse` read the formats. Reading them showed what had to be bounded from outside:
 
-- `netflow_parser`'s defaults allow thousands of sources, templates and fields. We keep 256 exporters of 32 templates of 128 fields.
+- `netflow_parser`'s defaults allow thousands of sources, templates and fields. We keep 256 exporters of 32 templates of 128 fields. Since [bug 261](bugs/261-empty-values-in-ipfix.md) it only names the fields.
 - `sflow-parser` recurses over nested records and copies each level, so a datagram of 64 KiB could take about 250 MB. Datagrams end at 9,216 bytes, which
   is 5 MB. It also reserves up to 100 MB of zeros on the word of a length, for an instant and without touching them.
 

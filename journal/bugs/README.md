@@ -126,3 +126,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [205](205-clocks-stopped-in-a-pause.md) | Voters whose clocks stood still during a `recover` answer from the old catalog | **Open** |
 | [206](206-more-than-half.md) | `recover` and the voters need more peers than was promised | **Open** |
 | [207](207-large-appends-and-slow-disks.md) | Large appends that wait for a slow disk get `too_few_peers` | **Open** |
+| [260](260-top-k-names-that-share-slots.md) | Through a rollup, `approx_top_k` drops the heaviest values | Fixed |
+| [261](261-empty-values-in-ipfix.md) | An empty value in IPFIX loses the rest of its set, uncounted | Fixed |
+| [262](262-offsets-of-drivers.md) | A driver's local time is shifted by its machine's offset | Fixed |
+| [263](263-files-from-dataframes.md) | Sound files from Polars and pandas cannot be loaded | Fixed |

@@ -35,7 +35,7 @@ pub use error::{Error, Result};
 pub use expr::{
     Arithmetic, Clock, Comparison, Expr, Interval, Literal, Map, Node, Op, ValueType, aligned_since,
     argument_type, check_expressions, checkpoint, comparable, distinguishable, functions, show_addresses,
-    signatures,
+    signatures, without_offset,
 };
 pub use group::{Grouper, Keys};
 pub use job::{Between, Job, Kind, Measure};

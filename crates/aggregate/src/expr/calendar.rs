@@ -170,6 +170,12 @@ impl FromStr for Timestamp {
     }
 }
 
+/// What the writer's clock showed, if this is a timestamp with an offset other than 0.
+pub fn without_offset(text: &str) -> Option<String> {
+    let (date, time, offset) = date_and_time(text.trim())?.ok()?;
+    Some(date.at(time).ok().filter(|_| offset != 0)?.to_string())
+}
+
 /// PostgreSQL reads many spellings besides ISO 8601's. What may be one of those is not called a mistake.
 pub(super) fn unread(text: &str, what: &str) -> Error {
     const WORDS: [&str; 7] = ["now", "today", "tomorrow", "yesterday", "epoch", "infinity", "allballs"];
@@ -192,7 +198,9 @@ fn date_and_time(text: &str) -> Option<Result<(Date, Time, i64)>> {
     let [year, month, day] = date.splitn(4, '-').collect::<Vec<_>>()[..] else { return None };
     let year = number(year, 4..=6).filter(|&year| year > 0)?;
     let date = Date::new(if is_bc { 1 - year } else { year }, number(month, 1..=2)?, number(day, 1..=2)?);
-    let (time, offset) = time_and_zone(time.trim_start())?;
+    let time = time.trim_start();
+    let midnight = || Some((Ok(Time(0)), offset(time)?)).filter(|_| time.starts_with(['+', '-']));
+    let (time, offset) = time_and_zone(time).or_else(midnight)?;
     Some(date.and_then(|date| Ok((date, time?, offset))))
 }
 

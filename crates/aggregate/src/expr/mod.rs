@@ -29,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::address::show_addresses;
 pub(crate) use self::address::{Address, Inside};
+pub use self::calendar::without_offset;
 pub use self::cast::{comparable, distinguishable};
 pub(crate) use self::cast::{conform, logical};
 pub(crate) use self::evaluate::{Frame, Source, holds};

@@ -9,8 +9,9 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use hashbrown::HashMap;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Counter, Tallier, Tally, merge_cells};
 use crate::group::Column;
@@ -153,16 +154,40 @@ const LIMB_BITS: u32 = 5;
 const LIMBS: usize = 1 << LIMB_BITS;
 const SLACK: i32 = DEPTH as i32 * WIDTH as i32;
 
+type Limbs = [i128; LIMBS];
+
+/// Two parts of one hash. Under two seeds, short names come in pairs that have each other's hashes.
 fn slots(name: &[u8]) -> [i32; 2] {
-    [0, 1].map(|seed| (xxh3_64_with_seed(name, seed) >> (64 - SLOT_BITS)) as i32)
+    let hash = xxh3_64(name);
+    [0, SLOT_BITS].map(|shift| ((hash >> shift) % (1 << SLOT_BITS)) as i32)
 }
 
-fn read_name(slot: i32, limbs: [i128; LIMBS]) -> Option<Vec<u8>> {
-    let once = |&limb: &i128| u64::try_from(limb.checked_div(limbs[0])?).ok();
+/// The name in a slot, if it is alone there.
+fn read_name(slot: i32, limbs: &Limbs) -> Option<Vec<u8>> {
+    let times = Some(limbs[0]).filter(|&times| times > 0)?;
+    let once = |&limb: &i128| u64::try_from(limb / times).ok().filter(|_| limb % times == 0);
     let limbs: Vec<u64> = limbs.iter().map(once).collect::<Option<_>>()?;
     let name: Vec<u8> =
         limbs[2..].iter().flat_map(|limb| limb.to_le_bytes()).take(limbs[1] as usize).collect();
     slots(&name).contains(&slot).then_some(name)
+}
+
+/// Every name, with its group. Each that is read is taken out of both its slots, which may leave another alone.
+/// If anything is left, a name of unknown weight cannot be read, and no answer may rest on the others.
+fn read_names(mut written: BTreeMap<(u32, i32), Limbs>) -> Result<Vec<(u32, Vec<u8>)>> {
+    let (mut names, mut untried) = (Vec::new(), written.keys().copied().collect_vec());
+    while let Some((group, slot)) = untried.pop() {
+        let limbs = written[&(group, slot)];
+        let Some(name) = read_name(slot, &limbs) else { continue };
+        let [first, second] = slots(&name);
+        for slot in [first, second].into_iter().dedup() {
+            let left = written.get_mut(&(group, slot)).ok_or(Error::Mismatch)?;
+            left.iter_mut().zip(limbs).for_each(|(left, limb)| *left -= limb);
+            untried.push((group, slot));
+        }
+        names.push((group, name));
+    }
+    if written.values().flatten().all(|&limb| limb == 0) { Ok(names) } else { Err(Error::Mismatch) }
 }
 
 impl Frequent {
@@ -195,7 +220,7 @@ impl Frequent {
 
     pub fn from_counters(groups: usize, counters: impl Iterator<Item = Counter>) -> Result<Self> {
         let mut sketch = Self { slacks: vec![0; groups], ..Self::default() };
-        let mut names: BTreeMap<(u32, i32), [i128; LIMBS]> = BTreeMap::new();
+        let mut names: BTreeMap<(u32, i32), Limbs> = BTreeMap::new();
         for Counter { group, component, value } in counters {
             let weight = || u64::try_from(value).map_err(|_| Error::Overflow);
             match component {
@@ -207,14 +232,48 @@ impl Frequent {
                 _ => sketch.cells.push(group, component.into(), weight()?),
             }
         }
-        for ((group, slot), limbs) in names {
-            let word = match read_name(slot, limbs).as_deref() {
-                Some([0, word @ ..]) => i64::from_le_bytes(word.try_into().map_err(|_| Error::Mismatch)?),
-                Some([_, bytes @ ..]) => sketch.candidates.values.heap.push(bytes),
-                _ => continue,
+        for (group, name) in read_names(names)? {
+            let word = match &name[..] {
+                [0, word @ ..] => i64::from_le_bytes(word.try_into().map_err(|_| Error::Mismatch)?),
+                [_, bytes @ ..] => sketch.candidates.values.heap.push(bytes),
+                [] => return Err(Error::Mismatch),
             };
             sketch.candidates.push(group, word, 1);
         }
         Self::merge(vec![(sketch, &(0..groups as u32).collect::<Vec<_>>())], groups)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn written(names: impl IntoIterator<Item = [u8; 8]>) -> BTreeMap<(u32, i32), Limbs> {
+        let mut written = BTreeMap::new();
+        for (name, slot) in names.into_iter().flat_map(|name| slots(&name).map(|slot| (name, slot))) {
+            let limbs: &mut Limbs = written.entry((0, slot)).or_default();
+            limbs
+                .iter_mut()
+                .zip([1, 8, u64::from_le_bytes(name)])
+                .for_each(|(sum, limb)| *sum += i128::from(limb));
+        }
+        written
+    }
+
+    #[test]
+    fn names_that_share_slots_are_all_read() {
+        let names = (0..50_000u64).map(u64::to_be_bytes).collect_vec();
+        let written = written(names.clone());
+        assert!(written.values().filter(|limbs| limbs[0] > 1).count() > 20);
+        assert!(read_names(written).unwrap().into_iter().map(|(_, name)| name).sorted().eq(names));
+    }
+
+    #[test]
+    fn a_name_that_cannot_be_read_fails_the_reading() {
+        let mut written = written([*b"sw01oslo", *b"sw02oslo"]);
+        for slot in slots(b"sw01oslo") {
+            written.get_mut(&(0, slot)).unwrap()[2] += 1;
+        }
+        assert_eq!(read_names(written), Err(Error::Mismatch));
     }
 }

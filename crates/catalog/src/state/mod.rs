@@ -113,14 +113,15 @@ impl State {
                 | Command::ForgetProducers { .. }
                 | Command::Access(_)
         );
-        // A producer's own record tells a second delivery, until a later sequence replaces it.
+        // A producer's own record tells a second delivery, until a later sequence replaces it or its table is dropped.
         let sequenced = matches!(&command, Command::Commit(commit) if commit.producer.is_some());
         if remembered && let Some(receipt) = self.recent.recall(id, born) {
             return receipt;
         }
         if sequenced
             && let Command::Commit(commit) = &command
-            && self.producers.may_have_forgotten(commit.table, born)
+            && (self.producers.may_have_forgotten(commit.table, born)
+                || again && !self.common.tables.contains_key(&commit.table))
         {
             return (self.snapshot, None);
         }

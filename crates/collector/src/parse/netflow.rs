@@ -4,9 +4,7 @@
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 
-use netflow_parser::variable_versions::field_value::FieldValue;
-use netflow_parser::variable_versions::ipfix::lookup::{IANAIPFixField as Field, IPFixField};
-use netflow_parser::variable_versions::{ipfix, v9};
+use netflow_parser::variable_versions::ipfix::lookup::IANAIPFixField as Field;
 
 use super::sets::{Message, Reader, Set};
 use super::{Arrival, Parsed, Rate};
@@ -75,7 +73,7 @@ type TimedFlow = Result<(Time, Flow), Loss>;
 
 impl Exporter {
     fn new() -> Self {
-        Self { reader: Reader::new(), last_heard: 0, rates: Vec::new(), booted_ms: None }
+        Self { reader: Reader::default(), last_heard: 0, rates: Vec::new(), booted_ms: None }
     }
 
     fn read(&mut self, message: &Message, flows: &mut Vec<TimedFlow>) {
@@ -86,7 +84,6 @@ impl Exporter {
                     flows.extend(records.iter().map(|fields| self.flow(fields, clock)))
                 }
                 Ok(Set::Options(records)) => records.iter().for_each(|fields| self.note(fields)),
-                Ok(Set::Templates(_)) => {}
                 Err(loss) => flows.push(Err(loss)),
             }
         }
@@ -162,27 +159,11 @@ const END: [Field; 5] = [
 ];
 
 /// One record's standard fields. IPFIX kept version 9's numbers, so its names serve for both.
-pub struct Fields(Vec<(Field, FieldValue)>);
+pub struct Fields<'a>(pub Vec<(Field, &'a [u8])>);
 
-impl Fields {
-    pub fn v9(fields: v9::V9FlowRecord) -> Self {
-        Self(fields.into_iter().map(|(name, value)| (u16::from(name).into(), value)).collect())
-    }
-
-    pub fn ipfix(fields: ipfix::IPFixFlowRecord) -> Self {
-        let standard =
-            |(name, value)| if let IPFixField::IANA(name) = name { Some((name, value)) } else { None };
-        Self(fields.into_iter().filter_map(standard).collect())
-    }
-
-    pub fn count(&self) -> usize {
-        self.0.len()
-    }
-
-    /// As it was sent. The library has a type for each kind of value, and not the same in both versions.
-    fn bytes(&self, name: Field) -> Option<Vec<u8>> {
-        let ((_, value), mut bytes) = (self.0.iter().find(|(known, _)| *known == name)?, Vec::new());
-        value.write_be_bytes(&mut bytes).ok().map(|()| bytes)
+impl Fields<'_> {
+    fn bytes(&self, name: Field) -> Option<&[u8]> {
+        self.0.iter().find(|(known, _)| *known == name).map(|&(_, bytes)| bytes)
     }
 
     /// The first of these fields that is there.
@@ -212,8 +193,8 @@ impl Fields {
         };
         let probability = || {
             let bytes = self.bytes(Field::SamplingProbability)?;
-            let single = || Some(f32::from_be_bytes(bytes[..].try_into().ok()?).into());
-            let probability = bytes[..].try_into().ok().map(f64::from_be_bytes).or_else(single)?;
+            let single = || Some(f32::from_be_bytes(bytes.try_into().ok()?).into());
+            let probability = bytes.try_into().ok().map(f64::from_be_bytes).or_else(single)?;
             Rate::new((probability * CERTAIN as f64) as u64, CERTAIN)
         };
         one_in(Field::SamplingInterval)

@@ -1,39 +1,46 @@
-//! Cuts a message of NetFlow v9 or IPFIX into its sets, and has the library read each by itself.
+//! Cuts a message of NetFlow v9 or IPFIX into its sets, and a set into templates or records.
 //!
-//! Given a whole message, the library stops at a set that it cannot read, in IPFIX without a word. And where it refuses
-//! a template, it goes on with the old one of that number.
-
-use netflow_parser::variable_versions::{ipfix, v9};
-use netflow_parser::{NetflowError, NetflowPacket, NetflowParser};
+//! Every byte of a set is accounted for: what is neither a record nor padding counts as a loss. A template that is refused
+//! ends the old one of its number, so that no record is read by the wrong one.
 
 use super::netflow::Fields;
 use crate::counters::Loss;
 
+/// Of flows, and as many of options.
 const MAX_TEMPLATES: usize = 32;
 const MAX_FIELDS: usize = 128;
-/// No datagram has more bytes, so only fields of no length can make more values.
-const MAX_VALUES: usize = 1 << 16;
 const V9_HEADER: usize = 20;
 const IPFIX_HEADER: usize = 16;
 /// Sets of templates have the numbers from 0 to the last of these.
 const V9_OPTIONS: usize = 1;
 const IPFIX_TEMPLATES: usize = 2;
 const IPFIX_OPTIONS: usize = 3;
+/// Sets of records have their template's number, which is this at least.
+const FIRST_TEMPLATE: usize = 256;
+/// The length of a field that has its own length before each value.
+const VARIABLE: usize = 65535;
 
 pub struct Message<'a> {
     header: &'a [u8],
     sets: &'a [u8],
 }
 
-pub enum Set {
-    Flows(Vec<Fields>),
-    Options(Vec<Fields>),
-    /// The numbers of those that were taken.
-    Templates(Vec<u16>),
+pub enum Set<'a> {
+    Flows(Vec<Fields<'a>>),
+    Options(Vec<Fields<'a>>),
 }
 
-/// One exporter's templates.
-pub struct Reader(NetflowParser);
+/// One exporter's templates, the one that was used last at the end.
+#[derive(Default)]
+pub struct Reader(Vec<Template>);
+
+struct Template {
+    number: usize,
+    is_v9: bool,
+    is_options: bool,
+    /// Each one's number, if it is a standard one, and its length.
+    fields: Vec<(Option<u16>, usize)>,
+}
 
 fn short(bytes: &[u8], at: usize) -> Option<usize> {
     Some(u16::from_be_bytes(*bytes.get(at..)?.first_chunk()?).into())
@@ -71,132 +78,122 @@ impl<'a> Message<'a> {
     pub fn uptime_ms(&self) -> Option<u32> {
         self.is_v9().then(|| self.word(4))
     }
+}
 
-    fn with_only(&self, set: &[u8]) -> Vec<u8> {
-        let mut bytes = [self.header, set].concat();
-        let count_or_length = if self.is_v9() { 1 } else { bytes.len() as u16 };
-        bytes[2..4].copy_from_slice(&count_or_length.to_be_bytes());
-        bytes
-    }
+fn take_short(bytes: &mut &[u8]) -> Option<usize> {
+    short(bytes.split_off(..2)?, 0)
+}
+
+/// Sets are padded to whole words, as a rule with zeros.
+fn is_padding(rest: &[u8]) -> bool {
+    rest.len() < 4 || rest.iter().all(|&byte| byte == 0)
 }
 
 impl Reader {
-    pub fn new() -> Self {
-        let parser = NetflowParser::builder()
-            .with_cache_size(MAX_TEMPLATES)
-            .with_max_field_count(MAX_FIELDS)
-            .with_max_records_per_flowset(MAX_VALUES)
-            .with_max_decoded_field_values_per_message(MAX_VALUES);
-        Self(parser.build().expect("no limit is 0"))
-    }
-
     /// What cannot be cut into sets counts as one.
-    pub fn sets(&mut self, message: &Message) -> Vec<Result<Set, Loss>> {
-        let (mut rest, mut sets, mut values) = (message.sets, Vec::new(), 0);
+    pub fn sets<'a>(&mut self, message: &Message<'a>) -> Vec<Result<Set<'a>, Loss>> {
+        let (mut rest, mut sets) = (message.sets, Vec::new());
         // Some exporters pad a message with zeros.
         while rest.iter().any(|&byte| byte != 0) {
-            let length = short(rest, 2).filter(|&length| length >= 4 && values <= MAX_VALUES);
-            let Some(set) = length.and_then(|length| rest.split_off(..length)) else {
+            let length = short(rest, 2).filter(|&length| length >= 4);
+            let Some((head, body)) = length.and_then(|length| Some(rest.split_off(..length)?.split_at(4)))
+            else {
                 sets.push(Err(Loss::Malformed));
                 break;
             };
-            let alone = message.with_only(set);
-            let read = self.read(&alone, &mut values);
-            let Some(declared) = declared_templates(set) else {
-                sets.push(read);
-                continue;
-            };
-            let taken = if let Ok(Set::Templates(taken)) = read { taken } else { Vec::new() };
-            let refused: Vec<_> =
-                declared.into_iter().filter(|(number, _)| !taken.contains(number)).collect();
-            if refused
-                .iter()
-                .any(|&(number, _)| self.0.has_v9_template(number) || self.0.has_ipfix_template(number))
-            {
-                // The library can only forget them all.
-                *self = Self::new();
-                _ = self.read(&alone, &mut values);
+            match short(head, 0).expect("it has four bytes") {
+                kind @ ..=IPFIX_OPTIONS => sets.extend(self.learn(kind, body, message.is_v9()).map(Err)),
+                number @ FIRST_TEMPLATE.. => sets.extend(self.read(number, body, message.is_v9())),
+                _ => sets.push(Err(Loss::Malformed)),
             }
-            sets.extend(refused.iter().filter(|(_, fields)| *fields > 0).map(|_| Err(Loss::Malformed)));
         }
         sets
     }
 
-    /// For a message of one set. Adds the values that it had to `values`.
-    fn read(&mut self, message: &[u8], values: &mut usize) -> Result<Set, Loss> {
-        let mut result = self.0.parse_bytes(message);
-        if matches!(result.error, Some(NetflowError::DecodedOutputLimitExceeded { .. })) {
-            *values += MAX_VALUES + 1;
-        }
-        let set = match result.packets.pop() {
-            Some(NetflowPacket::V9(mut packet)) => packet.flowsets.pop().map(|set| Set::v9(set.body)),
-            Some(NetflowPacket::IPFix(mut packet)) => packet.flowsets.pop().map(|set| Set::ipfix(set.body)),
-            _ => None,
-        };
-        let set = set.unwrap_or(Err(Loss::Malformed))?;
-        if let Set::Flows(records) | Set::Options(records) = &set {
-            *values += records.iter().map(Fields::count).sum::<usize>();
-            records.first().ok_or(Loss::Malformed)?;
-        }
-        Ok(set)
-    }
-}
-
-impl Set {
-    fn v9(body: v9::FlowSetBody) -> Result<Set, Loss> {
-        use v9::FlowSetBody as Body;
-        Ok(match body {
-            Body::Data(data) => Set::Flows(data.fields.into_iter().map(Fields::v9).collect()),
-            Body::OptionsData(data) => Set::Options(
-                data.fields.into_iter().map(|record| Fields::v9(record.options_fields)).collect(),
-            ),
-            Body::Template(all) => Set::Templates(all.templates.iter().map(|it| it.template_id).collect()),
-            Body::OptionsTemplate(all) => {
-                Set::Templates(all.templates.iter().map(|it| it.template_id).collect())
+    /// Takes a set of templates, and gives a loss for each that it refuses.
+    fn learn(&mut self, kind: usize, mut body: &[u8], is_v9: bool) -> impl Iterator<Item = Loss> + use<> {
+        let (is_options, mut refused) = (matches!(kind, V9_OPTIONS | IPFIX_OPTIONS), 0);
+        while !is_padding(body) {
+            let number = take_short(&mut body).expect("it has four bytes");
+            // Under the set's own number, IPFIX withdraws all templates of that kind.
+            let is_ended =
+                |old: &Template| old.number == number || (number == kind && old.is_options == is_options);
+            self.0.retain(|old| old.is_v9 != is_v9 || !is_ended(old));
+            let Some(fields) = take_fields(kind, &mut body) else {
+                refused += 1;
+                break;
+            };
+            // One with no fields is withdrawn.
+            if fields.is_empty() {
+                continue;
             }
-            Body::NoTemplate(_) => return Err(Loss::NoTemplate),
-            _ => return Err(Loss::Malformed),
-        })
+            if number < FIRST_TEMPLATE
+                || fields.len() > MAX_FIELDS
+                || fields.iter().all(|&(_, length)| length == 0)
+            {
+                refused += 1;
+                continue;
+            }
+            let alike: Vec<_> = (0..self.0.len()).filter(|&at| self.0[at].is_options == is_options).collect();
+            if alike.len() == MAX_TEMPLATES {
+                self.0.remove(alike[0]);
+            }
+            // Without those of no length, a datagram has no more values than bytes.
+            let fields = fields.into_iter().filter(|&(_, length)| length > 0).collect();
+            self.0.push(Template { number, is_v9, is_options, fields });
+        }
+        std::iter::repeat_n(Loss::Malformed, refused)
     }
 
-    fn ipfix(body: ipfix::FlowSetBody) -> Result<Set, Loss> {
-        use ipfix::FlowSetBody as Body;
-        Ok(match body {
-            Body::Data(data) => Set::Flows(data.fields.into_iter().map(Fields::ipfix).collect()),
-            Body::OptionsData(data) => Set::Options(data.fields.into_iter().map(Fields::ipfix).collect()),
-            Body::V9Data(data) => return Set::v9(v9::FlowSetBody::Data(data)),
-            Body::V9OptionsData(data) => return Set::v9(v9::FlowSetBody::OptionsData(data)),
-            Body::Template(one) => Set::Templates(vec![one.template_id]),
-            Body::OptionsTemplate(one) => Set::Templates(vec![one.template_id]),
-            Body::V9Template(one) => Set::Templates(vec![one.template_id]),
-            Body::V9OptionsTemplate(one) => Set::Templates(vec![one.template_id]),
-            Body::Templates(all) => Set::Templates(all.iter().map(|it| it.template_id).collect()),
-            Body::OptionsTemplates(all) => Set::Templates(all.iter().map(|it| it.template_id).collect()),
-            Body::V9Templates(all) => Set::Templates(all.iter().map(|it| it.template_id).collect()),
-            Body::V9OptionsTemplates(all) => Set::Templates(all.iter().map(|it| it.template_id).collect()),
-            Body::NoTemplate(_) => return Err(Loss::NoTemplate),
-            _ => return Err(Loss::Malformed),
-        })
+    /// A set's records, and a loss if it has none, or more than padding after them.
+    fn read<'a>(&mut self, number: usize, mut body: &'a [u8], is_v9: bool) -> Vec<Result<Set<'a>, Loss>> {
+        let Some(at) = self.0.iter().position(|known| known.number == number && known.is_v9 == is_v9) else {
+            return vec![Err(Loss::NoTemplate)];
+        };
+        self.0[at..].rotate_left(1);
+        let template = self.0.last().expect("it was just found");
+        let records: Vec<_> = std::iter::from_fn(|| template.take_record(&mut body)).collect();
+        let loss = (records.is_empty() || !is_padding(body)).then_some(Err(Loss::Malformed));
+        let set = if template.is_options { Set::Options(records) } else { Set::Flows(records) };
+        [Ok(set)].into_iter().chain(loss).collect()
     }
 }
 
-/// If it is a set of templates, each one's number and how many fields it has. One with none is withdrawn.
-fn declared_templates(set: &[u8]) -> Option<Vec<(u16, usize)>> {
-    let kind = short(set, 0).filter(|&kind| kind <= IPFIX_OPTIONS)?;
-    let (mut at, mut templates) = (4, Vec::new());
-    while let (Some(number), Some(count)) = (short(set, at), short(set, at + 2)) {
-        let (header, fields) = match kind {
-            V9_OPTIONS => (6, (count + short(set, at + 4).unwrap_or(0)) / 4),
-            IPFIX_OPTIONS if count > 0 => (6, count),
-            _ => (4, count),
-        };
-        at += header;
-        for _ in 0..fields.min(set.len()) {
-            // In IPFIX, a vendor's field is followed by the vendor's number.
-            let is_vendors = kind >= IPFIX_TEMPLATES && short(set, at).is_some_and(|field| field >= 1 << 15);
-            at += if is_vendors { 8 } else { 4 };
+/// What follows a template's number. `None` if it is cut short.
+fn take_fields(kind: usize, body: &mut &[u8]) -> Option<Vec<(Option<u16>, usize)>> {
+    let first = take_short(body)?;
+    // Version 9 gives the bytes of its scopes and of its options, and numbers the scopes in a way of their own.
+    let (scopes, count) = match kind {
+        V9_OPTIONS => (first / 4, first / 4 + take_short(body)? / 4),
+        IPFIX_OPTIONS if first > 0 => take_short(body).map(|_| (0, first))?,
+        _ => (0, first),
+    };
+    let field = |place| {
+        let (number, length) = (take_short(body)?, take_short(body)?);
+        // In IPFIX, a vendor's field is followed by the vendor's number.
+        let is_vendors = kind >= IPFIX_TEMPLATES && number >= 1 << 15;
+        body.split_off(..if is_vendors { 4 } else { 0 })?;
+        Some(((!is_vendors && place >= scopes).then_some(number as u16), length))
+    };
+    (0..count).map(field).collect()
+}
+
+impl Template {
+    /// Takes nothing unless the whole record is there.
+    fn take_record<'a>(&self, body: &mut &'a [u8]) -> Option<Fields<'a>> {
+        let (mut rest, mut values) = (*body, Vec::new());
+        for &(number, length) in &self.fields {
+            let length = match length {
+                VARIABLE => match *rest.split_off_first()? {
+                    u8::MAX => take_short(&mut rest)?,
+                    length => length.into(),
+                },
+                length => length,
+            };
+            let value = rest.split_off(..length)?;
+            values.extend(number.filter(|_| length > 0).map(|number| (number.into(), value)));
         }
-        templates.push((number as u16, fields));
+        *body = rest;
+        Some(Fields(values))
     }
-    Some(templates)
 }

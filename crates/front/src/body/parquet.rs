@@ -90,7 +90,8 @@ pub async fn to_arrow(file: Bytes) -> io::Result<Result<Bytes, BodyError>> {
 }
 
 /// Times of 96 bits are read as microseconds. Left to itself the library makes nanoseconds of them, which wrap
-/// outside the years 1677 to 2262.
+/// outside the years 1677 to 2262. Dictionaries are read as their values, since their keys may be too narrow for a batch
+/// that spans row groups.
 pub fn open<T: ChunkReader + 'static>(file: T) -> Result<ParquetRecordBatchReaderBuilder<T>, ParquetError> {
     let mut metadata = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?;
     if is_several_files(&file, metadata.metadata())? {
@@ -104,6 +105,7 @@ pub fn open<T: ChunkReader + 'static>(file: T) -> Result<ParquetRecordBatchReade
         {
             Field::clone(field).with_data_type(DataType::Timestamp(TimeUnit::Microsecond, zone.clone()))
         }
+        DataType::Dictionary(_, values) => Field::clone(field).with_data_type(DataType::clone(values)),
         _ => Field::clone(field),
     };
     let schema = Schema::new(metadata.schema().fields().iter().zip(stored).map(widened).collect::<Vec<_>>());

@@ -5,7 +5,7 @@
 
 use std::io::{self, BufRead, Chain, Cursor, Read};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{RecordBatch, RecordBatchReader};
 use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
@@ -16,9 +16,15 @@ const MAGIC: &[u8] = b"ARROW1";
 /// Writers pad to a multiple of 8 or of 64 bytes.
 const ALIGNMENT: usize = 64;
 const LONGEST_INDEX: u64 = 256 << 20;
+const LONGEST_BARE_SCHEMA: usize = 1 << 20;
+/// Each message begins with this, and its length.
+const MARKER: [u8; 4] = [0xff; 4];
+
+/// An input whose first bytes have been read, and put back.
+type Begun<R> = Chain<Cursor<Vec<u8>>, R>;
 
 pub struct ArrowInput<R> {
-    reader: StreamReader<Watched<Chain<Cursor<Vec<u8>>, R>>>,
+    reader: StreamReader<Watched<Begun<Begun<R>>>>,
     is_file: bool,
 }
 
@@ -42,12 +48,32 @@ impl<R: Read> Read for Watched<R> {
     }
 }
 
+/// Polars begins a file with a schema that has no marker and no length, so it ends where the next message begins.
+/// Gives what was read, with those put in if they were missing.
+fn framed_schema(input: &mut impl Read) -> Result<Vec<u8>> {
+    let mut word = [0; 4];
+    input.read_exact(&mut word).context("it is cut short")?;
+    let mut read = word.to_vec();
+    // That is where the schema's root is, and too little for a length.
+    if u32::from_le_bytes(word) != 4 {
+        return Ok(read);
+    }
+    while read.len() < LONGEST_BARE_SCHEMA && input.read_exact(&mut word).is_ok() {
+        if word == MARKER && arrow::ipc::root_as_message(&read).is_ok() {
+            return Ok([&MARKER[..], &(read.len() as u32).to_le_bytes(), &read, &MARKER].concat());
+        }
+        read.extend(word);
+    }
+    bail!("its schema is cut short or damaged")
+}
+
 impl<R: BufRead> ArrowInput<R> {
     pub fn open(mut input: R) -> Result<Self> {
         let after_magic = input.fill_buf()?.strip_prefix(MAGIC);
         let padding = after_magic.map(|rest| rest.iter().take_while(|&&byte| byte == 0).count());
         input.consume(padding.map_or(0, |padding| MAGIC.len() + padding));
-        let input = front::body::little_endian(input)?;
+        let start = if padding.is_some() { framed_schema(&mut input)? } else { Vec::new() };
+        let input = front::body::little_endian(Cursor::new(start).chain(input))?;
         let mut reader = StreamReader::try_new(Watched { input, begun: 0, has_ended: false }, None)?;
         reader.get_mut().begun = 0;
         Ok(Self { reader, is_file: padding.is_some() })

@@ -3,11 +3,13 @@
 use std::fs::File;
 use std::io::{BufRead, BufReader, Cursor, Read};
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use arrow::datatypes::Schema;
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::datatypes::{DataType, Schema};
 use arrow::ipc::writer::StreamWriter;
-use arrow::record_batch::RecordBatchReader;
+use arrow::record_batch::{RecordBatch, RecordBatchOptions, RecordBatchReader};
 use bytes::Bytes;
 use front::body::{self, Compression};
 use indicatif::ProgressBar;
@@ -213,8 +215,9 @@ fn batches(name: &str, reader: impl RecordBatchReader, most_rows: usize, sink: S
     for batch in reader {
         let mut batch = batch?;
         while batch.num_rows() > 0 {
-            let step = batch.num_rows().min(ROWS_IN_A_STEP).min(most_rows - rows);
-            writer.write(&batch.slice(0, step))?;
+            let first = first_rows(&batch, ROWS_IN_A_STEP.min(most_rows - rows))?;
+            let step = first.num_rows();
+            writer.write(&first)?;
             (batch, rows) = (batch.slice(step, batch.num_rows() - step), rows + step);
             if rows == most_rows || writer.get_ref().len() >= FULL_BODY {
                 finish(std::mem::replace(&mut writer, start()?), std::mem::take(&mut rows))?;
@@ -222,6 +225,34 @@ fn batches(name: &str, reader: impl RecordBatchReader, most_rows: usize, sink: S
         }
     }
     if rows > 0 { finish(writer, rows) } else { Ok(()) }
+}
+
+/// At most so many, and fewer if they would fill more than a body.
+fn first_rows(batch: &RecordBatch, most: usize) -> Result<RecordBatch> {
+    let mut rows = batch.num_rows().min(most);
+    loop {
+        let (mut columns, mut bytes) = (Vec::new(), 0);
+        for column in batch.slice(0, rows).columns() {
+            // A slice of views keeps all the batch's bytes.
+            let column: ArrayRef = match column.data_type() {
+                DataType::Utf8View => Arc::new(column.as_string_view().gc()),
+                DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
+                _ => column.clone(),
+            };
+            bytes += match column.data_type() {
+                DataType::Utf8View | DataType::BinaryView => column.get_buffer_memory_size(),
+                // It is sent once, for however few rows.
+                DataType::Dictionary(..) => 0,
+                _ => column.to_data().get_slice_memory_size()?,
+            };
+            columns.push(column);
+        }
+        if bytes <= FULL_BODY || rows == 1 {
+            let options = RecordBatchOptions::new().with_row_count(Some(rows));
+            return Ok(RecordBatch::try_new_with_options(batch.schema(), columns, &options)?);
+        }
+        rows /= 2;
+    }
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use aggregate::without_offset;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan};
 
@@ -49,6 +50,13 @@ pub(super) fn fill(mut written: Vec<TokenWithSpan>, parameters: &[Parameter]) ->
     Ok(filled)
 }
 
+/// Whether it has no type, and is or holds a time with an offset. What it means then depends on what it meets.
+pub(crate) fn is_ambiguous(parameter: &Parameter) -> bool {
+    let (None, Value::Text(text)) = (parameter.ty, &parameter.value) else { return false };
+    let has_offset = |text: &String| without_offset(text).is_some();
+    has_offset(text) || elements(text).is_some_and(|all| all.iter().flatten().any(has_offset))
+}
+
 /// Takes `::type[]` off the front, and gives the cast that it means for each element.
 fn array_cast<'a>(rest: &mut &'a [TokenWithSpan]) -> &'a [TokenWithSpan] {
     let words = rest.iter().skip(1).take(4).take_while(|next| matches!(next.token, Token::Word(_))).count();
@@ -80,6 +88,10 @@ impl Filled {
         let value = match (value, ty) {
             (Value::Array(_), _) => {
                 return Err(SqlError::unsupported("an array outside ANY(...) or ALL(...)"));
+            }
+            // Drivers add their machine's offset to a local time, and count on its being ignored.
+            (Value::Text(text), Some("TIMESTAMP")) if let Some(local) = without_offset(text) => {
+                Token::SingleQuotedString(local)
             }
             (Value::Text(text), _) => Token::SingleQuotedString(text.clone()),
             (Value::Unbound, None) => written.token.clone(),

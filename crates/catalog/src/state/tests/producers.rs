@@ -91,6 +91,16 @@ fn a_commit_delivered_again_after_its_producer_was_forgotten_adds_nothing() {
 }
 
 #[test]
+fn a_commit_delivered_again_after_its_table_was_dropped_is_not_called_refused() {
+    let mut script = tight();
+    let [commit, late] = ["a", "b"].map(|name| script.proposal(script.commit_as(name, 1)));
+    script.deliver(commit.clone());
+    script.run(Command::DropTable { table: script.table, cascade: false });
+    assert_eq!(script.deliver(Proposal { again: true, ..commit }), None);
+    assert_eq!(script.deliver(late), Some(Outcome::Refused(Refusal::UnknownTable)));
+}
+
+#[test]
 fn two_tables_have_room_for_ten_times_larchmont_with_the_longest_names() {
     let (mut producers, limit) = (Producers::default(), Settings::default().producer_bytes);
     let record = crate::state::producers::Producer {
