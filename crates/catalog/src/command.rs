@@ -174,6 +174,11 @@ pub enum Command {
     },
     /// Refused unless they are a later edition, and of the same recovery. The leader sends this by itself.
     SetPanels(Arc<crate::Panels>),
+    /// Changes nothing, and gives [`Outcome::Redeemed`] with the `lot` of the first to show this ticket.
+    Redeem {
+        ticket: Ticket,
+        lot: u64,
+    },
 }
 
 /// What a new group is for.
@@ -192,6 +197,15 @@ pub enum Target {
     Existing(GroupId),
     /// A group under the stripe's home that takes no appends. Stripes that ask for the same members share it.
     New(Members),
+}
+
+/// What all copies of a client's request have in common.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Ticket {
+    pub id: u64,
+    /// A snapshot from just before the first was sent.
+    pub after: Snapshot,
 }
 
 /// An append whose 14 pieces are synced.
@@ -232,6 +246,7 @@ pub enum Outcome {
     Refused(Refusal),
     /// How many producers.
     Forgot(u64),
+    Redeemed(u64),
 }
 
 /// A refused commit is refused for good: no later delivery of it can succeed.

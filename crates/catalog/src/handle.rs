@@ -168,6 +168,7 @@ impl Catalog {
         self.0.feed.check_unforked()?;
         let (id, born) = match &command {
             Command::Commit(commit) => (commit.append.0, commit.born),
+            Command::Redeem { ticket, .. } => (ticket.id, ticket.after),
             _ => (self.0.host.random(), self.view_at(Snapshot(1), None).await?.snapshot),
         };
         let reply = self.0.outbox.send(Proposal::new(id, born, command))?;

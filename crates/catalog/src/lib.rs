@@ -37,7 +37,7 @@ mod view;
 mod voter;
 
 pub use access::{Access, AccessChange, Author, Fingerprint, Invitation, ROOT_TOKEN, Role, Verifier};
-pub use command::{Command, Commit, Outcome, Purpose, Refusal, Target};
+pub use command::{Command, Commit, Outcome, Purpose, Refusal, Target, Ticket};
 pub use feeders::seniority;
 pub use handle::{Catalog, CatalogError};
 pub use lookups::MAX_LOOKUP_BYTES;

@@ -44,6 +44,8 @@ const LAST_TURNS: usize = 5;
 /// One append, named so that sending it twice stores it once.
 pub struct Batch<'a> {
     pub table: &'a str,
+    /// If it is given, no other table of that name takes the rows.
+    pub table_id: Option<u64>,
     pub content_type: &'static str,
     pub body: Bytes,
     pub producer: &'a str,
@@ -167,9 +169,10 @@ impl Client {
     }
 
     pub async fn append(&self, batch: Batch<'_>) -> (Result<Ack, Failure>, Attempts) {
-        let Batch { table, content_type, body, producer, sequence } = batch;
+        let Batch { table, table_id, content_type, body, producer, sequence } = batch;
         let (table, producer) = (escape(table), escape(producer));
-        let path = format!("/v1/tables/{table}/rows?producer={producer}&sequence={sequence}");
+        let id = table_id.map(|id| format!("&table_id={id}")).unwrap_or_default();
+        let path = format!("/v1/tables/{table}/rows?producer={producer}&sequence={sequence}{id}");
         self.send(&Request { method: Method::POST, path, content_type, body }).await
     }
 

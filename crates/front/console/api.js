@@ -21,7 +21,12 @@ export async function request(path, options = {}) {
 }
 
 /** Aborting the signal hangs up, which stops the query on every peer. */
-export function ask(sql, { signal, ...keys } = {}) {
+export async function ask(sql, { signal, ...keys } = {}) {
+  // If a connection breaks, the browser sends its request again without a word. The ticket makes that copy harmless.
+  if (!/^\s*(select|with|explain)\b/i.test(sql)) {
+    const [id] = crypto.getRandomValues(new BigUint64Array(1));
+    keys.once = { id: Number(id >> 11n), after: (await ask("SELECT 1", { signal })).snapshot };
+  }
   return request("v1/sql", { method: "POST", body: JSON.stringify({ sql, timeout_ms: TIMEOUT_MS, ...keys }), signal });
 }
 

@@ -71,6 +71,10 @@ pub enum Error {
         "somebody killed this statement and a change may or may not have been made; ask before you send it again"
     )]
     Killed,
+    #[error(
+        "this statement came a second time, and its first copy may or may not have made the change; look before you send it again"
+    )]
+    SentBefore,
 }
 
 impl Error {
@@ -92,7 +96,7 @@ impl Error {
             Self::TooFewPeers | Self::DisksFull | Self::NoMeetingPlace => "too_few_peers",
             Self::RangeUnavailable(_) | Self::Expired(_) => "range_unavailable",
             Self::NoQuorum => "no_quorum",
-            Self::Timeout => "timeout",
+            Self::Timeout | Self::SentBefore => "timeout",
             Self::Killed => "killed",
         }
     }

@@ -35,6 +35,7 @@ use tokio::sync::Semaphore;
 
 pub use access::{Permit, fingerprint};
 pub use append::{Ack, Admission};
+pub use catalog::Ticket;
 pub use catalog::{CellId, Fingerprint, Role};
 pub use config::{Config, Settings};
 pub use error::Error;

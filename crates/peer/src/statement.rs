@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::View;
+use catalog::{Command, Outcome, Ticket, View};
 use futures::FutureExt;
 use layout::Snapshot;
 use query::Report;
@@ -25,6 +25,8 @@ pub struct Options {
     pub timeout: Duration,
     pub routing: query::Options,
     pub session: Arc<Session>,
+    /// Of all requests that have this ticket, only one may change anything.
+    pub once: Option<Ticket>,
 }
 
 impl Default for Options {
@@ -34,6 +36,7 @@ impl Default for Options {
             timeout: Duration::from_secs(30),
             routing: query::Options::default(),
             session: Arc::default(),
+            once: None,
         }
     }
 }
@@ -166,6 +169,7 @@ impl Peer {
             _ if at.is_some() => {
                 Err(Error::BadRequest("only a query can name a snapshot; leave it out".into()))
             }
+            _ if !self.is_first(options.once).await? => Err(Error::SentBefore),
             Statement::CreateTable { name, schema, plain, if_not_exists } => {
                 Ok(Answer::done(self.create_table(name, schema, plain, if_not_exists).await?, "CREATE TABLE"))
             }
@@ -188,6 +192,13 @@ impl Peer {
                 Ok(Answer::done(self.drop_rollup(&view, &name, if_exists).await?, "DROP ROLLUP"))
             }
         }
+    }
+
+    /// Whether no other request has shown this ticket.
+    async fn is_first(&self, ticket: Option<Ticket>) -> Result<bool, Error> {
+        let Some(ticket) = ticket else { return Ok(true) };
+        let lot = self.0.host.random();
+        Ok(self.0.catalog.propose(Command::Redeem { ticket, lot }).await?.1 == Outcome::Redeemed(lot))
     }
 
     /// The view may have a table that was made after `latest` was read. The snapshot then moves on to have it too, once the

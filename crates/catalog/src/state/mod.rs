@@ -112,6 +112,7 @@ impl State {
                 | Command::DropView { .. }
                 | Command::ForgetProducers { .. }
                 | Command::Access(_)
+                | Command::Redeem { .. }
         );
         // A producer's own record tells a second delivery, until a later sequence replaces it or its table is dropped.
         let sequenced = matches!(&command, Command::Commit(commit) if commit.producer.is_some());
@@ -164,6 +165,7 @@ impl State {
                 self.join(peer, Applicant { address, domain, cell })
             }
             Command::Access(change) => self.change_access(change),
+            Command::Redeem { lot, .. } => Ok(Outcome::Redeemed(lot)),
             Command::Admit(peers) => self.admit(peers),
             Command::SetUp { peer, up } => self.update_peer(peer, |peer| peer.up = up),
             Command::SetDraining { peer, draining } => {

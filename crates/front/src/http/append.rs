@@ -1,7 +1,8 @@
 //! `POST /v1/tables/TABLE/rows`.
 
 use std::panic::resume_unwind;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
@@ -11,10 +12,11 @@ use axum::http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use axum::response::Json;
 use bytes::Bytes;
 use host::Priority;
-use layout::Table;
+use layout::{Table, TableId};
 use peer::{Ack, Admission, Error, Permit, Role};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
 use super::error::Refusal;
 use super::intake::SMALL_BODY_BYTES;
@@ -34,6 +36,8 @@ const USUAL_ROOM: usize = 4;
 const ROOM_STEP: usize = 4;
 /// The catalog keeps every producer's name.
 const MAX_PRODUCER_BYTES: usize = 200;
+/// After this long, a client may have given up and sent its rows elsewhere, though no hang-up has arrived.
+const CLIENTS_PATIENCE: Duration = Duration::from_secs(3);
 
 /// A misspelt key would make retries unsafe without a word, so it is refused.
 #[derive(Deserialize)]
@@ -41,6 +45,7 @@ const MAX_PRODUCER_BYTES: usize = 200;
 pub struct Parameters {
     producer: Option<String>,
     sequence: Option<u64>,
+    table_id: Option<u64>,
 }
 
 enum Content {
@@ -59,7 +64,8 @@ pub async fn append(
     body: Body,
 ) -> Result<Json<Value>, Refusal> {
     permit.require(Role::Append)?;
-    let producer = parameters.map_err(Refusal::bad_request)?.0.producer()?;
+    let parameters = parameters.map_err(Refusal::bad_request)?.0;
+    let (table_id, producer) = (parameters.table_id.map(TableId), parameters.producer()?);
     let content = Content::of(&headers)?;
     let table = front.peer.table(&table.map_err(Refusal::bad_request)?).await?;
     // A peer that has just started knew of no revocations until it had the table.
@@ -68,6 +74,8 @@ pub async fn append(
     let growth = if matches!(content, Content::Direct(_)) { 1 } else { GROWTH };
     let (bytes, share) = front.intake.rows(permit, body, growth).await?;
     connection.enter(Stage::Working);
+    let waiting = Arc::new(());
+    let sender = Sender { table_id, waiting: Arc::downgrade(&waiting), sent_at: Instant::now() };
     let expected = FREE_BYTES + growth * bytes.len();
     let turn = if growth == 1 { None } else { Some(front.intake.turn_to_unpack(permit).await?) };
     let (format, bytes) = content.unpack(&front, bytes).await?;
@@ -76,7 +84,7 @@ pub async fn append(
     let admission = front.peer.admit_append(bytes.len()).await?;
     let appending = tokio::spawn(async move {
         let _held = (share, turn);
-        Append { permit, format, bytes, producer }.deliver(&front, admission, table).await
+        Append { permit, format, bytes, producer }.deliver(&front, admission, table, sender).await
     });
     let ack = appending.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))?;
     Ok(Json(json!({"snapshot": ack.snapshot.0, "rows": ack.rows})))
@@ -90,18 +98,47 @@ struct Append {
     producer: Option<(String, u64)>,
 }
 
+/// What is known of the client that sent an append.
+struct Sender {
+    /// The only table that it means, if it says so.
+    table_id: Option<TableId>,
+    /// It is gone once the client has hung up.
+    waiting: Weak<()>,
+    sent_at: Instant,
+}
+
+impl Sender {
+    /// Whether its rows may go to the table that has the name `now`, where this peer had `known` another. If the client
+    /// no longer waits, its retry may have stored them in the old one, and they must not turn up in the new.
+    fn check(&self, known: &Table, now: &Table) -> Result<(), Error> {
+        let has_left = self.waiting.strong_count() == 0 || self.sent_at.elapsed() > CLIENTS_PATIENCE;
+        match self.table_id {
+            Some(id) if id != now.id => Err(Error::UnknownTable(now.name.clone())),
+            None if now.id != known.id && has_left => Err(Error::Timeout),
+            _ => Ok(()),
+        }
+    }
+}
+
 impl Append {
     /// The table that this peer knows may have been altered, or dropped and made anew. A small append spares itself a
     /// read of the catalog and checks only if it fails. A large one checks first, and so need not keep its body.
-    async fn deliver(self, front: &Front, admission: Admission, known: Arc<Table>) -> Result<Ack, Error> {
+    async fn deliver(
+        self,
+        front: &Front,
+        admission: Admission,
+        known: Arc<Table>,
+        sender: Sender,
+    ) -> Result<Ack, Error> {
         let mut refusal = None;
-        if self.bytes.len() <= SMALL_BODY_BYTES {
+        if self.bytes.len() <= SMALL_BODY_BYTES && sender.check(&known, &known).is_ok() {
             match self.clone().attempt(front, &admission, &known).await {
                 Err(error @ (Error::BadRows(_) | Error::UnknownTable(_))) => refusal = Some(error),
                 settled => return settled,
             }
         }
         let table = front.peer.table_now(&known.name).await?;
+        sender.check(&known, &table)?;
         match refusal {
             Some(error) if table.id == known.id && table.schema == known.schema => Err(error),
             _ => self.attempt(front, &admission, &table).await,

@@ -42,6 +42,7 @@ struct Question {
     rollups: Option<bool>,
     hedges: Option<bool>,
     trace: Option<bool>,
+    once: Option<peer::Ticket>,
 }
 
 pub async fn ask(
@@ -85,6 +86,7 @@ impl Question {
                 background: false,
                 trace: self.trace == Some(true),
             },
+            once: self.once,
             ..Options::default()
         }
     }

@@ -86,7 +86,7 @@ fn status(error: &Error) -> StatusCode {
         | Error::RangeUnavailable(_)
         | Error::Expired(_)
         | Error::NoQuorum => StatusCode::SERVICE_UNAVAILABLE,
-        Error::Timeout => StatusCode::GATEWAY_TIMEOUT,
+        Error::Timeout | Error::SentBefore => StatusCode::GATEWAY_TIMEOUT,
     }
 }
 

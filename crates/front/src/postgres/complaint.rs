@@ -155,7 +155,7 @@ fn sqlstate(error: &Error) -> &'static str {
         Error::RangeUnavailable(_) => "58030",
         Error::Expired(_) => "72000",
         Error::TooFewPeers | Error::DisksFull | Error::NoMeetingPlace | Error::NoQuorum => "57P03",
-        Error::Timeout | Error::Killed => "57014",
+        Error::Timeout | Error::SentBefore | Error::Killed => "57014",
     }
 }
 

@@ -44,7 +44,14 @@ pub async fn show(cluster: &Cluster, world: &World, scratch: &Path) -> anyhow::R
     let append = append.context("every append has a late record")?;
     let body = world.csv(&append).into();
     client
-        .append(Batch { table: TABLE, content_type: "text/csv", body, producer: TABLE, sequence: 1 })
+        .append(Batch {
+            table: TABLE,
+            table_id: None,
+            content_type: "text/csv",
+            body,
+            producer: TABLE,
+            sequence: 1,
+        })
         .await
         .0?;
 

@@ -35,7 +35,14 @@ impl Mark {
 
     pub async fn save(self, client: &Client, table: &str, load: &str) -> Result<(), Failure> {
         let (producer, body) = (&format!("load-{load}-mark"), Default::default());
-        let batch = Batch { table, content_type: "application/x-ndjson", body, producer, sequence: self.0 };
+        let batch = Batch {
+            table,
+            table_id: None,
+            content_type: "application/x-ndjson",
+            body,
+            producer,
+            sequence: self.0,
+        };
         client.anywhere().append(batch).await.0.map(drop)
     }
 

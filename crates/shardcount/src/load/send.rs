@@ -7,7 +7,8 @@
 //! 2. A chunk is marked only once the chunk [`PRODUCERS`] before it is acknowledged. So only the last so many may be
 //!    missing. They are sent again under their first producers and sequences, which stores each once.
 //!
-//! Appends know their table only by its name. So a load looks, as it goes and at its end, whether that is still the same table.
+//! Its appends name their table's id, so no copy of one can reach a later table of that name. A load also looks, as it goes
+//! and at its end, whether its table is still there.
 
 use std::collections::VecDeque;
 
@@ -46,9 +47,7 @@ pub struct Tally {
 
 /// The table is gone, with what the load had stored in it.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "{0} was dropped during the load, and its rows with it; empty any new table of that name, and load again"
-)]
+#[error("{0} was dropped during the load, and its rows with it; load again")]
 pub struct Dropped(String);
 
 impl Sender {
@@ -142,10 +141,11 @@ impl Sender {
         // In turn, since reading and coding the rows is the work of the peer that receives them.
         let client = self.client.at(self.first_peer + number as usize);
         let (table, producer) = (self.table.clone(), format!("load-{}-{}", self.name, number % PRODUCERS));
-        let (start, content_type) = (chunk.start(), chunk.content_type());
+        let (start, content_type, table_id) = (chunk.start(), chunk.content_type(), Some(self.table_id));
         let append = tokio::spawn(async move {
             let batch = Batch {
                 table: &table,
+                table_id,
                 content_type,
                 body: chunk.body,
                 producer: &producer,

@@ -125,6 +125,9 @@ impl Unbound {
                 "+" if self.type_among(operands, around)? == Some(TIMESTAMP) => {
                     all(Some(ValueType::Interval.arrow()))
                 }
+                "-" => {
+                    all(self.type_among(operands, around)?.filter(|ty| matches!(ty, DataType::Timestamp(..))))
+                }
                 "*" if self.type_among(operands, around)? == Some(ValueType::Interval.arrow()) => {
                     all(Some(DataType::Float64))
                 }
