@@ -60,7 +60,7 @@ These are narrower than the list too, and are recorded only as costs or limits:
 | 51 | Voters that return with their disks do not go on while half of the peers or more stay away, or after a blackout somewhat fewer. Nor after a `recover` whose client hung up, until it is run again | bug 22 |
 | 58 | Large appends that wait too long for a member with a slow disk get `too_few_peers`, and not `overloaded`, though all 14 are there | bug 196 |
 | 71 | A load can fail with later rows stored, if a retention is lengthened while a row behind its horizon is on its way | bug 125 |
-| 18 | The system tables list the newest tables at any snapshot | always |
+| 18 | The system tables list the newest tables at any snapshot | always; fixed since, as [bug 230](bugs/230-system-tables-at-old-snapshots.md) |
 
 ## The other failures
 

@@ -16,9 +16,9 @@ The catalog now dates each table, view and added column (`catalog::dates`), and 
 - Later columns are hidden. If the statement cannot be planned without them, they are shown one by one in the order in which they came, so an added column is still NULL at every snapshot.
 - A query that names no snapshot, and whose view has a definition newer than the snapshot that it read, moves on to that definition's snapshot. It first has the voters confirm it, or a later query could get an earlier one.
 
-The system tables still list the newest tables, since drivers read them in pinned sessions too.
+The system tables were mended later, as [bug 230](230-system-tables-at-old-snapshots.md).
 
-Every peer keeps up to 2 MiB of former views. Those that read a dropped table go at once, and beyond that size the oldest go, whose snapshots then get `unknown_table`. A query that races with DDL reads the snapshot twice, and one that needs a column newer than its snapshot is planned once more for each column up to that.
+Every peer keeps up to 2 MiB of former views. Those that read a dropped table no longer count, and beyond that size the oldest go, whose snapshots then get `unknown_table`. A query that races with DDL reads the snapshot twice, and one that needs a column newer than its snapshot is planned once more for each column up to that.
 The catalog's state and its feed have new fields.
 
 `test_old_snapshots_and_ddl.py`, `test_remade_table_race.py`, `test_repeatable_read_does_not_count_nothing_when_its_table_is_made_anew` and the scenario `remade-tables` show it.

@@ -24,7 +24,7 @@ pub(crate) enum Change {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum CommonChange {
     Table(Arc<Table>),
-    TableDropped(TableId),
+    TableDropped(TableId, Snapshot),
     Labels {
         table: TableId,
         column: ColumnId,
@@ -92,10 +92,10 @@ impl Common {
     pub fn apply(&mut self, change: &CommonChange) {
         match change {
             CommonChange::Table(table) => drop(self.tables.insert(table.id, table.clone())),
-            CommonChange::TableDropped(table) => {
-                self.tables.remove(table);
-                self.dates.remove(table);
-                self.former_views.forget_readers_of(*table);
+            CommonChange::TableDropped(table, at) => {
+                let dropped = self.tables.remove(table).expect("only known tables are dropped");
+                let dates = self.dates.remove(table).expect("every table has dates");
+                self.past.keep_table(&dropped, dates, *at);
                 self.lookups.remove(table);
                 self.retentions.remove(table);
             }
@@ -113,7 +113,7 @@ impl Common {
             CommonChange::SqlViewEnded(id, at) => {
                 let view = self.sql_views.remove(id).expect("only known views end");
                 let dates = self.dates.remove(id).expect("every view has dates");
-                self.former_views.keep(view, dates.since, *at);
+                self.past.keep_view(view, dates, *at);
             }
             CommonChange::Dates(id, dates) => drop(self.dates.insert(*id, dates.clone())),
             CommonChange::Rollup(rollup) => drop(self.rollups.insert(rollup.id, rollup.clone())),

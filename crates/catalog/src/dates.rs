@@ -1,12 +1,12 @@
 //! Since when each table and view has been what it is now.
 //!
 //! These dates tell whether a definition may be read at an older snapshot. A dropped table takes its rows with it. Those
-//! of a view outlast it, so its former texts are kept.
+//! of a view outlast it, so its former texts are kept. The system tables of an older snapshot list both.
 
 use std::sync::Arc;
 
 use imbl::{OrdMap, Vector};
-use layout::{Snapshot, SqlView, Table, TableId};
+use layout::{Labels, Snapshot, SqlView, Table, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::View;
@@ -14,15 +14,25 @@ use crate::View;
 /// How many names of dropped tables and views the voters remember.
 const MOST_FREED: usize = 1024;
 
-/// Of the former views together. Every peer holds all of them.
-const MOST_FORMER_BYTES: usize = 2 << 20;
+/// Of the former views that can still be read. Every peer holds all of them.
+const MOST_READABLE_BYTES: usize = 2 << 20;
+/// And of the dropped tables, and the views that read them.
+const MOST_ONLY_LISTED_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Dates {
     /// See [`View::defined_since`].
     pub since: Snapshot,
+    /// The first snapshot that lists it. Only a new view may be read before that.
+    pub made: Snapshot,
     /// When each added column was added, in order.
     pub added: Vec<Snapshot>,
+}
+
+impl Dates {
+    fn added_after(&self, snapshot: Snapshot) -> &[Snapshot] {
+        &self.added[self.added.partition_point(|&at| at <= snapshot)..]
+    }
 }
 
 /// When names were last given up.
@@ -55,38 +65,88 @@ impl FreedNames {
     }
 }
 
-/// The views that have been replaced or dropped, in that order.
+/// The tables and views that have been replaced or dropped.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct FormerViews(Vector<Former>);
+pub(crate) struct Past {
+    /// Views, in the order in which they ended.
+    readable: Vector<Former>,
+    /// These have room of their own, so that they crowd out no view that can be read.
+    only_listed: Vector<Former>,
+    /// No snapshot from this one on had any of those that have been forgotten.
+    forgotten: Snapshot,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Former {
-    view: Arc<SqlView>,
-    since: Snapshot,
+    definition: Definition,
+    dates: Dates,
     /// The first snapshot that no longer has it.
     until: Snapshot,
 }
 
-impl FormerViews {
-    pub fn keep(&mut self, view: Arc<SqlView>, since: Snapshot, until: Snapshot) {
-        let weigh = |former: &Former| former.view.bytes() + former.view.name.len();
-        self.0.push_back(Former { view, since, until });
-        let mut bytes: usize = self.0.iter().map(weigh).sum();
-        while bytes > MOST_FORMER_BYTES
-            && let Some(oldest) = self.0.pop_front()
-        {
-            bytes -= weigh(&oldest);
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Definition {
+    Table(Arc<Table>),
+    View(Arc<SqlView>),
+}
+
+impl Former {
+    fn table(&self) -> Option<&Arc<Table>> {
+        if let Definition::Table(table) = &self.definition { Some(table) } else { None }
+    }
+
+    fn view(&self) -> Option<&Arc<SqlView>> {
+        if let Definition::View(view) = &self.definition { Some(view) } else { None }
+    }
+
+    /// About how much memory it takes.
+    fn bytes(&self) -> usize {
+        match &self.definition {
+            Definition::Table(table) => {
+                let columns = table.schema.columns().iter().map(|it| size_of_val(it) + it.name.len());
+                size_of::<Table>() + table.name.len() + columns.sum::<usize>()
+            }
+            Definition::View(view) => view.bytes() + view.name.len(),
         }
     }
+}
 
-    /// Makes room, since no snapshot can read these any more.
-    pub fn forget_readers_of(&mut self, table: TableId) {
-        self.0 = self.0.iter().filter(|former| !former.view.depends_on(table)).cloned().collect();
+/// Drops the oldest until the rest fit. No snapshot had those from the one that this gives.
+fn trim(formers: &mut Vector<Former>, most_bytes: usize) -> Snapshot {
+    let (mut bytes, mut until) = (formers.iter().map(Former::bytes).sum::<usize>(), Snapshot::default());
+    while bytes > most_bytes
+        && let Some(oldest) = formers.pop_front()
+    {
+        (bytes, until) = (bytes - oldest.bytes(), until.max(oldest.until));
+    }
+    until
+}
+
+impl Past {
+    pub fn keep_view(&mut self, view: Arc<SqlView>, dates: Dates, until: Snapshot) {
+        self.readable.push_back(Former { definition: Definition::View(view), dates, until });
+        self.forgotten = self.forgotten.max(trim(&mut self.readable, MOST_READABLE_BYTES));
     }
 
-    fn at(&self, name: &str, snapshot: Snapshot) -> Option<&Arc<SqlView>> {
-        let mut ended_later = self.0.iter().rev().take_while(|former| former.until > snapshot);
-        ended_later.find(|former| former.since <= snapshot && former.view.name == name).map(|it| &it.view)
+    pub fn keep_table(&mut self, table: &Table, dates: Dates, until: Snapshot) {
+        let Table { id, ref name, ref schema, .. } = *table;
+        let reads_it = |former: &Former| former.view().is_some_and(|view| view.depends_on(id));
+        let (readers, others): (Vector<_>, _) = self.readable.iter().cloned().partition(reads_it);
+        let table = Table { id, name: name.clone(), schema: schema.clone(), labels: Labels::default() };
+        self.readable = others;
+        self.only_listed.append(readers);
+        self.only_listed.push_back(Former { definition: Definition::Table(Arc::new(table)), dates, until });
+        self.forgotten = self.forgotten.max(trim(&mut self.only_listed, MOST_ONLY_LISTED_BYTES));
+    }
+
+    fn ended_after(&self, snapshot: Snapshot) -> impl Iterator<Item = &Former> {
+        self.readable.iter().chain(&self.only_listed).filter(move |former| former.until > snapshot)
+    }
+
+    fn view_at(&self, name: &str, snapshot: Snapshot) -> Option<&Arc<SqlView>> {
+        let ended_later = self.readable.iter().rev().take_while(|former| former.until > snapshot);
+        let had = ended_later.filter(|former| former.dates.since <= snapshot);
+        had.filter_map(Former::view).find(|view| view.name == name)
     }
 }
 
@@ -104,13 +164,39 @@ impl View {
     /// The view that has this name at `snapshot`, unless its text has been forgotten.
     pub fn sql_view_at(&self, name: &str, snapshot: Snapshot) -> Option<&Arc<SqlView>> {
         let newest = self.sql_view(name).filter(|view| self.defined_since(view.id) <= snapshot);
-        newest.or_else(|| self.common.former_views.at(name, snapshot))
+        newest.or_else(|| self.common.past.view_at(name, snapshot))
     }
 
     /// When each of the table's columns that `snapshot` lacks was added, in order. They are its last ones.
     pub fn columns_added_after(&self, table: &Table, snapshot: Snapshot) -> &[Snapshot] {
-        let added = self.common.dates.get(&table.id).map_or(&[][..], |dates| &dates.added);
-        &added[added.partition_point(|&at| at <= snapshot)..]
+        self.common.dates.get(&table.id).map_or(&[], |dates| dates.added_after(snapshot))
+    }
+
+    /// Before this snapshot, [`Self::tables_at`] and [`Self::sql_views_at`] may lack some.
+    pub fn listed_since(&self) -> Snapshot {
+        self.common.past.forgotten
+    }
+
+    /// The tables that `snapshot` had, in the order of their ids, each with the number of columns that it had.
+    pub fn tables_at(&self, snapshot: Snapshot) -> Vec<(Arc<Table>, usize)> {
+        let present = self.tables().map(|table| (table, &self.common.dates[&table.id]));
+        let former = self.common.past.ended_after(snapshot).filter_map(|it| Some((it.table()?, &it.dates)));
+        let had = present.chain(former).filter(|(_, dates)| dates.made <= snapshot);
+        let mut tables = Vec::from_iter(had.map(|(table, dates)| {
+            (table.clone(), table.schema.columns().len() - dates.added_after(snapshot).len())
+        }));
+        tables.sort_by_key(|(table, _)| table.id);
+        tables
+    }
+
+    /// The views that `snapshot` had, in the order of their ids.
+    pub fn sql_views_at(&self, snapshot: Snapshot) -> Vec<Arc<SqlView>> {
+        let present = self.sql_views().map(|view| (view, &self.common.dates[&view.id]));
+        let former = self.common.past.ended_after(snapshot).filter_map(|it| Some((it.view()?, &it.dates)));
+        let had = present.chain(former).filter(|(_, dates)| dates.made <= snapshot);
+        let mut views = Vec::from_iter(had.map(|(view, _)| view.clone()));
+        views.sort_by_key(|view| view.id);
+        views
     }
 
     /// The earliest snapshot at which every table and view may be read, with all its columns.
@@ -122,6 +208,8 @@ impl View {
 
 #[cfg(test)]
 mod tests {
+    use layout::{Schema, Type};
+
     use super::*;
 
     #[test]
@@ -132,18 +220,44 @@ mod tests {
         assert!(names.into_iter().all(|at| freed.free_since(&format!("t{at}")) == Snapshot(at.max(10))));
     }
 
+    /// A view of 100 KB that only the snapshot `at` had.
+    fn keep(past: &mut Past, name: &str, at: u64) {
+        let (name, query, reads) = (name.into(), " ".repeat(100_000), vec![(TableId(at % 2), 1)]);
+        let view = SqlView { id: TableId(at), name, query, columns: Vec::new(), reads };
+        let dates = Dates { since: Snapshot(at), made: Snapshot(at), added: Vec::new() };
+        past.keep_view(Arc::new(view), dates, Snapshot(at + 1));
+    }
+
+    fn drop_table(past: &mut Past, id: u64, at: u64) {
+        let columns = ["a", "b"].map(|name| (name.to_owned(), Type::BigInt, false));
+        let schema = Schema::new(columns.into(), None, Vec::new()).unwrap();
+        let table = Table { id: TableId(id), name: "t".into(), schema, labels: Labels::default() };
+        past.keep_table(&table, Dates::default(), Snapshot(at));
+    }
+
     #[test]
     fn the_oldest_texts_make_room_and_no_other_answers_for_them() {
-        let mut former = FormerViews::default();
-        for at in 0..30 {
-            let (name, query, reads) = ("v".into(), " ".repeat(100_000), vec![(TableId(at % 2), 1)]);
-            let view = SqlView { id: TableId(at), name, query, columns: Vec::new(), reads };
-            former.keep(Arc::new(view), Snapshot(at), Snapshot(at + 1));
-        }
-        former.forget_readers_of(TableId(1));
+        let mut past = Past::default();
+        (0..30).for_each(|at| keep(&mut past, "v", at));
+        drop_table(&mut past, 1, 31);
         for at in 0..=30 {
             let is_kept = (10..30).contains(&at) && at % 2 == 0;
-            assert_eq!(former.at("v", Snapshot(at)).map(|view| view.id), is_kept.then_some(TableId(at)));
+            assert_eq!(past.view_at("v", Snapshot(at)).map(|view| view.id), is_kept.then_some(TableId(at)));
+        }
+    }
+
+    #[test]
+    fn a_snapshot_is_listed_only_while_all_that_it_had_is_kept() {
+        let mut past = Past::default();
+        (0..30).for_each(|at| keep(&mut past, "v", at));
+        assert_eq!(past.forgotten, Snapshot(10));
+        // The second pushes out the views that read the first, which are not the oldest.
+        for (table, forgotten) in [(1, 10), (0, 30)] {
+            drop_table(&mut past, table, 30);
+            assert_eq!(past.forgotten, Snapshot(forgotten));
+            for at in forgotten..30 {
+                assert!(past.ended_after(Snapshot(at)).filter_map(Former::view).any(|it| it.id.0 == at));
+            }
         }
     }
 }

@@ -9,7 +9,7 @@ use layout::{GroupId, Slot, Snapshot, SqlView, StripeId, Table, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
-use crate::dates::{Dates, FormerViews};
+use crate::dates::{Dates, Past};
 use crate::lookups::Contents;
 use crate::rollups::Chain;
 use crate::voter::{LeaderId, TermEnds};
@@ -22,7 +22,7 @@ pub(crate) struct Common {
     /// The look-up tables that have rows.
     pub lookups: OrdMap<TableId, Contents>,
     pub sql_views: OrdMap<TableId, Arc<SqlView>>,
-    pub former_views: FormerViews,
+    pub past: Past,
     /// Of each table and view.
     pub dates: OrdMap<TableId, Dates>,
     pub rollups: OrdMap<RollupId, Arc<Rollup>>,

@@ -31,6 +31,8 @@ pub enum Error {
     UnknownTable(String),
     #[error("{name} was made or replaced after this snapshot; ask at {since} or a later one")]
     MadeLater { name: String, since: u64 },
+    #[error("which tables and views this snapshot had is no longer known; ask at {since} or a later one")]
+    ListForgotten { since: u64 },
     #[error("there is no snapshot {asked} yet; ask for {latest} or an earlier one")]
     UnknownSnapshot { asked: u64, latest: u64 },
     #[error("snapshot {0} was given up when the catalog was recovered; ask for another, or for none")]
@@ -83,7 +85,7 @@ impl Error {
             Self::BadRows(_) => "bad_rows",
             Self::Unauthorized => "unauthorized",
             Self::Forbidden | Self::ForeignProducer => "forbidden",
-            Self::UnknownTable(_) | Self::MadeLater { .. } => "unknown_table",
+            Self::UnknownTable(_) | Self::MadeLater { .. } | Self::ListForgotten { .. } => "unknown_table",
             Self::UnknownSnapshot { .. } | Self::LostSnapshot(_) => "unknown_snapshot",
             Self::StaleSequence { .. } => "stale_sequence",
             Self::TooManyProducers => "too_many_producers",

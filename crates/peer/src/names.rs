@@ -1,7 +1,8 @@
 //! What the names in a statement stand for, at the snapshot at which it is answered.
 //!
 //! An answer at a snapshot must never change. So a view has the text that it had then, a name that has got its meaning since
-//! is refused, and a column that has been added since is hidden, unless the statement needs it.
+//! is refused, and a column that has been added since is hidden, unless the statement needs it. The system tables list what
+//! there was then.
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -39,7 +40,11 @@ impl Told {
     }
 
     /// Refuses a snapshot at which a name stood for nothing that is still known, if it stands for something now.
+    /// And one whose tables were listed, if some of them may have been forgotten.
     pub fn check_dates(&self, view: &View, snapshot: Snapshot) -> Result<(), Error> {
+        if self.listed_tables && snapshot < view.listed_since() {
+            return Err(Error::ListForgotten { since: view.listed_since().0 });
+        }
         let unknown = self.views.iter().filter(|(_, told)| told.is_none()).map(|(name, _)| name);
         let newest = |name| view.table(name).map(|it| it.id).or_else(|| Some(view.sql_view(name)?.id));
         match unknown.filter_map(|name| Some((view.defined_since(newest(name)?), name))).max() {
@@ -91,9 +96,9 @@ impl Tables for Noting {
         self.view.columns_added_after(table, self.columns_of).len()
     }
 
-    fn all(&self) -> Vec<Arc<Table>> {
+    fn all(&self) -> Vec<(Arc<Table>, usize)> {
         self.told.borrow_mut().listed_tables = true;
-        self.view.tables().cloned().collect()
+        self.view.tables_at(self.names_of())
     }
 
     fn view(&self, name: &str) -> Option<Arc<SqlView>> {
@@ -104,7 +109,7 @@ impl Tables for Noting {
 
     fn all_views(&self) -> Vec<Arc<SqlView>> {
         self.told.borrow_mut().listed_tables = true;
-        self.view.sql_views().cloned().collect()
+        self.view.sql_views_at(self.names_of())
     }
 
     fn snapshot(&self) -> Option<Snapshot> {

@@ -119,7 +119,8 @@ impl Peer {
     async fn answer(&self, permit: Permit, text: Arc<str>, options: &Options) -> Result<Answer, Error> {
         loop {
             match self.attempt(permit, text.clone(), options).await {
-                Err(Error::Expired(_) | Error::LostSnapshot(_)) if options.snapshot.is_none() => {}
+                Err(Error::Expired(_) | Error::LostSnapshot(_) | Error::ListForgotten { .. })
+                    if options.snapshot.is_none() => {}
                 outcome => return outcome,
             }
         }

@@ -25,8 +25,8 @@ pub trait Tables {
         0
     }
 
-    /// What `pg_catalog` lists.
-    fn all(&self) -> Vec<Arc<Table>> {
+    /// What `pg_catalog` lists: each table, with so many of its columns.
+    fn all(&self) -> Vec<(Arc<Table>, usize)> {
         Vec::new()
     }
 

@@ -223,7 +223,7 @@ impl State {
     }
 
     fn define_since(&mut self, id: TableId, since: Snapshot) {
-        self.change_common(CommonChange::Dates(id, Dates { since, added: Vec::new() }));
+        self.change_common(CommonChange::Dates(id, Dates { since, made: self.snapshot, added: Vec::new() }));
     }
 
     fn drop_table(&mut self, table: TableId, cascade: bool) -> Decision {
@@ -231,7 +231,7 @@ impl State {
         self.drop_dependents(table, cascade)?;
         self.freed_names.note(name, self.snapshot);
         self.drop_rollups(|rollup| rollup.table == table)?;
-        self.change_common(CommonChange::TableDropped(table));
+        self.change_common(CommonChange::TableDropped(table, self.snapshot));
         self.producers.drop_table(table);
         self.arrivals.remove(&table);
         self.filling = self.filling.clone().into_iter().filter(|((_, of, _), _)| *of != table).collect();

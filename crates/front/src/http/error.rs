@@ -75,6 +75,7 @@ fn status(error: &Error) -> StatusCode {
         Error::Forbidden | Error::ForeignProducer => StatusCode::FORBIDDEN,
         Error::UnknownTable(_)
         | Error::MadeLater { .. }
+        | Error::ListForgotten { .. }
         | Error::UnknownSnapshot { .. }
         | Error::LostSnapshot(_) => StatusCode::NOT_FOUND,
         Error::StaleSequence { .. } | Error::TooManyProducers | Error::Killed => StatusCode::CONFLICT,

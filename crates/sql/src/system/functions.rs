@@ -258,7 +258,10 @@ impl Rewriter<'_> {
             [digits] if digits.parse::<u32>().is_ok() => Some((*digits).into()),
             // Only ever compared with the columns of empty tables.
             ["pg_catalog", _] | ["pg_class"] => Some("0".into()),
-            [name] | ["public", name] => self.id_of(name).map(|id| oid(id).to_string()),
+            [name] | ["public", name] => {
+                let name = quoted(name);
+                self.relations().find(|(_, listed, _)| *listed == name).map(|(oid, ..)| oid.to_string())
+            }
             _ => None,
         }
     }

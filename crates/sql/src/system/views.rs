@@ -53,8 +53,8 @@ fn list(columns: &str, example: &str, rows: impl Iterator<Item = String>) -> Str
     format!("SELECT * FROM (VALUES ({example}){rows}) AS list ({columns}) WHERE oid > 0")
 }
 
-fn columns_of(table: &Table) -> impl Iterator<Item = String> {
-    (1..).zip(table.schema.columns()).map(|(place, column)| {
+fn columns_of(table: &Table, width: usize) -> impl Iterator<Item = String> {
+    (1..=width).zip(table.schema.columns()).map(|(place, column)| {
         let (ty, modifier) = postgres_type(column.ty);
         format!("{},{place},{},{ty},{modifier},{}", oid(table.id), quoted(&column.name), column.nullable)
     })
@@ -94,11 +94,12 @@ pub(crate) fn check_new_name(name: &str) -> Result<(), SqlError> {
 impl Rewriter<'_> {
     /// The number and the name of each table and view, and its kind as `pg_class` has it.
     pub(super) fn relations(&self) -> impl Iterator<Item = (u64, String, char)> {
-        let tables = self.tables.all().into_iter().map(|table| (oid(table.id), quoted(&table.name), 'r'));
+        let tables =
+            self.tables.all().into_iter().map(|(table, _)| (oid(table.id), quoted(&table.name), 'r'));
         tables.chain(self.tables.all_views().into_iter().map(|view| (oid(view.id), quoted(&view.name), 'v')))
     }
 
-    pub(super) fn id_of(&self, name: &str) -> Option<TableId> {
+    fn id_of(&self, name: &str) -> Option<TableId> {
         self.tables.table(name).map(|table| table.id).or_else(|| self.tables.view(name).map(|view| view.id))
     }
 
@@ -110,7 +111,7 @@ impl Rewriter<'_> {
             }
             "pg_shardcount_columns" => {
                 let (tables, views) = (self.tables.all(), self.tables.all_views());
-                let rows = tables.iter().flat_map(|table| columns_of(table));
+                let rows = tables.iter().flat_map(|(table, width)| columns_of(table, *width));
                 let rows = rows.chain(views.iter().flat_map(|view| columns_of_view(view)));
                 list("oid, place, name, type, modifier, nullable", "0,0,'',0,0,true", rows)
             }
