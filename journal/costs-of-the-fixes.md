@@ -60,7 +60,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [171](bugs/171-parameter-with-two-types.md), [175](bugs/175-escapes.md), [176](bugs/176-numbers-in-quotes.md) | Strings and parameters are read as PostgreSQL reads them | One more pass over each statement | A parameter that is an instant is described as `TIMESTAMPTZ`. A sum is truncated by a whole divisor in quotes too | |
 | [188](bugs/188-rollup-waits-for-dead-members.md) | A rollup does not wait for dead members for good | After their grace it is built again from all its stripes | | |
 | [195](bugs/195-long-strings-on-their-way.md) | Fetched columns ask for room at both ends | Stripes of long strings are rebuilt one at a time, which took three times as long. A member without room may make a large rebuild `overloaded` | | |
-| [196](bugs/196-pieces-pile-up.md) | A large piece waits for its turn | One more round trip from 512 KiB on. A disk with very slow syncs takes fewer large appends, since fewer share a sync: a quarter as many with syncs of 1 s | 16 MiB of large pieces at a member at a time | wire |
+| [196](bugs/196-pieces-pile-up.md), [207](bugs/207-large-appends-and-slow-disks.md) | A large piece waits for its turn | One more round trip from 512 KiB on. A disk with very slow syncs takes fewer large appends, since fewer share a sync: a quarter as many with syncs of 1 s. The rest get `overloaded` after 25 s | 16 MiB of large pieces at a member at a time | wire |
 | [197](bugs/197-answer-after-the-timeout.md) | The timeout covers writing out the answer | A long answer that is computed just in time gets `timeout` | | |
 | [198](bugs/198-recover-drops-the-last-append.md), [200](bugs/200-recover-of-a-working-catalog.md) | `recover` counts marks, and looks at the logs again after its wait | It copies the catalog a third time, and waits up to 2 s more for silent peers | | wire |
 | [202](bugs/202-snapshot-of-a-statement.md) | A second delivery is told the snapshot of the first | | | catalog |

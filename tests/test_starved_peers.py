@@ -8,8 +8,7 @@ import select
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import PATIENCE, Refused, eventually
-from known_issues import open_bug
+from cluster import PATIENCE, Refused, eventually, refused
 from test_memory import at_once, within_the_limit
 
 COLUMNS = "a INT, b INT, s VARCHAR, FAMILY fa (a), FAMILY fb (b), FAMILY texts (s)"
@@ -55,7 +54,6 @@ def test_large_pieces_from_many_writers_do_not_pile_up_at_a_slow_member(start_cl
     assert peak <= metric("memory_budget_bytes")
 
 
-@open_bug(207, every_time=False)
 def test_large_pieces_that_wait_for_slow_disks_are_not_called_too_few_peers(start_cluster):
     cluster, body = start_cluster(flags=["--drag"]), long_strings(300)
     cluster.ask(f"CREATE TABLE t ({COLUMNS})")
@@ -74,6 +72,14 @@ def test_large_pieces_that_wait_for_slow_disks_are_not_called_too_few_peers(star
     for member in range(4):
         cluster.drag(member)
     assert outcomes <= {300, "overloaded"}
+
+
+def test_a_large_piece_that_waits_for_a_frozen_member_is_not_called_overloaded(start_cluster):
+    cluster, body = start_cluster(), long_strings(300)
+    cluster.ask(f"CREATE TABLE t ({COLUMNS})")
+    cluster.await_whole()
+    with cluster.while_frozen(13):
+        assert refused(cluster.append, "t", body, peer=0).code == "too_few_peers"
 
 
 def test_the_timeout_covers_writing_out_the_answer(start_cluster):

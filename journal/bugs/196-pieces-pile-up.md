@@ -11,7 +11,7 @@ A writer now asks before it sends a piece of 512 KiB or more (`append::deliver::
 who hold them anyway. A turn that is not used within 3 s goes to the next, so that a slow writer holds up nobody for longer.
 
 **Cost.** One more round trip for a large piece, and a new message. Fewer large pieces share a sync. With syncs of 2 s, on 14 peers where nobody can go round that disk, 13 bodies of 60 MB at once were all stored in under half a minute before, some at a second try.
-Now five were, and the others got `too_few_peers`, most of them also at the next try.
+Now five were, and the others got `too_few_peers`, most of them also at the next try. Since [bug 207](207-large-appends-and-slow-disks.md) was fixed, they get `overloaded`.
 
 **Tests.** `test_starved_peers.py`, the second. The load that had reached 283 MiB now peaks at 224 and 238.
 

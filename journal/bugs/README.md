@@ -125,5 +125,5 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [204](204-expired-rows-called-lost.md) | A relay that is cut off has expired rows called lost | Fixed |
 | [205](205-clocks-stopped-in-a-pause.md) | Voters whose clocks stood still during a `recover` answer from the old catalog | **Open** |
 | [206](206-more-than-half.md) | `recover` and the voters need more peers than was promised | **Open** |
-| [207](207-large-appends-and-slow-disks.md) | Large appends that wait for a slow disk get `too_few_peers` | **Open** |
+| [207](207-large-appends-and-slow-disks.md) | Large appends that wait for a slow disk get `too_few_peers` | Fixed |
 | [230](230-system-tables-at-old-snapshots.md) | The system tables listed the newest tables at any snapshot | Fixed |

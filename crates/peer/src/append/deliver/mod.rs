@@ -13,7 +13,7 @@ mod turns;
 
 use std::time::Duration;
 
-use catalog::{Command, Group, Members, View, seats};
+use catalog::{Command, Condition, Group, Members, View, seats};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -29,8 +29,8 @@ pub(super) use self::receive::Piece;
 #[cfg(test)]
 pub(super) use self::receive::Put;
 use self::receive::Receipt;
-use self::send::Reply;
 pub(super) use self::send::Sender;
+use self::send::{News, Reply};
 pub(crate) use self::slots::Slots;
 use self::slots::Tag;
 pub(super) use self::turns::Turns;
@@ -39,6 +39,8 @@ use crate::{Error, Peer};
 
 /// An older delivery looks round less often, so that a backlog does not burn the time it waits for.
 const TICK: Duration = Duration::from_millis(25);
+/// But several times within [`WITHOUT_HOPE`], or one brief silence would end it.
+const LONGEST_TICK: Duration = Duration::from_millis(500);
 /// Watching a member takes pings, which cost as much as its piece. Most have been synced by now.
 const UNWATCHED: Duration = Duration::from_millis(40);
 /// Most silences are over by then.
@@ -57,6 +59,8 @@ pub(super) struct Attempt {
     members: Members,
     started: Instant,
     synced: SlotSet,
+    /// Their pieces have had to wait for their turns.
+    queued: SlotSet,
     tenth_took: Option<Duration>,
     /// A member failed, or the attempt has been handed out for its commit.
     over: bool,
@@ -80,8 +84,8 @@ pub(super) struct Delivery<'a> {
     tag: Tag,
     attempts: Vec<Attempt>,
     /// Each with its attempt's number.
-    receipts: mpsc::UnboundedReceiver<(usize, Slot, Receipt)>,
-    to_receipts: mpsc::UnboundedSender<(usize, Slot, Receipt)>,
+    receipts: mpsc::UnboundedReceiver<(usize, Slot, News)>,
+    to_receipts: mpsc::UnboundedSender<(usize, Slot, News)>,
     /// Each ends with whether the catalog has decided on it, which the view then shows.
     detours: FuturesUnordered<BoxFuture<'a, bool>>,
     /// Who has been sent which slot.
@@ -134,11 +138,12 @@ impl<'a> Delivery<'a> {
             }
             let age = self.started.elapsed();
             // Nobody can be found silent sooner, and most appends end without a look.
-            let mut tick = std::pin::pin!(sleep(UNWATCHED.saturating_sub(age) + TICK.max(age / 8)));
+            let mut tick =
+                std::pin::pin!(sleep(UNWATCHED.saturating_sub(age) + (age / 8).clamp(TICK, LONGEST_TICK)));
             loop {
-                let (attempt, slot, receipt) = tokio::select! {
+                let (attempt, slot, news) = tokio::select! {
                     biased;
-                    Some(receipt) = self.receipts.recv() => receipt,
+                    Some(news) = self.receipts.recv() => news,
                     Some(decided) = self.detours.next() => {
                         let pause = if decided { Duration::ZERO } else { BETWEEN_DETOURS };
                         self.next_detour = Some(Instant::now() + pause);
@@ -147,8 +152,9 @@ impl<'a> Delivery<'a> {
                     () = &mut tick => break,
                 };
                 let attempt = &mut self.attempts[attempt];
-                match receipt {
-                    Receipt::Synced => {
+                match news {
+                    News::Queued => attempt.queued.insert(slot),
+                    News::Ended(Receipt::Synced) => {
                         attempt.synced.insert(slot);
                         if attempt.synced.len() == DATA {
                             attempt.tenth_took = Some(attempt.started.elapsed());
@@ -157,13 +163,15 @@ impl<'a> Delivery<'a> {
                             return Some(*attempt);
                         }
                     }
-                    Receipt::Failed | Receipt::Full => {
+                    // Its call has run out of time too, which says nothing against the member.
+                    News::Ended(Receipt::Failed) if self.started.elapsed() >= LONGEST => return None,
+                    News::Ended(receipt @ (Receipt::Failed | Receipt::Full)) => {
                         self.met_full_disk |= receipt == Receipt::Full;
                         attempt.over = true;
                         self.failed.push(attempt.members[usize::from(slot.0)]);
                         break;
                     }
-                    Receipt::Repeated => return None,
+                    News::Ended(Receipt::Repeated) => return None,
                 }
             }
         }
@@ -171,7 +179,26 @@ impl<'a> Delivery<'a> {
 
     /// Why it has given up.
     pub(super) fn into_refusal(self) -> Error {
-        if self.met_full_disk { Error::DisksFull } else { Error::TooFewPeers }
+        if self.was_crowded_out() {
+            Error::Overloaded
+        } else if self.met_full_disk {
+            Error::DisksFull
+        } else {
+            Error::TooFewPeers
+        }
+    }
+
+    /// Whether the time ran out on an attempt whose members are all there, but were busy with the pieces of others.
+    fn was_crowded_out(&self) -> bool {
+        let view = self.peer.0.catalog.view();
+        // The turns of a disk that hangs never come. In time its peer says that it is failing.
+        let works = |member| view.peer(member).is_some_and(|peer| peer.condition != Condition::Full);
+        let waited = |attempt: &Attempt| {
+            !attempt.over && !attempt.synced.contains_all(attempt.queued) && attempt.awaited().all(works)
+        };
+        self.started.elapsed() >= LONGEST
+            && self.hopeful.elapsed() <= WITHOUT_HOPE
+            && self.attempts.iter().any(waited)
     }
 
     /// Starts another attempt, or asks for a detour, unless an attempt is going well.
@@ -290,6 +317,7 @@ impl<'a> Delivery<'a> {
             members: group.members,
             started: Instant::now(),
             synced: SlotSet::default(),
+            queued: SlotSet::default(),
             tenth_took: None,
             over: false,
         });

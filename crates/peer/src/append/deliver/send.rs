@@ -22,6 +22,15 @@ const PIECES: Batching =
     Batching { size: 64 << 10, period: Duration::from_millis(40), delay: Duration::from_millis(100) };
 /// For one member. Admission keeps them far fewer.
 const MOST_WAITING: usize = 4096;
+/// A turn that is free is given sooner.
+const PROMPT_TURN: Duration = Duration::from_secs(1);
+
+/// What a delivery hears of one of its pieces.
+pub(super) enum News {
+    /// It is large, and its turn did not come at once.
+    Queued,
+    Ended(Receipt),
+}
 
 /// Where a piece's receipt goes. Unless it is given another, it reports a failure when it is dropped.
 pub(super) struct Reply {
@@ -29,12 +38,18 @@ pub(super) struct Reply {
     pub slot: Slot,
     pub receipt: Receipt,
     /// One for all of a delivery's pieces, which are few.
-    pub delivery: mpsc::UnboundedSender<(usize, Slot, Receipt)>,
+    pub delivery: mpsc::UnboundedSender<(usize, Slot, News)>,
+}
+
+impl Reply {
+    fn tell(&self, news: News) {
+        _ = self.delivery.send((self.attempt, self.slot, news));
+    }
 }
 
 impl Drop for Reply {
     fn drop(&mut self) {
-        _ = self.delivery.send((self.attempt, self.slot, self.receipt));
+        self.tell(News::Ended(self.receipt));
     }
 }
 
@@ -96,11 +111,17 @@ async fn call(net: Net, member: PeerId, batch: Vec<Waiting>, lags: Arc<Mutex<Lag
             && staged.piece.byte_len() >= LARGE_BYTES
         {
             let turn = AwaitTurn { append: staged.append, bytes: staged.piece.byte_len() };
+            let unwanted = async {
+                if timeout(PROMPT_TURN, replies[0].delivery.closed()).await.is_err() {
+                    replies[0].tell(News::Queued);
+                    replies[0].delivery.closed().await;
+                }
+            };
             tokio::select! {
                 biased;
                 turn = net.call(member, turn) => turn?,
                 // It would only keep this peer's memory, and take the turn of a piece that is needed.
-                () = replies[0].delivery.closed() => return Ok(Vec::new()),
+                () = unwanted => return Ok(Vec::new()),
             }
         }
         net.call(member, Put(pieces)).await
