@@ -59,7 +59,7 @@ These are narrower than the list too, and are recorded only as costs or limits:
 | 53 | Over half of the peers are not always enough for `recover`. It takes nine, and up to five more than half if they have restarted: 11 of 14, or 16 of 24 | bug 22 |
 | 51 | Voters that return with their disks do not go on while half of the peers or more stay away, or after a blackout somewhat fewer. Nor after a `recover` whose client hung up, until it is run again | bug 22 |
 | 58 | Large appends that wait too long for a member with a slow disk get `too_few_peers`, and not `overloaded`, though all 14 are there | bug 196; fixed since, as [bug 207](bugs/207-large-appends-and-slow-disks.md) |
-| 71 | A load can fail with later rows stored, if a retention is lengthened while a row behind its horizon is on its way | bug 125 |
+| 71 | A load can fail with later rows stored, if a retention is lengthened while a row behind its horizon is on its way | bug 125; fixed since, as [bug 231](bugs/231-load-races-a-longer-retention.md) |
 | 18 | The system tables list the newest tables at any snapshot | always; fixed since, as [bug 230](bugs/230-system-tables-at-old-snapshots.md) |
 
 ## The other failures

@@ -127,3 +127,4 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [206](206-more-than-half.md) | `recover` and the voters need more peers than was promised | **Open** |
 | [207](207-large-appends-and-slow-disks.md) | Large appends that wait for a slow disk get `too_few_peers` | Fixed |
 | [230](230-system-tables-at-old-snapshots.md) | The system tables listed the newest tables at any snapshot | Fixed |
+| [231](231-load-races-a-longer-retention.md) | A load failed with later rows stored, if a retention was lengthened under it | Fixed |

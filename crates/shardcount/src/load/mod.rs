@@ -24,7 +24,7 @@ use bad_rows::BadRowsFiles;
 use check::Rules;
 use chunks::{Chunks, Unchecked};
 use cut::Format;
-use send::{Dropped, Sender, Tally, is_unknown_table};
+use send::{Dropped, Sender, Tally, Target, is_unknown_table};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -96,9 +96,10 @@ async fn open(args: &Args, client: Client, name: &str) -> anyhow::Result<(Sender
     let mut unchecked = Unchecked::read(files, args.batch_rows as usize)?;
     let Table { id, columns, closed_times } = table(args, &client, &mut unchecked).await?;
     let rules = Rules { schema: check::schema(columns)?, closed_times };
+    let table = Target { name: args.table.clone(), id, schema: rules.schema.clone() };
     let bad_rows = args.bad_rows.as_ref().map(|path| BadRowsFiles::create(path, args.resume.is_some()));
     let mut chunks = unchecked.checked_against(rules, bad_rows.transpose()?);
-    let sender = Sender::new(client, args.table.clone(), id, name.to_owned());
+    let sender = Sender::new(client, table, name.to_owned());
     let sender = match args.resume {
         Some(_) => sender.resume(&mut chunks).await?,
         None => sender.start().await?,

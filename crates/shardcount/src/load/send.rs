@@ -8,25 +8,41 @@
 //!    missing. They are sent again under their first producers and sequences, which stores each once.
 //!
 //! Appends know their table only by its name. So a load looks, as it goes and at its end, whether that is still the same table.
+//!
+//! A retention may be lengthened while a chunk is on its way, and close the times of rows that were no bad rows when they were
+//! checked. The load cannot stop before them, since later chunks may be stored. Had the chunk come just before that change, they
+//! would have been acknowledged and never seen, as any row that has expired. So it is sent again without them, to the same effect.
 
 use std::collections::VecDeque;
 
 use anyhow::{Context, bail, ensure};
+use arrow::datatypes::SchemaRef;
 use client::{Ack, Batch, Client, ClosedTimes, Failure};
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, spawn_blocking};
 
-use super::check::Checked;
+use super::check::{Checked, Rules, check};
 use super::chunks::Chunks;
+use super::cut::Chunk;
 use super::mark::Mark;
+use crate::shell::render::printable;
 
 /// Appends in flight. Which producer sends which chunk depends on it, so it is not a setting.
 const PRODUCERS: u64 = 8;
+/// Of one chunk. Each further refusal takes another change of the retention.
+const MOST_REFUSALS: usize = 8;
+
+/// The table, as it was when the load began.
+#[derive(Clone)]
+pub struct Target {
+    pub name: String,
+    pub id: u64,
+    pub schema: SchemaRef,
+}
 
 pub struct Sender {
     client: Client,
     first_peer: usize,
-    table: String,
-    table_id: u64,
+    table: Target,
     name: String,
     /// Covers the chunks that have been read, and found fit to send.
     mark: Mark,
@@ -53,20 +69,20 @@ pub struct Dropped(String);
 
 impl Sender {
     pub async fn start(self) -> anyhow::Result<Sender> {
-        self.mark.save(&self.client, &self.table, &self.name).await?;
+        self.mark.save(&self.client, &self.table.name, &self.name).await?;
         Ok(self)
     }
 
     /// Reads as many chunks as the load had got to, and refuses to go on if they have changed.
     pub async fn resume(self, chunks: &mut Chunks) -> anyhow::Result<Sender> {
         let name = &self.name;
-        let saved = Mark::fetch(&self.client, &self.table, name).await?;
+        let saved = Mark::fetch(&self.client, &self.table.name, name).await?;
         let refusal = format!(
             "nothing was added, since the input has changed within the {} appends that load {name} has made; \
              give the same files and --batch-rows as then, edited only after those rows, and the same table",
             saved.chunks()
         );
-        let closed_times = self.check_table().await?;
+        let closed_times = self.table.closed_times(&self.client).await?;
         let (mut sender, mut unsure) = (self, Vec::new());
         for number in 0..saved.chunks() {
             let Some(ahead) = chunks.next().await.context(refusal.clone())? else { break };
@@ -84,15 +100,14 @@ impl Sender {
         Ok(sender)
     }
 
-    pub fn new(client: Client, table: String, table_id: u64, name: String) -> Sender {
+    pub fn new(client: Client, table: Target, name: String) -> Sender {
         let first_peer = rand::random_range(0..client.peers());
         Sender {
             client,
             first_peer,
+            mark: Mark::start(table.id),
             table,
-            table_id,
             name,
-            mark: Mark::start(table_id),
             in_flight: VecDeque::new(),
             tally: Tally::default(),
         }
@@ -106,18 +121,9 @@ impl Sender {
         }
         let says_gone = |error: &anyhow::Error| error.downcast_ref().is_some_and(is_unknown_table);
         match outcome {
-            Err(error) if says_gone(&error) => Err(Dropped(self.table.clone()).into()),
+            Err(error) if says_gone(&error) => Err(Dropped(self.table.name.clone()).into()),
             Err(error) => Err(error),
-            Ok(()) => self.check_table().await.map(drop),
-        }
-    }
-
-    /// Gives its closed times, which may change while a load runs.
-    async fn check_table(&self) -> anyhow::Result<Option<ClosedTimes>> {
-        match self.client.anywhere().table(&self.table).await {
-            Ok(table) if table.id == self.table_id => Ok(table.closed_times),
-            Err(failure) if !is_unknown_table(&failure) => Err(failure.into()),
-            _ => Err(Dropped(self.table.clone()).into()),
+            Ok(()) => self.table.closed_times(&self.client).await.map(drop),
         }
     }
 
@@ -126,39 +132,24 @@ impl Sender {
             if self.in_flight.len() as u64 == PRODUCERS {
                 self.await_oldest().await?;
             }
-            let checked = chunks.settle(ahead, self.check_table().await?).await?;
+            let checked = chunks.settle(ahead, self.table.closed_times(&self.client).await?).await?;
             if let Some(row) = checked.closed_row {
                 bail!("bad_rows: {row}; correct or delete that row");
             }
             let number = self.mark.chunks();
             self.mark = self.mark.after(checked.digest)?;
-            self.mark.save(&self.client, &self.table, &self.name).await?;
+            self.mark.save(&self.client, &self.table.name, &self.name).await?;
             self.send(number, checked);
         }
         Ok(())
     }
 
-    fn send(&mut self, number: u64, Checked { chunk, rows, .. }: Checked) {
+    fn send(&mut self, number: u64, checked: Checked) {
         // In turn, since reading and coding the rows is the work of the peer that receives them.
         let client = self.client.at(self.first_peer + number as usize);
         let (table, producer) = (self.table.clone(), format!("load-{}-{}", self.name, number % PRODUCERS));
-        let (start, content_type) = (chunk.start(), chunk.content_type());
-        let append = tokio::spawn(async move {
-            let batch = Batch {
-                table: &table,
-                content_type,
-                body: chunk.body,
-                producer: &producer,
-                sequence: number,
-            };
-            match client.append(batch).await.0 {
-                // It was checked, so the times were closed while it was on its way. The mark forbids editing it now.
-                Err(failure) if failure.code() == Some("bad_rows") => {
-                    Err(failure).context(format!("{start} was refused; to go on, resume with --bad-rows"))
-                }
-                reply => reply.context(start),
-            }
-        });
+        let rows = checked.rows;
+        let append = tokio::spawn(async move { table.append(&client, &producer, number, checked).await });
         self.in_flight.push_back((append, rows));
         self.tally.in_doubt += rows;
     }
@@ -170,6 +161,58 @@ impl Sender {
         self.tally.stored += ack.rows;
         self.tally.snapshot = self.tally.snapshot.max(ack.snapshot);
         Ok(())
+    }
+}
+
+impl Target {
+    /// They may change while a load runs. This fails if it is no longer the same table.
+    async fn closed_times(&self, client: &Client) -> anyhow::Result<Option<ClosedTimes>> {
+        match client.anywhere().table(&self.name).await {
+            Ok(table) if table.id == self.id => Ok(table.closed_times),
+            Err(failure) if !is_unknown_table(&failure) => Err(failure.into()),
+            _ => Err(Dropped(self.name.clone()).into()),
+        }
+    }
+
+    async fn append(
+        &self,
+        client: &Client,
+        producer: &str,
+        sequence: u64,
+        checked: Checked,
+    ) -> anyhow::Result<Ack> {
+        let Checked { mut chunk, rows, closed_row, .. } = checked;
+        let (start, mut expired, mut refusals) = (chunk.start(), 0, 0);
+        loop {
+            let (content_type, body) = (chunk.content_type(), chunk.body.clone());
+            match client.append(Batch { table: &self.name, content_type, body, producer, sequence }).await.0 {
+                Err(failure) if failure.code() == Some("bad_rows") => {
+                    refusals += 1;
+                    // An earlier run has marked a chunk with a closed time, which forbids editing it now.
+                    if closed_row.is_some() || refusals == MOST_REFUSALS {
+                        return Err(failure)
+                            .context(format!("{start} was refused; to go on, resume with --bad-rows"));
+                    }
+                    let rest = self.without_closed_times(client, chunk).await?;
+                    (chunk, expired) = (rest.chunk, rows - rest.rows);
+                }
+                Err(failure) => return Err(failure).context(start),
+                Ok(ack) => {
+                    if expired > 0 {
+                        let note = format!(
+                            "{start}: {expired} row(s) had expired just before the retention was lengthened"
+                        );
+                        eprintln!("{}, and no query sees them.", printable(&note));
+                    }
+                    return Ok(Ack { rows: ack.rows + expired, ..ack });
+                }
+            }
+        }
+    }
+
+    async fn without_closed_times(&self, client: &Client, chunk: Chunk) -> anyhow::Result<Checked> {
+        let rules = Rules { schema: self.schema.clone(), closed_times: self.closed_times(client).await? };
+        spawn_blocking(move || check(chunk, &rules, true)).await?
     }
 }
 
