@@ -23,8 +23,14 @@ The catalog's state and its feed have new fields.
 
 `test_old_snapshots_and_ddl.py`, `test_remade_table_race.py`, `test_repeatable_read_does_not_count_nothing_when_its_table_is_made_anew` and the scenario `remade-tables` show it.
 
-**Left.** That bound is less than promise 18, by which a snapshot is answered while its rows are retained. Ten replacements of one view of 300 KB cost every other view its former texts.
-`test_a_snapshot_keeps_its_view_however_often_another_is_replaced` is expected to fail.
+Ten replacements of one view of 300 KB used to cost every other view its former texts. A name that has over half of the room now gives up its own oldest texts first
+(`test_a_snapshot_keeps_its_view_however_often_another_is_replaced`).
+
+**Left.** The bound is still less than promise 18, by which a snapshot is answered while its rows are retained. Ten different views of 300 KB that are dropped push out the rest, and a view's own texts have no more room than before.
+The system tables are then refused at those snapshots too. `test_a_snapshot_keeps_its_view_however_many_others_are_dropped` is expected to fail.
+
+No bound in memory can keep that promise, since the rows may never expire and each text is as long as its author likes. Refusing DDL once the room is full would keep it, but then no view could be replaced or dropped again
+until its table was. Otherwise the texts would have to go to the peers' disks, coded and repaired like rows, and be fetched while a query is planned. That has not been built.
 
 **Attacked.** Twenty statements were asked again at an old snapshot after columns, tables and views had come and gone: stars, natural joins, aliases, unions, CTEs and views over them.
 One answer changed. A table could be called `pg_type`, and once it was dropped the name stood for the system table. A table or a view is now refused such a name

@@ -27,6 +27,7 @@ that network, most easily while the founder is down. So whatever the founder cou
 | under a further secret that only the founder is given | Nothing, but that secret must outlast the machine. It is the copy of `config/` by another name |
 
 An empty founder cannot even learn that its cluster exists, since it knows no other address and has nothing to check a caller by. It waits for machines to found a new one, and those that have joined never apply.
+They could call on it, and it could come back as a plain machine with no authority. But that too needs keys for its peers, which only the lost authority can sign. So the test cannot pass without one of the rows above.
 
 **Cost.** The desk's reply has a new form, so all machines need the same version.
 

@@ -16,7 +16,8 @@ No bounded catalog can be exact. Take a table with one row that never expires. B
 answered in the other. Those rows are then deleted, so the *n* bits can be kept nowhere else. The members could be asked about the rows that are still there, which would lift the first two bounds. But each move of a horizon would then be a query, which
 has to fail, or to guess as now, while a stripe is out of reach.
 
-The last case of `test_horizon.py` passes the first bound, and is expected to fail.
+The last case of `test_horizon.py` passes the first bound, and is expected to fail. Two small changes would make it pass: more runs in a commit, or keeping the gaps nearest to the horizon instead of the widest. Neither was made, since each only moves the
+bound, and the same test with other times would fail again. The first also makes the catalog's log longer for every sparse append. Taking a left-out gap to be empty is not safe: a snapshot would then answer without a row that it had.
 
 **Cost.** A commit has about 16 bytes for each run, and its writer sorts the seconds of its rows. A voter keeps up to 12 KiB for each table. The commit and the catalog's state have another field, and a stripe has one fewer.
 

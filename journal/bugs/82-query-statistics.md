@@ -19,6 +19,7 @@ So what a frozen peer fetched is known from those that sent it. With two stand-i
 - What a peer sends when it wakes, before it reads that its calls were cancelled: up to 0.8 MB. That is after the answer.
 
 So `test_network_bytes_has_the_work_of_peers_that_freeze_meanwhile`, which wants over 0.9 in each of 11 queries, still fails at times, and is expected to. 40 of 44 such queries reached that, and the least had 0.74. Before, it was 14 of 22, and 0.63.
+Counting the parts of replies has not been done, since it would not make that test sure: the other two can each be near a tenth, or over. Adding a guess for each frozen peer would, but the figure would then be no count, and often too high.
 
 It costs 12 bytes in every request between peers. A round that used a stand-in or a hedge takes one more round trip, with a small call to each member. It waits for a slow one for an eighth of its own time, and not at all for a silent one.
 

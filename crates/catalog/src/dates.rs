@@ -124,8 +124,24 @@ fn trim(formers: &mut Vector<Former>, most_bytes: usize) -> Snapshot {
 
 impl Past {
     pub fn keep_view(&mut self, view: Arc<SqlView>, dates: Dates, until: Snapshot) {
-        self.readable.push_back(Former { definition: Definition::View(view), dates, until });
+        self.readable.push_back(Former { definition: Definition::View(view.clone()), dates, until });
+        self.trim_texts_of(&view.name);
         self.forgotten = self.forgotten.max(trim(&mut self.readable, MOST_READABLE_BYTES));
+    }
+
+    /// A name that has over half of the room gives up its own oldest texts before those of others.
+    fn trim_texts_of(&mut self, name: &str) {
+        let is_own = |former: &Former| former.view().is_some_and(|view| view.name == name);
+        let mut all: usize = self.readable.iter().map(Former::bytes).sum();
+        let mut own: usize = self.readable.iter().filter(|it| is_own(it)).map(Former::bytes).sum();
+        while all > MOST_READABLE_BYTES
+            && own > MOST_READABLE_BYTES / 2
+            && let Some(place) = self.readable.iter().position(is_own)
+        {
+            let oldest = self.readable.remove(place);
+            (all, own) = (all - oldest.bytes(), own - oldest.bytes());
+            self.forgotten = self.forgotten.max(oldest.until);
+        }
     }
 
     pub fn keep_table(&mut self, table: &Table, dates: Dates, until: Snapshot) {
@@ -244,6 +260,16 @@ mod tests {
             let is_kept = (10..30).contains(&at) && at % 2 == 0;
             assert_eq!(past.view_at("v", Snapshot(at)).map(|view| view.id), is_kept.then_some(TableId(at)));
         }
+    }
+
+    #[test]
+    fn one_name_takes_at_most_half_of_the_room_from_the_others() {
+        let mut past = Past::default();
+        (0..15).for_each(|at| keep(&mut past, &format!("v{at}"), at));
+        (15..100).for_each(|at| keep(&mut past, "busy", at));
+        let kept = Vec::from_iter(past.readable.iter().map(|former| former.dates.made.0));
+        assert_eq!(kept, Vec::from_iter((5..15).chain(90..100)));
+        assert_eq!(past.forgotten, Snapshot(90));
     }
 
     #[test]
