@@ -52,7 +52,7 @@ No answer was wrong, and no row lost. The load average was between 130 and 280. 
 - **`stolen-peer`, 2201 and 2202: what is left of bug 53.** A running peer that is cut off answers the thief. That breaks promise 64, which allows no delay. On 2202 the thief also asked whom peers know to be revoked, and those that had restarted answered that too.
 
 Reading the documents against the list found two more, each now shown by a test: [bug 205](bugs/205-clocks-stopped-in-a-pause.md), a stale answer that no scenario brings about, and the bound on former views of [bug 21](bugs/21-names-at-old-snapshots.md).
-These are narrower than the list too, and are recorded only as costs or limits:
+These are narrower than the list too, and were at first recorded only as costs or limits:
 
 | promise | what is less | since |
 | --- | --- | --- |

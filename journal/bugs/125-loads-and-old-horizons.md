@@ -14,7 +14,7 @@ So the load's mark also covers the rows that were set aside for their times, and
 Only rows behind the horizon, which no query sees, are affected.
 
 **While a load runs.** It reads the description before each append anyway, and checks the chunk again if the closed times have changed. That leaves the appends that are on their way
-at that moment, which are [bug 231](231-load-races-a-longer-retention.md). If an append of an earlier run is refused, the load says to resume with `--bad-rows`, which now also sets such rows of Arrow and Parquet aside, as an Arrow stream.
+at that moment, which are [bug 231](231-load-races-a-longer-retention.md). `--bad-rows` now also sets such rows of Arrow and Parquet aside, as an Arrow stream.
 After such a change each chunk is checked twice.
 
 **Tests.** The five tests of loads in `test_horizon.py`.

@@ -9,9 +9,9 @@
 //!
 //! Appends know their table only by its name. So a load looks, as it goes and at its end, whether that is still the same table.
 //!
-//! A retention may be lengthened while a chunk is on its way, and close the times of rows that were no bad rows when they were
-//! checked. The load cannot stop before them, since later chunks may be stored. Had the chunk come just before that change, they
-//! would have been acknowledged and never seen, as any row that has expired. So it is sent again without them, to the same effect.
+//! A retention may be lengthened once a chunk is marked, and close the times of rows that passed the check. The load cannot
+//! stop before them, since later chunks may be stored. Had the chunk come before that change, they would have been
+//! acknowledged, and would have expired by now. So it is sent again without them, to the same effect.
 
 use std::collections::VecDeque;
 
@@ -181,15 +181,14 @@ impl Target {
         sequence: u64,
         checked: Checked,
     ) -> anyhow::Result<Ack> {
-        let Checked { mut chunk, rows, closed_row, .. } = checked;
+        let Checked { mut chunk, rows, .. } = checked;
         let (start, mut expired, mut refusals) = (chunk.start(), 0, 0);
         loop {
             let (content_type, body) = (chunk.content_type(), chunk.body.clone());
             match client.append(Batch { table: &self.name, content_type, body, producer, sequence }).await.0 {
                 Err(failure) if failure.code() == Some("bad_rows") => {
                     refusals += 1;
-                    // An earlier run has marked a chunk with a closed time, which forbids editing it now.
-                    if closed_row.is_some() || refusals == MOST_REFUSALS {
+                    if refusals == MOST_REFUSALS {
                         return Err(failure)
                             .context(format!("{start} was refused; to go on, resume with --bad-rows"));
                     }
