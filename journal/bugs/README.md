@@ -125,8 +125,13 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [204](204-expired-rows-called-lost.md) | A relay that is cut off has expired rows called lost | Fixed |
 | [205](205-clocks-stopped-in-a-pause.md) | Voters whose clocks stood still during a `recover` answer from the old catalog | **Open** |
 | [206](206-more-than-half.md) | `recover` and the voters need more peers than was promised | **Open** |
-| [207](207-large-appends-and-slow-disks.md) | Large appends that wait for a slow disk get `too_few_peers` | **Open** |
+| [207](207-large-appends-and-slow-disks.md) | Large appends that wait for a slow disk get `too_few_peers` | Fixed |
+| [230](230-system-tables-at-old-snapshots.md) | The system tables listed the newest tables at any snapshot | Fixed |
+| [231](231-load-races-a-longer-retention.md) | A load failed with later rows stored, if a retention was lengthened under it | Fixed |
 | [260](260-top-k-names-that-share-slots.md) | Through a rollup, `approx_top_k` drops the heaviest values | Fixed |
 | [261](261-empty-values-in-ipfix.md) | An empty value in IPFIX loses the rest of its set, uncounted | Fixed |
 | [262](262-offsets-of-drivers.md) | A driver's local time is shifted by its machine's offset | Fixed |
 | [263](263-files-from-dataframes.md) | Sound files from Polars and pandas cannot be loaded | Fixed |
+| [264](264-commit-delivered-after-a-drop.md) | An append that was seen is refused, or stored again, if its table is dropped meanwhile | Fixed |
+| [265](265-append-outlives-its-table.md) | A paused peer stores an old append in the next table of that name | Fixed |
+| [266](266-browser-resends-a-drop.md) | The browser sends the console's `DROP TABLE` a second time | Fixed |
