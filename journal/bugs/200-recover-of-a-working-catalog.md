@@ -7,7 +7,7 @@ dropped an append that they had acknowledged meanwhile. Every voter had it, and 
 
 **Cause.** A recovery asked only the leader itself whether it could commit. And it chose the state to keep before its claim, though the old voters may go on until their lease ends, 5 s after the claim.
 
-**Fix.** It also tries a proposal, which finds a way round a broken link. And after its wait it looks at the logs once more, and keeps the later state (`catalog/src/voter/overrule.rs`).
+**Fix.** It also tries a proposal, which finds a way round a broken link. And after its claim it looks at the logs once more, and keeps the later state (`catalog/src/voter/overrule.rs`).
 Voters that come back in the middle of a recovery are still replaced, but nothing that they know to be committed is lost.
 
 **Cost.** A recovery copies the catalog a third time, and waits up to 2 s more for silent peers.

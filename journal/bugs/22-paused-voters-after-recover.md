@@ -1,6 +1,6 @@
 # 22. After `recover`, voters that were only paused answer from the old catalog
 
-**Fixed.**
+**Fixed.** The timed lease that is described here has since given way to asking the arbiters for each request ([bug 205](205-clocks-stopped-in-a-pause.md)). The quorums and the argument are the same.
 
 **How it showed.** Paused voters were given up by `recover`, woke, and were a majority of their old roster. Queries at them missed acknowledged appends, and appends that they
 acknowledged were lost.
@@ -26,7 +26,7 @@ Under 16 arbiters it can therefore miss seven lagging voters, if four peers run 
 No design can bear five. Four of 14 peers may stay out after a blackout, so ten must be able to serve. A recovery is for five voters that are gone, so nine must be able to recover. The two sets may share just five.
 If those go back to their earlier disks, the ten have exactly what they would have had if there had been no recovery, and they must serve. For the same reason a recovery cannot make do with a bare majority of restarted peers:
 four of them may be second processes of peers on the other side.
-And no lease can notice a pause that stops every clock, as some hypervisors do. Only asking the arbiters for every single read would.
+And no lease can notice a pause that stops every clock, as some hypervisors do. Only asking the arbiters for every single read does, which is the fix of bug 205.
 
 **Cost.** If half of the peers go out at once, every request gets `no_quorum` until enough are back, even with all voters alive. Nor can those peers be marked down, drained or removed meanwhile.
 After a blackout it takes up to five more than half, and so does a recovery: [operating.md](../../docs/operating.md#when-the-catalog-has-lost-its-quorum) has the table. `recover` takes 5 to 7 s longer.
@@ -34,7 +34,7 @@ The leader makes a small call to each arbiter once a second, and each voter one 
 `drain` waits for that, about half a second. The messages, the catalog's state and the file `catalog/panels` are new.
 
 **Tests.** The first eight in `test_after_recover.py`: voters that are paused, paused and then alone, cut off alive, ahead of the recovered log, and joined by new peers; four peers that forget the recovery, four that
-run on both sides, and a claim that cannot be stored. The unit tests in `panel.rs` check the quorums for every size, and the one in `lease.rs` a machine that sleeps.
+run on both sides, and a claim that cannot be stored. The unit tests in `panel.rs` check the quorums for every size.
 
 **Attacked.** The argument was read against the code, and no way was found for two claims, or a claim and a later lease, to miss each other. What comes before and after the claim had three holes, and a fourth is mended here:
 [199](199-a-lost-recovery-outranks-later-ones.md), [200](200-recover-of-a-working-catalog.md) and the rest of [198](198-recover-drops-the-last-append.md). A leader that was paused while it spread a mark follows the new roster when it wakes,

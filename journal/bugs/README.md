@@ -123,6 +123,6 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [202](202-snapshot-of-a-statement.md) | The reply to DDL can name a later snapshot than the first that has its effect | Fixed |
 | [203](203-unfinished-handshakes.md) | Unfinished TLS handshakes take a peer past its memory | Fixed |
 | [204](204-expired-rows-called-lost.md) | A relay that is cut off has expired rows called lost | Fixed |
-| [205](205-clocks-stopped-in-a-pause.md) | Voters whose clocks stood still during a `recover` answer from the old catalog | **Open** |
+| [205](205-clocks-stopped-in-a-pause.md) | Voters whose clocks stood still during a `recover` answer from the old catalog | Fixed |
 | [206](206-more-than-half.md) | `recover` and the voters need more peers than was promised | **Open** |
 | [207](207-large-appends-and-slow-disks.md) | Large appends that wait for a slow disk get `too_few_peers` | **Open** |

@@ -97,8 +97,8 @@ impl Catalog {
         self.0.stop.cancel();
     }
 
-    /// At least every snapshot that anyone was given before the call. It needs a majority of the voters, but
-    /// no leader.
+    /// At least every snapshot that anyone was given before the call. It needs a majority of the voters and
+    /// of the arbiters, but no leader.
     pub async fn latest(&self) -> Result<Snapshot, CatalogError> {
         let read = async {
             self.0.caught_up().await;
@@ -183,7 +183,7 @@ impl Catalog {
         !self.view().common.are_needlessly_crowded(&self.voters()) && self.0.all_voters_ready().await
     }
 
-    /// Whether the voters would get a lease after 4 more losses and a blackout. A dead peer counts against that until it has
+    /// Whether the voters would be confirmed after 4 more losses and a blackout. A dead peer counts against that until it has
     /// been marked down and taken off the panel. It asks until a voter answers.
     pub async fn has_arbiters_to_spare(&self) -> bool {
         self.0.has_arbiters_to_spare().await
@@ -229,7 +229,7 @@ impl Catalog {
         self.0.roster().is_some_and(|roster| roster.members.contains_key(&peer))
     }
 
-    /// Whether the voters' lease still rests on a peer that was drained by that snapshot. As a rule that ends within a second.
+    /// Whether a peer that was drained by that snapshot is still an arbiter. As a rule that ends within a second.
     pub async fn is_leaving_the_panel(&self, peer: PeerId, drained: Snapshot) -> Result<bool, CatalogError> {
         self.0.within(PROPOSAL_LIMIT, self.0.is_leaving_the_panel(peer, drained)).await
     }

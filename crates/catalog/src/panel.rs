@@ -1,6 +1,6 @@
 //! The *arbiters*: a sample of ordinary peers who decide between the voters and a `recover` that would give them up.
 //!
-//! A lease (`voter::lease`), a recovery's claim (`voter::claim`) and a change of the panel each need a quorum of it. Whatever
+//! A confirmation (`voter::confirm`), a recovery's claim (`voter::claim`) and a change of the panel each need a quorum of it. Whatever
 //! a quorum has stored, an arbiter of every later quorum remembers, though 4 peers have empty or old disks or run twice. For a
 //! panel names a process for each arbiter, and there are two ways to make a quorum:
 //!
@@ -46,12 +46,12 @@ fn lot(peer: PeerId) -> u64 {
 #[derive(Clone, Copy)]
 pub(crate) enum Quorum {
     /// Two of these meet too, so that voters that run twice cannot serve on both sides of a cut.
-    Lease,
+    Confirm,
     Claim,
     /// As for a claim, but a panel of under 16 must be able to replace four peers that a blackout took. It then shares only
-    /// four arbiters with a lease from named processes (see bug 150 in the journal).
+    /// four arbiters with a confirmation from named processes (see bug 150 in the journal).
     Change,
-    /// So many that there would be a lease without any four of them, even after a blackout.
+    /// So many that there would be a confirmation without any four of them, even after a blackout.
     Reserve,
 }
 
@@ -59,11 +59,11 @@ impl Quorum {
     /// How many of so many arbiters it takes: of the processes that the panel names, and of any.
     fn sizes(self, arbiters: usize) -> (usize, usize) {
         let over_half = arbiters / 2 + 1;
-        // With fewer than nine, a lease could not spare four arbiters after a blackout.
+        // With fewer than nine, a confirmation could not spare four arbiters after a blackout.
         let most = over_half.max(2 * LOSSES + 1).min(arbiters);
         let sharing_five_with = |other: usize| (arbiters + LOSSES + 1 - other).min(arbiters);
         match self {
-            Quorum::Lease => (over_half, sharing_five_with(most)),
+            Quorum::Confirm => (over_half, sharing_five_with(most)),
             Quorum::Claim => (most, sharing_five_with(over_half)),
             Quorum::Change => (most, sharing_five_with(most)),
             Quorum::Reserve => (sharing_five_with(most) + LOSSES, sharing_five_with(most) + LOSSES),
@@ -166,19 +166,19 @@ mod tests {
 
     #[test]
     fn quorums_share_one_process_or_five_arbiters_and_only_a_claim_cannot_spare_four() {
-        let sizes = |arbiters| [Quorum::Lease, Quorum::Claim, Quorum::Change].map(|it| it.sizes(arbiters));
+        let sizes = |arbiters| [Quorum::Confirm, Quorum::Claim, Quorum::Change].map(|it| it.sizes(arbiters));
         for arbiters in 9..=MOST_ARBITERS {
             let meet = |(named, any): (usize, usize), other: (usize, usize)| {
                 let fewest = (named + other.1).min(any + other.0).min(any + other.1);
                 named + other.0 > arbiters && fewest > arbiters + LOSSES
             };
-            let [lease, claim, change] = sizes(arbiters);
-            assert!(meet(claim, lease) && meet(claim, claim) && meet(claim, change));
-            assert!(meet(change, lease) && meet(lease, lease) || arbiters < 16);
-            assert!(lease.1.max(change.1) + LOSSES <= arbiters);
+            let [confirm, claim, change] = sizes(arbiters);
+            assert!(meet(claim, confirm) && meet(claim, claim) && meet(claim, change));
+            assert!(meet(change, confirm) && meet(confirm, confirm) || arbiters < 16);
+            assert!(confirm.1.max(change.1) + LOSSES <= arbiters);
             assert!(
-                lease.0 <= claim.0 && lease.1 <= claim.1,
-                "whoever took a claim can give the new voters a lease"
+                confirm.0 <= claim.0 && confirm.1 <= claim.1,
+                "whoever took a claim can confirm the new voters"
             );
         }
         assert_eq!([14, 24].map(sizes), [[(8, 10), (9, 11), (9, 10)], [(13, 16); 3]]);

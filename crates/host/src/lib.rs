@@ -125,11 +125,6 @@ impl Host {
         self.machine.wall_clock()
     }
 
-    /// From some fixed moment. Unlike `tokio::time`, it goes on while the machine is suspended, as a lease must.
-    pub fn uptime(&self) -> Duration {
-        self.machine.uptime()
-    }
-
     /// One whose departures fall together with other peers', as far as their clocks agree.
     pub fn timetable(&self, period: Duration) -> Timetable {
         let wall_clock = self.wall_clock().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();

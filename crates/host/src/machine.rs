@@ -4,7 +4,6 @@ use std::num::NonZero;
 use std::time::{Duration, SystemTime};
 
 use flow::{Priority, Tier};
-use nix::time::ClockId;
 
 use crate::pool::Pool;
 use crate::throttle::Throttle;
@@ -14,7 +13,6 @@ pub type Job = Box<dyn FnOnce() + Send>;
 pub trait Machine: Send + Sync + 'static {
     fn random(&self) -> u64;
     fn wall_clock(&self) -> SystemTime;
-    fn uptime(&self) -> Duration;
     fn cores(&self) -> usize;
     fn run_blocking(&self, job: Job);
     fn run_compute(&self, priority: Priority, job: Job);
@@ -54,15 +52,6 @@ impl Machine for LocalMachine {
 
     fn wall_clock(&self) -> SystemTime {
         SystemTime::now()
-    }
-
-    fn uptime(&self) -> Duration {
-        #[cfg(target_os = "linux")]
-        let clock = ClockId::CLOCK_BOOTTIME;
-        // On macOS this one counts sleep.
-        #[cfg(not(target_os = "linux"))]
-        let clock = ClockId::CLOCK_MONOTONIC;
-        clock.now().expect("every kernel has this clock").into()
     }
 
     fn cores(&self) -> usize {

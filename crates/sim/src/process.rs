@@ -125,10 +125,6 @@ impl host::Machine for Machine {
         self.wall_clock.start + self.started.elapsed() * self.wall_clock.pace
     }
 
-    fn uptime(&self) -> Duration {
-        self.started.elapsed()
-    }
-
     fn cores(&self) -> usize {
         2
     }

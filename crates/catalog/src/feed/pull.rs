@@ -119,7 +119,7 @@ impl Node {
             match &voter {
                 Some(voter) if urgent => {
                     sleep(NOTICE_OVERDUE).await;
-                    voter.learn_of_commit(self.read_mark().await).await;
+                    voter.learn_of_commit(self.unconfirmed_mark().await).await;
                 }
                 None if urgent && self.feeders().is_empty() => drop(self.catch_up(until, None).await),
                 _ => {}

@@ -6,8 +6,9 @@
 //!
 //! A voter answers only if it cannot have forgotten a mark, and only for the reader's own roster: not until
 //! it has seen a commit made after its restart, and not while its log holds a change of voters. Nor does
-//! it if the roster has another address for it, since two processes with one id would each know only some marks, or if
-//! `recover` may have replaced the roster (see `voter::lease`).
+//! it if the roster has another address for it, since two processes with one id would each know only some marks.
+//!
+//! Voters cannot know whether `recover` has given them up, so the arbiters are asked at the same time (see `voter::confirm`).
 
 #[cfg(test)]
 mod model;
@@ -122,14 +123,24 @@ impl Node {
         }
     }
 
-    /// Takes for ever without a majority.
+    /// Takes for ever without a majority, or without a quorum of the arbiters.
     pub async fn read_mark(&self) -> LogId {
+        loop {
+            if let Some(mark) = self.confirmed(self.unconfirmed_mark()).await {
+                return mark;
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    /// The latest by the voters that this peer knows, who may have been given up.
+    pub async fn unconfirmed_mark(&self) -> LogId {
         self.settle(None).await
     }
 
-    /// Returns once every later read will cover this committed entry.
-    pub async fn spread_mark(&self, mark: LogId) {
-        self.settle(Some(mark)).await;
+    /// Returns once every later read will cover this committed entry. `None` if a recovery has come since.
+    pub async fn spread_mark(&self, mark: LogId) -> Option<LogId> {
+        self.confirmed(self.settle(Some(mark))).await
     }
 
     async fn settle(&self, at_least: Option<LogId>) -> LogId {

@@ -2,7 +2,7 @@
 //!
 //! The panel changes in two commits, as Raft's voters do. Between them a quorum of the old panel stores the news on disk,
 //! which an arbiter refuses once it has taken a claim. So whoever asks an old panel, be it a recovery from an old log or a voter
-//! that lags, is sent on to every later one that a lease can rest on.
+//! that lags, is sent on to every later one that a confirmation can rest on.
 
 use std::io;
 use std::sync::Arc;
@@ -31,6 +31,7 @@ const FILE: &str = "panels";
 pub(super) const ASK_LIMIT: Duration = Duration::from_secs(2);
 /// As long as status waits for any other peer.
 const RESERVE_LIMIT: Duration = Duration::from_secs(1);
+const HEAD_START: Duration = Duration::from_millis(5);
 const TICK: Duration = Duration::from_millis(500);
 /// How often the leader looks for arbiters that have restarted, besides after a join.
 const POLL_EVERY: Duration = Duration::from_secs(5);
@@ -215,7 +216,13 @@ impl Node {
             asked.sort_unstable();
             asked.dedup();
             let known = panels.edition;
-            let put = |peer| async move { (peer, self.put(motion, peer, known).await) };
+            let put = |peer| async move {
+                // Calls would pile up in front of a frozen arbiter, and most motions are carried without it.
+                if !self.is_healthy(peer) {
+                    sleep(HEAD_START).await;
+                }
+                (peer, self.put(motion, peer, known).await)
+            };
             let (mut rulings, mut ayes) =
                 (FuturesUnordered::from_iter(asked.into_iter().map(put)), Ayes::new());
             while !panels.have_quorum(quorum, &ayes) {
@@ -244,13 +251,14 @@ impl Voter {
         let mut polled: Option<(Panel, Instant)> = None;
         loop {
             sleep(TICK).await;
-            if !self.leads() || !self.lease.holds() {
+            if !self.leads() {
                 continue;
             }
             let wanted = Panel::wanted(&self.replica.read(|state| state.common.clone()));
             let is_due =
                 polled.as_ref().is_none_or(|(then, when)| *then != wanted || when.elapsed() >= POLL_EVERY);
-            if self.seen_a_join.swap(false, Relaxed) || is_due {
+            if (is_due || self.seen_a_join.load(Relaxed)) && self.may_decide(&node).await {
+                self.seen_a_join.store(false, Relaxed);
                 polled = Some((wanted.clone(), Instant::now()));
                 self.mend_panels(&node, &wanted).await;
             }
@@ -293,7 +301,7 @@ impl Voter {
         let rulings = join_all(wanted.0.iter().map(|arbiter| poll(arbiter.id))).await;
         let answered = rulings.into_iter().flatten().map(|(peer, ruling)| (peer, ruling.process)).collect();
         let next = wanted.clone().naming(&answered, &panels.sitting);
-        // From the first commit on, every lease needs the new panel too.
+        // From the first commit on, every confirmation needs the new panel too.
         if next == panels.sitting || !next.has_quorum(Quorum::Change, &answered) {
             return None;
         }

@@ -8,18 +8,21 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::OverruleError;
-use super::arbiter::Motion;
-use super::survey::Heard;
+use super::arbiter::{ASK_LIMIT, Motion};
+use super::survey::{Heard, Standing};
 use crate::node::{Node, RETRY};
 use crate::panel::{Panels, Quorum};
 use crate::roster::Roster;
 
 const CLAIM_LIMIT: Duration = Duration::from_secs(5);
+/// A peer that cannot be told of the claim must not hold up the recovery for ever.
+const MOST_SURVEYS: usize = 3;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Claim {
@@ -70,6 +73,28 @@ impl Node {
             return Err(OverruleError::Overtaken);
         }
         agreed.ok_or(OverruleError::TooFewPeers)
+    }
+
+    /// What the logs hold for good. A request that was confirmed before the claim may still be under way, and a voter
+    /// takes its mark until it has heard of the claim. So those that have not are told, and asked again.
+    pub(super) async fn survey_after(&self, claim: &Claim, panels: &Panels, before: &Heard) -> Heard {
+        let offer = Motion::Claim(claim.clone());
+        let is_unaware = |it: &Standing| {
+            it.ledger.is_some() && it.roster.as_ref().is_some_and(|roster| roster.index < claim.roster.index)
+        };
+        let mut heard = before.clone();
+        for _ in 0..MOST_SURVEYS {
+            let unaware = heard.iter().filter(|(_, standing)| is_unaware(standing));
+            join_all(
+                unaware.map(|(&peer, _)| self.within(ASK_LIMIT, self.put(&offer, peer, panels.edition))),
+            )
+            .await;
+            heard = self.survey_members(before.keys().copied().chain(panels.ids())).await;
+            if !heard.values().any(is_unaware) {
+                break;
+            }
+        }
+        heard
     }
 
     /// A peer with an empty disk answers only once it has heard of the cluster.

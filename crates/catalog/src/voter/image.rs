@@ -196,7 +196,10 @@ impl Node {
         };
         let disk = self.host.disk().clone();
         let image = self.host.blocking(move || Image::load(&*disk)).await;
-        *self.seat.stored.lock() = image.as_ref().ok().and_then(|image| image.as_ref().map(Image::ledger));
+        let found = image.as_ref().ok().and_then(|image| image.as_ref().map(Image::ledger));
+        let mut stored = self.seat.stored.lock();
+        // The mark is on no disk.
+        *stored = found.map(|found| Ledger { mark: stored.as_ref().and_then(|it| it.mark), ..found });
         image
     }
 

@@ -5,9 +5,9 @@ mod alarm;
 mod arbiter;
 mod choice;
 mod claim;
+mod confirm;
 mod fence;
 mod image;
-mod lease;
 mod log;
 #[cfg(test)]
 mod model;
@@ -45,7 +45,6 @@ use tokio_util::sync::CancellationToken;
 pub(crate) use self::alarm::TermEnds;
 pub(crate) use self::arbiter::Arbitration;
 use self::image::Image;
-use self::lease::Lease;
 use self::log::Log;
 pub use self::overrule::{OverruleError, Overruled};
 use self::quorum::{FEWEST_VOTERS, Members};
@@ -108,7 +107,8 @@ pub(crate) struct Voter {
     machine: Machine,
     /// The highest mark that it has been told (see `latest`). `None` until it knows that it has missed none.
     told: Mutex<Option<LogId>>,
-    lease: Lease,
+    /// Those who wait for its next round of the arbiters.
+    unconfirmed: mpsc::Sender<confirm::Waiter>,
     /// A peer has started, and may be an arbiter.
     seen_a_join: AtomicBool,
     /// Held while it answers a request for its vote.
@@ -147,6 +147,7 @@ impl Voter {
         let raft =
             Raft::new(node.me().0, config, Transport(node.clone()), log.clone(), machine.clone()).await;
         let (raft, (inbox, waiting)) = (raft.map_err(io::Error::other)?, Queue::new());
+        let (unconfirmed, waiters) = mpsc::channel(confirm::MOST_WAITING);
         let voter = Arc::new(Voter {
             replica,
             inbox,
@@ -157,7 +158,7 @@ impl Voter {
             log,
             machine,
             told: Mutex::default(),
-            lease: Lease::new(node.host.clone()),
+            unconfirmed,
             seen_a_join: AtomicBool::new(false),
             voting: tokio::sync::Mutex::default(),
             stop,
@@ -166,7 +167,7 @@ impl Voter {
         voter.spawn(voter.clone().tend(node.clone()));
         voter.spawn(voter.clone().oust_stalled_leaders(node.clone()));
         voter.spawn(voter.clone().keep_files_fresh());
-        voter.spawn(voter.clone().keep_lease(node.clone()));
+        voter.spawn(voter.clone().keep_confirming(node.clone(), waiters));
         voter.spawn(voter.clone().tend_panels(node.clone()));
         let ending = voter.clone();
         tokio::spawn(async move {
@@ -217,8 +218,7 @@ impl Voter {
         let (applied, settled) = self.replica.progress();
         let mark = told.as_mut()?;
         *mark = (*mark).max(applied).max(at_least.unwrap_or(applied));
-        (self.lease.holds() && settled == Some(roster) && self.log.last_membership_index() <= Some(roster))
-            .then_some(*mark)
+        (settled == Some(roster) && self.log.last_membership_index() <= Some(roster)).then_some(*mark)
     }
 
     /// Passes on the leader's notice that `mark` is committed, for a leader that froze before it could.
@@ -246,19 +246,18 @@ impl Voter {
 
     async fn commit(&self, node: &Node, batch: Vec<Pending>) -> Option<()> {
         node.roster().filter(|roster| roster.voters.len() >= FEWEST_VOTERS)?;
-        let wanted = batch.into_iter().filter(|pending| !pending.reply.is_closed());
-        // Voters that may have been given up must decide nothing, since the peers on their side would act on it. But an
-        // arbiter that has moved can be asked only once it has joined.
-        let leased = self.lease.holds();
+        // An arbiter that has moved can be asked only once it has joined, so a join needs no confirmation.
         let is_join = |proposal: &Proposal| matches!(proposal.command, Command::Join { .. });
-        let wanted = wanted.filter(|it| leased || is_join(&it.proposal));
+        let wanted = Vec::from_iter(batch.into_iter().filter(|pending| !pending.reply.is_closed()));
+        let takes_all = wanted.iter().all(|it| is_join(&it.proposal)) || self.may_decide(node).await;
+        let wanted = wanted.into_iter().filter(|it| takes_all || is_join(&it.proposal));
         let (proposals, replies): (Vec<_>, Vec<_>) = wanted.map(|it| (it.proposal, it.reply)).unzip();
         if proposals.is_empty() {
             return None;
         }
         let (mark, receipts) = self.write(node, &proposals).await?;
         self.seen_a_join.fetch_or(proposals.iter().any(is_join), Relaxed);
-        node.within(WRITE_LIMIT, node.spread_mark(mark)).await.ok()?;
+        node.within(WRITE_LIMIT, node.spread_mark(mark)).await.ok()??;
         for (reply, receipt) in replies.into_iter().zip(receipts) {
             let _ = reply.send(receipt);
         }

@@ -17,7 +17,6 @@ use tokio::time::{Instant, sleep};
 use super::LogId;
 use super::claim::Claim;
 use super::image::{Checkpoint, Image};
-use super::lease::LEASE;
 use super::survey::{Heard, best, holders, surely_best};
 use crate::Access;
 use crate::node::{Node, RETRY};
@@ -82,15 +81,17 @@ impl Node {
         let alone = BTreeMap::from([(self.me(), self.net.address().to_owned())]);
         let roster =
             Roster { cluster: state.cluster, index, voters: vec![self.me()], members: alone.clone() };
-        let panels = self.claim(Claim { replaces, roster: Arc::new(roster) }, panels, &heard).await?;
-        // No voter that was given up may still be answering when the new catalog begins to.
-        sleep(LEASE).await;
+        let claim = Claim { replaces, roster: Arc::new(roster) };
+        let panels = self.claim(claim.clone(), panels, &heard).await?;
         // Until now the old voters could have come back and acknowledged more.
-        let later = self.survey_members(heard.keys().copied().chain(panels.ids())).await;
-        if let Ok(newer) = self.best_state(&later).await
-            && newer.snapshot > state.snapshot
-        {
-            (state, heard) = (newer, later);
+        // One that is just leaving its seat may name an entry that never reaches its disk, so a copy can fail once.
+        for _ in 0..2 {
+            let later = self.survey_after(&claim, &panels, &heard).await;
+            let Ok(newer) = self.best_state(&later).await else { continue };
+            if newer.snapshot > state.snapshot {
+                (state, heard) = (newer, later);
+            }
+            break;
         }
         let kept = state.snapshot;
         if kept.0 >= index || self.known_roster().await.index != index {

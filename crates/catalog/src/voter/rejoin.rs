@@ -21,7 +21,6 @@ use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::arbiter::ASK_LIMIT;
 use super::fence::{MARGIN, abstention};
 use super::image::Image;
 use super::survey::{Doubt, Heard, holders, surely_best};
@@ -63,7 +62,7 @@ impl Waiting {
     }
 }
 
-/// Asks the leader to commit an empty entry, which it does only under a lease.
+/// Asks the leader to commit an empty entry, which it does only if the arbiters confirm its catalog.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Barrier;
 
@@ -96,7 +95,7 @@ pub(super) enum RejoinError {
 impl Node {
     pub(super) async fn answer_barrier(self: Arc<Self>, _: PeerId, _: Barrier) -> Option<LogId> {
         let voter = self.voter()?;
-        self.within(ASK_LIMIT, voter.lease.held()).await.ok()?;
+        voter.may_decide(&self).await.then_some(())?;
         Some(voter.write(&self, &[]).await?.0)
     }
 

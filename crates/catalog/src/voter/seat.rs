@@ -80,7 +80,7 @@ impl Node {
         self.serve(Node::answer_has_reserve);
         self.serve(Node::answer_fence);
         self.serve(Node::answer_check);
-        self.serve(Node::answer_borrow);
+        self.serve(Node::answer_confirm);
         transport::serve(self);
         self.spawn(self.clone().keep_seat(orders));
         Ok(())
@@ -215,7 +215,6 @@ impl Node {
                 Some(barrier) => barrier,
                 None => self.await_barrier(voter).await,
             });
-            voter.lease.held().await;
             self.seat.ready.send_replace(true);
             std::future::pending().await
         };

@@ -61,10 +61,6 @@ impl Voter {
             if !std::mem::replace(&mut term.begun, true) {
                 tracing::info!("leading the catalog");
             }
-            // `recover` may have given these voters up.
-            if !self.lease.holds() {
-                continue;
-            }
             self.place_newcomers(&node, &mut term).await;
             let _ = node.within(CHANGE_LIMIT, self.mend_voters(&node, &mut term)).await;
         }
@@ -94,7 +90,7 @@ impl Voter {
         if waiting == 0 {
             return;
         }
-        if due {
+        if due && self.may_decide(node).await {
             if placed == 0 {
                 // Before the cluster serves, or for a moment a few of its seeds could stop it, and a recovery too.
                 let founders = self.replica.read(|state| state.waiting.clone());
@@ -114,6 +110,7 @@ impl Voter {
         let mut voters: BTreeSet<u32> = configs.last()?.clone();
         if configs.len() > 1 {
             // An earlier leader left this change half done.
+            self.may_decide(node).await.then_some(())?;
             return self.raft.change_membership(voters, false).await.ok().map(drop);
         }
         let (heartbeats, matched) = (metrics.heartbeat?, metrics.replication?);
@@ -136,6 +133,7 @@ impl Voter {
             Some(ChangeMembers::SetNodes([(id, BasicNode::new(&peer.address))].into()))
         });
         if let Some(change) = moved {
+            self.may_decide(node).await.then_some(())?;
             return self.raft.change_membership(change, false).await.ok().map(drop);
         }
         let grace = node.net.stretched(Duration::from_millis(settings.voter_grace_ms));
@@ -151,6 +149,7 @@ impl Voter {
             !node.net.health(peer.id).is_silent()
                 && (peer.is_willing() || !term.dismissed.contains_key(&peer.id))
         })?;
+        self.may_decide(node).await.then_some(())?;
         tracing::info!(?step, "changing the catalog's voters");
         let change = match step {
             Step::HandOver(heir) => return self.raft.trigger().transfer_leader(heir.0).await.ok(),

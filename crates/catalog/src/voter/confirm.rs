@@ -1,0 +1,99 @@
+//! How a read or a commit knows that `recover` has not given its voters up.
+//!
+//! Voters that were only paused or cut off would come back with the old roster, and be a majority of it. No clock can tell
+//! them how long they were away. So each read and each commit has the catalog *confirmed*: a quorum of the arbiters (see
+//! `panel`), asked after it began, knows of no recovery. One of them would know of any claim that was complete by then, and a
+//! new catalog says nothing before its claim is. So whatever is confirmed began before anything that a later catalog has said.
+//!
+//! Only voters ask the arbiters, and all who wait at one share its next round. So their work does not grow with the cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flow::Batching;
+use futures::future::join_all;
+use layout::Snapshot;
+use net::{PeerId, Request};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
+
+use super::arbiter::{ASK_LIMIT, Motion};
+use super::{LogId, Voter};
+use crate::node::{Node, RETRY};
+use crate::panel::Quorum;
+
+pub(super) const MOST_WAITING: usize = 16_384;
+/// One round at a time, unless it takes long.
+const ROUNDS: Batching = Batching { size: MOST_WAITING, period: Duration::ZERO, delay: RETRY };
+/// A voter rests for a millisecond between rounds for each so many arbiters, or a large panel would keep it busy.
+const ARBITERS_PER_MS: usize = 32;
+
+pub(super) type Waiter = oneshot::Sender<Snapshot>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Confirm;
+
+impl Request for Confirm {
+    /// Where the voter's log began anew at its last recovery. No later one had claimed the cluster when the call began.
+    type Reply = Snapshot;
+    const NAME: &'static str = "catalog.confirm";
+}
+
+impl Node {
+    pub(super) async fn answer_confirm(self: Arc<Self>, _: PeerId, _: Confirm) -> Option<Snapshot> {
+        let (waiter, reply) = oneshot::channel();
+        self.voter()?.unconfirmed.try_send(waiter).ok()?;
+        reply.await.ok()
+    }
+
+    /// Gets `mark` and, side by side, the word that its catalog had not been replaced before this call. Takes for ever
+    /// without a quorum of the arbiters.
+    pub async fn confirmed(&self, mark: impl Future<Output = LogId>) -> Option<LogId> {
+        let (mark, began) = tokio::join!(biased; mark, self.confirm());
+        // The marks may be of voters that were given up, and the word of one that took their place.
+        (mark.index >= began.0).then_some(mark)
+    }
+
+    async fn confirm(&self) -> Snapshot {
+        // All who are no voters turn to the same one, so that they share its rounds.
+        let voters = || {
+            let (mut voters, leader) =
+                (self.roster().map_or(Vec::new(), |it| it.voters.clone()), self.leader());
+            voters.sort_by_cached_key(|&it| (it != self.me(), self.net.health(it), Some(it) != leader));
+            voters
+        };
+        self.hedged(voters, self.hedge_after(RETRY), Confirm).await
+    }
+}
+
+impl Voter {
+    /// Whether its catalog had not been replaced before this call. Voters that may have been given up must decide
+    /// nothing, since the peers on their side would act on it.
+    pub(super) async fn may_decide(&self, node: &Node) -> bool {
+        let own = self.replica.read(|state| state.panels.edition.recovery);
+        node.within(ASK_LIMIT, node.confirm()).await.is_ok_and(|began| began.0 <= own)
+    }
+
+    pub(super) async fn keep_confirming(self: Arc<Self>, node: Arc<Node>, waiting: mpsc::Receiver<Waiter>) {
+        node.net.clone().in_batches(waiting, ROUNDS, |_| 1, |waiters| self.round(&node, waiters)).await;
+    }
+
+    async fn round(&self, node: &Node, mut waiters: Vec<Waiter>) {
+        // In this order, since it may be taking in a later recovery's checkpoint. Its log follows its state there.
+        let vouch = Motion::Vouch { log_end: self.log_end() };
+        let own = self.replica.read(|state| node.panels_in(state));
+        let agreed = tokio::select! {
+            biased;
+            _ = join_all(waiters.iter_mut().map(Waiter::closed)) => return,
+            agreed = node.within(ASK_LIMIT, node.carry(&vouch, Quorum::Confirm, own.clone(), &[])) => agreed,
+        };
+        // The panels of a later recovery never took its claim.
+        if agreed.ok().flatten().is_some_and(|agreed| agreed.edition.recovery == own.edition.recovery) {
+            waiters.into_iter().for_each(|waiter| _ = waiter.send(Snapshot(own.edition.recovery)));
+            if let rest @ 1.. = own.sitting.0.len() / ARBITERS_PER_MS {
+                sleep(Duration::from_millis(rest as u64)).await;
+            }
+        }
+    }
+}
