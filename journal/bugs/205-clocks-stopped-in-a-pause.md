@@ -27,3 +27,4 @@ So it keeps whatever such a request can return, unless all seven voters with the
 A request may also wait for the round before its own. If half of the peers are slow or pause, every request now does so at once, where the lease hid up to 5 s. `recover` is 5 s quicker, and an idle cluster quieter. One message is new, and one is gone.
 
 **Tests.** Both in `test_stopped_clocks.py` fail without the fix. A request that is confirmed before the claim and takes its marks after it was not brought about.
+`lost_voters_are_replaced_until_none_of_the_first_is_left` killed 13 of 26 arbiters and marked none down, which is [bug 206](206-more-than-half.md). It had passed by ending within the last lease. It now marks them down once they are replaced, as detectors would.

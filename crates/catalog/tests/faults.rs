@@ -153,13 +153,17 @@ async fn four_peers_that_a_blackout_took_from_fourteen_can_be_replaced_as_arbite
     cluster.kill(0..14);
     cluster.revive(4..18).await;
     for peer in (0..4).map(net::PeerId) {
-        let mark_down = async || cluster.bystander().propose(Command::SetUp { peer, up: false }).await.ok();
-        let (since, _) = eventually(mark_down).await;
-        let is_leaving = |catalog: shardcount_catalog::Catalog| async move {
-            catalog.is_leaving_the_panel(peer, since).await
-        };
-        eventually(async || (cluster.bystander().run(is_leaving).await == Ok(false)).then_some(())).await;
+        mark_down(&cluster, peer).await;
     }
+}
+
+/// Returns once it has left the panel of arbiters, if it should.
+async fn mark_down(cluster: &Cluster, peer: net::PeerId) {
+    let propose = async || cluster.bystander().propose(Command::SetUp { peer, up: false }).await.ok();
+    let (since, _) = eventually(propose).await;
+    let is_leaving =
+        |catalog: shardcount_catalog::Catalog| async move { catalog.is_leaving_the_panel(peer, since).await };
+    eventually(async || (cluster.bystander().run(is_leaving).await == Ok(false)).then_some(())).await;
 }
 
 #[tokio::test]
@@ -316,6 +320,10 @@ async fn lost_voters_are_replaced_until_none_of_the_first_is_left() {
         eventually(async || catalog.voters().iter().all(|voter| !lost.contains(&voter.0)).then_some(()))
             .await;
         cluster.robust().await;
+        // As the detectors would, or in the end half of the arbiters would be dead.
+        for &peer in lost {
+            mark_down(&cluster, net::PeerId(peer)).await;
+        }
     }
     cluster.revive(first.clone()).await;
     assert_eq!(cluster.peer(first[0]).count().await.unwrap().1, 4);
