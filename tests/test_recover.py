@@ -28,7 +28,7 @@ def test_only_an_operator_can_give_up_a_lost_majority(start_cluster):
 
     cluster.kill(*lost[2:])
     assert refused(cluster.ask, "CREATE TABLE u (a INT, b INT)").code == "no_quorum"
-    assert eventually(lambda: cluster.rows("SELECT count(*) FROM t"), "an answer") == [[1400]]
+    assert refused(cluster.ask, "SELECT count(*) FROM t").code == "no_quorum"
     assert "nothing can be committed" in cluster.command("status", ok=False)
     cluster.kill(*lost[:2])
     assert refused(cluster.ask, "SELECT count(*) FROM t").code == "no_quorum"

@@ -1,5 +1,6 @@
 """With a voter dead for good, the others restart, and the cluster goes on without an operator."""
 from cluster import eventually, refused
+from installation import within
 
 
 def start_without_a_voter(start_cluster):
@@ -61,3 +62,14 @@ def test_a_catalog_that_is_called_robust_just_after_a_death_bears_four_more_and_
     cluster.kill(*living)
     cluster.restart(*living[4:], wait=False)
     assert eventually(lambda: cluster.rows("SELECT count(*) FROM t"), "an answer") == [[0]]
+
+
+def test_a_catalog_with_all_its_voters_is_not_robust_on_thirteen_peers(start_cluster):
+    """After a blackout it takes ten peers, so it could spare only three."""
+    cluster = start_cluster(peers=14)
+    [bystander] = cluster.most_dispensable(1)
+    cluster.kill(bystander)
+    eventually(lambda: cluster.status()["peers"]["up"] == 13, "the death to show")
+    assert not within(3, lambda: cluster.status()["catalog"]["robust"])
+    cluster.restart(bystander)
+    eventually(lambda: cluster.status()["catalog"]["robust"], "a robust catalog")

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::command::Proposal;
+use crate::latest::Among;
 use crate::node::Node;
 use crate::panel::Process;
 use crate::propose::Outbox;
@@ -97,12 +98,22 @@ impl Catalog {
         self.0.stop.cancel();
     }
 
-    /// At least every snapshot that anyone was given before the call. It needs a majority of the voters, but
+    /// At least every snapshot that anyone was given before the call. It needs 9 of the 13 voters, but
     /// no leader.
     pub async fn latest(&self) -> Result<Snapshot, CatalogError> {
+        self.read(Among::Quorum).await
+    }
+
+    /// Like [`Catalog::latest`], but it needs only 7, and may be behind if voters run twice. It will do to follow stripes and
+    /// to tell what is unreadable. No rows may be given out at it, and nothing deleted by it.
+    pub async fn probably_latest(&self) -> Result<Snapshot, CatalogError> {
+        self.read(Among::Majority).await
+    }
+
+    async fn read(&self, among: Among) -> Result<Snapshot, CatalogError> {
         let read = async {
             self.0.caught_up().await;
-            self.0.latest().await
+            self.0.latest(among).await
         };
         let latest = self.0.within(READ_LIMIT, read).await?;
         self.0.feed.check_against(latest)?;
@@ -189,7 +200,7 @@ impl Catalog {
         self.0.has_arbiters_to_spare().await
     }
 
-    /// Whether enough voters answer for a commit. Reads need fewer.
+    /// Whether enough voters answer for a commit. An answer to a query needs as many.
     pub async fn writable(&self) -> bool {
         self.0.has_quorum().await
     }

@@ -163,4 +163,9 @@ impl Peer {
     async fn fresh_view(&self) -> Result<Arc<View>, Error> {
         Ok(self.0.catalog.view_at(self.0.catalog.latest().await?, None).await?)
     }
+
+    /// See [`Catalog::probably_latest`].
+    async fn probably_fresh_view(&self) -> Result<Arc<View>, Error> {
+        Ok(self.0.catalog.view_at(self.0.catalog.probably_latest().await?, None).await?)
+    }
 }

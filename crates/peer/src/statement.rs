@@ -2,12 +2,16 @@
 //!
 //! The snapshot is read from the catalog after the statement has arrived, so it covers everything that any
 //! client was told before. Planning overlaps that read, and is done again if it saw a table that has changed.
+//!
+//! That read takes nine voters. With seven a query still runs, but only so that it can fail with its unreadable ranges.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::View;
 use futures::FutureExt;
+use futures::future::{Either, select};
 use layout::Snapshot;
 use query::Report;
 use sql::{Description, Output, Planner, Session, Statement, Tables};
@@ -17,6 +21,8 @@ use crate::{Error, Peer, Permit, Role, names};
 
 /// Statements that one peer is the root of at a time.
 pub(crate) const MAX_RUNNING: usize = 256;
+/// How long a query waits for nine voters before it also looks for unreadable ranges.
+const WAIT_FOR_QUORUM: Duration = Duration::from_millis(500);
 
 /// How a statement is to be answered.
 pub struct Options {
@@ -103,14 +109,22 @@ impl Peer {
     pub async fn describe(&self, permit: Permit, text: &str, options: Options) -> Result<Description, Error> {
         permit.require(Role::Read)?;
         let _running = self.0.statements.try_acquire().map_err(|_| Error::Overloaded)?;
-        let (text, session, now) = (text.to_owned(), options.session, self.0.host.wall_clock());
-        let describing = async {
-            let view = self.fresh_view().await?;
+        let (text, session, now) = (Arc::<str>::from(text), options.session, self.0.host.wall_clock());
+        let describe = move |tables: &dyn Tables| Planner::shared().describe(&session, &text, tables, now);
+        let describe_in = async |view: Arc<View>| {
             self.confirm(permit)?;
             let snapshot = options.snapshot.unwrap_or(view.snapshot());
-            let describe =
-                move |tables: &dyn Tables| Planner::shared().describe(&session, &text, tables, now);
-            Ok(names::read_at(&self.0.host, &view, snapshot, describe).await.0?)
+            Ok(names::read_at(&self.0.host, &view, snapshot, describe.clone()).await.0?)
+        };
+        // Drivers ask this first, so it must let a query get as far as its ranges. But a refusal is final, and must be sure.
+        let describing = async {
+            let view = self.probably_fresh_view().await?;
+            let described = describe_in(view.clone()).await;
+            if described.is_ok() {
+                return described;
+            }
+            let fresh = self.fresh_view().await?;
+            if fresh.snapshot() == view.snapshot() { described } else { describe_in(fresh).await }
         };
         timeout(options.timeout, describing).await.unwrap_or(Err(Error::Timeout))
     }
@@ -132,7 +146,13 @@ impl Peer {
         let (host, session, now) = (&self.0.host, session.clone(), self.0.host.wall_clock());
         let plan = move |tables: &dyn Tables| Planner::shared().plan_in(&session, &text, tables, now);
         let planning = names::read_ahead(host, self.0.catalog.view(), plan.clone());
-        let latest = self.0.catalog.latest().await?;
+        let unreadable = Box::pin(self.find_unreadable(permit, plan.clone(), options));
+        let latest = match select(pin!(self.0.catalog.latest()), unreadable).await {
+            Either::Left((Ok(latest), _)) => latest,
+            Either::Left((Err(error), unreadable)) => return Err(unreadable.await.unwrap_or(error.into())),
+            Either::Right((Some(error), _)) => return Err(error),
+            Either::Right((None, latest)) => latest.await?,
+        };
         let view = self.0.catalog.view_at(latest, None).await?;
         self.confirm(permit)?;
         let latest = self.with_all_definitions(&view, latest).await?;
@@ -188,6 +208,30 @@ impl Peer {
                 Ok(Answer::done(self.drop_rollup(&view, &name, if_exists).await?, "DROP ROLLUP"))
             }
         }
+    }
+
+    /// Five lost peers may all be voters, and a query must name the ranges that it cannot read. So this runs it at a snapshot
+    /// that may be behind, and gives that error and nothing else.
+    async fn find_unreadable(
+        &self,
+        permit: Permit,
+        plan: impl names::Read<Statement>,
+        options: &Options,
+    ) -> Option<Error> {
+        self.0.net.outlast(WAIT_FOR_QUORUM).await;
+        let view = self.probably_fresh_view().await.ok()?;
+        self.confirm(permit).ok()?;
+        let snapshot = options.snapshot.unwrap_or(view.snapshot());
+        if snapshot > view.snapshot() || view.has_lost(snapshot) {
+            return None;
+        }
+        let (statement, told) = names::read_at(&self.0.host, &view, snapshot, plan).await;
+        told.check_dates(&view, snapshot).ok()?;
+        let (Statement::Query(query) | Statement::Explain { analyze: true, query }) = statement.ok()? else {
+            return None;
+        };
+        let error = self.0.engine.run(query, snapshot, options.routing).await.err()?.into();
+        matches!(error, Error::RangeUnavailable(_)).then_some(error)
     }
 
     /// The view may have a table that was made after `latest` was read. The snapshot then moves on to have it too, once the

@@ -37,7 +37,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
     ensure!(
         status["catalog"]["writable"] == true,
-        "nothing can be committed, since too few of the catalog's voters are within reach"
+        "no query is answered and nothing can be committed, since too few of the catalog's voters are within reach"
     );
     Ok(())
 }

@@ -1,7 +1,6 @@
 //! One seed from start to end: found a cluster, load it under faults, let it heal, perhaps lose the end of the
 //! catalog's log, do without some voters or their logs, replace some peers, destroy four, perhaps cut the power, and read everything back.
 
-use catalog::VOTERS;
 use futures::future::{OptionFuture, join, join_all, join3, join4, try_join_all};
 use layout::{PARITY, Snapshot, WIDTH};
 use net::PeerId;
@@ -93,9 +92,8 @@ impl World {
             let idle = status.stripes.moving == 0 && status.rollups.pending == 0;
             let stripes =
                 idle && status.stripes.degraded == excused(&status) && status.stripes.unreadable == 0;
-            // With too few peers for all the voters it must go on committing, and must not claim to bear four more losses.
-            let catalog =
-                status.catalog.writable && status.catalog.robust == (self.running().len() >= VOTERS);
+            // With under 14 peers it must go on committing, and must not claim to bear four more losses.
+            let catalog = status.catalog.writable && status.catalog.robust == (self.running().len() >= WIDTH);
             (peers && stripes && catalog).then_some(status)
         };
         self.eventually(&format!("all peers are up, and all stripes rolled up and {how}"), settled).await

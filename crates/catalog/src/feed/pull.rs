@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout_at};
 
 use super::{LONG_POLL, Update};
+use crate::latest::Among;
 use crate::node::Node;
 use crate::voter::{LeaderId, LogId};
 use crate::{CellId, View};
@@ -119,7 +120,7 @@ impl Node {
             match &voter {
                 Some(voter) if urgent => {
                     sleep(NOTICE_OVERDUE).await;
-                    voter.learn_of_commit(self.read_mark().await).await;
+                    voter.learn_of_commit(self.read_mark(Among::Majority).await).await;
                 }
                 None if urgent && self.feeders().is_empty() => drop(self.catch_up(until, None).await),
                 _ => {}

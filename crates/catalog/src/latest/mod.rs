@@ -1,8 +1,9 @@
-//! The latest snapshot, read from a majority of the voters so that a frozen leader delays no query.
+//! The latest snapshot, read from the voters themselves so that a frozen leader delays no query.
 //!
 //! Each voter keeps a *mark*: the highest committed entry that it has applied or been told of. A snapshot is
-//! given to a client only once a majority has a mark that high, whether by an acknowledgement or by a read
-//! (this is the register of Attiya, Bar-Noy and Dolev). Any later majority then has a voter who knows.
+//! given to a client only once a quorum, 9 of 13, has a mark that high, whether by an acknowledgement or by a read
+//! (this is the register of Attiya, Bar-Noy and Dolev). Any later quorum shares five voters with that one. So it has one
+//! who knows, even if four run twice and their other processes were the ones that were told.
 //!
 //! A voter answers only if it cannot have forgotten a mark, and only for the reader's own roster: not until
 //! it has seen a commit made after its restart, and not while its log holds a change of voters. Nor does
@@ -26,7 +27,24 @@ use tokio::time::{sleep, timeout};
 use crate::VOTERS;
 use crate::node::{Node, RETRY};
 use crate::roster::Roster;
-use crate::voter::LogId;
+use crate::voter::{LogId, quorum};
+
+/// How many voters a read takes.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Among {
+    Quorum,
+    /// It gives a committed entry, which is the latest unless voters run twice.
+    Majority,
+}
+
+impl Among {
+    fn of(self, voters: usize) -> usize {
+        match self {
+            Among::Quorum => quorum(voters),
+            Among::Majority => voters / 2 + 1,
+        }
+    }
+}
 
 /// Raises a voter's mark, and asks for it.
 #[derive(Serialize, Deserialize)]
@@ -42,7 +60,7 @@ impl Request for Exchange {
 
 /// Asks a feeder to read the latest snapshot. Its read begins after the caller's and ends before it, so it will do.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct ReadFor;
+pub(crate) struct ReadFor(Among);
 
 impl Request for ReadFor {
     type Reply = LogId;
@@ -57,14 +75,14 @@ const WATCH: Duration = Duration::from_millis(500);
 /// The replies to one read.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Tally<M> {
-    voters: usize,
+    needed: usize,
     /// Each voter's lowest and highest reply.
     marks: BTreeMap<PeerId, (M, M)>,
 }
 
 impl<M: Copy + Ord> Tally<M> {
-    pub fn new(voters: usize) -> Self {
-        Tally { voters, marks: BTreeMap::new() }
+    pub fn new(needed: usize) -> Self {
+        Tally { needed, marks: BTreeMap::new() }
     }
 
     pub fn add(&mut self, voter: PeerId, mark: M) {
@@ -72,24 +90,19 @@ impl<M: Copy + Ord> Tally<M> {
         (*lowest, *highest) = (mark.min(*lowest), mark.max(*highest));
     }
 
-    /// The highest mark that a majority can have had when the read began, supposing the worst of those who
-    /// have not answered. It starts as the maximum of a majority, and falls to the median of all.
+    /// The highest mark among the lowest replies that are enough for a read. It can only fall as more come in.
     pub fn bound(&self) -> Option<M> {
         let mut lowest: Vec<M> = self.marks.values().map(|&(lowest, _)| lowest).collect();
         lowest.sort_unstable();
-        lowest.get(self.voters - self.majority()).copied()
+        lowest.get(self.needed - 1).copied()
     }
 
     pub fn has(&self, voter: PeerId, mark: M) -> bool {
         self.marks.get(&voter).is_some_and(|&(_, highest)| highest >= mark)
     }
 
-    pub fn majority_has(&self, mark: M) -> bool {
-        self.marks.values().filter(|&&(_, highest)| highest >= mark).count() >= self.majority()
-    }
-
-    fn majority(&self) -> usize {
-        self.voters / 2 + 1
+    pub fn enough_have(&self, mark: M) -> bool {
+        self.marks.values().filter(|&&(_, highest)| highest >= mark).count() >= self.needed
     }
 }
 
@@ -99,12 +112,12 @@ impl Node {
         self.voter()?.raise_mark(request.roster, request.at_least)
     }
 
-    pub async fn read_for(self: Arc<Self>, _: PeerId, _: ReadFor) -> Option<LogId> {
-        Some(self.read_mark().await)
+    pub async fn read_for(self: Arc<Self>, _: PeerId, ReadFor(among): ReadFor) -> Option<LogId> {
+        Some(self.read_mark(among).await)
     }
 
     /// Like [`Node::read_mark`], but through a feeder if there is one: it is connected to the voters already.
-    pub async fn latest(&self) -> LogId {
+    pub async fn latest(&self, among: Among) -> LogId {
         let itself = async {
             while !self.go_betweens().is_empty() {
                 sleep(self.hedge_after(RETRY)).await;
@@ -112,50 +125,50 @@ impl Node {
                 let stalls = self.go_betweens().into_iter().map(|feeder| self.net.stalled(feeder));
                 _ = timeout(WATCH.max(self.net.timeout() * 2), join_all(stalls)).await;
             }
-            self.read_mark().await
+            self.read_mark(among).await
         };
         tokio::select! {
             biased;
             mark = itself => mark,
-            mark = self.hedged(|| self.go_betweens(), self.hedge_after(HEDGE), ReadFor) => mark,
+            mark = self.hedged(|| self.go_betweens(), self.hedge_after(HEDGE), ReadFor(among)) => mark,
             never = self.doubt_feeders() => never,
         }
     }
 
-    /// Takes for ever without a majority.
-    pub async fn read_mark(&self) -> LogId {
-        self.settle(None).await
+    /// Takes for ever with too few voters.
+    pub async fn read_mark(&self, among: Among) -> LogId {
+        self.settle(among, None).await
     }
 
     /// Returns once every later read will cover this committed entry.
     pub async fn spread_mark(&self, mark: LogId) {
-        self.settle(Some(mark)).await;
+        self.settle(Among::Quorum, Some(mark)).await;
     }
 
-    async fn settle(&self, at_least: Option<LogId>) -> LogId {
+    async fn settle(&self, among: Among, at_least: Option<LogId>) -> LogId {
         let mut rosters = self.roster.subscribe();
         loop {
             let roster = self.known_roster().await;
             tokio::select! {
                 biased;
-                mark = self.settle_among(&roster, at_least) => return mark,
+                mark = self.settle_among(&roster, among, at_least) => return mark,
                 _ = rosters.wait_for(|now| now.as_ref().is_some_and(|now| now.index != roster.index)) => {}
             }
         }
     }
 
-    async fn settle_among(&self, roster: &Roster, at_least: Option<LogId>) -> LogId {
+    async fn settle_among(&self, roster: &Roster, among: Among, at_least: Option<LogId>) -> LogId {
         let mut calls: FuturesUnordered<_> =
             roster.voters.iter().map(|&voter| self.mark_of(voter, roster.index, at_least)).collect();
-        let (mut tally, mut written_back) = (Tally::new(roster.voters.len()), at_least.is_some());
+        let (mut tally, mut written_back) = (Tally::new(among.of(roster.voters.len())), at_least.is_some());
         loop {
-            let (voter, mark) = calls.next().await.expect("with every reply in, a majority has the median");
+            let (voter, mark) = calls.next().await.expect("with every reply in, all have the mark");
             tally.add(voter, mark);
             let Some(wanted) = at_least.or_else(|| tally.bound()) else { continue };
-            if tally.majority_has(wanted) {
+            if tally.enough_have(wanted) {
                 return wanted;
             }
-            // The remaining replies usually settle it first, but they may be of frozen voters.
+            // The remaining replies may settle it first, but they may be of frozen voters.
             if !std::mem::replace(&mut written_back, true) {
                 let behind = roster.voters.iter().filter(|&&voter| !tally.has(voter, wanted));
                 calls.extend(behind.map(|&voter| self.mark_of(voter, roster.index, Some(wanted))));

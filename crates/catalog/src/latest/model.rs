@@ -1,10 +1,11 @@
-//! A model of the majority read, around the real [`Tally`]: three voters, of whom one is replaced by a fourth
+//! A model of the read, around the real [`Tally`]: two of three voters, of whom one is replaced by a fourth
 //! peer, with restarts, and with a writer and a reader whose every message may be late.
 
 use net::PeerId;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use super::Tally;
+use super::{Among, Tally};
+use crate::VOTERS;
 
 const ROSTERS: [[usize; 3]; 2] = [[0, 1, 2], [0, 1, 3]];
 const MOST_COMMITS: u8 = 2;
@@ -89,7 +90,7 @@ impl Reads {
         operation.tally.add(PeerId(voter as u32), *mark);
         let hasty = client == 1 && self.1 == Some(Bug::NoWriteBack);
         let wanted = operation.at_least.or(operation.tally.bound());
-        if let Some(wanted) = wanted.filter(|&wanted| hasty || operation.tally.majority_has(wanted)) {
+        if let Some(wanted) = wanted.filter(|&wanted| hasty || operation.tally.enough_have(wanted)) {
             world.stale |= wanted < operation.floor;
             world.given = world.given.max(wanted);
             world.operations[client] = None;
@@ -134,7 +135,7 @@ impl Model for Reads {
             Action::Begin { client, roster } if roster == 0 || world.change.is_some() => {
                 let at_least = if client == 0 { Some(world.commit()?) } else { None };
                 world.operations[client] =
-                    Some(Operation { roster, at_least, floor: world.given, tally: Tally::new(3) });
+                    Some(Operation { roster, at_least, floor: world.given, tally: Tally::new(2) });
             }
             Action::Exchange { client, voter, write_back } => {
                 self.exchange(&mut world, client, voter, write_back)?
@@ -197,4 +198,14 @@ fn the_model_catches_each_planted_bug() {
         let checker = Reads(fault, Some(bug)).checker().finish_when(HasDiscoveries::AnyFailures);
         checker.spawn_bfs().join().assert_any_discovery("fresh");
     }
+}
+
+#[test]
+fn four_voters_that_were_away_and_four_second_processes_hide_no_mark() {
+    let mut tally = Tally::new(Among::Quorum.of(VOTERS));
+    for voter in 0..13 {
+        tally.add(PeerId(voter), u8::from(voter >= 8));
+        assert_eq!(tally.bound(), (voter >= 8).then_some(1));
+    }
+    assert!(!tally.enough_have(1), "it must be written back before it is given out");
 }

@@ -48,6 +48,7 @@ use self::image::Image;
 use self::lease::Lease;
 use self::log::Log;
 pub use self::overrule::{OverruleError, Overruled};
+pub(crate) use self::quorum::quorum;
 use self::quorum::{FEWEST_VOTERS, Members};
 use self::replica::{Machine, Replica};
 pub(crate) use self::seat::Seat;

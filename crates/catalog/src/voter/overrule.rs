@@ -20,6 +20,7 @@ use super::image::{Checkpoint, Image};
 use super::lease::LEASE;
 use super::survey::{Heard, best, holders, surely_best};
 use crate::Access;
+use crate::latest::Among;
 use crate::node::{Node, RETRY};
 use crate::roster::Roster;
 use crate::state::State;
@@ -109,7 +110,7 @@ impl Node {
         Ok(Overruled { source, kept, resumed: Snapshot(index), silent })
     }
 
-    /// A read would not do, since it needs fewer voters.
+    /// A read would not do, since it needs no leader.
     async fn commit_something(&self) {
         let directly = async {
             while self.barrier(self.who_leads().await).await.is_none() {
@@ -161,7 +162,7 @@ impl Node {
         let first = checkpoint.last.index;
         let started = async {
             self.seat.orders.send(Image::new(None, checkpoint, Vec::new())).await.ok()?;
-            Some(self.read_mark().await)
+            Some(self.read_mark(Among::Quorum).await)
         };
         let mark =
             self.within(START_LIMIT, started).await.ok().flatten().ok_or(OverruleError::DidNotStart)?;

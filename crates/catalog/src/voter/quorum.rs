@@ -1,4 +1,4 @@
-//! How many voters it takes to commit, to elect, to survey and to fence: 9 of 13, which is more than a majority.
+//! How many voters it takes to commit, to read, to elect, to survey and to fence: 9 of 13, which is more than a majority.
 //!
 //! Two majorities may share a single voter, and its disk may have gone back unseen. Two sets of nine share five, so
 //! with 4 bad disks one of them still remembers, however many voters are merely silent. And with 4 out, 9 are left.

@@ -86,7 +86,7 @@ pub(super) enum RejoinError {
     #[error("no leader can commit; waiting a little for the voters {0:?}")]
     Waiting(BTreeSet<PeerId>),
     #[error(
-        "no leader can commit, and the voters {0:?} may still answer queries where they were; if they are off for good, run `shardcount recover`"
+        "no leader can commit, and the voters {0:?} may still run where they were; if they are off for good, run `shardcount recover`"
     )]
     MayRunElsewhere(BTreeSet<PeerId>),
     #[error("the log could not be copied from {0:?}")]
@@ -159,7 +159,7 @@ impl Node {
     ) -> Result<Permit, RejoinError> {
         let (_, ledger, vote) = surely_best(&heard)?;
         let silent = ledger.silent(&heard);
-        // A read needs only a majority. If these are one, and merely cut off, they would never hear of what is committed here.
+        // Status needs only a majority. If these are one, and merely cut off, they would never hear of what is committed here.
         let elsewhere = &silent | &self.started_afresh_elsewhere(&heard);
         if ledger.voters.iter().any(|voters| voters.intersection(&elsewhere).count() > voters.len() / 2) {
             return Err(RejoinError::MayRunElsewhere(elsewhere));

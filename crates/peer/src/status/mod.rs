@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use catalog::{CellId, Condition, View, seniority};
 use futures::future::join_all;
-use layout::{PARITY, Snapshot, WIDTH};
+use layout::{PARITY, Snapshot};
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -82,9 +82,9 @@ pub struct StripeCounts {
 pub struct CatalogStatus {
     pub leader: Option<String>,
     pub voters: Vec<String>,
-    /// Whether a majority of the voters answered. If not, no query can be.
+    /// Whether a majority of the voters answered. If not, the rest is what this peer last knew.
     pub reachable: bool,
-    /// Whether 9 of the 13 answered. If not, nothing can be committed: no append, no statement and no repair.
+    /// Whether 9 of the 13 answered. If not, no query is answered and nothing can be committed: no append, no statement and no repair.
     pub writable: bool,
     /// Whether it could survive four more losses.
     pub robust: bool,
@@ -176,7 +176,7 @@ impl Peer {
     /// The status, and the view and the surveys of its cells that it was made from.
     async fn survey_all(&self) -> Result<(Status, Arc<View>, Vec<Survey>), Error> {
         let catalog = &self.0.catalog;
-        let fresh = timeout(PATIENCE * 2, self.fresh_view()).await.ok().and_then(Result::ok);
+        let fresh = timeout(PATIENCE * 2, self.probably_fresh_view()).await.ok().and_then(Result::ok);
         let view = fresh.clone().unwrap_or_else(|| catalog.view());
         let surveys = join_all(view.cells().map(|cell| self.survey_of(&view, cell)));
         let lost = timeout(PATIENCE, catalog.survey_lost_snapshot());
@@ -188,8 +188,7 @@ impl Peer {
         let mut all = Survey::default();
         let surveys = surveys.into_iter().collect::<Result<Vec<_>, _>>()?;
         let up = view.peers().len().saturating_sub(surveys.iter().map(|it| it.silent.len()).sum());
-        // No panel has fewer than 14 arbiters. With fewer peers it is the stripes that cannot spare four.
-        let robust = robust && (spare || up < WIDTH);
+        let robust = robust && spare;
         for Survey { silent, groups, stripes, pending_rollups, .. } in &surveys {
             all.pending_rollups += pending_rollups;
             all.silent.extend(silent);

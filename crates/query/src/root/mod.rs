@@ -98,24 +98,40 @@ impl Root {
         let catalog = &self.node.catalog;
         let mut view = self.view_at(self.snapshot).await?;
         loop {
-            match crate::relay::horizon(&view, job, self.snapshot) {
-                Ok(None) => {}
-                Ok(Some(horizon)) => {
-                    let horizons = &mut self.report.lock().horizons;
-                    let known = horizons.entry(self.table_name(job)).or_insert(horizon);
-                    *known = horizon.min(*known);
-                }
-                Err(span) => {
-                    let range = LostRange { table: self.table_name(job), time: Some(span), reachable: 0 };
-                    return Err(Failure::Data(self.abort(QueryError::Expired(range))));
-                }
+            if let Some(horizon) = self.horizon(&view, job)? {
+                let horizons = &mut self.report.lock().horizons;
+                let known = horizons.entry(self.table_name(job)).or_insert(horizon);
+                *known = horizon.min(*known);
             }
             match self.round(&view, job, ask).await {
-                Err(Failure::Dropped) => view = self.view_at(catalog.latest().await?).await?,
+                Err(Failure::Dropped) => view = self.view_at(catalog.probably_latest().await?).await?,
+                Ok(gathered) if !gathered.lost.is_empty() => {
+                    return self.check_not_deleted(job).await.map(|()| gathered);
+                }
                 outcome => return outcome,
             }
             view.retention(job.table).ok_or(Failure::Dropped)?;
         }
+    }
+
+    /// It fails if rows that the job needs have been deleted.
+    fn horizon(&self, view: &View, job: &Job) -> Result<Option<i64>, Failure> {
+        crate::relay::horizon(view, job, self.snapshot).map_err(|span| {
+            let range = LostRange { table: self.table_name(job), time: Some(span), reachable: 0 };
+            Failure::Data(self.abort(QueryError::Expired(range)))
+        })
+    }
+
+    /// A relay that is cut off from the catalog takes deleted stripes for lost ones, and no other may have been heard.
+    async fn check_not_deleted(&self, job: &Job) -> Result<(), Failure> {
+        let catalog = &self.node.catalog;
+        // If this peer cannot catch up either, the ranges are named all the same.
+        if let Ok(latest) = catalog.probably_latest().await {
+            _ = catalog.view_at(latest, None).await;
+        }
+        let view = self.view_at(self.snapshot).await?;
+        view.table_by_id(job.table).ok_or(Failure::Dropped)?;
+        self.horizon(&view, job).map(drop)
     }
 
     /// A view that is at least so new, and still has the query's snapshot in its history.

@@ -57,14 +57,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })
 }
 
-/// Waits until the living peers are up and in groups. The catalog must have all its voters, too.
+/// Waits until the living peers are up and in groups. The catalog must be robust too, if they are enough for that.
 /// One peer is asked, since its status is a survey of all the others.
 async fn ready(alive: &[&PeerFile], token: &str, trust: &Trust) {
     let client = Client::trusting(Some(trust.clone()), vec![alive[0].http.to_string()], token).with(ONCE);
+    let sound = if alive.len() < layout::WIDTH { "writable" } else { "robust" };
     let formed = |status: Value| {
         status["peers"]["up"].as_u64() >= Some(alive.len() as u64)
             && status["groups"].as_u64() > Some(0)
-            && status["catalog"]["robust"] == true
+            && status["catalog"][sound] == true
     };
     // Only a peer that has caught up can know that the root token has been revoked.
     let revoked = |failure| matches!(failure, Failure::Refused { status: 401, .. });
