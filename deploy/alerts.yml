@@ -41,11 +41,11 @@ groups:
         for: 3m
         labels: {severity: critical}
         annotations: {summary: "The catalog has no majority, so every request fails"}
-      - alert: ShardcountCatalogReadOnly
+      - alert: ShardcountCatalogShortOfQuorum
         expr: max(shardcount_cluster_catalog_writable) == 0 and max(shardcount_cluster_catalog_reachable) == 1
         for: 3m
         labels: {severity: critical}
-        annotations: {summary: "Too few voters answer for a commit, so appends fail and nothing is repaired"}
+        annotations: {summary: "Too few voters answer, so queries and appends fail and nothing is repaired"}
       - alert: ShardcountCommitsLost
         expr: max(shardcount_catalog_lost_snapshot) > 0
         labels: {severity: critical}

@@ -30,7 +30,7 @@ The majority read is an ABD register over the highest committed entry (`latest/m
 - **The maximum of a majority is more than is needed.** Under load the voters often disagree, and the maximum then has to be
   written back, a second round trip. But a snapshot that was given out is on 7 of 13, so it is at most the seventh lowest of
   any replies. That is the maximum of seven replies, and the median of 13, which a majority has already. The read starts the
-  write-back and ends by whichever comes first.
+  write-back and ends by whichever comes first. Since [bug 150](bugs/150-voters-on-both-sides-of-a-cut.md) an answer takes nine voters and the ninth lowest, so more reads write back.
 - **Knowing the number is not having the state.** A leader can freeze after it has told the voters a snapshot and before Raft's
   own notice of the commit. Then nobody would apply the entry until an election. So a voter that is asked for such a view hands
   itself the heartbeat that the leader would have sent, if its log has that very entry.

@@ -52,7 +52,7 @@ def test_prometheus_scrapes_the_cluster_and_its_alerts_fire(start_cluster, tmp_p
         eventually(lambda: len(ask("up==1")) == 5 and not firing(), "every target to be scraped, and no alert")
         connect(f"{host}:5514").close()
         cluster.kill(*range(8, 14))
-        expected = {"StripesUnreadable", "StripesDegraded", "CatalogFragile", "CatalogReadOnly", "PeersDown", "RecordsRejected"}
+        expected = {"StripesUnreadable", "StripesDegraded", "CatalogFragile", "CatalogShortOfQuorum", "PeersDown", "RecordsRejected"}
         eventually(lambda: firing() >= expected, "the alerts to fire")
 
 

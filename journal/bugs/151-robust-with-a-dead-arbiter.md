@@ -9,11 +9,11 @@ was robust and nothing degraded. Four more were destroyed on its word, and the p
 only when it has been marked down, some 4 s later. Until then a cluster of under 18 cannot spare four more, and nor can a larger one with several dead.
 
 **Fix.** Status has a voter call the arbiters, and says `robust` only if four more answer than a lease takes after a blackout. During a change that holds for both panels. No quorum has changed.
-A cluster in which only 13 peers answer is left out, since no panel is that small: it has lost a member of every stripe, and status shows that.
+No panel has fewer than 14 arbiters, so a cluster with 13 peers up is never robust. The first fix made an exception of that, which is gone. `dev` does not wait for `robust` with so few.
 
 **Cost.** Each status is one more small call from the leader to each arbiter. For those few seconds after a death every stripe counts as degraded, as it does while a voter is replaced. The message is new.
 
-**Tests.** `test_a_catalog_that_is_called_robust_just_after_a_death...` in `test_voters.py`, and the simulation.
+**Tests.** `test_a_catalog_that_is_called_robust_just_after_a_death...` and `test_a_catalog_with_all_its_voters_is_not_robust...` in `test_voters.py`, and the simulation.
 
-**Attacked.** On 0e360f1, with one of 14 peers dead that had no vote. Status called the catalog robust, as the exception above has it. After four more deaths and a blackout the nine voters did not answer
-within 60 s, and did once a tenth peer was back. Five peers were away, so no promise of the list is broken. But with 13 peers up `robust` says more than is true, and operating.md names no exception.
+**Attacked.** On 0e360f1, with one of 14 peers dead that had no vote. Status called the catalog robust, by that exception. After four more deaths and a blackout the nine voters did not answer
+within 60 s, and did once a tenth peer was back. Five peers were away, so no promise of the list is broken. But `robust` said more than was true, so the exception was taken out.

@@ -10,9 +10,12 @@ The root asks other relays. They have seen the deletion, and say `Dropped`. But 
 
 By reading, a query that names no snapshot then fails too, where it should begin again, and a table that is dropped meanwhile gets `range_unavailable` for `unknown_table`.
 
-**Fix.** A second opinion of `Dropped` ends the round, as one from the first relay does. The root then looks at the latest view. It costs nothing.
+**Fix.** A second opinion of `Dropped` ends the round, as one from the first relay does. The root then looks at the latest view. It does so too before it names any lost range, since no second opinion may come
+(`check_not_deleted` in `query/src/root/mod.rs`). A root that cannot reach the catalog either goes by the view that it has.
 
-**Tests.** `test_stale_relay.py`, which cuts off a single feeder.
+**Cost.** A query that fails with lost ranges reads the latest snapshot once more, and waits up to 2.5 s if it cannot.
 
-**Attacked.** `feeders-cut-off` passed on 0e360f1 with another seed, which shows little, since the window is narrow. By reading, the first relay's word still stands if no other relay gives its opinion within 2 s,
-for the root does not then look at the horizon itself. That would be the wrong error, and no wrong rows. It was not brought about.
+**Tests.** `test_stale_relay.py`, which cuts off a single feeder, and in its second test also the root from every other relay.
+
+**Attacked.** `feeders-cut-off` passed on 0e360f1 with another seed, which shows little, since the window is narrow. By reading, the first relay's word still stood if no other relay gave its opinion within 2 s,
+for the root did not then look at the horizon itself. The second test brought that about, for expired rows and for a dropped table, and it is mended.

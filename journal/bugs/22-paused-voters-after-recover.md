@@ -20,7 +20,7 @@ A voter that lags is sent forward in the same way. So every lease is asked of a 
 For that, a panel names the process that each arbiter runs, and the leader keeps that up to date. A process forgets nothing and is in one place, so among the named ones over half are enough, for a lease and
 for a claim. A quorum that counts any other process is larger, so that it shares five arbiters with the other side's: on 24 peers it is 16. Four bad disks or twins leave one.
 A claim takes nine at least, or a lease could not spare four after a blackout. A change takes as many as a claim, but never more than all but four, or the dead could not be replaced.
-Under 16 arbiters it can therefore miss seven lagging voters, if four peers run on both sides. Those voters are then stale without any recovery, which is [bug 150](150-voters-on-both-sides-of-a-cut.md).
+Under 16 arbiters it can therefore miss seven lagging voters, if four peers run on both sides. Seven give no answer, since [bug 150](150-voters-on-both-sides-of-a-cut.md).
 
 **The limit.** It is four arbiters that have forgotten a claim or a change of the panel, or run twice. One that is still on the panel counts only until the leader has told it again, which takes seconds.
 No design can bear five. Four of 14 peers may stay out after a blackout, so ten must be able to serve. A recovery is for five voters that are gone, so nine must be able to recover. The two sets may share just five.

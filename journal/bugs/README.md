@@ -101,7 +101,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [125](125-loads-and-old-horizons.md) | `shardcount load` does not see that a row is behind an old horizon | Fixed |
 | [140](140-hangup-under-nohup.md) | Under `nohup`, a hangup stopped all of a machine's peers | Fixed |
 | [147](147-relay-from-outside-the-group.md) | A relay from outside the group can be given a step of a task that is done apart | Fixed |
-| [150](150-voters-on-both-sides-of-a-cut.md) | Seven voters that are cut off miss commits, if three of them also run on the other side | **Partly fixed** |
+| [150](150-voters-on-both-sides-of-a-cut.md) | Seven voters that are cut off miss commits, if three of them also run on the other side | Fixed |
 | [151](151-robust-with-a-dead-arbiter.md) | Status called the catalog robust while a dead peer was still an arbiter | Fixed |
 | [152](152-fragment-left-behind.md) | A fragment that arrived after its stripe had gone stayed on the disk | Fixed |
 | [155](155-catalog-grows-on-full-disks.md) | Appends that stored no row filled the catalog's part of a full disk | Fixed |
