@@ -100,14 +100,19 @@ async fn reads_need_no_leader_and_appends_outlive_it() {
     cluster.freeze(voters[..4].to_vec());
     let (snapshot, count) = cluster.bystander().count().await.unwrap();
     assert!(snapshot >= acknowledged && count == 1);
-    assert!(append(&cluster).await > acknowledged);
+    let second = append(&cluster).await;
+    assert!(second > acknowledged);
 
+    let probably_latest = |peer: common::Peer| async move {
+        peer.run(|catalog| async move { catalog.probably_latest().await }).await
+    };
     cluster.freeze([voters[4]]);
     assert_eq!(cluster.bystander().propose(Command::Admit(Vec::new())).await, Err(CatalogError::NoQuorum));
-    cluster.freeze([voters[5]]);
-    assert_eq!(rows(&cluster).await, 2);
-    cluster.freeze([voters[6]]);
     assert_eq!(cluster.bystander().count().await, Err(CatalogError::NoQuorum));
+    cluster.freeze([voters[5]]);
+    assert!(eventually(async || probably_latest(cluster.bystander()).await.ok()).await >= second);
+    cluster.freeze([voters[6]]);
+    assert_eq!(probably_latest(cluster.bystander()).await, Err(CatalogError::NoQuorum));
     cluster.thaw();
     assert_eq!(eventually(async || cluster.peer(voters[0]).count().await.ok()).await.1, 2);
 }
