@@ -19,7 +19,7 @@ The panel and its quorums are as they were. Where other files here speak of a le
 and an acknowledged entry was committed before the claim was complete. A confirmation names the last recovery of the voter that gave it, and counts for no mark from before that.
 
 A request that was confirmed before the claim may still be collecting marks after it. The recovery's wait used to cover that. Now it tells every voter that answers of the claim, after which that voter takes no mark, and only then reads the logs for the last time.
-So it keeps whatever such a request can return, unless all seven voters with the mark are silent or have restarted. That is the loss which the operator accepts.
+So it keeps whatever such a request can return, unless all nine voters with the mark are silent or have restarted. That is the loss which the operator accepts.
 
 **What no fix can do.** A reply that was decided before the recovery can still arrive after it. And a leader that is paused between the confirmation and the write commits that one entry when it wakes. It was asked for before the claim, and is neither acknowledged nor read.
 
