@@ -22,7 +22,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [18](bugs/18-dir-overwritten.md), [76](bugs/76-founding-with-host.md), [77](bugs/77-restored-plan.md) | `host` and `invite` remember what they gave out | A restarted founder admits no machine until it reaches the catalog, and needs a valid administrator's token | | catalog, the founder's reply, two more files in `config/` |
 | [21](bugs/21-names-at-old-snapshots.md) | Names are bound at their snapshot | A query that races with DDL reads the snapshot twice | Every peer keeps up to 2 MiB of former views. The snapshots of older ones get `unknown_table`. A view that is made after `recover` is not read at snapshots before it | wire, catalog |
 | [22](bugs/22-paused-voters-after-recover.md) | Voters answer under a lease from a panel of arbiters | `recover` takes 5 to 7 s longer, and needs nine peers at least. Every request needs over half of the peers that are counted as up. After a blackout both take up to five more than half: to recover 14 peers, 11. The leader calls up to 127 each second. When an arbiter comes, goes or restarts, there are two commits and every arbiter syncs twice. `drain` waits about half a second for that | | wire, catalog |
-| [150](bugs/150-voters-on-both-sides-of-a-cut.md) | An answer takes nine voters, not seven. Voters that start afresh elsewhere may still run where they were | No query is answered with 5 or 6 voters out, nor for some 13 s after a voter restarts while four are out. Unreadable ranges are then named half a second later. Queries and acknowledgements wait for the ninth voter, and more reads take a second round trip. If the silent and those that start afresh are seven, the catalog needs `recover`. After an exactly even split, neither side serves | | wire; the alert `CatalogReadOnly` is now `CatalogShortOfQuorum` |
+| [150](bugs/150-voters-on-both-sides-of-a-cut.md) | An answer takes nine voters, not seven. Voters that start afresh elsewhere may still run where they were | No query is answered with 5 or 6 voters out, nor for some 13 s after a voter restarts while four are out. Unreadable ranges are then named half a second later. Queries and acknowledgements wait for the ninth voter, and more reads take a second round trip. A peer whose links reach only 7 or 8 reads through one, a quarter of a second later. If the silent and those that start afresh are seven, the catalog needs `recover`. After an exactly even split, neither side serves | | wire; the alert `CatalogReadOnly` is now `CatalogShortOfQuorum` |
 | [151](bugs/151-robust-with-a-dead-arbiter.md) | `robust` counts the arbiters too | In a small cluster all stripes count as degraded for some 4 s after any death, and for as long as only 13 peers are up. Each status takes a call to every arbiter | | wire |
 | [23](bugs/23-column-numbers-reused.md), [60](bugs/60-no-repair-after-lost-column.md) | `ADD COLUMN` closes open stripes | One short stripe in each group that was writing | | catalog |
 | [25](bugs/25-values-stored-changed.md) | Parquet and Arrow are read strictly | | A big-endian Arrow stream is refused | |

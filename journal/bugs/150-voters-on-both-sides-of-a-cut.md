@@ -29,7 +29,8 @@ But with 5 of 14 peers lost, as a rule five voters are, and the brief has a quer
 A query that has waited half a second for nine is run at the snapshot of seven meanwhile (`find_unreadable` in `peer/src/statement.rs`). All but `range_unavailable` is thrown away.
 So seven voters that lag can still show an old status, name a range that the other side can read, or describe a statement by old columns, also under a token that the other side has revoked. They give no rows.
 
-**The promises.** With four voters out nine are left, so 23 holds, and 27 too: a blackout always needed nine. Promise 51 now holds as it is written, but for the ranges of 21 and 22.
+**The promises.** With four voters out nine are left, so 23 holds, and 27 too: a blackout always needed nine. A root or feeder whose own links reach only eight got `no_quorum` at first, which
+`test_half_cut_relay.py` showed. It now has a voter read for it, after a quarter of a second. Promise 51 now holds as it is written, but for the ranges of 21 and 22.
 If a fifth voter restarts while four are out, five are out until it has caught up (25). That took 13 s, of which 10 are its wait for the silent. The eight answered meanwhile, and no longer do:
 they look just like eight of whom four also run on the other side.
 

@@ -80,6 +80,7 @@ impl Catalog {
         node.start_joining();
         node.serve(Node::exchange);
         node.serve(Node::read_for);
+        node.serve(Node::read_instead);
         node.spawn(node.clone().keep_roster());
         node.spawn(node.clone().keep_tokens());
         Ok(Catalog(node))

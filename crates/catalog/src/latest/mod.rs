@@ -67,6 +67,17 @@ impl Request for ReadFor {
     const NAME: &'static str = "catalog.read_for";
 }
 
+/// Asks a voter the same, for a peer whose own links to some voters may be broken. The voter passes it on to nobody.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ReadInstead(Among);
+
+impl Request for ReadInstead {
+    type Reply = LogId;
+    const NAME: &'static str = "catalog.read_instead";
+}
+
+/// How long a read waits for the voters before it asks one of them to read instead, and then each time another.
+const GO_ROUND: Duration = Duration::from_millis(250);
 /// How long a read waits for one feeder before it asks another too.
 const HEDGE: Duration = Duration::from_millis(15);
 /// Long enough for a ping or a dial to be overdue.
@@ -113,6 +124,10 @@ impl Node {
     }
 
     pub async fn read_for(self: Arc<Self>, _: PeerId, ReadFor(among): ReadFor) -> Option<LogId> {
+        Some(self.read_or_go_round(among).await)
+    }
+
+    pub async fn read_instead(self: Arc<Self>, _: PeerId, ReadInstead(among): ReadInstead) -> Option<LogId> {
         Some(self.read_mark(among).await)
     }
 
@@ -125,13 +140,28 @@ impl Node {
                 let stalls = self.go_betweens().into_iter().map(|feeder| self.net.stalled(feeder));
                 _ = timeout(WATCH.max(self.net.timeout() * 2), join_all(stalls)).await;
             }
-            self.read_mark(among).await
+            self.read_or_go_round(among).await
         };
         tokio::select! {
             biased;
             mark = itself => mark,
             mark = self.hedged(|| self.go_betweens(), self.hedge_after(HEDGE), ReadFor(among)) => mark,
             never = self.doubt_feeders() => never,
+        }
+    }
+
+    /// Like [`Node::read_mark`], but also through a voter, if that takes long and some are silent to this peer.
+    async fn read_or_go_round(&self, among: Among) -> LogId {
+        let others = || Vec::from_iter(self.voters_by_health().into_iter().filter(|&it| it != self.me()));
+        let go_round = async {
+            self.net.outlast(GO_ROUND).await;
+            FuturesUnordered::from_iter(others().into_iter().map(|it| self.stays_stalled(it))).next().await;
+            self.hedged(others, self.hedge_after(GO_ROUND), ReadInstead(among)).await
+        };
+        tokio::select! {
+            biased;
+            mark = self.read_mark(among) => mark,
+            mark = go_round => mark,
         }
     }
 
