@@ -23,7 +23,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [21](bugs/21-names-at-old-snapshots.md) | Names are bound at their snapshot | A query that races with DDL reads the snapshot twice | Every peer keeps up to 2 MiB of former views. The snapshots of older ones get `unknown_table`. A view that is made after `recover` is not read at snapshots before it | wire, catalog |
 | [22](bugs/22-paused-voters-after-recover.md) | A panel of arbiters decides between the voters and a recovery | `recover` needs nine peers at least. Every request needs over half of the peers that are counted as up. After a blackout both take up to five more than half: to recover 14 peers, 11. When an arbiter comes, goes or restarts, there are two commits and every arbiter syncs twice. `drain` waits about half a second for that | | wire, catalog |
 | [205](bugs/205-clocks-stopped-in-a-pause.md) | The arbiters confirm each read and each commit, in place of a lease | A read takes a round of calls to up to 127 arbiters, beside its 13 to the voters, and one more hop at a peer that is no voter. A commit takes two rounds, and waits for the first before it is written. Requests at one voter share rounds. If half of the peers are slow or pause, so does every request. `recover` no longer waits 5 s | | wire |
-| [150](bugs/150-voters-on-both-sides-of-a-cut.md) | An answer takes nine voters, not seven. Voters that start afresh elsewhere may still run where they were | No query is answered with 5 or 6 voters out, nor for some 13 s after a voter restarts while four are out. Unreadable ranges are then named half a second later. Queries and acknowledgements wait for the ninth voter, and more reads take a second round trip. If the silent and those that start afresh are seven, the catalog needs `recover`. After an exactly even split, neither side serves | | wire; the alert `CatalogReadOnly` is now `CatalogShortOfQuorum` |
+| [150](bugs/150-voters-on-both-sides-of-a-cut.md) | An answer takes nine voters, not seven. Voters that start afresh elsewhere may still run where they were | No query is answered with 5 or 6 voters out, nor for some 13 s after a voter restarts while four are out. Unreadable ranges are then named half a second later. Queries and acknowledgements wait for the ninth voter, and more reads take a second round trip. A peer whose links reach only 7 or 8 reads through one, a quarter of a second later. If the silent and those that start afresh are seven, the catalog needs `recover`. After an exactly even split, neither side serves | | wire; the alert `CatalogReadOnly` is now `CatalogShortOfQuorum` |
 | [151](bugs/151-robust-with-a-dead-arbiter.md) | `robust` counts the arbiters too | In a small cluster all stripes count as degraded for some 4 s after any death, and for as long as only 13 peers are up. Each status takes a call to every arbiter | | wire |
 | [23](bugs/23-column-numbers-reused.md), [60](bugs/60-no-repair-after-lost-column.md) | `ADD COLUMN` closes open stripes | One short stripe in each group that was writing | | catalog |
 | [25](bugs/25-values-stored-changed.md) | Parquet and Arrow are read strictly | | A big-endian Arrow stream is refused | |
