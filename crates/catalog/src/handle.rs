@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::command::Proposal;
+use crate::latest::Among;
 use crate::node::Node;
 use crate::panel::Process;
 use crate::propose::Outbox;
@@ -79,6 +80,7 @@ impl Catalog {
         node.start_joining();
         node.serve(Node::exchange);
         node.serve(Node::read_for);
+        node.serve(Node::read_instead);
         node.spawn(node.clone().keep_roster());
         node.spawn(node.clone().keep_tokens());
         Ok(Catalog(node))
@@ -97,12 +99,22 @@ impl Catalog {
         self.0.stop.cancel();
     }
 
-    /// At least every snapshot that anyone was given before the call. It needs a majority of the voters, but
-    /// no leader.
+    /// At least every snapshot that anyone was given before the call. It needs 9 of the 13 voters and
+    /// a quorum of the arbiters, but no leader.
     pub async fn latest(&self) -> Result<Snapshot, CatalogError> {
+        self.read(Among::Quorum).await
+    }
+
+    /// Like [`Catalog::latest`], but it needs only 7, and may be behind if voters run twice. It will do to follow stripes and
+    /// to tell what is unreadable. No rows may be given out at it, and nothing deleted by it.
+    pub async fn probably_latest(&self) -> Result<Snapshot, CatalogError> {
+        self.read(Among::Majority).await
+    }
+
+    async fn read(&self, among: Among) -> Result<Snapshot, CatalogError> {
         let read = async {
             self.0.caught_up().await;
-            self.0.latest().await
+            self.0.latest(among).await
         };
         let latest = self.0.within(READ_LIMIT, read).await?;
         self.0.feed.check_against(latest)?;
@@ -184,13 +196,13 @@ impl Catalog {
         !self.view().common.are_needlessly_crowded(&self.voters()) && self.0.all_voters_ready().await
     }
 
-    /// Whether the voters would get a lease after 4 more losses and a blackout. A dead peer counts against that until it has
+    /// Whether the voters would be confirmed after 4 more losses and a blackout. A dead peer counts against that until it has
     /// been marked down and taken off the panel. It asks until a voter answers.
     pub async fn has_arbiters_to_spare(&self) -> bool {
         self.0.has_arbiters_to_spare().await
     }
 
-    /// Whether enough voters answer for a commit. Reads need fewer.
+    /// Whether enough voters answer for a commit. An answer to a query needs as many.
     pub async fn writable(&self) -> bool {
         self.0.has_quorum().await
     }
@@ -230,7 +242,7 @@ impl Catalog {
         self.0.roster().is_some_and(|roster| roster.members.contains_key(&peer))
     }
 
-    /// Whether the voters' lease still rests on a peer that was drained by that snapshot. As a rule that ends within a second.
+    /// Whether a peer that was drained by that snapshot is still an arbiter. As a rule that ends within a second.
     pub async fn is_leaving_the_panel(&self, peer: PeerId, drained: Snapshot) -> Result<bool, CatalogError> {
         self.0.within(PROPOSAL_LIMIT, self.0.is_leaving_the_panel(peer, drained)).await
     }

@@ -100,14 +100,19 @@ async fn reads_need_no_leader_and_appends_outlive_it() {
     cluster.freeze(voters[..4].to_vec());
     let (snapshot, count) = cluster.bystander().count().await.unwrap();
     assert!(snapshot >= acknowledged && count == 1);
-    assert!(append(&cluster).await > acknowledged);
+    let second = append(&cluster).await;
+    assert!(second > acknowledged);
 
+    let probably_latest = |peer: common::Peer| async move {
+        peer.run(|catalog| async move { catalog.probably_latest().await }).await
+    };
     cluster.freeze([voters[4]]);
     assert_eq!(cluster.bystander().propose(Command::Admit(Vec::new())).await, Err(CatalogError::NoQuorum));
-    cluster.freeze([voters[5]]);
-    assert_eq!(rows(&cluster).await, 2);
-    cluster.freeze([voters[6]]);
     assert_eq!(cluster.bystander().count().await, Err(CatalogError::NoQuorum));
+    cluster.freeze([voters[5]]);
+    assert!(eventually(async || probably_latest(cluster.bystander()).await.ok()).await >= second);
+    cluster.freeze([voters[6]]);
+    assert_eq!(probably_latest(cluster.bystander()).await, Err(CatalogError::NoQuorum));
     cluster.thaw();
     assert_eq!(eventually(async || cluster.peer(voters[0]).count().await.ok()).await.1, 2);
 }
@@ -153,13 +158,17 @@ async fn four_peers_that_a_blackout_took_from_fourteen_can_be_replaced_as_arbite
     cluster.kill(0..14);
     cluster.revive(4..18).await;
     for peer in (0..4).map(net::PeerId) {
-        let mark_down = async || cluster.bystander().propose(Command::SetUp { peer, up: false }).await.ok();
-        let (since, _) = eventually(mark_down).await;
-        let is_leaving = |catalog: shardcount_catalog::Catalog| async move {
-            catalog.is_leaving_the_panel(peer, since).await
-        };
-        eventually(async || (cluster.bystander().run(is_leaving).await == Ok(false)).then_some(())).await;
+        mark_down(&cluster, peer).await;
     }
+}
+
+/// Returns once it has left the panel of arbiters, if it should.
+async fn mark_down(cluster: &Cluster, peer: net::PeerId) {
+    let propose = async || cluster.bystander().propose(Command::SetUp { peer, up: false }).await.ok();
+    let (since, _) = eventually(propose).await;
+    let is_leaving =
+        |catalog: shardcount_catalog::Catalog| async move { catalog.is_leaving_the_panel(peer, since).await };
+    eventually(async || (cluster.bystander().run(is_leaving).await == Ok(false)).then_some(())).await;
 }
 
 #[tokio::test]
@@ -316,6 +325,10 @@ async fn lost_voters_are_replaced_until_none_of_the_first_is_left() {
         eventually(async || catalog.voters().iter().all(|voter| !lost.contains(&voter.0)).then_some(()))
             .await;
         cluster.robust().await;
+        // As the detectors would, or in the end half of the arbiters would be dead.
+        for &peer in lost {
+            mark_down(&cluster, net::PeerId(peer)).await;
+        }
     }
     cluster.revive(first.clone()).await;
     assert_eq!(cluster.peer(first[0]).count().await.unwrap().1, 4);

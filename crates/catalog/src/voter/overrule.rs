@@ -17,9 +17,9 @@ use tokio::time::{Instant, sleep};
 use super::LogId;
 use super::claim::Claim;
 use super::image::{Checkpoint, Image};
-use super::lease::LEASE;
 use super::survey::{Heard, best, holders, surely_best};
 use crate::Access;
+use crate::latest::Among;
 use crate::node::{Node, RETRY};
 use crate::roster::Roster;
 use crate::state::State;
@@ -82,15 +82,17 @@ impl Node {
         let alone = BTreeMap::from([(self.me(), self.net.address().to_owned())]);
         let roster =
             Roster { cluster: state.cluster, index, voters: vec![self.me()], members: alone.clone() };
-        let panels = self.claim(Claim { replaces, roster: Arc::new(roster) }, panels, &heard).await?;
-        // No voter that was given up may still be answering when the new catalog begins to.
-        sleep(LEASE).await;
+        let claim = Claim { replaces, roster: Arc::new(roster) };
+        let panels = self.claim(claim.clone(), panels, &heard).await?;
         // Until now the old voters could have come back and acknowledged more.
-        let later = self.survey_members(heard.keys().copied().chain(panels.ids())).await;
-        if let Ok(newer) = self.best_state(&later).await
-            && newer.snapshot > state.snapshot
-        {
-            (state, heard) = (newer, later);
+        // One that is just leaving its seat may name an entry that never reaches its disk, so a copy can fail once.
+        for _ in 0..2 {
+            let later = self.survey_after(&claim, &panels, &heard).await;
+            let Ok(newer) = self.best_state(&later).await else { continue };
+            if newer.snapshot > state.snapshot {
+                (state, heard) = (newer, later);
+            }
+            break;
         }
         let kept = state.snapshot;
         if kept.0 >= index || self.known_roster().await.index != index {
@@ -109,7 +111,7 @@ impl Node {
         Ok(Overruled { source, kept, resumed: Snapshot(index), silent })
     }
 
-    /// A read would not do, since it needs fewer voters.
+    /// A read would not do, since it needs no leader.
     async fn commit_something(&self) {
         let directly = async {
             while self.barrier(self.who_leads().await).await.is_none() {
@@ -161,7 +163,7 @@ impl Node {
         let first = checkpoint.last.index;
         let started = async {
             self.seat.orders.send(Image::new(None, checkpoint, Vec::new())).await.ok()?;
-            Some(self.read_mark().await)
+            Some(self.read_mark(Among::Quorum).await)
         };
         let mark =
             self.within(START_LIMIT, started).await.ok().flatten().ok_or(OverruleError::DidNotStart)?;
