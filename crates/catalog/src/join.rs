@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::command::Proposal;
 use crate::node::{Backoff, Node, RETRY};
 use crate::view::Common;
-use crate::{CellId, Command};
+use crate::{CellId, Command, Founding};
 
 /// How long one peer is waited for before another is asked. A newcomer may have to wait long for its cell.
 const FIRST_PATIENCE: Duration = Duration::from_millis(200);
@@ -23,6 +23,8 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
 const CROWD: u32 = 2048;
 /// A peer that waits in vain asks one more after this long, and again whenever its wait has doubled.
 const WIDEN: Duration = Duration::from_secs(20);
+/// A cluster calls each peer that it lists within this time, even if it first needs another failure detector.
+const CALL_LIMIT: Duration = Duration::from_secs(10);
 
 /// Asks for the caller's cell, and waits until it has one.
 #[derive(Clone, Serialize, Deserialize)]
@@ -80,10 +82,10 @@ impl Node {
     }
 
     async fn join(self: Arc<Self>) {
-        let mut pause = Backoff::up_to(20 * RETRY);
+        let (mut pause, mut founding) = (Backoff::up_to(20 * RETRY), self.config.founding);
         while self.roster().is_none() {
             if self.seeds().next() == Some(self.me()) {
-                self.found_if_none().await;
+                self.found_if_none(&mut founding).await;
                 // Everyone else is waiting for the founder, so it alone does not slow down.
                 pause = Backoff::up_to(RETRY);
             } else {
@@ -93,6 +95,29 @@ impl Node {
         }
         // A peer that has been here before learns its cell without a leader. If the answer is out of date, the feed corrects it.
         tokio::join!(self.keep_address(), self.locate());
+    }
+
+    /// Does as `founding` says if every seed knows of no cluster. A founder whose disk was emptied hears of the
+    /// cluster from any seed that kept its own or has been called, and founds nothing while one of them is silent.
+    async fn found_if_none(&self, founding: &mut Founding) {
+        let heard = self.survey(self.seeds()).await;
+        let knows_none = |seed| heard.get(&seed).is_some_and(|standing| standing.roster.is_none());
+        if !self.seeds().all(knows_none) || self.roster().is_some() {
+            return;
+        }
+        match founding {
+            Founding::AtOnce => return self.found(&heard).await,
+            Founding::UnlessCalled => {
+                tracing::info!(
+                    "no seed knows of a cluster; founding one unless it calls within {CALL_LIMIT:?}"
+                );
+                *founding = Founding::AtOnce;
+            }
+            Founding::Never => tracing::warn!(
+                "no seed knows of the cluster, but this peer's file says that it was `founded`; waiting for it to call"
+            ),
+        }
+        let _ = timeout(CALL_LIMIT, self.known_roster()).await;
     }
 
     /// Of two processes with one id, the catalog lists the one that joined last. The other gives way once it has seen

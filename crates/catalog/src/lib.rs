@@ -46,7 +46,7 @@ pub use placement::Loads;
 pub use records::{CellId, Condition, Group, Members, PeerInfo, Stripe, seats};
 pub use retention::Retention;
 pub use rollups::{Build, BuildId, Rechain, Rollup, RollupId, SheetSize};
-pub use settings::{Config, Settings};
+pub use settings::{Config, Founding, Settings};
 pub use view::View;
 pub use voter::{OverruleError, Overruled};
 

@@ -14,7 +14,20 @@ pub struct Config {
     /// knows of none. So the first must list at least 13, and should list 14 or more: while one of them keeps
     /// its disk, no second cluster can be founded. Any other peer needs only one that is alive.
     pub seeds: Vec<(PeerId, String)>,
+    pub founding: Founding,
     pub settings: Settings,
+}
+
+/// What the first seed does when no seed knows of a cluster. They may all have lost their disks, while it lives on elsewhere.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Founding {
+    /// The peers' files have only just been made.
+    AtOnce,
+    /// It is not known whether the cluster exists. If it does, it gets the time to call a seed.
+    #[default]
+    UnlessCalled,
+    /// The cluster has been founded before.
+    Never,
 }
 
 /// Only the founder's count: they are stored in the catalog.

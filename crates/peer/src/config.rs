@@ -15,6 +15,9 @@ pub struct Config {
     pub advertise: Option<String>,
     /// As in [`catalog::Config`]: the first founds the cluster.
     pub seeds: Vec<(PeerId, String)>,
+    /// Whoever starts the peer decides this anew each time.
+    #[serde(skip)]
+    pub founding: catalog::Founding,
     /// Peers that may fail together have the same domain.
     pub domain: String,
     /// `None` turns TLS between peers off, which is for simulations.

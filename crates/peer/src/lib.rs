@@ -35,7 +35,7 @@ use tokio::sync::Semaphore;
 
 pub use access::{Permit, fingerprint};
 pub use append::{Ack, Admission};
-pub use catalog::{CellId, Fingerprint, Role};
+pub use catalog::{CellId, Fingerprint, Founding, Role};
 pub use config::{Config, Settings};
 pub use error::Error;
 pub use membership::Seats;
@@ -82,7 +82,8 @@ impl Peer {
         net.require_witnesses();
         let writer = append::Writer::new(net.clone(), &store);
         let cell = upkeep::cell_of_most(&store.stripes());
-        let catalog = catalog::Config { domain, cell, seeds, settings: settings.catalog };
+        let catalog =
+            catalog::Config { domain, cell, seeds, founding: config.founding, settings: settings.catalog };
         let catalog = Catalog::start(catalog, host.clone(), net.clone()).await?;
         let stash_bytes = u64::from(settings.stash_mib) << 20;
         let reader = Reader::start(host.clone(), net.clone(), catalog.clone(), store.clone(), stash_bytes);
@@ -133,6 +134,11 @@ impl Peer {
     pub fn is_on_duty(&self) -> bool {
         let (view, me) = (self.0.catalog.view(), self.0.config.id);
         view.feeders(view.cell()).contains(&me) || self.0.catalog.voters().contains(&me)
+    }
+
+    /// Resolves once it knows that the cluster has been founded.
+    pub async fn founded(&self) {
+        self.0.catalog.founded().await;
     }
 
     /// Resolves if the process must be started anew, because it remembers commits that the catalog has lost.

@@ -79,6 +79,9 @@ pub struct PeerFile {
     // a second, and an idle peer with four listeners had 6.0 MiB, against 5.5 to 6.2. See journal/listeners.md.
     #[serde(default)]
     pub listeners: Vec<collector::Listener>,
+    /// Whether the cluster is known to exist, so that the first seed must not found it.
+    #[serde(default)]
+    pub founded: bool,
     pub peer: peer::Config,
 }
 
@@ -96,6 +99,23 @@ impl PeerFile {
             Ok(serde_json::from_value(content)?)
         };
         read().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// Sets `founded` in the file at `path`, and leaves its other keys as they are.
+    pub fn note_founded(path: &Path) -> anyhow::Result<()> {
+        let path = path.canonicalize()?;
+        let turn = File::open(path.parent().context("it is in no directory")?)?;
+        turn.lock()?;
+        let mut content: serde_json::Map<_, _> = serde_json::from_slice(&fs::read(&path)?)?;
+        if content.insert("founded".into(), true.into()) != Some(true.into()) {
+            write_secret(&path, &content)?;
+            turn.sync_all()?;
+        }
+        Ok(())
+    }
+
+    pub fn is_first_seed(&self) -> bool {
+        self.peer.seeds.first().is_some_and(|&(first, _)| first == self.peer.id)
     }
 
     pub fn name(&self) -> String {
@@ -344,6 +364,7 @@ impl Charter {
             listen: String::new(),
             advertise: None,
             seeds,
+            founding: Default::default(),
             domain: String::new(),
             credentials: None,
             root_token: peer::fingerprint(&token),
@@ -364,6 +385,7 @@ impl Charter {
             plaintext: front::Plaintext::default(),
             may_drag: false,
             listeners: Vec::new(),
+            founded: false,
             peer,
         };
         tuning.apply(&mut pattern);
@@ -412,6 +434,11 @@ impl ConfigDir {
     pub fn issue(&self, ids: &[PeerId], sites: &[Site]) -> anyhow::Result<Vec<PeerFile>> {
         let (authority, pattern) = (self.secret(AUTHORITY)?, PeerFile::read(&self.path(PeerId(0)))?);
         ids.iter().zip(sites).map(|(&id, site)| pattern.sibling(id, site, &authority)).collect()
+    }
+
+    /// For when the first seed runs from a copy of its file, and may be given another after losing it.
+    pub fn note_founded(&self) -> anyhow::Result<()> {
+        PeerFile::note_founded(&self.path(PeerId(0)))
     }
 
     pub fn admitted(&self) -> anyhow::Result<Admitted> {

@@ -98,6 +98,7 @@ pub fn invite(args: InviteArgs) -> anyhow::Result<()> {
     let next_peer = || block_on(async { Ok(client().with(BRIEF).next_peer().await?) });
     let (mut first_free, mut refusals) = (next_peer()?, 0);
     let living = block_on(async { living_peers(&client()).await })?;
+    dir.note_founded().context("cannot note in p0's file that the cluster exists")?;
     let secret = Secret(BASE64.encode(rand::random::<[u8; 24]>()));
     let files = loop {
         let ids = dir.take_ids(sites.len(), first_free)?;

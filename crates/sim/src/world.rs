@@ -105,6 +105,7 @@ impl World {
                 listen: id.to_string(),
                 advertise: None,
                 seeds: (0..14).map(|seed| (PeerId(seed), seed.to_string())).collect(),
+                founding: peer::Founding::AtOnce,
                 domain: id.to_string(),
                 credentials: None,
                 root_token: peer::fingerprint(TOKEN),

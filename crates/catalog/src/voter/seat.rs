@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::image::{Checkpoint, Image, Parcels};
 use super::rejoin::{Permit, Waiting};
-use super::survey::{Ledger, Seated, Survey};
+use super::survey::{Heard, Ledger, Seated, Survey};
 use super::{LogId, Voter, fence, log, room, transport};
 use crate::node::{Backoff, Node, RETRY};
 use crate::panel::{Panel, Panels};
@@ -108,13 +108,8 @@ impl Node {
         }
     }
 
-    /// Founds the cluster if every seed says that it knows of none. A founder whose disk was emptied hears
-    /// of the cluster from any seed that kept its own, and founds nothing while one of them is silent.
-    pub async fn found_if_none(&self) {
-        let heard = self.survey(self.seeds()).await;
-        if !self.seeds().all(|seed| heard.get(&seed).is_some_and(|standing| standing.roster.is_none())) {
-            return;
-        }
+    /// Founds the cluster, with what all the seeds have said.
+    pub async fn found(&self, heard: &Heard) {
         let mut seen = BTreeMap::<&str, usize>::new();
         let mut seeds: Vec<_> = self.config.seeds.iter().collect();
         seeds.sort_by_cached_key(|(seed, _)| {

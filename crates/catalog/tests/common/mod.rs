@@ -151,7 +151,13 @@ impl Cluster {
     pub fn launch(&mut self, ids: impl IntoIterator<Item = u32>) {
         for id in ids {
             let seeds = (0..SEEDS).map(|seed| (PeerId(seed), self.address(seed))).collect();
-            let config = Config { domain: format!("rack{id}"), cell: None, seeds, settings: self.settings };
+            let config = Config {
+                domain: format!("rack{id}"),
+                cell: None,
+                seeds,
+                founding: shardcount_catalog::Founding::AtOnce,
+                settings: self.settings,
+            };
             let listen =
                 net::Config { id: PeerId(id), listen: self.address(id), advertise: None, credentials: None };
             let host = Host::real(self.directory(id));

@@ -86,6 +86,7 @@ impl Cluster {
                 listen,
                 advertise: None,
                 seeds: seeds.clone(),
+                founding: shardcount_peer::Founding::AtOnce,
                 domain: id.to_string(),
                 credentials: None,
                 cluster: 1,

@@ -57,8 +57,13 @@ impl Rig {
         for (host, net, runtime, _alive) in parts {
             seeds.iter().for_each(|(peer, address)| net.learn(*peer, address));
             let settings = Settings { expected_peers: PEERS, stripe_rows: u64::MAX, ..Settings::default() };
-            let config =
-                catalog::Config { domain: net.me().to_string(), cell: None, seeds: seeds.clone(), settings };
+            let config = catalog::Config {
+                domain: net.me().to_string(),
+                cell: None,
+                seeds: seeds.clone(),
+                founding: catalog::Founding::AtOnce,
+                settings,
+            };
             let catalog =
                 runtime.spawn(Catalog::start(config, host.clone(), net.clone())).await.unwrap().unwrap();
             let store = runtime.spawn(Store::open(host.clone())).await.unwrap().unwrap();

@@ -118,6 +118,7 @@ impl Cluster {
                 listen,
                 advertise: None,
                 seeds: seeds.clone(),
+                founding: crate::Founding::AtOnce,
                 domain: id.to_string(),
                 credentials: None,
                 cluster: 1,
