@@ -72,8 +72,8 @@ impl Catalog {
         });
         roster.into_iter().for_each(|roster| node.hear(Arc::new(roster)));
         node.start_seat(orders).await?;
-        // After the roster on disk, whose addresses may be older.
-        node.config.seeds.iter().for_each(|(seed, address)| node.net.learn(*seed, address));
+        // Either these or the addresses in the roster on disk may be out of date, so both are tried.
+        node.config.seeds.iter().for_each(|(seed, address)| node.net.suggest(*seed, address.clone()));
         node.start_feed();
         node.start_outbox(proposals);
         node.start_joining();

@@ -99,7 +99,7 @@ impl Net {
     }
 
     /// Like [`Self::learn`], for hearsay: an address that is known already is still tried too.
-    pub(crate) fn suggest(&self, peer: PeerId, address: String) {
+    pub fn suggest(&self, peer: PeerId, address: String) {
         let link = self.link(peer);
         let mut state = link.state.lock();
         match &state.address {
