@@ -279,6 +279,8 @@ pub enum Refusal {
     ForeignProducer,
     #[error("a voter's disk is full")]
     VoterFull,
+    #[error("the cell would have under 14 peers")]
+    TooFewPeers,
 }
 
 /// A command as it is stored in the log.

@@ -17,6 +17,7 @@ pub(crate) const VERSION: u32 = 18;
 /// Far above the state of 9,000 peers and 300,000 stripes.
 pub(crate) const MOST_BYTES: u64 = 1 << 31;
 pub(crate) const CHUNK_BYTES: usize = 256 << 10;
+const OUTLINE_BYTES: u64 = 64;
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("the catalog's types can all be encoded")
@@ -91,6 +92,41 @@ pub(crate) fn parse<T: DeserializeOwned>(bytes: &[u8], name: &str) -> io::Result
     }
 }
 
+/// A file's length and first bytes. They hold its first record's checksum, so they tell it from an older copy.
+pub(crate) type Outline = (u64, Vec<u8>);
+
+pub(crate) fn outline(disk: &dyn Disk, name: &str) -> io::Result<Outline> {
+    let file = disk.open(&format!("{DIRECTORY}/{name}"))?;
+    let len = file.len()?;
+    Ok((len, file.read(len.min(OUTLINE_BYTES) as usize, 0)?))
+}
+
+/// Whether the file of this name is gone, or not `as_left`. An open file does not show that. Other errors say nothing.
+pub(crate) fn has_changed(disk: &dyn Disk, name: &str, as_left: impl FnOnce(Outline) -> bool) -> bool {
+    let changed =
+        outline(disk, name).map_or_else(|error| error.kind() == ErrorKind::NotFound, |it| !as_left(it));
+    if changed {
+        tracing::warn!("{DIRECTORY}/{name} is not as this peer left it, and is written anew");
+    }
+    changed
+}
+
+/// Writes a file of one record anew if it has changed.
+pub(crate) fn mend(disk: &dyn Disk, name: &str, record: &impl Serialize) -> io::Result<()> {
+    let bytes = contents(name, [record]);
+    if has_changed(disk, name, |(len, first)| len == bytes.len() as u64 && bytes.starts_with(&first)) {
+        replace(disk, name, [record])?;
+    }
+    Ok(())
+}
+
+fn contents<T: Serialize>(name: &str, records: impl IntoIterator<Item = T>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    push_record(&mut bytes, &(VERSION, name));
+    records.into_iter().for_each(|record| push_record(&mut bytes, &record));
+    bytes
+}
+
 /// Replaces a file, atomically and durably, and leaves it open.
 pub(crate) fn replace<T: Serialize>(
     disk: &dyn Disk,
@@ -106,9 +142,7 @@ pub(crate) fn replace_in_chunks<T: Serialize>(
     records: impl IntoIterator<Item = T>,
     before_chunk: &dyn Fn(),
 ) -> io::Result<Arc<dyn File>> {
-    let mut bytes = Vec::new();
-    push_record(&mut bytes, &(VERSION, name));
-    records.into_iter().for_each(|record| push_record(&mut bytes, &record));
+    let bytes = contents(name, records);
     let draft = format!("{DIRECTORY}/{name}.new");
     let file = disk.create(&draft)?;
     let mut chunks = (0..).step_by(CHUNK_BYTES).zip(bytes.chunks(CHUNK_BYTES)).inspect(|_| before_chunk());

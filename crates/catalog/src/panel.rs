@@ -43,6 +43,20 @@ fn lot(peer: PeerId) -> u64 {
     xxh3_64(&peer.0.to_le_bytes())
 }
 
+/// Whether a peer is down, and whether it is draining.
+type Absence = (bool, bool);
+const SERVING: Absence = (false, false);
+
+/// How many of its largest domains, up to four, a panel with arbiters in these can lose in a blackout.
+fn spare_domains<'a>(domains: impl Iterator<Item = &'a str>) -> usize {
+    let mut sizes = BTreeMap::<&str, usize>::new();
+    domains.for_each(|domain| *sizes.entry(domain).or_default() += 1);
+    let mut sizes = Vec::from_iter(sizes.into_values());
+    sizes.sort_unstable();
+    let (arbiters, left) = (sizes.iter().sum(), |lost| sizes.iter().rev().skip(lost).sum::<usize>());
+    (1..=LOSSES).take_while(|&lost| left(lost) >= Quorum::Change.sizes(arbiters).1).count()
+}
+
 #[derive(Clone, Copy)]
 pub(crate) enum Quorum {
     /// Two of these meet too, so that voters that run twice cannot serve on both sides of a cut.
@@ -82,11 +96,27 @@ impl Panel {
     /// Of the peers that are up and not drained, so that those that went one by one are not needed. Others make up 14,
     /// since a smaller panel could not spare any four.
     pub fn wanted(common: &Common) -> Panel {
-        let mut peers = Vec::from_iter(common.peers.values().filter(|it| !common.access.is_revoked(it.id)));
-        peers.sort_by_cached_key(|peer| (!peer.up, peer.draining, lot(peer.id)));
-        let serving = peers.iter().filter(|peer| peer.up && !peer.draining).count();
-        peers.truncate(serving.clamp(WIDTH, MOST_ARBITERS));
-        Panel::of(peers.into_iter().map(|peer| (peer.id, peer.address.clone())))
+        let peers = common.peers.values().filter(|it| !common.access.is_revoked(it.id));
+        Panel::spread(peers.map(|it| ((!it.up, it.draining), it.id, &*it.address, &*it.domain)))
+    }
+
+    /// Of these ids, with their addresses and domains.
+    pub fn of_founders<'a>(peers: impl Iterator<Item = (PeerId, &'a str, &'a str)>) -> Panel {
+        Panel::spread(peers.map(|(id, address, domain)| (SERVING, id, address, domain)))
+    }
+
+    /// A machine is one loss, however many peers it runs. So the domains give an arbiter each in turn, and the panel is the largest
+    /// of those that can spare the most domains.
+    fn spread<'a>(peers: impl Iterator<Item = (Absence, PeerId, &'a str, &'a str)>) -> Panel {
+        let (mut peers, mut turns) = (Vec::from_iter(peers), BTreeMap::<&str, usize>::new());
+        peers.sort_by_cached_key(|&(absence, id, ..)| (absence, lot(id)));
+        peers.sort_by_cached_key(|&(absence, .., domain)| {
+            (absence, *turns.entry(domain).and_modify(|turn| *turn += 1).or_default())
+        });
+        let serving = peers.iter().filter(|&&(absence, ..)| absence == SERVING).count();
+        let spared = |size: &usize| spare_domains(peers.iter().take(*size).map(|&(.., domain)| domain));
+        let size = (WIDTH..=serving.min(MOST_ARBITERS)).max_by_key(spared).unwrap_or(WIDTH);
+        Panel::of(peers.into_iter().take(size).map(|(_, id, address, _)| (id, address.to_owned())))
     }
 
     /// Names the processes that have answered, and for the others those that `before` named.
@@ -182,6 +212,17 @@ mod tests {
             );
         }
         assert_eq!([14, 24].map(sizes), [[(8, 10), (9, 11), (9, 10)], [(13, 16); 3]]);
+    }
+
+    #[test]
+    fn a_panel_leaves_out_only_the_peers_that_make_four_machines_too_many() {
+        let size = |machines: &[(usize, usize)]| {
+            let peers = machines.iter().flat_map(|&(count, peers)| vec![peers; count]);
+            let domains = Vec::from_iter(peers.enumerate().flat_map(|(n, peers)| vec![n.to_string(); peers]));
+            Panel::of_founders((0..).zip(&domains).map(|(id, domain)| (PeerId(id), "", &**domain))).0.len()
+        };
+        assert_eq!([(24, 1), (14, 2), (1, 20), (250, 36)].map(|alike| size(&[alike])), [24, 28, 20, 127]);
+        assert_eq!([size(&[(14, 1), (4, 4)]), size(&[(13, 1), (1, 30)])], [20, 14]);
     }
 
     #[test]

@@ -83,6 +83,13 @@ impl Node {
         }
     }
 
+    pub async fn mend_roster(&self) -> io::Result<()> {
+        let saved = self.saved_roster.clone().lock_owned().await;
+        let Some(roster) = self.roster().filter(|it| Some(it.index) == *saved) else { return Ok(()) };
+        let disk = self.host.disk().clone();
+        self.host.blocking(move || files::mend(&*disk, FILE, &roster).inspect(|()| drop(saved))).await
+    }
+
     /// Returns once the disk has the roster that is known now, or a later one.
     pub async fn save_roster(&self) -> io::Result<()> {
         let mut saved = self.saved_roster.clone().lock_owned().await;

@@ -24,15 +24,13 @@ impl Peer {
         let info = view.peer(peer).ok_or_else(unknown)?;
         let mut since = view.snapshot();
         if info.draining != draining {
-            let others = view.peers_of(info.cell).filter(|other| other.id != peer && !other.draining);
-            if draining && others.count() < layout::WIDTH {
+            let outcome;
+            (since, outcome) = self.0.catalog.propose(Command::SetDraining { peer, draining }).await?;
+            if outcome == Outcome::Refused(Refusal::TooFewPeers) {
                 return Err(Error::BadRequest(format!(
                     "{peer}'s cell would have under 14 peers; add one first"
                 )));
-            }
-            let outcome;
-            (since, outcome) = self.0.catalog.propose(Command::SetDraining { peer, draining }).await?;
-            if let Outcome::Refused(_) = outcome {
+            } else if let Outcome::Refused(_) = outcome {
                 return Err(Error::BadRequest(format!(
                     "{peer} has been revoked or removed, and takes no fragments again"
                 )));

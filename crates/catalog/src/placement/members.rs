@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::lineage::{Fit, Lineage};
 use crate::records::clashes;
-use crate::{Group, Members, PeerInfo, Stripe, Target, View, WIDTH, seats};
+use crate::{Condition, Group, Members, PeerInfo, Stripe, Target, View, WIDTH, seats};
 
 impl View {
     /// The groups that can take an append now: open, all up, and fitting as in [`Group::fits`]. If there is
@@ -47,8 +47,14 @@ impl View {
             < side_by_side(|peer| peer.is_willing()).min(self.homes().count())
     }
 
-    fn is_eligible(&self, peer: PeerId) -> bool {
-        self.peer(peer).is_some_and(|peer| peer.is_eligible())
+    pub fn is_eligible(&self, peer: PeerId) -> bool {
+        self.peer(peer).is_some_and(|peer| peer.is_eligible()) || self.is_needed_though_draining(peer)
+    }
+
+    /// Whether a peer still takes appends while it is drained, because the cell has no 14 others for them.
+    pub fn is_needed_though_draining(&self, peer: PeerId) -> bool {
+        self.peer(peer).is_some_and(|peer| peer.draining && peer.up && peer.condition == Condition::Sound)
+            && self.peers_of(self.cell).filter(|peer| peer.is_eligible()).count() < WIDTH
     }
 
     /// The members of a new home.
@@ -212,7 +218,7 @@ impl View {
         let mut candidates: Vec<(&PeerInfo, u32)> = self
             .peers_of(self.cell)
             .filter(|peer| {
-                peer.is_eligible() && !without.contains(&peer.id) && !members.contains(&Some(peer.id))
+                self.is_eligible(peer.id) && !without.contains(&peer.id) && !members.contains(&Some(peer.id))
             })
             .map(|peer| (peer, crowds.get(peer.domain.as_str()).copied().unwrap_or(0)))
             .collect();

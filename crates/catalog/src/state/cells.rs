@@ -30,6 +30,16 @@ impl State {
         })
     }
 
+    pub(super) fn set_draining(&mut self, id: PeerId, draining: bool) -> Decision {
+        if let Some(peer) = self.common.peers.get(&id).filter(|peer| draining && !peer.draining) {
+            let staying = self.common.peers.values().filter(|it| it.cell == peer.cell && !it.draining);
+            if staying.count() <= crate::WIDTH {
+                return Err(Refusal::TooFewPeers);
+            }
+        }
+        self.update_peer(id, |peer| peer.draining = draining)
+    }
+
     pub(super) fn update_peer(&mut self, id: PeerId, update: impl FnOnce(&mut PeerInfo)) -> Decision {
         let old = self
             .common

@@ -165,9 +165,7 @@ impl State {
             Command::Access(change) => self.change_access(change),
             Command::Admit(peers) => self.admit(peers),
             Command::SetUp { peer, up } => self.update_peer(peer, |peer| peer.up = up),
-            Command::SetDraining { peer, draining } => {
-                self.update_peer(peer, |peer| peer.draining = draining)
-            }
+            Command::SetDraining { peer, draining } => self.set_draining(peer, draining),
             Command::SetFull { peer, full } => self.update_peer(peer, |peer| peer.set(Condition::Full, full)),
             Command::SetSlow { peer, slow } => self.update_peer(peer, |peer| peer.set(Condition::Slow, slow)),
             Command::SetPanels(panels) => self.set_panels(panels),

@@ -145,6 +145,13 @@ impl Node {
         self.host.blocking(store).await
     }
 
+    pub(super) async fn mend_stored_panels(&self) -> io::Result<()> {
+        let storing = self.arbitration.storing.clone().lock_owned().await;
+        let Some(panels) = self.arbitration.stored.lock().clone() else { return Ok(()) };
+        let disk = self.host.disk().clone();
+        self.host.blocking(move || files::mend(&*disk, FILE, &panels).inspect(|()| drop(storing))).await
+    }
+
     pub(super) async fn answer_is_leaving(
         self: Arc<Self>,
         _: PeerId,

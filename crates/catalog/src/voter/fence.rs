@@ -61,6 +61,15 @@ impl Node {
         join_all(peers.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
+    pub(super) async fn mend_promise(&self) -> io::Result<()> {
+        let promised = self.seat.promised.clone().lock_owned().await;
+        if *promised == 0 {
+            return Ok(());
+        }
+        let disk = self.host.disk().clone();
+        self.host.blocking(move || files::mend(&*disk, FILE, &*promised)).await
+    }
+
     pub(super) async fn answer_fence(self: Arc<Self>, _: PeerId, fence: Fence) -> Option<Standing> {
         let mut promised = self.seat.promised.clone().lock_owned().await;
         let disk = self.host.disk().clone();

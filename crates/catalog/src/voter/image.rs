@@ -22,7 +22,7 @@ use crate::node::Node;
 use crate::roster::Roster;
 use crate::state::State;
 
-const FILE: &str = "checkpoint";
+pub(super) const FILE: &str = "checkpoint";
 const CHUNK_BYTES: usize = 4 << 20;
 const CHUNK_LIMIT: Duration = Duration::from_secs(10);
 const MOST_PARCELS: usize = 16;

@@ -18,7 +18,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedMutexGuard, mpsc, oneshot};
 
-use super::image::Image;
+use super::image::{self, Image};
+use super::replica::Machine;
 use super::{Entry, LogId, Types, Vote};
 use crate::files;
 use crate::node::Node;
@@ -131,7 +132,7 @@ pub(super) struct Log {
 impl Log {
     /// Makes the disk hold `image`. The checkpoint goes first: should the power fail in between, the old log
     /// still continues it, or else was behind it.
-    pub async fn create(node: &Node, image: &Image) -> io::Result<Log> {
+    pub async fn create(node: &Node, image: &Image) -> io::Result<(Log, Writer)> {
         let (vote, purged) = (image.vote, image.checkpoint.last);
         let mut contents = Contents {
             vote,
@@ -145,11 +146,17 @@ impl Log {
         let files = node.seat.files.clone().lock_owned().await;
         let (disk, checkpoint, records) =
             (node.host.disk().clone(), image.checkpoint.clone(), contents.records());
-        let create = move || checkpoint.save(&*disk).and_then(|_| files::replace(&*disk, FILE, records));
-        let file = node.host.blocking(create).await?;
+        let outline = node.seat.outline.clone();
+        let create = move || {
+            checkpoint.save(&*disk)?;
+            *outline.lock() = files::outline(&*disk, image::FILE).unwrap_or_default();
+            Tail::replacing(&*disk, records)
+        };
+        let (tail, contents) = (node.host.blocking(create).await?, Arc::new(Mutex::new(contents)));
         let ((writes, queued), (close, closed)) = (mpsc::channel(MOST_QUEUED), oneshot::channel());
-        node.spawn(write_all(node.host.clone(), file, queued, closed, files));
-        Ok(Log { contents: Arc::new(Mutex::new(contents)), writes, close: Arc::new(Mutex::new(Some(close))) })
+        let (host, close) = (node.host.clone(), Arc::new(Mutex::new(Some(close))));
+        let writer = Writer { host, contents: contents.clone(), tail, queued, closed, _files: files };
+        Ok((Log { contents, writes, close }, writer))
     }
 
     pub fn close(&self) {
@@ -198,6 +205,11 @@ impl Log {
         self.write(true, IOFlushed::noop(), |contents| contents.records()).await
     }
 
+    /// Has the writer do that if the file is not as it was left.
+    pub async fn mend(&self) -> io::Result<()> {
+        self.write(false, IOFlushed::noop(), |_| Vec::new()).await
+    }
+
     /// Changes the contents and queues the records in one step, so that the file has the order of memory.
     async fn write(
         &self,
@@ -212,51 +224,91 @@ impl Log {
     }
 }
 
-/// Ends at the first error, after which the file's contents are unknown.
-async fn write_all(
-    host: Host,
-    mut file: Arc<dyn File>,
-    mut queued: mpsc::Receiver<Write>,
-    mut closed: oneshot::Receiver<()>,
-    _files: OwnedMutexGuard<()>,
-) {
-    let mut is_synced = true;
-    loop {
-        let mut writes = Vec::new();
-        tokio::select! {
-            biased;
-            _ = &mut closed => return,
-            _ = queued.recv_many(&mut writes, MOST_QUEUED) => {}
-        }
-        let fresh = writes.iter().rposition(|write| write.afresh);
-        let records: Vec<_> =
-            writes[fresh.unwrap_or(0)..].iter_mut().flat_map(|it| it.records.drain(..)).collect();
-        let (disk, old) = (host.disk().clone(), file.clone());
-        let must_sync = !records.iter().all(|record| matches!(record, Record::Committed(_)));
-        let was_synced = std::mem::replace(&mut is_synced, must_sync);
-        let written = host.blocking(move || {
-            if fresh.is_some() {
-                return files::replace(&*disk, FILE, records);
-            }
-            let (mut bytes, end) = (Vec::new(), old.len()?);
-            if was_synced {
-                files::push_record(&mut bytes, &Record::Synced(end));
+/// The open file, as it was left.
+#[derive(Clone)]
+struct Tail {
+    file: Arc<dyn File>,
+    end: u64,
+    is_synced: bool,
+}
+
+impl Tail {
+    fn replacing(disk: &dyn Disk, records: Vec<Record>) -> io::Result<Tail> {
+        let file = files::replace(disk, FILE, records)?;
+        Ok(Tail { end: file.len()?, file, is_synced: true })
+    }
+
+    /// `None` if the file has been cut, deleted or replaced, so that the records would be lost.
+    fn append(mut self, disk: &dyn Disk, records: &[Record]) -> io::Result<Option<Tail>> {
+        // A write beyond the end would hide that it was cut.
+        let was_cut = self.file.len()? != self.end;
+        if !was_cut && !records.is_empty() {
+            let mut bytes = Vec::new();
+            if self.is_synced {
+                files::push_record(&mut bytes, &Record::Synced(self.end));
             }
             records.iter().for_each(|record| files::push_record(&mut bytes, record));
-            old.write_at(&bytes, end)?;
-            if must_sync {
-                old.sync()?;
+            self.file.write_at(&bytes, self.end)?;
+            self.end += bytes.len() as u64;
+            self.is_synced = !records.iter().all(|record| matches!(record, Record::Committed(_)));
+            if !self.is_synced {
+                return Ok(Some(self));
             }
-            Ok(old)
-        });
-        let written = written.await;
-        for write in writes {
-            write
-                .done
-                .io_completed(written.as_ref().map(drop).map_err(|it| io::Error::other(it.to_string())));
+            self.file.sync()?;
         }
-        let Ok(written) = written else { return };
-        file = written;
+        let has_changed = files::has_changed(disk, FILE, |(len, _)| len == self.end);
+        Ok((!has_changed && !was_cut).then_some(self))
+    }
+}
+
+pub(super) struct Writer {
+    host: Host,
+    contents: Arc<Mutex<Contents>>,
+    tail: Tail,
+    queued: mpsc::Receiver<Write>,
+    closed: oneshot::Receiver<()>,
+    _files: OwnedMutexGuard<()>,
+}
+
+impl Writer {
+    /// Ends at the first error, after which the file's contents are unknown.
+    pub async fn write_all(mut self, machine: Machine) {
+        loop {
+            let mut writes = Vec::new();
+            tokio::select! {
+                biased;
+                _ = &mut self.closed => return,
+                _ = self.queued.recv_many(&mut writes, MOST_QUEUED) => {}
+            }
+            let written = self.write(&mut writes, &machine).await;
+            for write in writes {
+                write
+                    .done
+                    .io_completed(written.as_ref().map(drop).map_err(|it| io::Error::other(it.to_string())));
+            }
+            let Ok(tail) = written else { return };
+            self.tail = tail;
+        }
+    }
+
+    async fn write(&mut self, writes: &mut Vec<Write>, machine: &Machine) -> io::Result<Tail> {
+        let fresh = writes.iter().rposition(|write| write.afresh);
+        let mut records: Vec<_> =
+            writes[fresh.unwrap_or(0)..].iter_mut().flat_map(|it| it.records.drain(..)).collect();
+        if fresh.is_none() {
+            let (disk, tail) = (self.host.disk().clone(), self.tail.clone());
+            if let Some(tail) = self.host.blocking(move || tail.append(&*disk, &records)).await? {
+                return Ok(tail);
+            }
+            // The log is of no use without its checkpoint, which may have gone the same way.
+            machine.mend().await?;
+            // The contents have all that is queued, too.
+            let contents = self.contents.lock();
+            writes.extend(std::iter::from_fn(|| self.queued.try_recv().ok()));
+            records = contents.records();
+        }
+        let disk = self.host.disk().clone();
+        self.host.blocking(move || Tail::replacing(&*disk, records)).await
     }
 }
 

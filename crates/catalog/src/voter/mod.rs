@@ -21,6 +21,7 @@ mod seat;
 mod steward;
 mod survey;
 mod transport;
+mod watch;
 
 use std::fmt;
 use std::io;
@@ -120,9 +121,10 @@ impl Voter {
     /// `image` must be one that `rejoin` allows.
     async fn start(node: &Arc<Node>, image: Image) -> io::Result<Arc<Voter>> {
         let stop = node.stop.child_token();
-        let log = Log::create(node, &image).await?;
+        let (log, writer) = Log::create(node, &image).await?;
         let replica = Replica::new(image.checkpoint);
         let machine = Machine::new(node.clone(), replica.clone());
+        node.spawn(writer.write_all(machine.clone()));
         // The timeout is drawn here, once, because openraft's own randomness cannot be replayed.
         let timeout = ELECTION_MS.start + node.host.random() % (ELECTION_MS.end - ELECTION_MS.start);
         let config = openraft::Config {
@@ -166,6 +168,7 @@ impl Voter {
         voter.spawn(voter.clone().tend(node.clone()));
         voter.spawn(voter.clone().oust_stalled_leaders(node.clone()));
         voter.spawn(voter.clone().keep_files_fresh());
+        voter.spawn(voter.clone().watch_files());
         voter.spawn(voter.clone().keep_lease(node.clone()));
         voter.spawn(voter.clone().tend_panels(node.clone()));
         let ending = voter.clone();

@@ -12,9 +12,10 @@ use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::image::Checkpoint;
+use super::image::{self, Checkpoint};
 use super::{LogId, Membership, Types};
 use crate::feed::{History, Update};
+use crate::files;
 use crate::node::Node;
 use crate::state::State;
 use crate::{CellId, View};
@@ -120,10 +121,12 @@ impl Machine {
     async fn save(&self, checkpoint: Checkpoint) -> io::Result<()> {
         let mut saved = self.saved.clone().lock_owned().await;
         let (disk, replica) = (self.node.host.disk().clone(), self.replica.clone());
+        let outline = self.node.seat.outline.clone();
         // The lock goes with the work, which runs to its end even if the voter is stopped meanwhile.
         let save = move || {
             if checkpoint.last >= saved.last {
                 replica.saved_bytes.store(checkpoint.save(&*disk)?, Relaxed);
+                *outline.lock() = files::outline(&*disk, image::FILE).unwrap_or_default();
                 *saved = checkpoint;
             }
             Ok(())
@@ -135,6 +138,16 @@ impl Machine {
     pub(super) async fn rewrite(&self) -> io::Result<()> {
         let saved = self.saved.lock().await.clone();
         self.save(saved).await
+    }
+
+    /// Does that if the file is not as it was left.
+    pub(super) async fn mend(&self) -> io::Result<()> {
+        let saved = self.saved.lock().await;
+        let (disk, left) = (self.node.host.disk().clone(), self.node.seat.outline.lock().clone());
+        let look = move || files::has_changed(&*disk, image::FILE, |found| found == left);
+        let has_changed = self.node.host.blocking(look).await;
+        drop(saved);
+        if has_changed { self.rewrite().await } else { Ok(()) }
     }
 
     /// Waits until no checkpoint is being written.

@@ -18,6 +18,7 @@ use super::image::{Checkpoint, Image, Parcels};
 use super::rejoin::{Permit, Waiting};
 use super::survey::{Heard, Ledger, Seated, Survey};
 use super::{LogId, Voter, fence, log, room, transport};
+use crate::files::Outline;
 use crate::node::{Backoff, Node, RETRY};
 use crate::panel::{Panel, Panels};
 use crate::roster::ClusterId;
@@ -35,6 +36,8 @@ pub(crate) struct Seat {
     pub(super) stored: Mutex<Option<Ledger>>,
     /// Held by whoever writes the log, or reads it from disk.
     pub(super) files: Arc<tokio::sync::Mutex<()>>,
+    /// The checkpoint's file as it was last written.
+    pub(super) outline: Arc<Mutex<Outline>>,
     pub(super) parcels: Parcels,
     /// The founder and the operator start Raft from an image of their own making.
     pub(super) orders: mpsc::Sender<Image>,
@@ -51,10 +54,22 @@ pub(crate) struct Seat {
 impl Seat {
     pub fn new() -> (Seat, mpsc::Receiver<Image>) {
         let (orders, received) = mpsc::channel(1);
-        let (voter, ready, stored, files, parcels, promised, alarm, recovering, recent_tokens) =
+        let (voter, ready, stored, files, outline, parcels, promised, alarm, recovering, recent_tokens) =
             Default::default();
         (
-            Seat { voter, ready, stored, files, parcels, orders, promised, alarm, recovering, recent_tokens },
+            Seat {
+                voter,
+                ready,
+                stored,
+                files,
+                outline,
+                parcels,
+                orders,
+                promised,
+                alarm,
+                recovering,
+                recent_tokens,
+            },
             received,
         )
     }
@@ -83,6 +98,7 @@ impl Node {
         self.serve(Node::answer_borrow);
         transport::serve(self);
         self.spawn(self.clone().keep_seat(orders));
+        self.spawn(self.clone().watch_files());
         Ok(())
     }
 

@@ -98,8 +98,9 @@ impl Voter {
             if placed == 0 {
                 // Before the cluster serves, or for a moment a few of its seeds could stop it, and a recovery too.
                 let founders = self.replica.read(|state| state.waiting.clone());
-                self.mend_panels(node, &Panel::of(founders.into_iter().map(|(id, it)| (id, it.address))))
-                    .await;
+                let panel =
+                    Panel::of_founders(founders.iter().map(|(&id, it)| (id, &*it.address, &*it.domain)));
+                self.mend_panels(node, &panel).await;
             }
             self.write(node, &self.replica.read(State::clone).welcome()).await;
         } else {

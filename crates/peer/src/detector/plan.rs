@@ -45,7 +45,9 @@ impl Planner {
 
     pub fn plan(&mut self, view: &View, leaving: &[PeerId], now: Instant) -> Vec<Command> {
         let mut commands = self.close_stripes(view, now);
-        commands.extend(self.retire_groups(view, leaving, now));
+        let leaving =
+            Vec::from_iter(leaving.iter().copied().filter(|&peer| !view.is_needed_though_draining(peer)));
+        commands.extend(self.retire_groups(view, &leaving, now));
         commands
     }
 

@@ -265,9 +265,7 @@ impl<'a> Delivery<'a> {
     }
 
     fn is_out(&self, view: &View, peer: PeerId) -> bool {
-        !view.peer(peer).is_some_and(|peer| peer.is_eligible())
-            || self.is_silent(peer)
-            || self.failed.contains(&peer)
+        !view.is_eligible(peer) || self.is_silent(peer) || self.failed.contains(&peer)
     }
 
     fn start(&mut self, group: &Group, born: Snapshot) {

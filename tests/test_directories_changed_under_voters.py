@@ -1,0 +1,61 @@
+"""Voters' directories are emptied, or put back to older copies, while they run. Later all peers lose power."""
+import shutil
+from pathlib import Path
+
+import pytest
+
+from cluster import eventually
+from installation import Tally
+
+
+def empty(catalog, _):
+    # In one step, since the peer may write there at any moment.
+    shutil.rmtree(catalog.rename(catalog.parent.with_suffix(".gone")), ignore_errors=True)
+
+
+def put_back_by_renaming(catalog, copy):
+    for name, content in copy.items():
+        (catalog / "restored").write_bytes(content)
+        (catalog / "restored").replace(catalog / name)
+
+
+def put_back_in_place(catalog, copy):
+    for name, content in copy.items():
+        (catalog / name).write_bytes(content)
+
+
+def catalogs(cluster):
+    return [Path(cluster.peers[int(voter[1:])]["dir"], "catalog") for voter in cluster.status()["catalog"]["voters"]]
+
+
+def lose_power(cluster):
+    everyone = range(len(cluster.peers))
+    cluster.kill(*everyone)
+    cluster.restart(*everyone, wait=False)
+
+
+@pytest.mark.parametrize("harm", [empty, put_back_by_renaming, put_back_in_place])
+def test_what_is_acknowledged_afterwards_is_on_the_disks(start_cluster, harm):
+    cluster = start_cluster()
+    copies = {it: {name: (it / name).read_bytes() for name in ("log", "checkpoint")} for it in catalogs(cluster)}
+    tally = Tally(cluster)
+    for catalog, copy in copies.items():
+        tally.add()
+        harm(catalog, copy)
+    tally.add()
+    eventually(lambda: all((it / "log").exists() for it in copies), "a log on every voter")
+    lose_power(cluster)
+    tally.check()
+
+
+def test_an_idle_cluster_writes_its_files_anew(start_cluster):
+    cluster = start_cluster()
+    tally = Tally(cluster)
+    tally.add()
+    for catalog in catalogs(cluster):
+        files = [catalog / name for name in ("log", "checkpoint", "roster", "panels")]
+        eventually(lambda: all(map(Path.exists, files)), "a voter's files")
+        empty(catalog, None)
+        eventually(lambda: all(map(Path.exists, files)), "the files to be back")
+    lose_power(cluster)
+    tally.check()

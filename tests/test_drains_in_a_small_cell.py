@@ -1,0 +1,39 @@
+"""A drain is refused if its cell would be left with fewer than 14, and appends go on meanwhile."""
+import contextlib
+import http.client
+
+import pytest
+
+from cluster import PATIENCE, eventually
+from installation import Tally
+
+
+def test_of_six_drains_at_once_only_four_are_granted(start_cluster):
+    cluster = start_cluster(peers=18)
+    with contextlib.ExitStack() as stack:
+        links = [http.client.HTTPConnection(peer["http"], timeout=PATIENCE) for peer in cluster.peers[12:]]
+        for link in links:
+            stack.enter_context(contextlib.closing(link)).connect()
+        for peer, link in enumerate(links):
+            link.request("POST", f"/v1/peers/p{peer}/drain", "", {"Authorization": f"Bearer {cluster.token}"})
+        statuses = [link.getresponse().status for link in links]
+    assert statuses.count(200) <= 4
+    assert len(eventually(cluster.status, "the status")["peers"]["draining"]) <= 4
+
+
+@pytest.mark.parametrize("drain_first", [False, True])
+def test_appends_go_on_with_one_of_15_dead_and_another_draining(start_cluster, drain_first):
+    cluster = start_cluster(peers=15)
+    tally = Tally(cluster)
+    tally.add(1000, 3)
+    drain = lambda: eventually(lambda: cluster.request("/v1/peers/p3/drain", ""), "the drain")
+    if drain_first:
+        eventually(lambda: not any(drain().values()), "a drained peer")
+    cluster.kill(7)
+    drain()
+    tally.add(100, 10)
+    tally.check()
+
+    cluster.restart(7)
+    tally.add(100, 3)
+    tally.check()
