@@ -5,7 +5,7 @@ import http.client
 import pytest
 
 from cluster import PATIENCE, eventually
-from installation import Tally
+from installation import Tally, install  # noqa: F401
 
 
 def test_of_six_drains_at_once_only_four_are_granted(start_cluster):
@@ -37,3 +37,13 @@ def test_appends_go_on_with_one_of_15_dead_and_another_draining(start_cluster, d
     cluster.restart(7)
     tally.add(100, 3)
     tally.check()
+
+
+def test_a_replacement_joins_the_cell_of_the_dead_peer(install):
+    cluster = install(28, flags=["--cell-size", 14])
+    dead = next(peer for peer in range(28) if eventually(lambda: cluster.status(peer=peer), "the status")["cell"] == 1)
+    cluster.kill(dead)
+    listed = lambda: [peer for cell in cluster.request("/v1/map")["cells"] for peer in cell["peers"]]
+    eventually(lambda: any(peer["id"] == f"p{dead}" and peer["state"] == "down" for peer in listed()), "its death to show")
+    [newcomer] = cluster.add_machine()
+    assert eventually(lambda: cluster.status(peer=newcomer), "the status")["cell"] == 1

@@ -11,8 +11,8 @@ use host::Disk;
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
-use crate::files;
 use crate::node::Node;
+use crate::{VOTERS, files};
 
 const FILE: &str = "roster";
 
@@ -28,6 +28,8 @@ pub(crate) struct Roster {
     pub voters: Vec<PeerId>,
     /// The addresses of the voters, and of the learners who are about to become voters.
     pub members: BTreeMap<PeerId, String>,
+    /// The members before a recovery, until the new catalog has all its voters. Should it be lost, the next needs their logs.
+    pub former: BTreeMap<PeerId, String>,
 }
 
 impl Roster {
@@ -58,7 +60,7 @@ impl Node {
     }
 
     /// Takes `roster` if it is news and the one that it would replace passes the test, in one step.
-    pub fn hear_if(&self, roster: Arc<Roster>, may_replace: impl Fn(&Roster) -> bool) {
+    pub fn hear_if(&self, mut roster: Arc<Roster>, may_replace: impl Fn(&Roster) -> bool) {
         self.roster.send_if_modified(|known| {
             if known.as_ref().is_some_and(|known| {
                 known.cluster != roster.cluster || known.index >= roster.index || !may_replace(known)
@@ -66,6 +68,12 @@ impl Node {
                 return false;
             }
             roster.members.iter().for_each(|(&peer, address)| self.net.learn(peer, address));
+            if let Some(known) =
+                known.as_ref().filter(|_| roster.former.is_empty() && roster.voters.len() < VOTERS)
+            {
+                Arc::make_mut(&mut roster).former = known.former.clone();
+            }
+            roster.former.iter().for_each(|(&peer, address)| self.net.suggest(peer, address.clone()));
             *known = Some(roster);
             true
         });

@@ -5,6 +5,8 @@
 
 use std::collections::BTreeSet;
 
+use net::PeerId;
+
 use crate::command::Proposal;
 use crate::state::State;
 use crate::{CellId, Command, WIDTH};
@@ -54,7 +56,10 @@ impl State {
 
     /// How many of the waiting peers each cell gets, new cells included.
     fn quotas(&self) -> Vec<u64> {
-        let mut sizes: Vec<usize> = self.common.cells.values().map(|peers| peers.len()).collect();
+        // Those that are down or leaving do not count, so that their replacements go where they were.
+        let stays = |id: &&PeerId| self.common.peers.get(*id).is_some_and(|peer| peer.up && !peer.draining);
+        let mut sizes: Vec<usize> =
+            self.common.cells.values().map(|peers| peers.iter().filter(stays).count()).collect();
         let (waiting, cell_size) = (self.waiting.len(), (self.settings.cell_size as usize).max(WIDTH));
         let wanted = (self.common.peers.len() + waiting + cell_size / 2) / cell_size;
         let domains: BTreeSet<_> = self.waiting.values().map(|applicant| &applicant.domain).collect();

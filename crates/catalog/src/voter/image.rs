@@ -83,6 +83,7 @@ impl Checkpoint {
                 .nodes()
                 .map(|(&id, node)| (PeerId(id), node.addr.clone()))
                 .collect(),
+            former: BTreeMap::new(),
         })
     }
 

@@ -74,14 +74,20 @@ impl Node {
             return Err(OverruleError::NotNeeded);
         }
         let panels = self.find_arbiters(self.panels_in(&self.best_state(&heard).await?), &heard).await?;
-        heard = self.survey_members(self.seeds().chain(heard.into_keys()).chain(panels.ids())).await;
+        // The claim of an earlier recovery may have come to be known only through the arbiters.
+        let former = self.known_roster().await.former.clone().into_keys();
+        heard = self
+            .survey_members(self.seeds().chain(heard.into_keys()).chain(former).chain(panels.ids()))
+            .await;
         let mut state = self.best_state(&heard).await?;
         // An earlier recovery may have been lost too, and its roster must not outrank this one. Rounding gives
         // rivals the same index, so that the loser's roster does not outrank the winner's either.
         let index = (state.snapshot.0.max(replaces) + GAP).next_multiple_of(GAP);
         let alone = BTreeMap::from([(self.me(), self.net.address().to_owned())]);
+        let Roster { members, mut former, .. } = Roster::clone(&*self.known_roster().await);
+        former.extend(members);
         let roster =
-            Roster { cluster: state.cluster, index, voters: vec![self.me()], members: alone.clone() };
+            Roster { cluster: state.cluster, index, voters: vec![self.me()], members: alone.clone(), former };
         let panels = self.claim(Claim { replaces, roster: Arc::new(roster) }, panels, &heard).await?;
         // No voter that was given up may still be answering when the new catalog begins to.
         sleep(LEASE).await;
@@ -137,8 +143,8 @@ impl Node {
 
     async fn survey_for_logs(&self) -> Result<Heard, OverruleError> {
         self.survey(self.seeds()).await;
-        self.roster().ok_or(OverruleError::NoLog)?;
-        Ok(self.survey_members(self.seeds()).await)
+        let roster = self.roster().ok_or(OverruleError::NoLog)?;
+        Ok(self.survey_members(self.seeds().chain(roster.former.keys().copied())).await)
     }
 
     /// The best log, as far as any peer knows it to be committed. A token stays revoked if this peer knows more than that log.
