@@ -63,6 +63,11 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [197](bugs/197-answer-after-the-timeout.md) | The timeout covers writing out the answer | A long answer that is computed just in time gets `timeout` | | |
 | [198](bugs/198-recover-drops-the-last-append.md), [200](bugs/200-recover-of-a-working-catalog.md) | `recover` counts marks, and looks at the logs again after its wait | It copies the catalog a third time, and waits up to 2 s more for silent peers | | wire |
 | [202](bugs/202-snapshot-of-a-statement.md) | A second delivery is told the snapshot of the first | | | catalog |
+| [240](bugs/240-a-second-founding.md) | A cluster is founded once | One from `init` forms 10 s later | Files whose directories were all emptied found nothing | one key in p0's file |
+| [242](bugs/242-arbiters-on-large-machines.md) | Arbiters are spread over machines | With machines of unequal size, fewer peers are arbiters | | |
+| [243](bugs/243-drains-below-14.md), [247](bugs/247-removed-arbiters.md) | Drains and removals leave enough peers | A draining peer takes appends while there are no 14 others. `remove` waits for the panel | | wire, catalog |
+| [244](bugs/244-directory-changed-under-a-voter.md) | A running peer checks the catalog's files | One `open` for each sync of a voter's log, and a few every second | | |
+| [245](bugs/245-recover-run-again.md) | A recovery's roster names the former voters | | | wire, catalog |
 
 ## Timings
 

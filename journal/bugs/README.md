@@ -126,3 +126,11 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [205](205-clocks-stopped-in-a-pause.md) | Voters whose clocks stood still during a `recover` answer from the old catalog | **Open** |
 | [206](206-more-than-half.md) | `recover` and the voters need more peers than was promised | **Open** |
 | [207](207-large-appends-and-slow-disks.md) | Large appends that wait for a slow disk get `too_few_peers` | **Open** |
+| [240](240-a-second-founding.md) | Seeds that all came back with empty disks founded a second cluster | Fixed |
+| [241](241-stale-seeds-hide-moved-peers.md) | After peers had moved, a blackout left the cluster down | Fixed |
+| [242](242-arbiters-on-large-machines.md) | Losing four large machines stopped the cluster for good | Fixed |
+| [243](243-drains-below-14.md) | Drains left a cell with under 14 peers for appends | Fixed |
+| [244](244-directory-changed-under-a-voter.md) | A voter whose directory was emptied or put back while it ran acknowledged into a deleted file | Fixed |
+| [245](245-recover-run-again.md) | A `recover` that was run again could restart from an ancient log | Fixed |
+| [246](246-replacement-in-another-cell.md) | A dead peer's replacement joined another cell | Fixed |
+| [247](247-removed-arbiters.md) | `remove` was granted while the peer was still an arbiter | Fixed |

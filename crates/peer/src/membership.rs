@@ -54,13 +54,16 @@ impl Peer {
     /// Forgets a peer that has been drained.
     pub async fn remove(&self, permit: Permit, peer: PeerId) -> Result<(), Error> {
         self.administer(permit).await?;
-        match self.0.catalog.propose(Command::Remove { peer }).await?.1 {
+        let (removed, outcome) = self.0.catalog.propose(Command::Remove { peer }).await?;
+        match outcome {
             Outcome::Refused(Refusal::StillVotes) => {
                 Err(Error::BadRequest(format!("{peer} still has a vote in the catalog; drain it first")))
             }
             Outcome::Refused(_) => {
                 Err(Error::BadRequest(format!("{peer} still holds fragments; drain it first")))
             }
+            // It may be switched off as soon as this is answered.
+            _ if self.0.catalog.is_leaving_the_panel(peer, removed).await? => Err(Error::NoQuorum),
             _ => Ok(()),
         }
     }

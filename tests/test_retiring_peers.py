@@ -1,10 +1,12 @@
-"""A drain is refused if its cell would be left with fewer than 14, and appends go on meanwhile."""
+"""A drain is refused if its cell would be left with fewer than 14, and appends go on meanwhile. Peers that are removed are not missed."""
 import contextlib
 import http.client
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster import PATIENCE, eventually
+from cluster import PATIENCE, Refused, eventually
 from installation import Tally, install  # noqa: F401
 
 
@@ -43,7 +45,24 @@ def test_a_replacement_joins_the_cell_of_the_dead_peer(install):
     cluster = install(28, flags=["--cell-size", 14])
     dead = next(peer for peer in range(28) if eventually(lambda: cluster.status(peer=peer), "the status")["cell"] == 1)
     cluster.kill(dead)
-    listed = lambda: [peer for cell in cluster.request("/v1/map")["cells"] for peer in cell["peers"]]
-    eventually(lambda: any(peer["id"] == f"p{dead}" and peer["state"] == "down" for peer in listed()), "its death to show")
+    logs = lambda: "".join(log.read_text() for log in cluster.directory.glob("logs/*.log"))
+    eventually(lambda: f"peer=p{dead} up=false" in logs(), "its death to be noted")
     [newcomer] = cluster.add_machine()
     assert eventually(lambda: cluster.status(peer=newcomer), "the status")["cell"] == 1
+
+
+def test_idle_peers_are_switched_off_as_soon_as_they_are_removed(start_cluster):
+    cluster = start_cluster(peers=60)
+    tally = Tally(cluster)
+    tally.add(1000, 3)
+
+    def is_removed(peer):
+        with contextlib.suppress(Refused):
+            return cluster.request(f"/v1/peers/p{peer}/remove", "", peer=0)
+
+    with ThreadPoolExecutor(60) as pool:
+        removed = [peer for peer, it in zip(range(1, 60), pool.map(is_removed, range(1, 60))) if it]
+    cluster.freeze(*removed)
+    cluster.kill(*removed)
+    time.sleep(6)  # longer than any word of theirs counts
+    tally.check(timeout_ms=3000)

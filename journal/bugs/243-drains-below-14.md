@@ -1,0 +1,14 @@
+# 243. Drains left a cell with under 14 peers for appends
+
+**Fixed.**
+
+**How it showed.** Six drains sent at once to 18 peers were all granted. And with one of 15 peers dead and another draining, every append was refused, though 14 were up.
+Found by a tester of the operator's tools.
+
+**Cause.** Each asked peer counted in its own view. And a draining peer was never given an append.
+
+**Fix.** The catalog counts as it applies the command. While a cell has no 14 other peers for appends, a draining peer that is up and sound still takes them (`View::is_needed_though_draining`).
+
+**Cost.** Meanwhile a drained peer may get fragments again, and `remove` refuses it until they have moved. One more refusal in the catalog's log.
+
+**Tests.** `test_retiring_peers.py`.
