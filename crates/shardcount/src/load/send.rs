@@ -184,7 +184,18 @@ impl Target {
         let (start, mut expired, mut refusals) = (chunk.start(), 0, 0);
         loop {
             let (content_type, body) = (chunk.content_type(), chunk.body.clone());
-            match client.append(Batch { table: &self.name, table_id: Some(self.id), content_type, body, producer, sequence }).await.0 {
+            match client
+                .append(Batch {
+                    table: &self.name,
+                    table_id: Some(self.id),
+                    content_type,
+                    body,
+                    producer,
+                    sequence,
+                })
+                .await
+                .0
+            {
                 Err(failure) if failure.code() == Some("bad_rows") => {
                     refusals += 1;
                     if refusals == MOST_REFUSALS {
