@@ -6,6 +6,7 @@ import subprocess
 import time
 
 from cluster import PATIENCE, eventually, refused
+from known_issues import open_bug
 
 TRIES = 6
 
@@ -67,3 +68,42 @@ def test_an_append_that_names_a_dropped_table_by_its_id_is_refused(cluster):
     assert refused(append, old, 2).code == "unknown_table"
     append(cluster.request("/v1/tables/named")["id"], 3)
     assert cluster.rows("SELECT count(*), min(k) FROM named") == [[1, 3]]
+
+
+def outlive(cluster, peer, hold_up):
+    """The sum in a new table, after an append for the old one was held up on a connection that stays open. The new append adds 1000."""
+    cluster.ask(create := "CREATE TABLE t (k INT, g INT, v INT)", peer=peer)
+    old, headers = "v\n1\n", {"Authorization": f"Bearer {cluster.token}", "Content-Type": "text/csv"}
+    with contextlib.closing(http.client.HTTPConnection(cluster.peers[peer]["http"], timeout=PATIENCE)) as link:
+        with hold_up(lambda: link.request("POST", "/v1/tables/t/rows?producer=p&sequence=1", old, headers)):
+            eventually(lambda: cluster.append("t", old, producer="p", sequence=1), "the retry")
+            cluster.ask("DROP TABLE t")
+            cluster.ask(create)
+        link.getresponse()
+    eventually(lambda: cluster.append("t", "v\n1000\n", producer="p", sequence=1), "the new append")
+    return cluster.rows("SELECT sum(v) FROM t")
+
+
+def test_an_append_that_waited_unread_at_a_paused_peer_stays_out_of_the_next_table(start_cluster):
+    cluster = start_cluster(peers=18)
+    paused, = cluster.most_dispensable(1)
+
+    @contextlib.contextmanager
+    def in_the_socket(send):
+        cluster.freeze(paused)
+        send()
+        time.sleep(2)
+        yield
+        cluster.thaw(paused)
+
+    assert outlive(cluster, paused, in_the_socket) == [[1000]]
+
+
+@open_bug(265)
+def test_so_does_one_that_is_held_up_on_its_way(start_cluster):
+    @contextlib.contextmanager
+    def on_its_way(send):
+        yield
+        send()
+
+    assert outlive(start_cluster(), 0, on_its_way) == [[1000]]

@@ -32,6 +32,7 @@ CASES = {
     "a Date of JDBC beside a time": ("ts >= $1", UNSPECIFIED, "2027-01-04 -05"),
     "a Date of node-postgres": ("ts = $1", UNSPECIFIED, "2027-01-04T09:15:00.000+01:00"),
     "an array of those": ("ts = ANY($1)", UNSPECIFIED, '{"2027-01-04T09:15:00.000+01:00"}'),
+    "a zone's name": ("ts = $1", TIMESTAMP, "2027-01-04 09:15:00 Europe/Oslo"),
     "an instant": ("ts = $1", TIMESTAMPTZ, LOCAL),
     **{test: (test, UNSPECIFIED, LOCAL) for test in [
         "$1 <= ts", "ts BETWEEN $1 AND '2028-01-01'", "ts IN ($1, '2028-01-01')", "ts = $1::timestamp", "ts = $1::timestamptz",
@@ -39,18 +40,38 @@ CASES = {
         "ts AT TIME ZONE 'UTC' >= $1", "ts AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Oslo' >= $1", "ts - $1 >= INTERVAL '0'",
         "greatest(ts, $1) = ts", "CASE WHEN ts >= $1 THEN true END", "ts >= (SELECT min(ts) FROM local_times WHERE ts >= $1)",
         "true GROUP BY n HAVING max(ts) >= $1 ORDER BY 1 LIMIT 1", "ts >= $1 AT TIME ZONE 'UTC'",
+        "ts >= coalesce($1, now())", "coalesce(ts, now()) >= $1", "greatest(ts, now() - INTERVAL '90 years') >= $1", "now() - (now() - ts) >= $1",
+        "$1 BETWEEN ts AND ts + INTERVAL '30 minutes'", "$1 IN (ts)", "$1 - ts <= INTERVAL '0'", "ts >= nullif($1, TIMESTAMP '2020-01-01')",
     ]},
 }
 
 
-@pytest.mark.parametrize("case", CASES)
-def test_a_local_time_means_what_it_does_to_postgres(both, case):
-    test, oid, value = CASES[case]
+NINE = "SELECT max(ts) FROM local_times WHERE n = 9"
 
+
+def agree(both, sql, oid=UNSPECIFIED, value=LOCAL):
     def answer(connection):
-        result = connection.pgconn.exec_params(f"SELECT min(n) FROM local_times WHERE {test}".encode(), [value.encode()], [oid])
+        result = connection.pgconn.exec_params(sql.encode(), [value.encode()], [oid])
         assert result.status == ExecStatus.TUPLES_OK, result.error_message
         return result.get_value(0, 0)
 
     ours, oracle = both
     assert answer(ours) == answer(oracle) is not None
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_a_local_time_means_what_it_does_to_postgres(both, case):
+    test, oid, value = CASES[case]
+    agree(both, f"SELECT min(n) FROM local_times WHERE {test}", oid, value)
+
+
+@pytest.mark.parametrize("sql", [
+    f"SELECT $1 IN ({NINE})", f"SELECT $1 = ANY ({NINE})", f"SELECT min(t) FROM ({NINE} UNION ALL SELECT $1) AS x (t)",
+    "SELECT min(t) FROM (VALUES ($1), (TIMESTAMP '2028-01-01')) AS x (t)",
+    "SELECT count(*) FROM generate_series($1, TIMESTAMP '2027-01-04 12:00', INTERVAL '1 hour') AS g",
+    # As text it stays what it is.
+    "SELECT $1", "SELECT $1 || 'x'", "SELECT min(t) FROM (SELECT $1 UNION ALL SELECT 'z') AS x (t)", "SELECT min(t) FROM (VALUES ($1), ('z')) AS x (t)",
+    "SELECT t FROM (SELECT $1 AS t, n FROM local_times) AS x GROUP BY t ORDER BY count(*)", "SELECT max($1::text) OVER () FROM generate_series(1, 2)",
+])
+def test_so_it_does_in_other_places(both, sql):
+    agree(both, sql)

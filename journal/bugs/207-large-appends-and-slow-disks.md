@@ -16,3 +16,5 @@ The member's bound is unchanged. More turns while there is room would not be saf
 A disk that hangs also gets large appends `overloaded`, until its peer finds that it is failing.
 
 **Tests.** `test_large_pieces_that_wait_for_slow_disks_are_not_called_too_few_peers` in `test_starved_peers.py`. The next one guards against the fix's own risk: a frozen member is still `too_few_peers`.
+
+**Attacked.** Of 80 large appends with four slow disks, 40 were stored, and 40 got `overloaded` and stored nothing. A disk that hangs was not tried.

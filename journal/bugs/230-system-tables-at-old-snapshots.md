@@ -16,3 +16,5 @@ Types and settings are answered at any snapshot.
 **Cost.** Every peer keeps up to 1 MiB more. A `REPEATABLE READ` transaction does not list a table that it has made after its first query, which it could not read either. The catalog's state and its feed have new fields.
 
 **Tests.** `test_the_system_tables_list_what_each_snapshot_had` and the next in `test_old_snapshots_and_ddl.py`, and `a_snapshot_is_listed_only_while_all_that_it_had_is_kept`.
+
+**Attacked.** Under 1,650 random statements of DDL, with views of 150 KB, 26,000 repeated askings never changed an answer. No listing was refused before the large views came.

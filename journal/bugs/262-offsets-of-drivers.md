@@ -7,9 +7,12 @@ found the row of an hour before. JDBC's `setDate` was refused in every zone. Tha
 
 **Cause.** These drivers write their machine's offset after every local time, and PostgreSQL ignores it for a `TIMESTAMP`. Here a parameter became a string, in which an offset counts.
 
-**Fix.** A parameter whose type is `TIMESTAMP` loses its offset. One without a type that has an offset is first given the type that its place calls for (`sql/src/planner.rs`), so for a `TIMESTAMPTZ` the offset still counts.
+**Fix.** A parameter whose type is `TIMESTAMP` loses its offset. One without a type that has an offset is marked, and loses it where it is cast to a `TIMESTAMP` (`sql/src/typing/fold.rs`), so for a `TIMESTAMPTZ` the offset still counts.
 A date may be followed by an offset.
 
-**Cost.** Such a statement is bound twice. A client that sent an instant as a string without a type, and compared it with a column, now gets PostgreSQL's reading: it must write `$1::timestamptz`. Strings in a statement's text are as they were.
+**Cost.** A client that sent an instant as a string without a type, and compared it with a column, now gets PostgreSQL's reading: it must write `$1::timestamptz`. Strings in a statement's text are as they were, unless one is the same as such a parameter.
 
 **Tests.** `test_local_times_of_drivers.py`, beside a real PostgreSQL.
+
+**Attacked.** In some 70 places, beside PostgreSQL. The first fix went by the types that a statement is described with. Those were wrong beside `now()`, which shifted four forms that had been right, and missing in seven others.
+All are in the test now.

@@ -1,6 +1,6 @@
 # 265. A paused peer stores an old append in the next table of that name
 
-**Fixed.**
+**Partly fixed.**
 
 **How it showed.** Found by a tester of the clients. A peer was paused in the middle of an append, and the client hung up and had it acknowledged elsewhere. The table was dropped and made again, and the peer woke.
 The new table got the old rows. The producer's first append to the new table had the same sequence, so it was acknowledged and not stored. That breaks promises 1, 8 and 19.
@@ -8,8 +8,13 @@ The new table got the old rows. The producer's first append to the new table had
 **Cause.** An append goes on after a hang-up. Its commit was rightly refused, since its table was gone. The peer took that for its own view being behind, and looked the name up again.
 
 **Fix.** An append moves on to another table only while its client waits, and within 3 s of its arrival, in case the hang-up was lost (`front/src/http/append.rs`). `shardcount load` also names its table's id in each append, as any client now may.
-Only that covers a request which is held up on its way and arrives after the drop: a peer cannot tell it from a new one.
+And for 2 s after a pause of its own, a peer takes no append for a table that was made meanwhile (`pauses.rs`), since the request may have waited in its socket.
 
-**Cost.** An append that meets a new table of its name, at a peer that had not heard of it, gets `timeout` if it has taken over 3 s by then.
+**What is left.** A request without `table_id` whose hang-up does not reach the peer, and that is held up on its way until after the drop. No peer can tell it from a new one, since it has the same bytes, and a new one must be stored.
+A pause of under 2 s can hold it up likewise, if the retry, the drop and the creation all fit into that.
 
-**Tests.** `test_appends_that_outlive_their_table.py`.
+**Cost.** An append that meets a new table of its name, at a peer that had not heard of it, gets `timeout` if it has taken over 3 s by then, or the peer has just been paused. Each peer wakes once more a second.
+
+**Tests.** `test_appends_that_outlive_their_table.py`, whose last is expected to fail.
+
+**Attacked.** Of 72 appends that were sent to a paused peer and hung up on, none reached the new table. With the connection left open they did, which led to `pauses.rs`.

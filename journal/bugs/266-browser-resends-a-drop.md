@@ -12,3 +12,5 @@ A ticket that is older than that memory is not taken either.
 **Cost.** A change from the console takes one more read and one more commit. The catalog has one more command.
 
 **Tests.** `test_console_resends.py`.
+
+**Attacked.** Tickets were each sent seven times, six of them at once, to random peers. In all 60 that were tallied, exactly one copy took effect. Tickets across `recover` were not tried.

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const DIRECTORY: &str = "catalog";
 /// It rises when a command's shape changes, or the way in which it is applied. Placement policy is no part of that.
-pub(crate) const VERSION: u32 = 18;
+pub(crate) const VERSION: u32 = 19;
 /// Far above the state of 9,000 peers and 300,000 stripes.
 pub(crate) const MOST_BYTES: u64 = 1 << 31;
 pub(crate) const CHUNK_BYTES: usize = 256 << 10;
@@ -79,8 +79,14 @@ pub(crate) fn parse<T: DeserializeOwned>(bytes: &[u8], name: &str) -> io::Result
     match header.filter(|&(_, own)| own.is_empty() || own == encode(&name)) {
         Some((VERSION, _)) => {
             let (mut records, mut end) = (Vec::new(), bytes.len() - rest.len());
-            while let Some(record) = next_payload(&mut rest).and_then(|it| postcard::from_bytes(it).ok()) {
-                records.push(record);
+            while let Some(payload) = next_payload(&mut rest) {
+                // Its checksum is right, so it is no damage, and must not be written over.
+                let foreign = |_| {
+                    io::Error::other(format!(
+                        "{DIRECTORY}/{name} was written by another version of this program"
+                    ))
+                };
+                records.push(postcard::from_bytes(payload).map_err(foreign)?);
                 end = bytes.len() - rest.len();
             }
             Ok((records, end))
@@ -198,5 +204,12 @@ mod tests {
         assert!(read_after((1u32, 5u64)).unwrap().is_empty());
         assert!(read_after(1u32).is_err());
         assert!(read_after((VERSION + 1, "log")).is_err());
+    }
+
+    #[test]
+    fn a_sound_record_of_another_shape_is_not_taken_for_a_torn_end() {
+        let bytes = contents("roster", [7u8]);
+        assert_eq!(parse::<u8>(&bytes, "roster").unwrap().0, [7]);
+        assert!(parse::<(u8, u8)>(&bytes, "roster").is_err());
     }
 }

@@ -161,6 +161,11 @@ impl Peer {
         }
     }
 
+    /// Any table that it has not heard of yet has a greater id.
+    pub fn newest_table(&self) -> layout::TableId {
+        self.0.catalog.view().tables().map(|table| table.id).max().unwrap_or(layout::TableId(0))
+    }
+
     /// The table after all DDL that has been answered anywhere.
     pub async fn table_now(&self, name: &str) -> Result<Arc<Table>, Error> {
         self.fresh_view().await?.table(name).cloned().ok_or_else(|| Error::UnknownTable(name.into()))

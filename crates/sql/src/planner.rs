@@ -1,6 +1,5 @@
 //! From a statement's text to something that can run.
 
-use std::borrow::Cow;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -9,12 +8,11 @@ use arrow::datatypes::DataType;
 use datafusion::sql::sqlparser::ast;
 use layout::{Schema, Snapshot, SqlView, Table, Type};
 
-use crate::Value;
 use crate::above::Above;
 use crate::algebra::Names;
 use crate::bind::{Binder, Nesting, Unbound};
 use crate::context::Context;
-use crate::syntax::is_ambiguous;
+use crate::syntax::times_with_offsets;
 use crate::syntax::{Parsed, parse};
 use crate::typing::{Budget, is_address};
 use crate::{Description, Output, Query, Session, SqlError, cut, output};
@@ -140,7 +138,6 @@ impl Planner {
         tables: &dyn Tables,
         now: SystemTime,
     ) -> Result<Statement, SqlError> {
-        let session = &*self.with_local_times(session, text, tables, now)?;
         Ok(match parse(text, tables, session)?.0 {
             Parsed::Ddl(statement) => statement,
             Parsed::Rollup { name, if_not_exists, query } => Statement::CreateRollup {
@@ -164,30 +161,6 @@ impl Planner {
                 Statement::Explain { analyze, query: self.query(query, session, tables, now)? }
             }
         })
-    }
-
-    /// Gives the type `TIMESTAMP` to the parameters that meet one, where that makes a difference.
-    fn with_local_times<'a>(
-        &self,
-        session: &'a Session,
-        text: &str,
-        tables: &dyn Tables,
-        now: SystemTime,
-    ) -> Result<Cow<'a, Session>, SqlError> {
-        if !session.parameters.iter().any(is_ambiguous) {
-            return Ok(Cow::Borrowed(session));
-        }
-        let (mut unbound, mut typed) = (session.clone(), session.clone());
-        for parameter in unbound.parameters.iter_mut().filter(|parameter| is_ambiguous(parameter)) {
-            parameter.value = Value::Unbound;
-        }
-        for (place, ty) in self.describe(&unbound, text, tables, now)?.parameters {
-            let parameter = typed.parameters.get_mut(place).filter(|parameter| is_ambiguous(parameter));
-            if let (Some(parameter), "TIMESTAMP" | "TIMESTAMP[]") = (parameter, &*ty) {
-                parameter.ty = Some("TIMESTAMP");
-            }
-        }
-        Ok(Cow::Owned(typed))
     }
 
     /// Binds a statement whose parameters have no values yet. It may still be refused once they have.
@@ -249,6 +222,16 @@ impl Planner {
         let context = Context { state: &self.above.state, tables };
         let now =
             session.now.unwrap_or(now).duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64);
-        Binder { context, now, budget, names, unbound, session, nesting: Nesting::default() }
+        let times_with_offsets = session.parameters.iter().flat_map(times_with_offsets).collect();
+        Binder {
+            context,
+            now,
+            budget,
+            names,
+            unbound,
+            session,
+            times_with_offsets,
+            nesting: Nesting::default(),
+        }
     }
 }

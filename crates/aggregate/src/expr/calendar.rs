@@ -170,10 +170,12 @@ impl FromStr for Timestamp {
     }
 }
 
-/// What the writer's clock showed, if this is a timestamp with an offset other than 0.
+/// What the writer's clock showed, if this is a timestamp with a zone, or an offset other than 0.
 pub fn without_offset(text: &str) -> Option<String> {
-    let (date, time, offset) = date_and_time(text.trim())?.ok()?;
-    Some(date.at(time).ok().filter(|_| offset != 0)?.to_string())
+    let zoned =
+        text.trim().rsplit_once(' ').filter(|(_, zone)| zone.contains('/') && zone.parse::<Zone>().is_ok());
+    let (date, time, offset) = date_and_time(zoned.map_or(text.trim(), |(local, _)| local))?.ok()?;
+    Some(date.at(time).ok().filter(|_| offset != 0 || zoned.is_some())?.to_string())
 }
 
 /// PostgreSQL reads many spellings besides ISO 8601's. What may be one of those is not called a mistake.

@@ -5,6 +5,7 @@ mod netflow;
 mod sets;
 mod sflow;
 mod syslog;
+mod totals;
 #[cfg(test)]
 mod tests;
 

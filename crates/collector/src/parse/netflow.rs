@@ -2,17 +2,21 @@
 //! are kept apart for each exporter, and there are bounds on how many.
 
 use std::collections::HashMap;
+use std::mem::take;
 use std::net::{IpAddr, SocketAddr};
 
 use netflow_parser::variable_versions::ipfix::lookup::IANAIPFixField as Field;
 
 use super::sets::{Message, Reader, Set};
+use super::totals::{Report, Totals};
 use super::{Arrival, Parsed, Rate};
 use crate::counters::Loss;
 use crate::record::{Content, Flow, Record, Time};
 
 const MAX_EXPORTERS: usize = 256;
 const MAX_SAMPLERS: usize = 256;
+/// The reason that is given for reporting a flow which goes on.
+const ACTIVE_TIMEOUT: u8 = 2;
 /// From 1900, where NTP's time starts, to 1970.
 const NTP_TO_UNIX_SECONDS: u32 = 2_208_988_800;
 
@@ -21,15 +25,32 @@ pub struct Exporters {
     /// By address, and by the number with which one device tells its parts apart.
     known: HashMap<(SocketAddr, u32), Exporter>,
     datagrams: u64,
+    totals: Totals,
 }
 
 struct Exporter {
     reader: Reader,
     /// The number of its latest datagram among the listener's.
     last_heard: u64,
-    /// These come in records of options, and hold for the flows that follow. Each sampler's rate, the latest last.
-    rates: Vec<(Option<u64>, Rate)>,
+    /// These come in records of options, and hold for the flows that follow. The latest is last.
+    rates: Vec<Sampler>,
     booted_ms: Option<u64>,
+}
+
+/// A rate, and what its exporter said that it is for.
+#[derive(Clone, Copy)]
+struct Sampler {
+    id: Option<u64>,
+    interface: Option<u64>,
+    rate: Rate,
+}
+
+/// What a message is read with, beside its own exporter's templates and rates.
+struct Setting<'a> {
+    source: (SocketAddr, u32),
+    /// Announced by the same sender for domain 0, which stands for no part in particular.
+    rates: Vec<Sampler>,
+    totals: &'a mut Totals,
 }
 
 /// A message's time, and what the exporter's 32-bit count of milliseconds was then.
@@ -47,7 +68,11 @@ impl Exporters {
                 flows.push(Err(Loss::Malformed));
                 break;
             };
-            self.exporter((arrival.sender, message.domain())).read(&message, &mut flows);
+            let (source, mut totals) = ((arrival.sender, message.domain()), take(&mut self.totals));
+            let whole = self.known.get(&(arrival.sender, 0)).filter(|_| message.domain() != 0);
+            let rates = whole.map_or_else(Vec::new, |whole| whole.rates.clone());
+            self.exporter(source).read(&message, Setting { source, rates, totals: &mut totals }, &mut flows);
+            self.totals = totals;
             if datagram.is_empty() {
                 break;
             }
@@ -76,12 +101,12 @@ impl Exporter {
         Self { reader: Reader::default(), last_heard: 0, rates: Vec::new(), booted_ms: None }
     }
 
-    fn read(&mut self, message: &Message, flows: &mut Vec<TimedFlow>) {
+    fn read(&mut self, message: &Message, mut setting: Setting, flows: &mut Vec<TimedFlow>) {
         let clock = Clock { seconds: message.seconds(), uptime_ms: message.uptime_ms() };
         for set in self.reader.sets(message) {
             match set {
                 Ok(Set::Flows(records)) => {
-                    flows.extend(records.iter().map(|fields| self.flow(fields, clock)))
+                    flows.extend(records.iter().map(|fields| self.flow(fields, clock, &mut setting)))
                 }
                 Ok(Set::Options(records)) => records.iter().for_each(|fields| self.note(fields)),
                 Err(loss) => flows.push(Err(loss)),
@@ -90,37 +115,52 @@ impl Exporter {
     }
 
     /// `None` if the flow names a sampler whose rate has not come. Exporters that do not sample name none, or 0.
-    fn rate(&self, flow: &Fields) -> Option<Rate> {
-        let of = |sampler| self.rates.iter().find(|(other, _)| *other == sampler).map(|&(_, rate)| rate);
-        let latest = || self.rates.last().map_or(Rate::one_in(1), |&(_, rate)| rate);
+    fn rate(&self, flow: &Fields, setting: &Setting) -> Option<Rate> {
+        let interface = flow.number(&[Field::IngressInterface]);
+        // The latest for its interface, or else for all, or else for another.
+        let best = |fits: &dyn Fn(&Sampler) -> bool| {
+            let fitting = setting.rates.iter().chain(&self.rates).filter(|sampler| fits(sampler));
+            let is_own = |sampler: &Sampler| interface.is_some() && sampler.interface == interface;
+            Some(fitting.max_by_key(|sampler| (is_own(sampler), sampler.interface.is_none()))?.rate)
+        };
+        let of = |id| best(&|sampler| sampler.id == id);
+        let latest = || best(&|_| true).or(Some(Rate::one_in(1)));
         flow.rate().or_else(|| match flow.sampler() {
-            None => Some(latest()),
-            Some(0) => of(Some(0)).or_else(|| Some(latest())),
-            sampler => of(sampler).or_else(|| of(None)),
+            None => latest(),
+            Some(0) => of(Some(0)).or_else(latest),
+            id => of(id).or_else(|| of(None)),
         })
     }
 
     fn note(&mut self, options: &Fields) {
         if let Some(rate) = options.rate() {
-            let sampler = options.sampler();
-            self.rates.retain(|(other, _)| *other != sampler);
+            let (id, interface) = (options.sampler(), options.number(&[Field::IngressInterface]));
+            self.rates.retain(|other| (other.id, other.interface) != (id, interface));
             if self.rates.len() == MAX_SAMPLERS {
                 self.rates.remove(0);
             }
-            self.rates.push((sampler, rate));
+            self.rates.push(Sampler { id, interface, rate });
         }
         self.booted_ms = options.number(&[Field::SystemInitTimeMilliseconds]).or(self.booted_ms);
     }
 
-    fn flow(&self, fields: &Fields, mut clock: Clock) -> TimedFlow {
+    fn flow(&self, fields: &Fields, mut clock: Clock, setting: &mut Setting) -> TimedFlow {
         let booted_ms = fields.number(&[Field::SystemInitTimeMilliseconds]).or(self.booted_ms);
         let uptime_ms = booted_ms.map(|booted| (u64::from(clock.seconds) * 1000).wrapping_sub(booted) as u32);
         clock.uptime_ms = clock.uptime_ms.or(uptime_ms);
         let (start, end) = (fields.micros(START, clock), fields.micros(END, clock));
         let time = Time::from_micros(end.unwrap_or(i128::from(clock.seconds) * 1_000_000));
 
-        let rate = self.rate(fields).ok_or(Loss::NoRate)?;
-        let count = |names| fields.number(names).map(|count| rate.scale(count)).transpose();
+        let rate = self.rate(fields, setting).ok_or(Loss::NoRate)?;
+        let mut totals = [Field::OctetTotalCount, Field::PacketTotalCount].map(|name| fields.number(&[name]));
+        let deltas = [Field::OctetDeltaCount, Field::PacketDeltaCount].map(|name| fields.number(&[name]));
+        // Without its start, nothing tells a flow from an earlier one between the same ports.
+        if totals.iter().zip(deltas).any(|(total, delta)| total.is_some() && delta.is_none()) && start.is_some() {
+            let is_last = fields.number(&[Field::FlowEndReason]).is_some_and(|reason: u8| reason != ACTIVE_TIMEOUT);
+            let flow = (setting.source, START.map(|name| fields.bytes(name)), KEY.map(|name| fields.bytes(name)));
+            totals = setting.totals.increase(flow, Report { totals, end }, is_last);
+        }
+        let count = |at: usize| deltas[at].or(totals[at]).map(|count| rate.scale(count)).transpose();
         let flow = Flow {
             in_interface: fields.number(&[Field::IngressInterface]),
             out_interface: fields.number(&[Field::EgressInterface]),
@@ -133,14 +173,21 @@ impl Exporter {
             dst_port: fields.number(&[Field::DestinationTransportPort]),
             dst_asn: fields.number(&[Field::BgpDestinationAsNumber]),
             tcp_flags: fields.number(&[Field::TcpControlBits]),
-            bytes: count(&[Field::OctetDeltaCount, Field::OctetTotalCount])?,
-            packets: count(&[Field::PacketDeltaCount, Field::PacketTotalCount])?,
+            bytes: count(0)?,
+            packets: count(1)?,
             sampling: rate.scale(1)?,
             duration_ms: start.zip(end).and_then(|(start, end)| ((end - start) / 1000).try_into().ok()),
         };
         Ok((time.ok_or(Loss::Malformed)?, flow))
     }
 }
+
+/// With its start, these tell a flow from its exporter's others.
+const KEY: [Field; 13] = [
+    Field::FlowId, Field::FlowDirection, Field::IngressInterface, Field::EgressInterface, Field::VlanId, Field::IpClassOfService,
+    Field::ProtocolIdentifier, Field::SourceIpv4address, Field::SourceIpv6address, Field::SourceTransportPort,
+    Field::DestinationIpv4address, Field::DestinationIpv6address, Field::DestinationTransportPort,
+];
 
 /// The five ways to give a moment.
 const START: [Field; 5] = [

@@ -19,6 +19,8 @@ const IPFIX_OPTIONS: usize = 3;
 const FIRST_TEMPLATE: usize = 256;
 /// The length of a field that has its own length before each value.
 const VARIABLE: usize = 65535;
+const V9_SCOPE_OF_INTERFACE: usize = 2;
+const INTERFACE: u16 = 10;
 
 pub struct Message<'a> {
     header: &'a [u8],
@@ -173,7 +175,11 @@ fn take_fields(kind: usize, body: &mut &[u8]) -> Option<Vec<(Option<u16>, usize)
         // In IPFIX, a vendor's field is followed by the vendor's number.
         let is_vendors = kind >= IPFIX_TEMPLATES && number >= 1 << 15;
         body.split_off(..if is_vendors { 4 } else { 0 })?;
-        Some(((!is_vendors && place >= scopes).then_some(number as u16), length))
+        let standard = match place < scopes {
+            true => (number == V9_SCOPE_OF_INTERFACE).then_some(INTERFACE),
+            false => (!is_vendors).then_some(number as u16),
+        };
+        Some((standard, length))
     };
     (0..count).map(field).collect()
 }

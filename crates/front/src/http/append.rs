@@ -64,6 +64,7 @@ pub async fn append(
     body: Body,
 ) -> Result<Json<Value>, Refusal> {
     permit.require(Role::Append)?;
+    let newest_meant = front.newest_table_before_a_pause();
     let parameters = parameters.map_err(Refusal::bad_request)?.0;
     let (table_id, producer) = (parameters.table_id.map(TableId), parameters.producer()?);
     let content = Content::of(&headers)?;
@@ -75,7 +76,7 @@ pub async fn append(
     let (bytes, share) = front.intake.rows(permit, body, growth).await?;
     connection.enter(Stage::Working);
     let waiting = Arc::new(());
-    let sender = Sender { table_id, waiting: Arc::downgrade(&waiting), sent_at: Instant::now() };
+    let sender = Sender { table_id, newest_meant, waiting: Arc::downgrade(&waiting), sent_at: Instant::now() };
     let expected = FREE_BYTES + growth * bytes.len();
     let turn = if growth == 1 { None } else { Some(front.intake.turn_to_unpack(permit).await?) };
     let (format, bytes) = content.unpack(&front, bytes).await?;
@@ -102,6 +103,8 @@ struct Append {
 struct Sender {
     /// The only table that it means, if it says so.
     table_id: Option<TableId>,
+    /// Its request may have waited through a pause of this peer, and then cannot have been meant for a newer table.
+    newest_meant: Option<TableId>,
     /// It is gone once the client has hung up.
     waiting: Weak<()>,
     sent_at: Instant,
@@ -115,6 +118,7 @@ impl Sender {
         match self.table_id {
             Some(id) if id != now.id => Err(Error::UnknownTable(now.name.clone())),
             None if now.id != known.id && has_left => Err(Error::Timeout),
+            None if self.newest_meant.is_some_and(|newest| now.id > newest) => Err(Error::Timeout),
             _ => Ok(()),
         }
     }

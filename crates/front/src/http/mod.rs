@@ -10,6 +10,7 @@ mod console;
 mod error;
 mod intake;
 mod members;
+mod pauses;
 mod tables;
 mod trace;
 mod watch;
@@ -49,12 +50,27 @@ struct Front {
     peer: Peer,
     host: Host,
     intake: Intake,
+    pauses: pauses::Pauses,
+}
+
+impl Front {
+    /// See [`pauses::Pauses::look`].
+    fn newest_table_before_a_pause(&self) -> Option<layout::TableId> {
+        self.pauses.look(tokio::time::Instant::now(), self.peer.newest_table())
+    }
 }
 
 /// Never returns.
 pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
     let memory = host.memory().clone();
-    let front = Arc::new(Front { peer, intake: Intake::new(memory.clone()), host });
+    let front = Arc::new(Front { peer, intake: Intake::new(memory.clone()), host, pauses: Default::default() });
+    let ticking = front.clone();
+    tokio::spawn(async move {
+        loop {
+            ticking.newest_table_before_a_pause();
+            tokio::time::sleep(pauses::TICK).await;
+        }
+    });
     let tokenless = Router::new()
         .route("/v1/ping", get(async || Json(serde_json::json!({}))))
         .route("/v1/ready", get(ready))

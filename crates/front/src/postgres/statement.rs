@@ -54,7 +54,7 @@ impl Session<'_> {
                 self.kept.declare(cursor, rows)?;
                 "DECLARE CURSOR"
             }
-            command => self.change(command)?,
+            command => self.change(command, is_last)?,
         };
         Ok(Outcome::Done(Some(tag)))
     }
@@ -98,7 +98,7 @@ impl Session<'_> {
     }
 
     /// Carries out a command that gives no rows and needs no peer, and gives its tag.
-    fn change(&mut self, command: Command) -> Result<&'static str> {
+    fn change(&mut self, command: Command, is_last: bool) -> Result<&'static str> {
         let (state, kept) = (&mut self.state, &mut self.kept);
         let (tag, warning) = match command {
             Command::Begin(modes) => state.set(&modes, true).map(|()| ("BEGIN", state.begin()))?,
@@ -110,7 +110,12 @@ impl Session<'_> {
             Command::Savepoint(name) => state.save(name).map(|()| ("SAVEPOINT", None))?,
             Command::Release(name) => state.release(&name).map(|()| ("RELEASE", None))?,
             Command::RollbackTo(name) => ("ROLLBACK", state.roll_back_to(&name)?),
-            Command::Set { changes, local } => state.set(&changes, local).map(|()| ("SET", None))?,
+            Command::Set { changes, local } => {
+                let in_vain = local && is_last && !state.is_in_transaction();
+                let advice = "this setting has ended with its statement; BEGIN a transaction first";
+                let warning = in_vain.then(|| Complaint::new(state::NO_ACTIVE_SQL_TRANSACTION, advice));
+                state.set(&changes, local).map(|()| ("SET", warning))?
+            }
             Command::Reset(Some(name)) => state.set(&vec![(name, None)], false).map(|()| ("RESET", None))?,
             Command::Reset(None) => {
                 state.settings.reset_all();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, DataFusionError, Result, Spans};
+use datafusion::common::{DFSchema, DataFusionError, Result, ScalarValue, Spans};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Subquery, lit};
 use datafusion::sql::planner::{PlannerContext, SqlToRel};
@@ -23,6 +23,7 @@ use crate::algebra::columns_read;
 use crate::cut::reads_rows;
 use crate::functions::{ignores_order, row};
 use crate::syntax::folded;
+use crate::typing::local_time;
 
 impl Binder<'_> {
     pub(super) fn expr(&self, written: ast::Expr, scope: &Scope) -> Result<Expr> {
@@ -55,6 +56,9 @@ impl Binder<'_> {
         }
         let whole = operations.transform_up(|node| match node {
             Expr::Column(leaf) => self.budget.copy(&leaves.found[&leaf.name].0).map(Transformed::yes),
+            Expr::Literal(ScalarValue::Utf8(Some(text)), _) if self.times_with_offsets.contains(&text) => {
+                Ok(Transformed::yes(local_time(text)))
+            }
             Expr::Alias(alias) => Ok(Transformed::yes(*alias.expr)),
             // By the standard it belongs to the enclosing query, and would make that an aggregation.
             Expr::AggregateFunction(_) if reads_only_outer(&node, scope) => {

@@ -17,6 +17,7 @@ mod subtotals;
 mod views;
 mod window;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -43,6 +44,8 @@ pub(crate) struct Binder<'a> {
     /// Present if the statement is only to be described.
     pub unbound: Option<&'a Unbound>,
     pub session: &'a Session,
+    /// Among its parameters that have no type.
+    pub times_with_offsets: BTreeSet<String>,
     pub nesting: Nesting,
 }
 

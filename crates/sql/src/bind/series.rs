@@ -4,8 +4,8 @@ use std::mem::take;
 
 use aggregate::ValueType;
 use arrow::datatypes::DataType;
-use datafusion::common::Result;
-use datafusion::logical_expr::{LogicalPlanBuilder, cast, lit};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::{Expr, LogicalPlanBuilder, cast, lit};
 use datafusion::sql::sqlparser::ast::{
     self, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, SelectItem, TableAlias,
     TableFactor, TableWithJoins,
@@ -71,11 +71,20 @@ impl Binder<'_> {
             3 => {}
             _ => return wrong("generate_series takes a start, a stop and perhaps a step"),
         }
+        // A string is read by the type that it is cast to, which a column would hide.
+        let strings: Vec<_> = arguments
+            .iter()
+            .map(|it| matches!(it, Expr::Literal(ScalarValue::Utf8(_), _)).then(|| it.clone()))
+            .collect();
         let unnamed = |value| (String::new(), value);
         let one_row = LogicalPlanBuilder::empty(true).build()?;
         let written = self.project(one_row, arguments.into_iter().map(unnamed).collect())?;
         let types = types(&written.schema().iter().map(|(_, field)| field.data_type()).collect::<Vec<_>>())?;
-        let typed = algebra::columns(&written).into_iter().zip(types).map(|(value, ty)| cast(value, ty));
+        let values = strings
+            .into_iter()
+            .zip(algebra::columns(&written))
+            .map(|(string, column)| string.unwrap_or(column));
+        let typed = values.zip(types).map(|(value, ty)| cast(value, ty));
         let typed = typed.map(unnamed).collect();
         let is_numeric = self.names.numerics.has_any_of(&written);
         let values = self.narrow(Series::over(self.project(written, typed)?), 1)?;

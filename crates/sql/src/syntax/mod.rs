@@ -33,7 +33,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use crate::{Session, SqlError, Statement, Tables, system};
 pub(crate) use dialect::spelled_operator;
 pub(crate) use names::default_name;
-pub(crate) use parameters::{is_ambiguous, place as parameter_place};
+pub(crate) use parameters::{place as parameter_place, times_with_offsets};
 pub(crate) use scalars::interval_literal;
 pub(crate) use view::NewView;
 

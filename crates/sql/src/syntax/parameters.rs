@@ -50,11 +50,11 @@ pub(super) fn fill(mut written: Vec<TokenWithSpan>, parameters: &[Parameter]) ->
     Ok(filled)
 }
 
-/// Whether it has no type, and is or holds a time with an offset. What it means then depends on what it meets.
-pub(crate) fn is_ambiguous(parameter: &Parameter) -> bool {
-    let (None, Value::Text(text)) = (parameter.ty, &parameter.value) else { return false };
-    let has_offset = |text: &String| without_offset(text).is_some();
-    has_offset(text) || elements(text).is_some_and(|all| all.iter().flatten().any(has_offset))
+/// The times with an offset that a parameter without a type is, or holds. What they mean depends on what they meet.
+pub(crate) fn times_with_offsets(parameter: &Parameter) -> Vec<String> {
+    let (None, Value::Text(text)) = (parameter.ty, &parameter.value) else { return Vec::new() };
+    let all = elements(text).unwrap_or_else(|| vec![Some(text.clone())]);
+    all.into_iter().flatten().filter(|text| without_offset(text).is_some()).collect()
 }
 
 /// Takes `::type[]` off the front, and gives the cast that it means for each element.

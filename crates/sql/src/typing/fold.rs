@@ -1,5 +1,8 @@
 //! Folds constants, with the evaluator that the peers use.
 
+use std::collections::BTreeMap;
+
+use aggregate::without_offset;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
@@ -9,6 +12,17 @@ use super::text_bytes;
 use crate::SqlError;
 use crate::above::is_scalar_operation;
 
+const LOCAL_TIME: &str = "local time";
+
+/// A string that loses its offset if it is cast to a timestamp without a zone. Any other does not.
+pub(crate) fn local_time(text: String) -> Expr {
+    Expr::Literal(text.into(), Some(BTreeMap::from([(LOCAL_TIME.to_owned(), String::new())]).into()))
+}
+
+pub(super) fn is_local_time(expr: &Expr) -> bool {
+    matches!(expr, Expr::Literal(_, Some(marks)) if marks.inner().contains_key(LOCAL_TIME))
+}
+
 pub(crate) fn fold_all(expr: Expr) -> Result<Expr> {
     Ok(expr.transform_up(|node| fold(node).map(Transformed::yes))?.data)
 }
@@ -16,7 +30,14 @@ pub(crate) fn fold_all(expr: Expr) -> Result<Expr> {
 /// Replaces an operation on literals by its value. One that fails is left to fail when it runs, because a
 /// `CASE` may guard it; but a string that does not spell its type is a mistake in the query. One whose value
 /// would take more room than it does itself is left too.
-pub(super) fn fold(expr: Expr) -> Result<Expr> {
+pub(super) fn fold(mut expr: Expr) -> Result<Expr> {
+    if let Expr::Cast(cast) = &mut expr
+        && matches!(cast.field.data_type(), DataType::Timestamp(_, None))
+        && is_local_time(&cast.expr)
+        && let Some(local) = cast.expr.as_literal().and_then(|text| without_offset(text.try_as_str()??))
+    {
+        *cast.expr = lit(local);
+    }
     let (mut constant, mut bytes) = (is_scalar_operation(&expr), 0);
     expr.apply_children(|operand| {
         constant &= matches!(operand, Expr::Literal(..));

@@ -22,7 +22,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, ScalarUDF};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use crate::SqlError;
-pub(crate) use fold::fold_all;
+pub(crate) use fold::{fold_all, local_time};
 pub(crate) use numeric::{Numerics, Tracer};
 pub(crate) use rules::read_literal;
 

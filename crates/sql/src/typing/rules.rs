@@ -14,7 +14,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
-use super::fold::fold;
+use super::fold::{fold, is_local_time};
 use super::union::cast_columns;
 use super::{Budget, HUGEINT, TIMESTAMP, built_in, decimal, is_address};
 use crate::functions::{ROW, row, row_fields};
@@ -302,6 +302,11 @@ impl Typer<'_> {
             }
             // It is not folded, since `IN` may yet cast its fields.
             (ROW, _) => return Ok(Expr::ScalarFunction(call)),
+            ("-", [time, local] | [local, time])
+                if is_local_time(local) && self.type_of(time)? == TIMESTAMP =>
+            {
+                *local = self.cast(take(local), &TIMESTAMP)?
+            }
             ("current_date", []) => return self.cast(now(), &DataType::Date32),
             // The result is of the first's type, so it gains neither an hour nor a zone.
             ("nullif", [time, _]) if matches!(self.type_of(time)?, DataType::Date32 | TIMESTAMP) => {}
