@@ -28,8 +28,9 @@ values share a register in 2.6% of groups, and one lost is 3.3%. So up to 1,792 
 
 ## `approx_top_k(value, k [, weight])`
 
-It returns JSON, `[{"value": 64500, "weight": 1200}, ...]`, with an absolute bound at confidence 0.99: no weight is too
-high by more, none is too low, and no value left out is heavier than the last listed by more.
+It returns JSON, `[{"value": 64500, "weight": 1200}, ...]`, with an absolute bound at confidence 0.99: no weight in a list is too
+high by more, and none is too low. The values are the truly heaviest, and ties go by a hash. The weights are the sketch's. So neither depends
+on how the rows are cut into tasks and rollups ([bug 271](bugs/271-top-k-depends-on-the-cut.md)).
 
 A count-min sketch (5 by 2,048) is linear but cannot list its keys.
 
@@ -37,9 +38,9 @@ A count-min sketch (5 by 2,048) is linear but cannot list its keys.
 | --- | --- |
 | a counter for each bit of the key, in each cell | wholly linear, but 17 times as large for networks and 129 for IPv6: more than the exact rollup |
 | scan the rows again | then the exact top-k is as cheap |
-| **each task names its 256 heaviest** | and the weight of the next, which bounds all that go unnamed |
+| **each task names its 256 heaviest** | with their weights, and the weight of the next, which bounds all that go unnamed. Only where that leaves a doubt are the rows scanned again |
 
 A name is written as counters too, at two slots given by its hash, so that a rollup adds them with the rest and a division
-gets them back. If one cannot be read, the rows are scanned ([bug 260](bugs/260-top-k-names-that-share-slots.md)). A name of over 239 bytes cannot be rolled up. Over raw rows it took 5 to 12 ns and 0.06 bytes a row, which
+gets them back. If one cannot be read, the rows are scanned ([bug 260](bugs/260-top-k-names-that-share-slots.md)). A name of over 223 bytes cannot be rolled up. Over raw rows it took 5 to 12 ns and 0.06 bytes a row, which
 is *more* than the exact top-k: it is worth using only with a rollup. With a daily one, 28 peers answered for 28.5 million
 rows wholly by the coded route, moving 2.7 MB and not 95. The three heaviest networks' weights were within 0.14%.

@@ -272,3 +272,15 @@ def test_they_survive_four_lost_disks_and_a_blackout(start_cluster):
     for peer in range(10):
         eventually(lambda: cluster.ask("SELECT 1", peer=peer), "a restarted peer to answer")
     check()
+
+
+def test_the_first_few_of_many_unmatched_rows(start_cluster):
+    """They are grouped at the root, which has room to do that once, but not for each page that is in flight."""
+    cluster = start_cluster()
+    cluster.ask("CREATE LOOKUP TABLE hosts (id INT, name VARCHAR)")
+    cluster.deliver("hosts", "id,name\n" + "".join(f"{n},host{n:06}\n" for n in range(400_000)))
+    cluster.ask("CREATE TABLE traffic (ts TIMESTAMP, id INT, load DOUBLE, a INT)")
+    cluster.deliver("traffic", "id,load\n" + "".join(f"{n},{n}.5\n" for n in range(100)))
+    for aggregates in "avg(load)", "min(load), sum(load)":
+        sql = f"SELECT name, {aggregates} FROM hosts LEFT JOIN traffic USING (id) GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 DESC LIMIT 1"
+        assert cluster.rows(sql)[0][:2] == ["host000099", 99.5]

@@ -130,3 +130,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [261](261-empty-values-in-ipfix.md) | An empty value in IPFIX loses the rest of its set, uncounted | Fixed |
 | [262](262-offsets-of-drivers.md) | A driver's local time is shifted by its machine's offset | Fixed |
 | [263](263-files-from-dataframes.md) | Sound files from Polars and pandas cannot be loaded | Fixed |
+| [270](270-top-k-outside-its-bound.md) | `approx_top_k` breaks its bound among many values of like weight | Fixed |
+| [271](271-top-k-depends-on-the-cut.md) | `approx_top_k` at one snapshot changes once a rollup is built | Fixed |
+| [272](272-negative-zero-in-a-look-up-table.md) | A look-up table gives back -0 as 0 | Fixed |
+| [273](273-unmatched-rows-grouped-for-each-page.md) | A look-up table's unmatched rows are grouped afresh for every page | Fixed |

@@ -47,7 +47,7 @@ pub enum Kind {
     /// How many values fall in each of DDSketch's logarithmic buckets.
     LogBuckets,
     HyperLogLog,
-    /// Each distinct value, and how often it occurs.
+    /// Each distinct value, and how often it occurs. Or of an [`Op::Pair`] of a value and its weight, what it weighs in all.
     Frequencies,
     /// The values themselves. They stay with their task, which answers with histograms of them.
     Ranks,

@@ -4,13 +4,18 @@
 //! rebuilt if a holder is out.
 
 use std::iter::repeat_n;
+use std::sync::Arc;
 
-use arrow::array::{AsArray, UInt32Array};
+use arrow::array::{AsArray, Float64Array, UInt32Array};
 use arrow::compute::take;
-use arrow::datatypes::Int64Type;
+use arrow::datatypes::{DataType, Float64Type, Int64Type};
+use datafusion::common::ScalarValue;
 use layout::Table;
 
-use crate::{Aggregate, Aggregation, Error, Expr, Finished, Function, Job, Result, Scatter, Wanted};
+use crate::{
+    Aggregate, Aggregation, Comparison, Error, Expr, Finished, Function, Job, Op, Result, Scatter, ValueType,
+    Wanted,
+};
 
 /// In no particular order.
 pub async fn read_lookup(table: &Table, scatter: &dyn Scatter) -> Result<Finished> {
@@ -20,16 +25,42 @@ pub async fn read_lookup(table: &Table, scatter: &dyn Scatter) -> Result<Finishe
         scatter.check_reach(&Job::of_rows(table.id, &[])).await?;
         return Ok(rows);
     }
+    let columns: Vec<_> = table.schema.ids().map(|column| Expr::column(table, column)).collect();
+    let doubles = columns.iter().filter(|column| column.ty == ValueType::Double);
+    let signs = doubles.map(is_negative).collect::<Result<Vec<_>>>()?;
     let aggregation = Aggregation {
         table: table.id,
         filter: Vec::new(),
-        keys: table.schema.ids().map(|column| Expr::column(table, column)).collect(),
+        keys: [signs.clone(), columns].concat(),
         aggregates: vec![Aggregate { function: Function::Count, argument: None, filter: None }],
         wanted: Wanted::default(),
     };
-    let rows = with_duplicates(aggregation.run(scatter).await?, scatter)?;
+    let rows = with_duplicates(with_signs(aggregation.run(scatter).await?, signs.len())?, scatter)?;
     scatter.cache_lookup(table, &rows);
     Ok(rows)
+}
+
+/// True of -0 too, which as a key becomes 0.
+fn is_negative(double: &Expr) -> Result<Expr> {
+    let [minus_one, zero] = [-1.0, 0.0].map(|number| Expr::from_scalar(&ScalarValue::Float64(Some(number))));
+    let angle = Expr::apply(ValueType::Double, Op::Call("atan2".into()), vec![double.clone(), minus_one?]);
+    Ok(Expr::apply(ValueType::Boolean, Op::Compare(Comparison::Less), vec![angle, zero?]))
+}
+
+/// The first `count` columns say which of the doubles are negative. Gives those their signs back, and leaves them out.
+fn with_signs(mut groups: Finished, count: usize) -> Result<Finished> {
+    let signs: Vec<_> = groups.columns.drain(..count).collect();
+    let doubles = groups.columns.iter_mut().filter(|column| *column.data_type() == DataType::Float64);
+    for (column, signs) in doubles.zip(signs) {
+        let values = column.as_primitive::<Float64Type>().iter();
+        let signed =
+            values.zip(signs.as_boolean_opt().ok_or(Error::Mismatch)?).map(|(value, is_negative)| {
+                if value == Some(0.0) && is_negative == Some(true) { Some(-0.0) } else { value }
+            });
+        let signed: Float64Array = signed.collect();
+        *column = Arc::new(signed);
+    }
+    Ok(groups)
 }
 
 /// Repeats each group as often as its last column says, and leaves that column out.

@@ -9,7 +9,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use aggregate::{
-    Between, Clock, Counter, Expr, Job, Keys, Kind, Measure, Node, Partial, States, ValueType, aligned_since,
+    Between, Clock, Counter, Expr, Job, Keys, Kind, Measure, Node, Op, Partial, States, ValueType,
+    aligned_since,
 };
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, TimestampMicrosecondArray, UInt32Array};
 use arrow::compute::{cast, take};
@@ -111,12 +112,9 @@ impl Rewriter<'_> {
 
     fn values_of(&self, measure: &Measure) -> Option<Source> {
         let filter = measure.filter.as_ref().map_or(Some(None), |filter| self.rewrite(filter).map(Some))?;
-        Some(Source {
-            reading: 0,
-            counters: vec![0],
-            filter,
-            value: Some(self.rewrite(measure.argument.as_ref()?)?),
-        })
+        // A cell knows how many rows it stands for, and gives its value no other weight.
+        let value = measure.argument.as_ref().filter(|it| !matches!(it.node, Node::Apply(Op::Pair, _)))?;
+        Some(Source { reading: 0, counters: vec![0], filter, value: Some(self.rewrite(value)?) })
     }
 
     /// Where the rollup keeps `wanted`, ignoring the job's other measures.

@@ -15,7 +15,7 @@ use crate::{Error, Expr, Fraction, Result};
 /// The most that the root holds of them.
 const FREQUENCY_BYTES: usize = 32 << 20;
 
-fn check_held(bytes: usize) -> Result<()> {
+pub(super) fn check_held(bytes: usize) -> Result<()> {
     if bytes > FREQUENCY_BYTES { Err(Error::TooLarge) } else { Ok(()) }
 }
 

@@ -1,12 +1,12 @@
 //! How the values of each aggregate function are made from the states of its measures.
 
 mod distinct;
+mod heaviest;
 mod measures;
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array, StringArray};
-use arrow::util::display::{ArrayFormatter, FormatOptions};
+use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array};
 
 use self::measures::measures_of;
 use crate::group::Column;
@@ -15,7 +15,7 @@ use crate::state::{Dyadic, Ordered, State, Tally, frequent, hyperloglog, log_buc
 use crate::words::{double, flip};
 use crate::{
     Aggregate, Bound, BoundKind, Error, Expr, Fraction, Function, Job, Measure, PairSums, Partial,
-    Percentile, Result, Scatter, Sort, Statistic, ValueType, show_addresses,
+    Percentile, Result, Scatter, Sort, Statistic, ValueType,
 };
 
 /// One aggregate, and where its measures are in the job.
@@ -81,7 +81,7 @@ impl Recipe {
                 (BoundKind::Relative, hyperloglog::ERROR, hyperloglog::CONFIDENCE)
             }
             (Function::ApproxTopK(k), State::Frequent(sketch)) => {
-                (BoundKind::Absolute, sketch.top(k as usize).1, frequent::CONFIDENCE)
+                (BoundKind::Absolute, sketch.error(k), frequent::CONFIDENCE)
             }
             _ => return None,
         };
@@ -111,7 +111,9 @@ impl Recipe {
             (Function::ApproxQuantile(q), State::Tally(tally)) => {
                 Ok(self.approximate_quantile(tally, len, q))
             }
-            (Function::ApproxTopK(k), State::Frequent(sketch)) => self.heaviest(sketch, k),
+            (Function::ApproxTopK(k), State::Frequent(sketch)) => {
+                self.heaviest(page, sketch, k as usize).await
+            }
             (_, State::Counts(counts)) => Ok(integers(counts.iter().copied())),
             (_, State::Sketches(sketches)) => Ok(integers(sketches.iter().map(|sketch| sketch.estimate()))),
             (function, State::Least(least)) => {
@@ -193,27 +195,6 @@ impl Recipe {
                 .map(|entry| entry.map(estimate))
                 .collect::<Float64Array>(),
         )
-    }
-
-    fn heaviest(&self, sketch: &frequent::Frequent, k: u32) -> Result<ArrayRef> {
-        let mut values = sketch.candidates.values.to_arrow(self.argument)?;
-        if self.argument.is_address() {
-            values = show_addresses(&values, self.argument)?;
-        }
-        let options = FormatOptions::new().with_timestamp_format(Some("%Y-%m-%dT%H:%M:%S%.fZ"));
-        let formatter = ArrayFormatter::try_new(&values, &options)?;
-        let item = |&(weight, entry): &(u64, u32)| {
-            let text = formatter.value(entry as usize).to_string();
-            let is_bare = self.argument.is_integer() || self.argument == ValueType::Boolean;
-            format!(
-                r#"{{"value": {}, "weight": {weight}}}"#,
-                if is_bare { text } else { serde_json::Value::from(text).to_string() }
-            )
-        };
-        let list = |ranked: &frequent::Ranked| {
-            format!("[{}]", ranked.iter().map(item).collect::<Vec<_>>().join(", "))
-        };
-        Ok(Arc::new(StringArray::from_iter_values(sketch.top(k as usize).0.iter().map(list))))
     }
 
     fn regression(&self, partial: &Partial, statistic: Statistic) -> Result<ArrayRef> {

@@ -3,12 +3,13 @@
 //! Replies may be merged in any grouping, and no round relies on how the rows are cut into tasks. So the rounds of top-k
 //! and of quantiles need not know that each of their questions goes to several jobs.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use arrow::array::{ArrayRef, AsArray, Int64Array};
 use async_trait::async_trait;
 use futures::channel::oneshot;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use host::Priority;
 use layout::{ColumnId, Labels, Schema, Table, TableId, Type, Values};
 
@@ -39,16 +40,21 @@ pub(super) enum Source {
     Numbers(Arc<[i64]>),
 }
 
+/// Done once, by whichever of the rounds that need it is polled.
+type Once<'a, T> = Shared<BoxFuture<'a, Result<Arc<T>>>>;
+
 /// Who answers for some of the rows.
-enum Share {
+enum Share<'a> {
     Peers(Job),
-    Root(Arc<Branch>, Arc<[i64]>),
+    /// Every page of every round is cut from this, as from the partial result that a lead keeps.
+    Root(Once<'a, Partial>),
 }
 
 pub(super) struct Union<'a> {
-    /// Over the columns of the join.
-    job: Job,
-    shares: Vec<Share>,
+    branches: Arc<Vec<Branch>>,
+    table: Arc<Table>,
+    /// For each job so far. Those are over the columns of the join, and have no filter.
+    shares: Mutex<Vec<(Job, Once<'a, Vec<Share<'a>>>)>>,
     peers: &'a dyn Scatter,
 }
 
@@ -61,50 +67,74 @@ pub(super) async fn compute<T: Send + 'static>(
     outcome.await.map_err(|_| Error::Aborted)?
 }
 
-impl Union<'_> {
+impl<'a> Union<'a> {
     pub async fn aggregate(
         branches: Vec<Branch>,
         mut aggregation: Aggregation,
         table: &Arc<Table>,
-        peers: &dyn Scatter,
+        peers: &'a dyn Scatter,
     ) -> Result<Finished> {
         let tests = std::mem::take(&mut aggregation.filter);
-        let (whole, table) = (aggregation.clone(), table.clone());
-        let prepare = move || {
-            let (job, mut shares) = (whole.job()?, Vec::new());
-            let branches =
-                branches.iter().map(|branch| branch.filtered(&tests)).collect::<Result<Vec<_>>>()?;
-            for branch in branches.into_iter().filter(Branch::may_have_rows) {
-                match branch.source.clone() {
-                    Source::Log => shares.extend(branch.jobs(&job, &table)?.into_iter().map(Share::Peers)),
-                    Source::Numbers(numbers) => shares.push(Share::Root(Arc::new(branch), numbers)),
-                }
-            }
-            Ok((job, shares))
-        };
-        let (job, shares) = compute(peers, prepare).await?;
-        aggregation.run(&Union { job, shares, peers }).await
+        let filter = move || branches.iter().map(|branch| branch.filtered(&tests)).collect();
+        let mut branches: Vec<Branch> = compute(peers, filter).await?;
+        branches.retain(Branch::may_have_rows);
+        let union = Self { branches: branches.into(), table: table.clone(), shares: Mutex::default(), peers };
+        aggregation.run(&union).await
     }
 
-    async fn ask(&self, share: &Share, ask: &Ask) -> Result<Reply> {
+    fn shares(&self, job: &Job) -> Once<'a, Vec<Share<'a>>> {
+        let mut known = self.shares.lock().expect("nothing panics under this lock");
+        if let Some((_, shares)) = known.iter().find(|(other, _)| other == job) {
+            return shares.clone();
+        }
+        let shares = deal(job.clone().into(), self.branches.clone(), self.table.clone(), self.peers);
+        let shares = shares.boxed().shared();
+        known.push((job.clone(), shares.clone()));
+        shares
+    }
+
+    async fn ask(&self, share: &Share<'a>, job: &Job, ask: &Ask) -> Result<Reply> {
         match share {
             Share::Peers(job) => self.peers.scatter(job, ask).await,
-            Share::Root(branch, numbers) => {
-                let (branch, numbers, job, ask) =
-                    (branch.clone(), numbers.clone(), self.job.clone(), ask.clone());
-                compute(self.peers, move || branch.partial(&job, &numbers)?.answer(&job, &ask)).await
+            Share::Root(partial) => {
+                let (partial, job, ask) = (partial.clone().await?, job.clone(), ask.clone());
+                compute(self.peers, move || partial.answer(&job, &ask)).await
             }
         }
     }
 }
 
+async fn deal<'a>(
+    job: Arc<Job>,
+    branches: Arc<Vec<Branch>>,
+    table: Arc<Table>,
+    peers: &'a dyn Scatter,
+) -> Result<Arc<Vec<Share<'a>>>> {
+    let mut shares = Vec::new();
+    for branch in branches.iter() {
+        let (branch, job, table) = (branch.clone(), job.clone(), table.clone());
+        match branch.source.clone() {
+            Source::Log => {
+                let jobs = compute(peers, move || branch.jobs(&job, &table)).await?;
+                shares.extend(jobs.into_iter().map(Share::Peers));
+            }
+            Source::Numbers(numbers) => {
+                let partial = compute(peers, move || branch.partial(&job, &numbers).map(Arc::new));
+                shares.push(Share::Root(partial.boxed().shared()));
+            }
+        }
+    }
+    Ok(Arc::new(shares))
+}
+
 #[async_trait]
 impl Scatter for Union<'_> {
     async fn scatter(&self, job: &Job, ask: &Ask) -> Result<Reply> {
-        if *job != self.job {
+        if !job.ranges.is_empty() || !job.filters.is_empty() {
             return Err(Error::Mismatch);
         }
-        let asked: Vec<_> = self.shares.iter().map(|share| self.ask(share, ask)).collect();
+        let shares = self.shares(job).await?;
+        let asked: Vec<_> = shares.iter().map(|share| self.ask(share, job, ask)).collect();
         let (mut replies, mut merged) = (stream::iter(asked).buffer_unordered(AT_ONCE), None);
         while let Some(reply) = replies.try_next().await? {
             merged = Some(match merged {

@@ -156,7 +156,9 @@ impl Accumulator {
             let (rows, seconds) =
                 (Rows::new(values, nulls.as_ref(), numbers), squeeze(&seconds.values, nulls.as_ref()));
             return match (self.kind, &mut self.state, types) {
-                (Kind::Frequent, _, [_, weight]) if weight.is_integer() => self.add_weighted(&rows, &seconds),
+                (Kind::Frequent | Kind::Frequencies, _, [_, weight]) if weight.is_integer() => {
+                    self.add_weighted(&rows, &seconds)
+                }
                 (Kind::Sum, State::Exact(sums), [ValueType::Double, ValueType::Double]) => {
                     add_products(sums, rows, &seconds);
                     Ok(())

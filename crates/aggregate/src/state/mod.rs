@@ -1,7 +1,8 @@
 //! One measure's state for each group.
 //!
 //! Every state merges exactly: however the rows are cut into tasks, and in whatever order those are
-//! merged, the answer is the same to the last bit. Only the candidates of `frequent` depend on the cut.
+//! merged, the answer is the same to the last bit. The candidates of `frequent` depend on the cut,
+//! but not what is made of them.
 
 mod accumulator;
 mod exact;

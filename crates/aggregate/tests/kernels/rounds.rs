@@ -180,6 +180,39 @@ fn approx_top_k_keeps_within_the_bound_that_it_states() {
 }
 
 #[test]
+fn approx_top_k_lists_the_truly_heaviest_however_the_rows_are_cut() {
+    // Skewed, flat, in bursts, and with weights of nothing.
+    for shape in 0..4 {
+        let data = data(40_000, 8, |random, row| match shape {
+            0 => (zipf(random), Some(random.random_range(1..100))),
+            1 => (random.random_range(0..9_000), Some(random.random_range(1..4))),
+            2 if row % 3 == 0 => (-row / 2_000, Some(2)),
+            2 => (row, Some(1)),
+            _ => (row, Some(i64::from(row % 9_000 == 0))),
+        });
+        let mut sketched = query(&data, &[], &[(Function::ApproxTopK(10), "k")]);
+        sketched.aggregates[0].argument = Some(data.parse("k").pair(data.parse("v")));
+        let answers = [1, 3, 40, 150].map(|tasks| {
+            let (finished, traffic) = Tasks::run(&data, &sketched, tasks, tasks as u64);
+            assert!(shape != 0 || tasks > 3 || traffic.rounds == 1, "skew needs no second round");
+            let Finished { columns, bounds, .. } = finished.unwrap();
+            (columns[0].as_string::<i32>().value(0).to_owned(), bounds)
+        });
+        assert!(answers.iter().all(|answer| *answer == answers[0]), "shape {shape}: {answers:?}");
+        let listed: Vec<serde_json::Value> = serde_json::from_str(&answers[0].0).unwrap();
+        let (mut least_listed, mut most_left_out) = (i128::MAX, 0);
+        for row in plain::answer(&data, &query(&data, &["k"], &[(Function::Sum, "v")])).unwrap() {
+            let [Value::Number(key), Value::Number(weight)] = row[..] else { panic!("{row:?}") };
+            match listed.iter().any(|item| item["value"] == key as i64) {
+                true => least_listed = least_listed.min(weight),
+                false => most_left_out = most_left_out.max(weight),
+            }
+        }
+        assert!(listed.len() == 10 && least_listed >= most_left_out, "shape {shape}");
+    }
+}
+
+#[test]
 fn winners_split_between_two_tasks_are_found() {
     for rows in (60_000..60_012).step_by(2) {
         // Ten keys have 550 in each half. No other has more than 1,000, but most have more than 550.

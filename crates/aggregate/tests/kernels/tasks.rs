@@ -1,5 +1,6 @@
 //! A table in memory, and a [`Scatter`] over it that takes every liberty the real one may.
 
+use std::collections::HashMap;
 use std::sync::{Arc, LazyLock, Mutex};
 
 use arrow::array::{ArrayRef, AsArray, UInt32Array};
@@ -176,8 +177,11 @@ pub struct Traffic {
 pub struct Tasks<'a> {
     data: &'a Data,
     most_tasks: usize,
-    state: Mutex<(StdRng, Vec<Vec<Partial>>, Traffic)>,
+    state: Mutex<(StdRng, HashMap<Vec<u8>, Cuts>, Traffic)>,
 }
+
+/// Of one job.
+type Cuts = Vec<Vec<Partial>>;
 
 impl<'a> Tasks<'a> {
     pub fn run(
@@ -186,7 +190,7 @@ impl<'a> Tasks<'a> {
         most_tasks: usize,
         seed: u64,
     ) -> (Result<Finished>, Traffic) {
-        let state = Mutex::new((StdRng::seed_from_u64(seed), Vec::new(), Traffic::default()));
+        let state = Mutex::new((StdRng::seed_from_u64(seed), HashMap::new(), Traffic::default()));
         let tasks = Self { data, most_tasks, state };
         (futures::executor::block_on(query.run(&tasks)), tasks.state.into_inner().unwrap().2)
     }
@@ -218,12 +222,14 @@ impl Scatter for Tasks<'_> {
     async fn scatter(&self, job: &Job, ask: &Ask) -> Result<Reply> {
         let (random, cuts, traffic) = &mut *self.state.lock().unwrap();
         let (job, ask) = (send(job).0, send(ask).0);
-        if cuts.len() < 2 {
+        let cuts = cuts.entry(postcard::to_stdvec(&job).unwrap()).or_default();
+        let is_new = cuts.len() < 2;
+        if is_new {
             cuts.push(self.cut(&job, &ask, random)?);
         }
         traffic.rounds += 1;
         let mut replies = Vec::new();
-        for partial in if traffic.rounds == 2 { &cuts[1] } else { cuts.choose(random).unwrap() } {
+        for partial in if is_new { &cuts[cuts.len() - 1] } else { cuts.choose(random).unwrap() } {
             let (reply, bytes) = send(&partial.answer(&job, &ask)?);
             traffic.bytes += bytes;
             replies.push(reply);

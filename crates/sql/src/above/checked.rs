@@ -19,7 +19,7 @@ use datafusion::logical_expr::{
 use layout::ColumnId;
 
 use super::guard::{BATCHES_BYTES, is_text, longest_text, oversized};
-use super::keys::{canonical, settle_keys};
+use super::keys::{Zeros, settle_keys};
 use crate::SqlError;
 use crate::gather::subquery;
 use crate::typing::text_bytes;
@@ -40,11 +40,11 @@ pub(crate) fn is_scalar_operation(expr: &Expr) -> bool {
     ) && subquery(expr).is_none()
 }
 
-pub(super) fn check_operator(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    check_expressions(plan)?.transform_data(settle_keys)
+pub(super) fn check_operator(plan: LogicalPlan, zeros: Zeros) -> Result<Transformed<LogicalPlan>> {
+    check_expressions(plan, zeros)?.transform_data(|plan| settle_keys(plan, zeros))
 }
 
-fn check_expressions(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+fn check_expressions(plan: LogicalPlan, zeros: Zeros) -> Result<Transformed<LogicalPlan>> {
     // DataFusion would keep a copy of a long string for each column that repeats it, before any guard has seen one.
     let makes_columns = matches!(plan, LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_));
     let is_opaque =
@@ -59,7 +59,7 @@ fn check_expressions(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     }
     let schema = merge_schema(&plan.inputs());
     let most_bytes = BATCHES_BYTES / texts_computed(&plan, &schema)?.max(1);
-    let names = NamePreserver::new(&plan);
+    let (names, zeros) = (NamePreserver::new(&plan), zeros.made_by(&plan)?);
     plan.map_expressions(|expr| {
         let name = names.save(&expr);
         // Some of an aggregate's arguments must stay constants, and its result is none.
@@ -67,7 +67,7 @@ fn check_expressions(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         let checked = expr.transform_down(|node| match node {
             Expr::ScalarFunction(ref call) if call.name() == "random" => Ok(Transformed::no(node)),
             Expr::Literal(..) if is_call => Ok(Transformed::no(node)),
-            _ if is_opaque(&node) => checked(node, &schema, most_bytes).map(Transformed::yes),
+            _ if is_opaque(&node) => checked(node, &schema, most_bytes, zeros).map(Transformed::yes),
             _ => Ok(Transformed::no(node)),
         })?;
         Ok(checked.update_data(|expr| name.restore(expr)))
@@ -89,7 +89,7 @@ fn texts_computed(plan: &LogicalPlan, schema: &DFSchema) -> Result<usize> {
 }
 
 /// A call of [`Checked`], whose arguments are the leaves of the expression.
-fn checked(expr: Expr, schema: &DFSchema, most_bytes: usize) -> Result<Expr> {
+fn checked(expr: Expr, schema: &DFSchema, most_bytes: usize, zeros: Zeros) -> Result<Expr> {
     let ty = expr.get_type(schema)?;
     let (mut leaves, mut fields, mut places) = (Vec::new(), Vec::new(), BTreeMap::new());
     let body = expr.transform_down(|node| {
@@ -123,7 +123,7 @@ fn checked(expr: Expr, schema: &DFSchema, most_bytes: usize) -> Result<Expr> {
         0 => Signature::nullary(Volatility::Immutable),
         count => Signature::any(count, Volatility::Immutable),
     };
-    Ok(ScalarUDF::from(Checked { expr, ty, signature, most_bytes }).call(leaves))
+    Ok(ScalarUDF::from(Checked { expr, ty, signature, most_bytes, zeros }).call(leaves))
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -134,6 +134,7 @@ struct Checked {
     signature: Signature,
     /// Its share of what a batch may take. No [guard](super::guard) sees the batch until all columns are made.
     most_bytes: usize,
+    zeros: Zeros,
 }
 
 impl ScalarUDFImpl for Checked {
@@ -160,6 +161,6 @@ impl ScalarUDFImpl for Checked {
             return Err(oversized().into());
         }
         let strict = CastOptions { safe: false, ..CastOptions::default() };
-        Ok(ColumnarValue::Array(canonical(cast_with_options(&values, &self.ty, &strict)?)?))
+        Ok(ColumnarValue::Array(self.zeros.apply(cast_with_options(&values, &self.ty, &strict)?)?))
     }
 }

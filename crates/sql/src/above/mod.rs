@@ -47,6 +47,7 @@ pub(crate) use checked::is_scalar_operation;
 pub(crate) use execute::compute;
 pub(crate) use guard::used_bytes;
 pub(crate) use joins::{flatten as flatten_inner_joins, is_inner_join};
+use keys::Zeros;
 pub(crate) use series::Series;
 use stage::Stage;
 pub(crate) use stage::{FAILED, defer, true_cause};
@@ -115,7 +116,9 @@ impl Above {
             false => unnest::unnest(plan, &names, &budget)?.into_iter().map(settle).collect::<Result<_>>()?,
         };
         shape::check(&stages)?;
-        let finish = |operator| checked::check_operator(operator)?.transform_data(arrange::hide_orders);
+        let zeros = Zeros::of(&stages);
+        let finish =
+            |operator| checked::check_operator(operator, zeros)?.transform_data(arrange::hide_orders);
         stages.into_iter().map(|stage| Ok(stage.transform_up(finish)?.data)).collect()
     }
 
@@ -127,7 +130,8 @@ impl Above {
         most_rows: usize,
         scatter: &dyn Scatter,
     ) -> Result<Vec<RecordBatch>, SqlError> {
-        let (mut leaves, mut room) = (Leaves { gathered, stages: Vec::new() }, MEMORY_BYTES);
+        let mut leaves = Leaves { gathered, stages: Vec::new(), zeros: Zeros::of(stages) };
+        let mut room = MEMORY_BYTES;
         for (number, stage) in stages.iter().enumerate() {
             let rows = if number + 1 == stages.len() { most_rows } else { INNER_ROWS };
             let rows = defer(
@@ -158,6 +162,7 @@ fn is_pipeline(plan: &LogicalPlan) -> bool {
 struct Leaves {
     gathered: Gathered,
     stages: Vec<Result<Vec<RecordBatch>, SqlError>>,
+    zeros: Zeros,
 }
 
 #[async_trait]
@@ -174,10 +179,13 @@ impl ExtensionPlanner for Leaves {
         let schema = node.schema().inner();
         let batches = if let Some(Leaf(gather)) = node.as_any().downcast_ref() {
             let finished = self.gathered[&gather.number].as_ref().map_err(SqlError::clone)?;
-            vec![batch(schema, &finished.columns, finished.rows)?]
+            let zeros = if gather.table.schema.is_lookup() { self.zeros } else { Zeros::One };
+            vec![batch(schema, &finished.columns, finished.rows, zeros)?]
         } else if let Some(stage) = node.as_any().downcast_ref::<Stage>() {
             let batches = stage.rows(&self.stages[stage.number])?.into_iter();
-            batches.map(|rows| batch(schema, rows.columns(), rows.num_rows())).collect::<Result<_>>()?
+            batches
+                .map(|rows| batch(schema, rows.columns(), rows.num_rows(), self.zeros))
+                .collect::<Result<_>>()?
         } else if node.as_any().is::<Series>() {
             return Ok(Some(series::SeriesExec::over(inputs[0].clone())));
         } else if node.as_any().is::<arrange::Hidden>() {
@@ -189,12 +197,12 @@ impl ExtensionPlanner for Leaves {
     }
 }
 
-fn batch(schema: &SchemaRef, columns: &[ArrayRef], rows: usize) -> Result<RecordBatch> {
+fn batch(schema: &SchemaRef, columns: &[ArrayRef], rows: usize, zeros: Zeros) -> Result<RecordBatch> {
     let strict = CastOptions { safe: false, ..CastOptions::default() };
     let columns = columns.iter().zip(schema.fields()).map(|(array, field)| match field.data_type() {
         // The peers have held it as a boolean.
         ty if ty.is_null() => Ok(new_null_array(ty, rows)),
-        ty => keys::canonical(cast_with_options(array, ty, &strict)?),
+        ty => zeros.apply(cast_with_options(array, ty, &strict)?),
     });
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
     Ok(RecordBatch::try_new_with_options(schema.clone(), columns.collect::<Result<_, _>>()?, &options)?)

@@ -8,10 +8,11 @@
 //!
 //! Plans are rewritten from the top. So the operator at hand is never itself correlated.
 
+use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr::{SetComparison, SetQuantifier};
@@ -23,6 +24,7 @@ use datafusion::logical_expr::{
 use super::checked::is_scalar_operation;
 use super::decorrelate::{Domain, Keyed, is_sorted, same_keys};
 use super::joins::is_inner_join;
+use super::keys::Zeros;
 use super::reach::{Reach, has_subquery, replace_subqueries};
 use super::stage::{Reading, Stage};
 use crate::SqlError;
@@ -33,7 +35,8 @@ use crate::typing::Budget;
 
 /// The plan's stages, in the order in which they must run. The last gives its rows.
 pub(super) fn unnest(plan: LogicalPlan, names: &Names, budget: &Budget) -> Result<Vec<LogicalPlan>> {
-    let mut unnester = Unnester { names, budget, stages: Vec::new() };
+    let mut unnester =
+        Unnester { names, budget, stages: Vec::new(), zeros: Zeros::of(std::slice::from_ref(&plan)) };
     unnester.store(plan)?;
     Ok(unnester.stages)
 }
@@ -42,6 +45,7 @@ struct Unnester<'a> {
     names: &'a Names,
     budget: &'a Budget,
     stages: Vec<LogicalPlan>,
+    zeros: Zeros,
 }
 
 /// A subquery's rows for all outer rows. Those for one of them have its `outer` columns as their keys.
@@ -214,7 +218,33 @@ impl Unnester<'_> {
         Ok(column)
     }
 
+    /// The outer columns become keys, as which -0 would be 0. So doubles are handed to the subquery as their text.
+    fn with_doubles_as_text(&self, plan: &LogicalPlan, outer: &mut LogicalPlan) -> Result<LogicalPlan> {
+        if self.zeros == Zeros::One {
+            return Ok(plan.clone());
+        }
+        let mut doubles = BTreeMap::new();
+        for column in outer_columns(plan) {
+            let value = Expr::Column(column.clone());
+            if value.get_type(outer.schema())? == DataType::Float64
+                && let Expr::Column(text) = self.once(cast(value, DataType::Utf8), None, outer)?
+            {
+                let field = Arc::new(Field::new(&text.name, DataType::Utf8, true));
+                doubles.insert(column, cast(Expr::OuterReferenceColumn(field, text), DataType::Float64));
+            }
+        }
+        let replace = |part| match part {
+            Expr::OuterReferenceColumn(_, column) if doubles.contains_key(&column) => {
+                Ok(Transformed::yes(doubles[&column].clone()))
+            }
+            other => Ok(Transformed::no(other)),
+        };
+        let in_operator = |node: LogicalPlan| node.map_expressions(|expr| expr.transform_up(replace));
+        Ok(plan.clone().transform_up_with_subqueries(in_operator)?.data)
+    }
+
     fn inner(&mut self, plan: &LogicalPlan, reach: Reach, outer: &mut LogicalPlan) -> Result<Inner> {
+        let plan = &self.with_doubles_as_text(plan, outer)?;
         let mut read: Vec<Expr> = outer_columns(plan).into_iter().map(Expr::Column).collect();
         let rows = if read.is_empty() {
             Keyed::new(plan.clone(), Vec::new())
