@@ -101,7 +101,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [125](125-loads-and-old-horizons.md) | `shardcount load` does not see that a row is behind an old horizon | Fixed |
 | [140](140-hangup-under-nohup.md) | Under `nohup`, a hangup stopped all of a machine's peers | Fixed |
 | [147](147-relay-from-outside-the-group.md) | A relay from outside the group can be given a step of a task that is done apart | Fixed |
-| [150](150-voters-on-both-sides-of-a-cut.md) | Seven voters that are cut off miss commits, if three of them also run on the other side | **Partly fixed** |
+| [150](150-voters-on-both-sides-of-a-cut.md) | Seven voters that are cut off miss commits, if three of them also run on the other side | Fixed |
 | [151](151-robust-with-a-dead-arbiter.md) | Status called the catalog robust while a dead peer was still an arbiter | Fixed |
 | [152](152-fragment-left-behind.md) | A fragment that arrived after its stripe had gone stayed on the disk | Fixed |
 | [155](155-catalog-grows-on-full-disks.md) | Appends that stored no row filled the catalog's part of a full disk | Fixed |
@@ -123,9 +123,19 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [202](202-snapshot-of-a-statement.md) | The reply to DDL can name a later snapshot than the first that has its effect | Fixed |
 | [203](203-unfinished-handshakes.md) | Unfinished TLS handshakes take a peer past its memory | Fixed |
 | [204](204-expired-rows-called-lost.md) | A relay that is cut off has expired rows called lost | Fixed |
-| [205](205-clocks-stopped-in-a-pause.md) | Voters whose clocks stood still during a `recover` answer from the old catalog | **Open** |
+| [205](205-clocks-stopped-in-a-pause.md) | Voters whose clocks stood still during a `recover` answer from the old catalog | Fixed |
 | [206](206-more-than-half.md) | `recover` and the voters need more peers than was promised | **Open** |
-| [207](207-large-appends-and-slow-disks.md) | Large appends that wait for a slow disk get `too_few_peers` | **Open** |
+| [207](207-large-appends-and-slow-disks.md) | Large appends that wait for a slow disk get `too_few_peers` | Fixed |
+| [230](230-system-tables-at-old-snapshots.md) | The system tables listed the newest tables at any snapshot | Fixed |
+| [231](231-load-races-a-longer-retention.md) | A load failed with later rows stored, if a retention was lengthened under it | Fixed |
+| [240](240-a-second-founding.md) | Seeds that all came back with empty disks founded a second cluster | Fixed |
+| [241](241-stale-seeds-hide-moved-peers.md) | After peers had moved, a blackout left the cluster down | Fixed |
+| [242](242-arbiters-on-large-machines.md) | Losing four large machines stopped the cluster for good | Fixed |
+| [243](243-drains-below-14.md) | Drains left a cell with under 14 peers for appends | Fixed |
+| [244](244-directory-changed-under-a-voter.md) | A voter whose directory was emptied or put back while it ran acknowledged into a deleted file | Fixed |
+| [245](245-recover-run-again.md) | A `recover` that was run again could restart from an ancient log | Fixed |
+| [246](246-replacement-in-another-cell.md) | A dead peer's replacement joined another cell | Fixed |
+| [247](247-removed-arbiters.md) | `remove` was granted while the peer was still an arbiter | Fixed |
 | [260](260-top-k-names-that-share-slots.md) | Through a rollup, `approx_top_k` drops the heaviest values | Fixed |
 | [261](261-empty-values-in-ipfix.md) | An empty value in IPFIX loses the rest of its set, uncounted | Fixed |
 | [262](262-offsets-of-drivers.md) | A driver's local time is shifted by its machine's offset | Fixed |
@@ -134,3 +144,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [271](271-top-k-depends-on-the-cut.md) | `approx_top_k` at one snapshot changes once a rollup is built | Fixed |
 | [272](272-negative-zero-in-a-look-up-table.md) | A look-up table gives back -0 as 0 | Fixed |
 | [273](273-unmatched-rows-grouped-for-each-page.md) | A look-up table's unmatched rows are grouped afresh for every page | Fixed |
+| [264](264-commit-delivered-after-a-drop.md) | An append that was seen is refused, or stored again, if its table is dropped meanwhile | Fixed |
+| [265](265-append-outlives-its-table.md) | A paused peer stores an old append in the next table of that name | Fixed |
+| [266](266-browser-resends-a-drop.md) | The browser sends the console's `DROP TABLE` a second time | Fixed |
+| [267](267-resume-after-a-short-append.md) | `--resume` refuses rows that were added after a short last append | **Open** |

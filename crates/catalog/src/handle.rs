@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::command::Proposal;
+use crate::latest::Among;
 use crate::node::Node;
 use crate::panel::Process;
 use crate::propose::Outbox;
@@ -72,13 +73,14 @@ impl Catalog {
         });
         roster.into_iter().for_each(|roster| node.hear(Arc::new(roster)));
         node.start_seat(orders).await?;
-        // After the roster on disk, whose addresses may be older.
-        node.config.seeds.iter().for_each(|(seed, address)| node.net.learn(*seed, address));
+        // Either these or the addresses in the roster on disk may be out of date, so both are tried.
+        node.config.seeds.iter().for_each(|(seed, address)| node.net.suggest(*seed, address.clone()));
         node.start_feed();
         node.start_outbox(proposals);
         node.start_joining();
         node.serve(Node::exchange);
         node.serve(Node::read_for);
+        node.serve(Node::read_instead);
         node.spawn(node.clone().keep_roster());
         node.spawn(node.clone().keep_tokens());
         Ok(Catalog(node))
@@ -92,17 +94,32 @@ impl Catalog {
         }
     }
 
+    /// Resolves once this peer knows that the cluster has been founded.
+    pub async fn founded(&self) {
+        self.0.known_roster().await;
+    }
+
     /// Ends its tasks, as the death of the process would.
     pub fn shutdown(&self) {
         self.0.stop.cancel();
     }
 
-    /// At least every snapshot that anyone was given before the call. It needs a majority of the voters, but
-    /// no leader.
+    /// At least every snapshot that anyone was given before the call. It needs 9 of the 13 voters and
+    /// a quorum of the arbiters, but no leader.
     pub async fn latest(&self) -> Result<Snapshot, CatalogError> {
+        self.read(Among::Quorum).await
+    }
+
+    /// Like [`Catalog::latest`], but it needs only 7, and may be behind if voters run twice. It will do to follow stripes and
+    /// to tell what is unreadable. No rows may be given out at it, and nothing deleted by it.
+    pub async fn probably_latest(&self) -> Result<Snapshot, CatalogError> {
+        self.read(Among::Majority).await
+    }
+
+    async fn read(&self, among: Among) -> Result<Snapshot, CatalogError> {
         let read = async {
             self.0.caught_up().await;
-            self.0.latest().await
+            self.0.latest(among).await
         };
         let latest = self.0.within(READ_LIMIT, read).await?;
         self.0.feed.check_against(latest)?;
@@ -168,6 +185,7 @@ impl Catalog {
         self.0.feed.check_unforked()?;
         let (id, born) = match &command {
             Command::Commit(commit) => (commit.append.0, commit.born),
+            Command::Redeem { ticket, .. } => (ticket.id, ticket.after),
             _ => (self.0.host.random(), self.view_at(Snapshot(1), None).await?.snapshot),
         };
         let reply = self.0.outbox.send(Proposal::new(id, born, command))?;
@@ -183,13 +201,13 @@ impl Catalog {
         !self.view().common.are_needlessly_crowded(&self.voters()) && self.0.all_voters_ready().await
     }
 
-    /// Whether the voters would get a lease after 4 more losses and a blackout. A dead peer counts against that until it has
+    /// Whether the voters would be confirmed after 4 more losses and a blackout. A dead peer counts against that until it has
     /// been marked down and taken off the panel. It asks until a voter answers.
     pub async fn has_arbiters_to_spare(&self) -> bool {
         self.0.has_arbiters_to_spare().await
     }
 
-    /// Whether enough voters answer for a commit. Reads need fewer.
+    /// Whether enough voters answer for a commit. An answer to a query needs as many.
     pub async fn writable(&self) -> bool {
         self.0.has_quorum().await
     }
@@ -229,7 +247,7 @@ impl Catalog {
         self.0.roster().is_some_and(|roster| roster.members.contains_key(&peer))
     }
 
-    /// Whether the voters' lease still rests on a peer that was drained by that snapshot. As a rule that ends within a second.
+    /// Whether a peer that was drained by that snapshot is still an arbiter. As a rule that ends within a second.
     pub async fn is_leaving_the_panel(&self, peer: PeerId, drained: Snapshot) -> Result<bool, CatalogError> {
         self.0.within(PROPOSAL_LIMIT, self.0.is_leaving_the_panel(peer, drained)).await
     }

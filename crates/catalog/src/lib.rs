@@ -37,7 +37,7 @@ mod view;
 mod voter;
 
 pub use access::{Access, AccessChange, Author, Fingerprint, Invitation, ROOT_TOKEN, Role, Verifier};
-pub use command::{Command, Commit, Outcome, Purpose, Refusal, Target};
+pub use command::{Command, Commit, Outcome, Purpose, Refusal, Target, Ticket};
 pub use feeders::seniority;
 pub use handle::{Catalog, CatalogError};
 pub use lookups::MAX_LOOKUP_BYTES;
@@ -46,7 +46,7 @@ pub use placement::Loads;
 pub use records::{CellId, Condition, Group, Members, PeerInfo, Stripe, seats};
 pub use retention::Retention;
 pub use rollups::{Build, BuildId, Rechain, Rollup, RollupId, SheetSize};
-pub use settings::{Config, Settings};
+pub use settings::{Config, Founding, Settings};
 pub use view::View;
 pub use voter::{OverruleError, Overruled};
 

@@ -24,15 +24,13 @@ impl Peer {
         let info = view.peer(peer).ok_or_else(unknown)?;
         let mut since = view.snapshot();
         if info.draining != draining {
-            let others = view.peers_of(info.cell).filter(|other| other.id != peer && !other.draining);
-            if draining && others.count() < layout::WIDTH {
+            let outcome;
+            (since, outcome) = self.0.catalog.propose(Command::SetDraining { peer, draining }).await?;
+            if outcome == Outcome::Refused(Refusal::TooFewPeers) {
                 return Err(Error::BadRequest(format!(
                     "{peer}'s cell would have under 14 peers; add one first"
                 )));
-            }
-            let outcome;
-            (since, outcome) = self.0.catalog.propose(Command::SetDraining { peer, draining }).await?;
-            if let Outcome::Refused(_) = outcome {
+            } else if let Outcome::Refused(_) = outcome {
                 return Err(Error::BadRequest(format!(
                     "{peer} has been revoked or removed, and takes no fragments again"
                 )));
@@ -56,13 +54,16 @@ impl Peer {
     /// Forgets a peer that has been drained.
     pub async fn remove(&self, permit: Permit, peer: PeerId) -> Result<(), Error> {
         self.administer(permit).await?;
-        match self.0.catalog.propose(Command::Remove { peer }).await?.1 {
+        let (removed, outcome) = self.0.catalog.propose(Command::Remove { peer }).await?;
+        match outcome {
             Outcome::Refused(Refusal::StillVotes) => {
                 Err(Error::BadRequest(format!("{peer} still has a vote in the catalog; drain it first")))
             }
             Outcome::Refused(_) => {
                 Err(Error::BadRequest(format!("{peer} still holds fragments; drain it first")))
             }
+            // It may be switched off as soon as this is answered.
+            _ if self.0.catalog.is_leaving_the_panel(peer, removed).await? => Err(Error::NoQuorum),
             _ => Ok(()),
         }
     }

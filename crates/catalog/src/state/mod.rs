@@ -112,6 +112,7 @@ impl State {
                 | Command::DropView { .. }
                 | Command::ForgetProducers { .. }
                 | Command::Access(_)
+                | Command::Redeem { .. }
         );
         // A producer's own record tells a second delivery, until a later sequence replaces it or its table is dropped.
         let sequenced = matches!(&command, Command::Commit(commit) if commit.producer.is_some());
@@ -164,11 +165,10 @@ impl State {
                 self.join(peer, Applicant { address, domain, cell })
             }
             Command::Access(change) => self.change_access(change),
+            Command::Redeem { lot, .. } => Ok(Outcome::Redeemed(lot)),
             Command::Admit(peers) => self.admit(peers),
             Command::SetUp { peer, up } => self.update_peer(peer, |peer| peer.up = up),
-            Command::SetDraining { peer, draining } => {
-                self.update_peer(peer, |peer| peer.draining = draining)
-            }
+            Command::SetDraining { peer, draining } => self.set_draining(peer, draining),
             Command::SetFull { peer, full } => self.update_peer(peer, |peer| peer.set(Condition::Full, full)),
             Command::SetSlow { peer, slow } => self.update_peer(peer, |peer| peer.set(Condition::Slow, slow)),
             Command::SetPanels(panels) => self.set_panels(panels),
@@ -224,7 +224,7 @@ impl State {
     }
 
     fn define_since(&mut self, id: TableId, since: Snapshot) {
-        self.change_common(CommonChange::Dates(id, Dates { since, added: Vec::new() }));
+        self.change_common(CommonChange::Dates(id, Dates { since, made: self.snapshot, added: Vec::new() }));
     }
 
     fn drop_table(&mut self, table: TableId, cascade: bool) -> Decision {
@@ -232,7 +232,7 @@ impl State {
         self.drop_dependents(table, cascade)?;
         self.freed_names.note(name, self.snapshot);
         self.drop_rollups(|rollup| rollup.table == table)?;
-        self.change_common(CommonChange::TableDropped(table));
+        self.change_common(CommonChange::TableDropped(table, self.snapshot));
         self.producers.drop_table(table);
         self.arrivals.remove(&table);
         self.filling = self.filling.clone().into_iter().filter(|((_, of, _), _)| *of != table).collect();

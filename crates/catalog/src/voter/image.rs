@@ -22,7 +22,7 @@ use crate::node::Node;
 use crate::roster::Roster;
 use crate::state::State;
 
-const FILE: &str = "checkpoint";
+pub(super) const FILE: &str = "checkpoint";
 const CHUNK_BYTES: usize = 4 << 20;
 const CHUNK_LIMIT: Duration = Duration::from_secs(10);
 const MOST_PARCELS: usize = 16;
@@ -83,6 +83,7 @@ impl Checkpoint {
                 .nodes()
                 .map(|(&id, node)| (PeerId(id), node.addr.clone()))
                 .collect(),
+            former: BTreeMap::new(),
         })
     }
 
@@ -196,7 +197,10 @@ impl Node {
         };
         let disk = self.host.disk().clone();
         let image = self.host.blocking(move || Image::load(&*disk)).await;
-        *self.seat.stored.lock() = image.as_ref().ok().and_then(|image| image.as_ref().map(Image::ledger));
+        let found = image.as_ref().ok().and_then(|image| image.as_ref().map(Image::ledger));
+        let mut stored = self.seat.stored.lock();
+        // The mark is on no disk.
+        *stored = found.map(|found| Ledger { mark: stored.as_ref().and_then(|it| it.mark), ..found });
         image
     }
 

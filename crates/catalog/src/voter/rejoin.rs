@@ -21,7 +21,6 @@ use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::arbiter::ASK_LIMIT;
 use super::fence::{MARGIN, abstention};
 use super::image::Image;
 use super::survey::{Doubt, Heard, holders, surely_best};
@@ -63,7 +62,7 @@ impl Waiting {
     }
 }
 
-/// Asks the leader to commit an empty entry, which it does only under a lease.
+/// Asks the leader to commit an empty entry, which it does only if the arbiters confirm its catalog.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Barrier;
 
@@ -86,7 +85,7 @@ pub(super) enum RejoinError {
     #[error("no leader can commit; waiting a little for the voters {0:?}")]
     Waiting(BTreeSet<PeerId>),
     #[error(
-        "no leader can commit, and the voters {0:?} may still answer queries where they were; if they are off for good, run `shardcount recover`"
+        "no leader can commit, and the voters {0:?} may still run where they were; if they are off for good, run `shardcount recover`"
     )]
     MayRunElsewhere(BTreeSet<PeerId>),
     #[error("the log could not be copied from {0:?}")]
@@ -96,7 +95,7 @@ pub(super) enum RejoinError {
 impl Node {
     pub(super) async fn answer_barrier(self: Arc<Self>, _: PeerId, _: Barrier) -> Option<LogId> {
         let voter = self.voter()?;
-        self.within(ASK_LIMIT, voter.lease.held()).await.ok()?;
+        voter.may_decide(&self).await.then_some(())?;
         Some(voter.write(&self, &[]).await?.0)
     }
 
@@ -159,7 +158,7 @@ impl Node {
     ) -> Result<Permit, RejoinError> {
         let (_, ledger, vote) = surely_best(&heard)?;
         let silent = ledger.silent(&heard);
-        // A read needs only a majority. If these are one, and merely cut off, they would never hear of what is committed here.
+        // Status needs only a majority. If these are one, and merely cut off, they would never hear of what is committed here.
         let elsewhere = &silent | &self.started_afresh_elsewhere(&heard);
         if ledger.voters.iter().any(|voters| voters.intersection(&elsewhere).count() > voters.len() / 2) {
             return Err(RejoinError::MayRunElsewhere(elsewhere));
