@@ -41,6 +41,6 @@ A count-min sketch (5 by 2,048) is linear but cannot list its keys.
 | **each task names its 256 heaviest** | with their weights, and the weight of the next, which bounds all that go unnamed. Only where that leaves a doubt are the rows scanned again |
 
 A name is written as counters too, at two slots given by its hash, so that a rollup adds them with the rest and a division
-gets them back. If one cannot be read, the rows are scanned ([bug 260](bugs/260-top-k-names-that-share-slots.md)). A name of over 223 bytes cannot be rolled up. Over raw rows it took 5 to 12 ns and 0.06 bytes a row, which
+gets them back. If one cannot be read, the rows are scanned ([bug 260](bugs/260-top-k-names-that-share-slots.md)). A name of over 239 bytes cannot be rolled up. Over raw rows it took 5 to 12 ns and 0.06 bytes a row, which
 is *more* than the exact top-k: it is worth using only with a rollup. With a daily one, 28 peers answered for 28.5 million
 rows wholly by the coded route, moving 2.7 MB and not 95. The three heaviest networks' weights were within 0.14%.

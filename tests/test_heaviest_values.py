@@ -27,11 +27,12 @@ def test_the_bound_holds_among_many_values_of_one_weight(cluster, k):
     assert sum(any(abs(item["weight"] - each) > bound["error"] for item in listed) for listed in lists) <= 2
 
 
+# A task sees more values than it names, but there are few enough for a rollup to be worth reading.
 SHAPES = {
-    "flat": lambda rng, hour: rng.randrange(20_000),
-    "skewed": lambda rng, hour: int(2 ** rng.uniform(0, 16)),
+    "flat": lambda rng, hour: rng.randrange(900),
+    "skewed": lambda rng, hour: int(2 ** rng.uniform(0, 10)),
     # Each hour has a heavy value that no other hour has.
-    "bursts": lambda rng, hour: -hour if rng.random() < 0.05 * hour else rng.randrange(1, 20_000),
+    "bursts": lambda rng, hour: -hour if rng.random() < 0.05 * hour else rng.randrange(1, 900),
 }
 
 
@@ -41,7 +42,7 @@ def test_a_rollup_changes_nothing_and_answers_alone_unless_the_weights_are_close
     sql = "SELECT approx_top_k(h, 5, w) FROM t"
     cluster.ask("CREATE TABLE t (ts TIMESTAMP, h INT, w INT, a INT, b INT)")
     for _ in range(3):
-        rows = [(hour, SHAPES[shape](rng, hour), rng.randrange(1, 9)) for hour in range(1, 7) for _ in range(8_000)]
+        rows = [(hour, SHAPES[shape](rng, hour), rng.randrange(1, 9)) for hour in range(1, 7) for _ in range(12_000)]
         cluster.deliver("t", "ts,h,w\n" + "".join("2027-01-01 0%d:10:00,%d,%d\n" % row for row in rows))
         for _, value, weight in rows:
             weights[value] += weight

@@ -48,7 +48,7 @@ EQUAL = {
     "SELECT x FROM twins UNION SELECT east FROM places ORDER BY 1": [[-1.5], [0.0]],
     "SELECT x FROM twins EXCEPT SELECT east FROM places WHERE id = 1": [],
     "SELECT count(*) FROM (SELECT x FROM twins INTERSECT ALL SELECT east FROM places) AS common": [[3]],
-    "SELECT id FROM places AS p WHERE EXISTS (SELECT FROM places WHERE north = p.north AND id <> 1) ORDER BY 1": [[1], [2], [4]],
+    "SELECT id FROM places AS p WHERE EXISTS (SELECT 1 FROM places WHERE north = p.north AND id <> 1) ORDER BY 1": [[1], [2], [4]],
     "SELECT (SELECT count(*) FROM extremes WHERE x = e.x) FROM extremes AS e": [[1]] * 5,
 }
 

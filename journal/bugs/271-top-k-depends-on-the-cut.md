@@ -10,7 +10,7 @@
 Tasks now send the exact weights of the values that they name, and rollups keep them. Those give each value a least and a most that it can weigh. If the last of the list at its least beats every other value at its most, the list is proved.
 Otherwise the root counts that group's distinct values in a second job, a page at a time (`aggregate/src/finish/heaviest.rs`). Exact weights would have been simpler, but a rollup would then fail to answer for any value that is heavy in only some hours.
 
-**Cost.** Where the weights near the end of the list are close, and a task sees over 256 values, the rows are scanned, even with a rollup, and the query costs what `mode` does. Names are two counters longer in a rollup, which takes them up to 223 bytes, and no longer 239.
+**Cost.** Where the weights near the end of the list are close, and a task sees over 256 values, the rows are scanned, even with a rollup, and the query costs what `mode` does. The weights are part of the wire format and of a rollup's stored form, where they widen two counters of each name.
 
 **Left.** A column's bound is the loosest of the groups that the root looked at. Under `ORDER BY` another aggregate with a `LIMIT`, which groups those are may still depend on the cut. The rows do not.
 

@@ -208,13 +208,13 @@ impl Frequent {
     }
 }
 
-/// A name is written at a slot given by its hash, as limbs: its weight, its excess, 1, its length, then its bytes. Summed,
-/// the length and the bytes are multiplied by the third. Two names in one slot spoil each other, so each has two.
+/// A name is written at a slot given by its hash, as limbs: 1, its length, then its bytes. Summed,
+/// each limb is multiplied by the first. Two names in one slot spoil each other, so each has two.
 const SLOT_BITS: u32 = 26;
 const LIMB_BITS: u32 = 5;
 const LIMBS: usize = 1 << LIMB_BITS;
-/// The limb that counts how often the name was written.
-const TIMES: usize = 2;
+/// Above so many bits, the first two limbs hold the name's weight and its excess. More limbs would be more keys of a rollup.
+const LOW_BITS: u32 = 48;
 const SLACK: i32 = DEPTH as i32 * WIDTH as i32;
 
 type Limbs = [i128; LIMBS];
@@ -229,9 +229,11 @@ fn slots(name: &[u8]) -> [i32; 2] {
 
 /// The name in a slot, if it is alone there.
 fn read_name(slot: i32, limbs: &Limbs) -> Option<Vec<u8>> {
-    let times = Some(limbs[TIMES]).filter(|&times| times > 0)?;
+    let mut limbs = *limbs;
+    limbs[..2].iter_mut().for_each(|limb| *limb &= (1 << LOW_BITS) - 1);
+    let times = Some(limbs[0]).filter(|&times| times > 0)?;
     let once = |&limb: &i128| u64::try_from(limb / times).ok().filter(|_| limb % times == 0);
-    let limbs: Vec<u64> = limbs[TIMES..].iter().map(once).collect::<Option<_>>()?;
+    let limbs: Vec<u64> = limbs.iter().map(once).collect::<Option<_>>()?;
     let name: Vec<u8> =
         limbs[2..].iter().flat_map(|limb| limb.to_le_bytes()).take(limbs[1] as usize).collect();
     slots(&name).contains(&slot).then_some(name)
@@ -249,7 +251,7 @@ fn read_names(mut written: BTreeMap<(u32, i32), Limbs>) -> Result<Vec<Named>> {
             left.iter_mut().zip(limbs).for_each(|(left, limb)| *left -= limb);
             untried.push((group, slot));
         }
-        names.push((group, name, [limbs[0], limbs[1]]));
+        names.push((group, name, [limbs[0] >> LOW_BITS, limbs[1] >> LOW_BITS]));
     }
     if written.values().flatten().all(|&limb| limb == 0) { Ok(names) } else { Err(Error::Mismatch) }
 }
@@ -267,12 +269,13 @@ impl Frequent {
                 .heap
                 .get(word)
                 .map_or_else(|| [&[0], &word.to_le_bytes()[..]].concat(), |bytes| [&[1], bytes].concat());
-            if name.len() > 8 * (LIMBS - TIMES - 2) {
+            if name.len() > 8 * (LIMBS - 2) {
                 return Err(Error::TooLarge);
             }
             let limb = |bytes: &[u8]| bytes.iter().rev().fold(0, |limb, &byte| limb << 8 | i128::from(byte));
-            let head = [self.candidates.counts[entry], self.excesses[entry], 1, name.len() as u64];
-            for (place, limb) in (0..).zip(head.map(i128::from).into_iter().chain(name.chunks(8).map(limb))) {
+            let head = [(self.candidates.counts[entry], 1), (self.excesses[entry], name.len() as i128)];
+            let head = head.map(|(high, low)| i128::from(high) << LOW_BITS | low);
+            for (place, limb) in (0..).zip(head.into_iter().chain(name.chunks(8).map(limb))) {
                 slots(&name)
                     .into_iter()
                     .dedup()
@@ -320,7 +323,7 @@ mod tests {
             let limbs: &mut Limbs = written.entry((0, slot)).or_default();
             limbs
                 .iter_mut()
-                .zip([5, 3, 1, 8, u64::from_le_bytes(name)])
+                .zip([1, 8, u64::from_le_bytes(name)])
                 .for_each(|(sum, limb)| *sum += i128::from(limb));
         }
         written
@@ -330,7 +333,7 @@ mod tests {
     fn names_that_share_slots_are_all_read() {
         let names = (0..50_000u64).map(u64::to_be_bytes).collect_vec();
         let written = written(names.clone());
-        assert!(written.values().filter(|limbs| limbs[TIMES] > 1).count() > 20);
+        assert!(written.values().filter(|limbs| limbs[0] > 1).count() > 20);
         assert!(read_names(written).unwrap().into_iter().map(|(_, name, _)| name).sorted().eq(names));
     }
 
@@ -338,7 +341,7 @@ mod tests {
     fn a_name_that_cannot_be_read_fails_the_reading() {
         let mut written = written([*b"sw01oslo", *b"sw02oslo"]);
         for slot in slots(b"sw01oslo") {
-            written.get_mut(&(0, slot)).unwrap()[TIMES + 2] += 1;
+            written.get_mut(&(0, slot)).unwrap()[2] += 1;
         }
         assert_eq!(read_names(written), Err(Error::Mismatch));
     }
