@@ -140,12 +140,14 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [261](261-empty-values-in-ipfix.md) | An empty value in IPFIX loses the rest of its set, uncounted | Fixed |
 | [262](262-offsets-of-drivers.md) | A driver's local time is shifted by its machine's offset | Fixed |
 | [263](263-files-from-dataframes.md) | Sound files from Polars and pandas cannot be loaded | Fixed |
+| [264](264-commit-delivered-after-a-drop.md) | An append that was seen is refused, or stored again, if its table is dropped meanwhile | Fixed |
+| [265](265-append-outlives-its-table.md) | A paused peer stores an old append in the next table of that name | **Partly fixed** |
+| [266](266-browser-resends-a-drop.md) | The browser sends the console's `DROP TABLE` a second time | Fixed |
+| [267](267-resume-after-a-short-append.md) | `--resume` refuses rows that were added after a short last append | **Open** |
+| [268](268-another-version-taken-for-damage.md) | A catalog of another version was taken for damage, and a new cluster founded over it | Fixed |
+| [269](269-totals-and-rates-of-flows.md) | Running totals of flows were summed, and rates given to the wrong flows | **Partly fixed** |
 | [270](270-top-k-outside-its-bound.md) | `approx_top_k` breaks its bound among many values of like weight | Fixed |
 | [271](271-top-k-depends-on-the-cut.md) | `approx_top_k` at one snapshot changes once a rollup is built | Fixed |
 | [272](272-negative-zero-in-a-look-up-table.md) | A look-up table gives back -0 as 0 | Fixed |
 | [273](273-unmatched-rows-grouped-for-each-page.md) | A look-up table's unmatched rows are grouped afresh for every page | Fixed |
-| [264](264-commit-delivered-after-a-drop.md) | An append that was seen is refused, or stored again, if its table is dropped meanwhile | Fixed |
-| [265](265-append-outlives-its-table.md) | A paused peer stores an old append in the next table of that name | Fixed |
-| [266](266-browser-resends-a-drop.md) | The browser sends the console's `DROP TABLE` a second time | Fixed |
-| [267](267-resume-after-a-short-append.md) | `--resume` refuses rows that were added after a short last append | **Open** |
-| [268](268-another-version-taken-for-damage.md) | A catalog of another version was taken for damage, and a new cluster founded over it | Fixed |
+| [305](305-set-local-outside-a-transaction.md) | `SET LOCAL` and `SET TRANSACTION SNAPSHOT` did nothing outside a transaction, without a word | Fixed |
