@@ -5,9 +5,9 @@ mod netflow;
 mod sets;
 mod sflow;
 mod syslog;
-mod totals;
 #[cfg(test)]
 mod tests;
+mod totals;
 
 use std::net::SocketAddr;
 

@@ -155,9 +155,13 @@ impl Exporter {
         let mut totals = [Field::OctetTotalCount, Field::PacketTotalCount].map(|name| fields.number(&[name]));
         let deltas = [Field::OctetDeltaCount, Field::PacketDeltaCount].map(|name| fields.number(&[name]));
         // Without its start, nothing tells a flow from an earlier one between the same ports.
-        if totals.iter().zip(deltas).any(|(total, delta)| total.is_some() && delta.is_none()) && start.is_some() {
-            let is_last = fields.number(&[Field::FlowEndReason]).is_some_and(|reason: u8| reason != ACTIVE_TIMEOUT);
-            let flow = (setting.source, START.map(|name| fields.bytes(name)), KEY.map(|name| fields.bytes(name)));
+        if totals.iter().zip(deltas).any(|(total, delta)| total.is_some() && delta.is_none())
+            && start.is_some()
+        {
+            let is_last =
+                fields.number(&[Field::FlowEndReason]).is_some_and(|reason: u8| reason != ACTIVE_TIMEOUT);
+            let flow =
+                (setting.source, START.map(|name| fields.bytes(name)), KEY.map(|name| fields.bytes(name)));
             totals = setting.totals.increase(flow, Report { totals, end }, is_last);
         }
         let count = |at: usize| deltas[at].or(totals[at]).map(|count| rate.scale(count)).transpose();
@@ -184,9 +188,19 @@ impl Exporter {
 
 /// With its start, these tell a flow from its exporter's others.
 const KEY: [Field; 13] = [
-    Field::FlowId, Field::FlowDirection, Field::IngressInterface, Field::EgressInterface, Field::VlanId, Field::IpClassOfService,
-    Field::ProtocolIdentifier, Field::SourceIpv4address, Field::SourceIpv6address, Field::SourceTransportPort,
-    Field::DestinationIpv4address, Field::DestinationIpv6address, Field::DestinationTransportPort,
+    Field::FlowId,
+    Field::FlowDirection,
+    Field::IngressInterface,
+    Field::EgressInterface,
+    Field::VlanId,
+    Field::IpClassOfService,
+    Field::ProtocolIdentifier,
+    Field::SourceIpv4address,
+    Field::SourceIpv6address,
+    Field::SourceTransportPort,
+    Field::DestinationIpv4address,
+    Field::DestinationIpv6address,
+    Field::DestinationTransportPort,
 ];
 
 /// The five ways to give a moment.

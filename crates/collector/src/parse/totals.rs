@@ -28,7 +28,8 @@ impl Totals {
     pub fn increase(&mut self, flow: impl Hash, report: Report, is_last: bool) -> [Option<u64>; 2] {
         let flow = self.hasher.hash_one(flow);
         let goes_on = |last: &Report| {
-            let is_later = report.end.zip(last.end).is_none_or(|(end, last)| end - last >= LEAST_MICROS_BETWEEN);
+            let is_later =
+                report.end.zip(last.end).is_none_or(|(end, last)| end - last >= LEAST_MICROS_BETWEEN);
             let is_same = report.end == last.end && report.totals == last.totals && is_last;
             is_same || is_later && report.totals.iter().zip(&last.totals).all(|(now, then)| now >= then)
         };

@@ -76,7 +76,8 @@ pub async fn append(
     let (bytes, share) = front.intake.rows(permit, body, growth).await?;
     connection.enter(Stage::Working);
     let waiting = Arc::new(());
-    let sender = Sender { table_id, newest_meant, waiting: Arc::downgrade(&waiting), sent_at: Instant::now() };
+    let sender =
+        Sender { table_id, newest_meant, waiting: Arc::downgrade(&waiting), sent_at: Instant::now() };
     let expected = FREE_BYTES + growth * bytes.len();
     let turn = if growth == 1 { None } else { Some(front.intake.turn_to_unpack(permit).await?) };
     let (format, bytes) = content.unpack(&front, bytes).await?;

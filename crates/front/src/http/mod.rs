@@ -63,7 +63,8 @@ impl Front {
 /// Never returns.
 pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
     let memory = host.memory().clone();
-    let front = Arc::new(Front { peer, intake: Intake::new(memory.clone()), host, pauses: Default::default() });
+    let front =
+        Arc::new(Front { peer, intake: Intake::new(memory.clone()), host, pauses: Default::default() });
     let ticking = front.clone();
     tokio::spawn(async move {
         loop {
