@@ -35,7 +35,7 @@ use tokio::sync::Semaphore;
 
 pub use access::{Permit, fingerprint};
 pub use append::{Ack, Admission};
-pub use catalog::{CellId, Fingerprint, Founding, Role};
+pub use catalog::{CellId, Fingerprint, Founding, Role, Ticket};
 pub use config::{Config, Settings};
 pub use error::Error;
 pub use membership::Seats;
@@ -168,5 +168,10 @@ impl Peer {
 
     async fn fresh_view(&self) -> Result<Arc<View>, Error> {
         Ok(self.0.catalog.view_at(self.0.catalog.latest().await?, None).await?)
+    }
+
+    /// See [`Catalog::probably_latest`].
+    async fn probably_fresh_view(&self) -> Result<Arc<View>, Error> {
+        Ok(self.0.catalog.view_at(self.0.catalog.probably_latest().await?, None).await?)
     }
 }

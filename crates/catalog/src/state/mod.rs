@@ -112,15 +112,17 @@ impl State {
                 | Command::DropView { .. }
                 | Command::ForgetProducers { .. }
                 | Command::Access(_)
+                | Command::Redeem { .. }
         );
-        // A producer's own record tells a second delivery, until a later sequence replaces it.
+        // A producer's own record tells a second delivery, until a later sequence replaces it or its table is dropped.
         let sequenced = matches!(&command, Command::Commit(commit) if commit.producer.is_some());
         if remembered && let Some(receipt) = self.recent.recall(id, born) {
             return receipt;
         }
         if sequenced
             && let Command::Commit(commit) = &command
-            && self.producers.may_have_forgotten(commit.table, born)
+            && (self.producers.may_have_forgotten(commit.table, born)
+                || again && !self.common.tables.contains_key(&commit.table))
         {
             return (self.snapshot, None);
         }
@@ -163,6 +165,7 @@ impl State {
                 self.join(peer, Applicant { address, domain, cell })
             }
             Command::Access(change) => self.change_access(change),
+            Command::Redeem { lot, .. } => Ok(Outcome::Redeemed(lot)),
             Command::Admit(peers) => self.admit(peers),
             Command::SetUp { peer, up } => self.update_peer(peer, |peer| peer.up = up),
             Command::SetDraining { peer, draining } => self.set_draining(peer, draining),
@@ -221,7 +224,7 @@ impl State {
     }
 
     fn define_since(&mut self, id: TableId, since: Snapshot) {
-        self.change_common(CommonChange::Dates(id, Dates { since, added: Vec::new() }));
+        self.change_common(CommonChange::Dates(id, Dates { since, made: self.snapshot, added: Vec::new() }));
     }
 
     fn drop_table(&mut self, table: TableId, cascade: bool) -> Decision {
@@ -229,7 +232,7 @@ impl State {
         self.drop_dependents(table, cascade)?;
         self.freed_names.note(name, self.snapshot);
         self.drop_rollups(|rollup| rollup.table == table)?;
-        self.change_common(CommonChange::TableDropped(table));
+        self.change_common(CommonChange::TableDropped(table, self.snapshot));
         self.producers.drop_table(table);
         self.arrivals.remove(&table);
         self.filling = self.filling.clone().into_iter().filter(|((_, of, _), _)| *of != table).collect();

@@ -75,6 +75,7 @@ fn status(error: &Error) -> StatusCode {
         Error::Forbidden | Error::ForeignProducer => StatusCode::FORBIDDEN,
         Error::UnknownTable(_)
         | Error::MadeLater { .. }
+        | Error::ListForgotten { .. }
         | Error::UnknownSnapshot { .. }
         | Error::LostSnapshot(_) => StatusCode::NOT_FOUND,
         Error::StaleSequence { .. } | Error::TooManyProducers | Error::Killed => StatusCode::CONFLICT,
@@ -86,7 +87,7 @@ fn status(error: &Error) -> StatusCode {
         | Error::RangeUnavailable(_)
         | Error::Expired(_)
         | Error::NoQuorum => StatusCode::SERVICE_UNAVAILABLE,
-        Error::Timeout => StatusCode::GATEWAY_TIMEOUT,
+        Error::Timeout | Error::SentBefore => StatusCode::GATEWAY_TIMEOUT,
     }
 }
 
