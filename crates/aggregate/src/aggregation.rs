@@ -131,7 +131,7 @@ pub struct Fraction {
     is_rounded: bool,
 }
 
-/// Only the first `limit` groups in this order are needed. The answer may hold more, unsorted.
+/// Only the first `limit` groups in this order are needed. Of those that tie, the least keys come first.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Top {
     pub order: Vec<Sort>,

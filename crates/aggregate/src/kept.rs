@@ -1,13 +1,18 @@
 //! The finished groups that the root keeps, of all those that pass through it.
 //!
 //! A group is complete in its page, so one that fails the `HAVING`, or is behind `limit` others, can be dropped at once.
+//!
+//! Groups come in an order that depends on which peers answered first. So their keys decide among those that tie, and
+//! they leave sorted. All that is computed from them is then the same at each asking of a snapshot.
 
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
-use arrow::compute::{FilterBuilder, SortOptions, concat, take_arrays};
-use arrow::row::{RowConverter, SortField};
+use arrow::compute::{
+    FilterBuilder, LexicographicalComparator, SortColumn, SortOptions, concat, lexsort_to_indices, take,
+    take_arrays,
+};
 
 use crate::expr::comparable;
-use crate::{Error, Result, Top, Wanted};
+use crate::{Error, Result, Sort, Top, Wanted};
 
 /// Formulas may make long strings, so they are computed for only so many groups before the worst are dropped.
 const AT_ONCE: usize = 2048;
@@ -18,13 +23,15 @@ type Rows = (usize, Vec<ArrayRef>);
 #[derive(Default)]
 pub(crate) struct Kept {
     wanted: Wanted,
+    /// How many of the columns are keys.
+    keys: usize,
     /// With the formulas' columns last.
     parts: Vec<Rows>,
 }
 
 impl Kept {
-    pub fn new(wanted: Wanted) -> Self {
-        Self { wanted, parts: Vec::new() }
+    pub fn new(wanted: Wanted, keys: usize) -> Self {
+        Self { wanted, keys, parts: Vec::new() }
     }
 
     /// Whether [`Kept::add`] evaluates expressions.
@@ -49,15 +56,30 @@ impl Kept {
         Ok(())
     }
 
+    pub fn rows(&self) -> usize {
+        self.parts.iter().map(|(rows, _)| rows).sum()
+    }
+
     pub fn bytes(&self) -> usize {
         self.parts.iter().flat_map(|(_, columns)| columns).map(Array::get_buffer_memory_size).sum()
     }
 
-    /// The keys and the aggregates.
+    /// The keys and the aggregates, in the wanted order and then in that of the keys.
     pub fn finish(mut self) -> Result<Rows> {
         self.prune()?;
         let (rows, mut columns) = join(self.parts)?;
+        let order = self.wanted.top.as_ref().map_or(&[][..], |top| &top.order);
+        let sorted = match self.keys > 0 && rows > 0 {
+            true => Some(lexsort_to_indices(&sort_columns(&columns, order, self.keys)?, None)?),
+            false => None,
+        };
         columns.truncate(columns.len().saturating_sub(self.wanted.formulas.len()));
+        if let Some(sorted) = sorted {
+            // One at a time, so that only one is here twice.
+            for column in &mut columns {
+                *column = take(column, &sorted, None)?;
+            }
+        }
         Ok((rows, columns))
     }
 
@@ -77,7 +99,7 @@ impl Kept {
 
     fn prune(&mut self) -> Result<()> {
         if let Some(top) = &self.wanted.top {
-            self.parts = vec![top.keep(join(std::mem::take(&mut self.parts))?)?];
+            self.parts = vec![top.keep(join(std::mem::take(&mut self.parts))?, self.keys)?];
         }
         Ok(())
     }
@@ -92,25 +114,30 @@ fn join(mut pages: Vec<Rows>) -> Result<Rows> {
     Ok((pages.iter().map(|(rows, _)| rows).sum(), columns))
 }
 
+/// What to compare groups by: the columns of `order`, and then the first `keys` columns.
+fn sort_columns(columns: &[ArrayRef], order: &[Sort], keys: usize) -> Result<Vec<SortColumn>> {
+    let by_key = (0..keys).map(|column| Sort { column, descending: false, nulls_first: false });
+    let sort_column = |Sort { column, descending, nulls_first }| {
+        let values = comparable(columns.get(column).ok_or(Error::Mismatch)?)?;
+        Ok(SortColumn { values, options: Some(SortOptions { descending, nulls_first }) })
+    };
+    order.iter().copied().chain(by_key).map(sort_column).collect()
+}
+
 impl Top {
-    fn keep(&self, (rows, columns): Rows) -> Result<Rows> {
+    fn keep(&self, (rows, columns): Rows, keys: usize) -> Result<Rows> {
         if rows <= self.limit || (self.order.is_empty() && self.with_ties) {
             return Ok((rows, columns));
         }
         let mut kept: Vec<u32> = (0..rows as u32).collect();
         let mut len = self.limit;
-        if self.limit > 0 && !self.order.is_empty() {
-            let (mut fields, mut keys) = (Vec::new(), Vec::new());
-            for sort in &self.order {
-                let key = comparable(columns.get(sort.column).ok_or(Error::Mismatch)?)?;
-                let options = SortOptions { descending: sort.descending, nulls_first: sort.nulls_first };
-                fields.push(SortField::new_with_options(key.data_type().clone(), options));
-                keys.push(key);
-            }
-            let keys = RowConverter::new(fields)?.convert_columns(&keys)?;
-            let last = *kept.select_nth_unstable_by_key(self.limit - 1, |&row| keys.row(row as usize)).1;
+        if self.limit > 0 {
+            let order = sort_columns(&columns, &self.order, if self.with_ties { 0 } else { keys })?;
+            let order = LexicographicalComparator::try_new(&order)?;
+            let compare = |a: &u32, b: &u32| order.compare(*a as usize, *b as usize);
+            let last = *kept.select_nth_unstable_by(self.limit - 1, compare).1;
             if self.with_ties {
-                kept.retain(|&row| keys.row(row as usize) <= keys.row(last as usize));
+                kept.retain(|row| compare(row, &last).is_le());
                 len = kept.len();
             }
         }

@@ -17,7 +17,7 @@ use crate::{
     Wanted,
 };
 
-/// In no particular order.
+/// In an order that depends on their values alone.
 pub async fn read_lookup(table: &Table, scatter: &dyn Scatter) -> Result<Finished> {
     assert!(table.schema.is_lookup(), "the rows of a log are never gathered");
     if let Some(rows) = scatter.cached_lookup(table) {

@@ -37,7 +37,7 @@ impl Aggregation {
             scatter,
             job: &job,
             recipes: &recipes,
-            kept: Kept::new(self.wanted.clone()),
+            kept: Kept::new(self.wanted.clone(), job.keys.len()),
             bounds: vec![None; recipes.len()],
         };
         if job.keys.is_empty() && job.measures.iter().all(|measure| measure.kind.is_light()) {
@@ -50,7 +50,10 @@ impl Aggregation {
         } else {
             answer.add_all().await?;
         }
-        let (rows, columns) = answer.kept.finish()?;
+        let (rows, columns) = match answer.kept.rows() {
+            ..FEW_GROUPS => answer.kept.finish()?,
+            _ => compute(scatter, Priority::Normal, move || answer.kept.finish()).await?,
+        };
         let bounds = job.keys.iter().map(|_| None).chain(answer.bounds).collect();
         Ok(Finished { rows, columns, bounds })
     }
@@ -113,12 +116,19 @@ impl Answer<'_> {
         if !self.kept.evaluates() {
             return self.kept.add((rows, columns));
         }
-        let (mut kept, (done, outcome)) = (std::mem::take(&mut self.kept), oneshot::channel());
-        let add = move || drop(done.send(kept.add((rows, columns)).map(|()| kept)));
-        self.scatter
-            .compute(if rows < FEW_GROUPS { Priority::Urgent } else { Priority::Normal }, Box::new(add))
-            .await;
-        self.kept = outcome.await.map_err(|_| Error::Aborted)??;
+        let mut kept = std::mem::take(&mut self.kept);
+        let priority = if rows < FEW_GROUPS { Priority::Urgent } else { Priority::Normal };
+        self.kept = compute(self.scatter, priority, move || kept.add((rows, columns)).map(|()| kept)).await?;
         Ok(())
     }
+}
+
+async fn compute<T: Send + 'static>(
+    scatter: &dyn Scatter,
+    priority: Priority,
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let (done, outcome) = oneshot::channel();
+    scatter.compute(priority, Box::new(move || drop(done.send(work())))).await;
+    outcome.await.map_err(|_| Error::Aborted)?
 }

@@ -10,7 +10,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
-use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator};
 
 use crate::above::Series;
 use crate::gather::{Gather, Leaf};
@@ -111,7 +111,9 @@ impl Scope<'_> {
                 self.of_expr(expr).or(self.of_plan(&subquery.subquery)[0]).map(|_| NO_PROMISE)
             }
             Expr::Negative(operand) => self.of_expr(operand),
-            Expr::Cast(cast) if *cast.field.data_type() == DataType::Float64 => self.of_expr(&cast.expr),
+            Expr::Cast(cast) if self.keeps_value(&cast.expr, cast.field.data_type()) => {
+                self.of_expr(&cast.expr)
+            }
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
                 match (self.of_expr(left), op, self.of_expr(right)) {
                     (None, _, None) => None,
@@ -138,8 +140,22 @@ impl Scope<'_> {
         }
     }
 
+    /// Whether a cast drops no digit that matters. One to a type that is too narrow fails.
+    fn keeps_value(&self, expr: &Expr, to: &DataType) -> bool {
+        let places = |ty: &DataType| match *ty {
+            DataType::Decimal128(_, scale) => Some(scale),
+            _ => ty.is_integer().then_some(0),
+        };
+        *to == DataType::Float64
+            || places(to)
+                .is_some_and(|to| self.type_of(expr).as_ref().and_then(places).is_some_and(|from| from <= to))
+    }
+
     fn is_double(&self, expr: &Expr) -> bool {
-        use datafusion::logical_expr::ExprSchemable;
-        self.inputs.iter().any(|(input, _)| expr.get_type(*input).is_ok_and(|ty| ty == DataType::Float64))
+        self.type_of(expr) == Some(DataType::Float64)
+    }
+
+    fn type_of(&self, expr: &Expr) -> Option<DataType> {
+        self.inputs.iter().find_map(|(input, _)| expr.get_type(*input).ok())
     }
 }

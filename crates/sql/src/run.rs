@@ -103,7 +103,7 @@ type Pending = Shared<BoxFuture<'static, Result<Finished, aggregate::Error>>>;
 /// One run of one query.
 struct Run {
     scatter: Arc<dyn Scatter>,
-    /// A CTE that is read twice is gathered once. A second time might keep others of the groups that tie at a `LIMIT`.
+    /// A CTE that is read twice is gathered once.
     started: Mutex<Vec<(Arc<Request>, Pending)>>,
     /// The rows that each gather with subqueries reads, once those have been answered.
     narrowed: Mutex<BTreeMap<usize, Job>>,

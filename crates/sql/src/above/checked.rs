@@ -20,6 +20,7 @@ use layout::ColumnId;
 
 use super::guard::{BATCHES_BYTES, is_text, longest_text, oversized};
 use super::keys::{Zeros, settle_keys};
+use super::stable::ARRIVAL;
 use crate::SqlError;
 use crate::gather::subquery;
 use crate::typing::text_bytes;
@@ -65,7 +66,9 @@ fn check_expressions(plan: LogicalPlan, zeros: Zeros) -> Result<Transformed<Logi
         // Some of an aggregate's arguments must stay constants, and its result is none.
         let is_call = expr.exists(|node| Ok(matches!(node, Expr::AggregateFunction(_))))?;
         let checked = expr.transform_down(|node| match node {
-            Expr::ScalarFunction(ref call) if call.name() == "random" => Ok(Transformed::no(node)),
+            Expr::ScalarFunction(ref call) if matches!(call.name(), "random" | ARRIVAL) => {
+                Ok(Transformed::no(node))
+            }
             Expr::Literal(..) if is_call => Ok(Transformed::no(node)),
             _ if is_opaque(&node) => checked(node, &schema, most_bytes, zeros).map(Transformed::yes),
             _ => Ok(Transformed::no(node)),

@@ -12,6 +12,7 @@ mod pool;
 mod reach;
 mod series;
 mod shape;
+mod stable;
 mod stage;
 mod unnest;
 mod window;
@@ -115,6 +116,8 @@ impl Above {
             true => vec![plan],
             false => unnest::unnest(plan, &names, &budget)?.into_iter().map(settle).collect::<Result<_>>()?,
         };
+        let stages = stages.into_iter().map(|stage| stable::keep_ties_in_order(stage, &names));
+        let stages = stages.collect::<Result<Vec<_>>>()?;
         shape::check(&stages)?;
         let zeros = Zeros::of(&stages);
         let finish =
