@@ -66,7 +66,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [198](bugs/198-recover-drops-the-last-append.md), [200](bugs/200-recover-of-a-working-catalog.md) | `recover` counts marks, and looks at the logs again after its wait | It copies the catalog a third time, and waits up to 2 s more for silent peers | | wire |
 | [202](bugs/202-snapshot-of-a-statement.md) | A second delivery is told the snapshot of the first | | | catalog |
 | [270](bugs/270-top-k-outside-its-bound.md), [271](bugs/271-top-k-depends-on-the-cut.md) | `approx_top_k` lists the truly heaviest values | Where weights are close it scans the rows, even with a rollup, and costs what `mode` does. Its bound is up to 2.3 times as wide | | wire, rollups |
-| [295](bugs/295-ties-change-at-one-snapshot.md) | Groups leave an aggregation sorted, and ties are cut by key | The root sorts the groups that it keeps | A sort under a `LIMIT` takes 8 more bytes for each row, and two more operators | |
+| [295](bugs/295-ties-change-at-one-snapshot.md) | Groups leave an aggregation sorted, and ties are cut by key | The root sorts the groups that it keeps. A query that keeps a million takes about twice as long | A sort under a `LIMIT` takes 8 more bytes for each row, and two more operators | |
 | [240](bugs/240-a-second-founding.md) | A cluster is founded once | One from `init` forms 10 s later | Files whose directories were all emptied found nothing | one key in p0's file |
 | [242](bugs/242-arbiters-on-large-machines.md) | Arbiters are spread over machines | With machines of unequal size, fewer peers are arbiters | | |
 | [243](bugs/243-drains-below-14.md), [247](bugs/247-removed-arbiters.md) | Drains and removals leave enough peers | A draining peer takes appends while there are no 14 others. `remove` waits for the panel | | wire, catalog |

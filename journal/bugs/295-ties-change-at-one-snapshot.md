@@ -12,6 +12,7 @@ Besides, DataFusion's sort orders ties by how many rows it is given and asked fo
 What runs above has one thread, and depends on its input alone. Under a `LIMIT` or an `OFFSET`, a sort leaves ties in the order in which they came (`sql/src/above/stable.rs`).
 The peers' rounds already brought every group that ties with the last winner, so no more travel, and the root keeps no more.
 
-**Cost.** One sort of the kept groups at the root, which cannot be stopped halfway. A sort in a plan with a `LIMIT` carries 8 more bytes for each row, and counts as three operators towards the limit on a plan's size.
+**Cost.** One sort of the kept groups at the root, which cannot be stopped halfway. On a busy machine, a count of 1.2 million groups took 0.22 s in place of 0.11 s, and with two keys, one a string, 0.94 s in place of 0.41 s (medians of seven). A top 10 of as many groups that all tie took no longer.
+A sort in a plan with a `LIMIT` carries 8 more bytes for each row, and counts as three operators towards the limit on a plan's size.
 
 **Tests.** `test_ties.py`.
