@@ -9,7 +9,7 @@ the rows.
 **Cause.** Nothing read on after the Arrow library had stopped. A header without rows was never checked. Appends know a table only by its
 name.
 
-**Fix.** `load/arrow_input.rs` reads to the very end, demands a file's index, refuses what follows a stream, and passes on a decompressor's
+**Fix.** `load` reads Arrow to the very end, demands a file's index, refuses what follows a stream, and passes on a decompressor's
 errors. A lone header is checked against the table. A table's description has its id: the load compares it before each append and at its
 end, and its marks derive from it, so that `--resume` is refused on another table. Bad rows get a file for each header.
 

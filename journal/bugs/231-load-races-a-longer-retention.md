@@ -10,6 +10,8 @@ and the later appends were stored. By promise 71 it stops at a bad row with just
 **Fix.** The load sends that append again without the rows whose times have been closed, says so, and goes on. Times are closed only by a longer retention, and only behind the horizon. So just before the change those rows had expired, and
 would have been acknowledged and never seen. The table ends as if the append had come at that moment, and the load counts its rows likewise. A closed time in a chunk that is first checked after the change is a bad row, as before.
 
+Resumed, such a load at first told fewer rows, since it took the count from the reply to the shorter append. It now counts the rows of its input.
+
 Sending chunks with expired rows one at a time would not do, since a retention can be shortened and lengthened again while any chunk is on its way.
 
 **Cost.** Such rows are not in the file of `--bad-rows`. After eight refusals of one append, each of which takes another change of the retention, the load gives up.

@@ -144,3 +144,4 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [265](265-append-outlives-its-table.md) | A paused peer stores an old append in the next table of that name | Fixed |
 | [266](266-browser-resends-a-drop.md) | The browser sends the console's `DROP TABLE` a second time | Fixed |
 | [267](267-resume-after-a-short-append.md) | `--resume` refuses rows that were added after a short last append | **Open** |
+| [300](300-load-across-a-recovery.md) | A load that runs across `recover` claims rows that were given up | Fixed |

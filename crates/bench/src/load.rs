@@ -119,7 +119,15 @@ impl Loader {
             let csv = self.csv(&append).await;
             let csv_bytes = (csv.len() - append.table.header().len()) as u64;
             let (table, body) = (append.table.name(), csv.into());
-            let batch = Batch { table, table_id: None, content_type: "text/csv", body, producer, sequence };
+            let batch = Batch {
+                table,
+                table_id: None,
+                recovered_at: None,
+                content_type: "text/csv",
+                body,
+                producer,
+                sequence,
+            };
             (self.client.at(append.switches.first.into()).append(batch).await, csv_bytes)
         });
         let why = match sending.await {

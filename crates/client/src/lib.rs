@@ -46,6 +46,8 @@ pub struct Batch<'a> {
     pub table: &'a str,
     /// If it is given, no other table of that name takes the rows.
     pub table_id: Option<u64>,
+    /// From [`Table`]. If it is given, a later `recover` has the rows refused.
+    pub recovered_at: Option<u64>,
     pub content_type: &'static str,
     pub body: Bytes,
     pub producer: &'a str,
@@ -169,10 +171,11 @@ impl Client {
     }
 
     pub async fn append(&self, batch: Batch<'_>) -> (Result<Ack, Failure>, Attempts) {
-        let Batch { table, table_id, content_type, body, producer, sequence } = batch;
+        let Batch { table, table_id, recovered_at, content_type, body, producer, sequence } = batch;
         let (table, producer) = (escape(table), escape(producer));
         let id = table_id.map(|id| format!("&table_id={id}")).unwrap_or_default();
-        let path = format!("/v1/tables/{table}/rows?producer={producer}&sequence={sequence}{id}");
+        let recovery = recovered_at.map(|at| format!("&recovered_at={at}")).unwrap_or_default();
+        let path = format!("/v1/tables/{table}/rows?producer={producer}&sequence={sequence}{id}{recovery}");
         self.send(&Request { method: Method::POST, path, content_type, body }).await
     }
 

@@ -42,6 +42,8 @@ pub struct Table {
     pub id: u64,
     pub columns: Vec<TableColumn>,
     pub closed_times: Option<ClosedTimes>,
+    /// It grows with each `recover`.
+    pub recovered_at: u64,
 }
 
 /// The times that a shorter retention has closed. An append with a row among them is refused.

@@ -37,6 +37,10 @@ pub enum Error {
     UnknownSnapshot { asked: u64, latest: u64 },
     #[error("snapshot {0} was given up when the catalog was recovered; ask for another, or for none")]
     LostSnapshot(u64),
+    #[error(
+        "the catalog has been recovered since, and this attempt stored nothing; look which of your appends were kept"
+    )]
+    Recovered,
     #[error("this producer has committed sequence {latest}; go on from there")]
     StaleSequence { latest: u64 },
     #[error(
@@ -90,7 +94,7 @@ impl Error {
             Self::Unauthorized => "unauthorized",
             Self::Forbidden | Self::ForeignProducer => "forbidden",
             Self::UnknownTable(_) | Self::MadeLater { .. } | Self::ListForgotten { .. } => "unknown_table",
-            Self::UnknownSnapshot { .. } | Self::LostSnapshot(_) => "unknown_snapshot",
+            Self::UnknownSnapshot { .. } | Self::LostSnapshot(_) | Self::Recovered => "unknown_snapshot",
             Self::StaleSequence { .. } => "stale_sequence",
             Self::TooManyProducers => "too_many_producers",
             Self::TooLarge(_) => "too_large",

@@ -46,6 +46,7 @@ pub struct Parameters {
     producer: Option<String>,
     sequence: Option<u64>,
     table_id: Option<u64>,
+    recovered_at: Option<u64>,
 }
 
 enum Content {
@@ -65,6 +66,7 @@ pub async fn append(
 ) -> Result<Json<Value>, Refusal> {
     permit.require(Role::Append)?;
     let parameters = parameters.map_err(Refusal::bad_request)?.0;
+    let recovered_at = parameters.recovered_at;
     let (table_id, producer) = (parameters.table_id.map(TableId), parameters.producer()?);
     let content = Content::of(&headers)?;
     let table = front.peer.table(&table.map_err(Refusal::bad_request)?).await?;
@@ -84,7 +86,9 @@ pub async fn append(
     let admission = front.peer.admit_append(bytes.len()).await?;
     let appending = tokio::spawn(async move {
         let _held = (share, turn);
-        Append { permit, format, bytes, producer }.deliver(&front, admission, table, sender).await
+        Append { permit, format, bytes, producer, recovered_at }
+            .deliver(&front, admission, table, sender)
+            .await
     });
     let ack = appending.await.unwrap_or_else(|error| resume_unwind(error.into_panic()))?;
     Ok(Json(json!({"snapshot": ack.snapshot.0, "rows": ack.rows})))
@@ -96,6 +100,7 @@ struct Append {
     format: Format,
     bytes: Bytes,
     producer: Option<(String, u64)>,
+    recovered_at: Option<u64>,
 }
 
 /// What is known of the client that sent an append.
@@ -146,7 +151,7 @@ impl Append {
     }
 
     async fn attempt(self, front: &Front, admission: &Admission, table: &Arc<Table>) -> Result<Ack, Error> {
-        let Self { permit, format, bytes, producer } = self;
+        let Self { permit, format, bytes, producer, recovered_at } = self;
         let (mut room, mut share) = (FREE_ROOM + USUAL_ROOM * bytes.len(), None);
         front.peer.room_for_append(bytes.len()).await;
         let rows = loop {
@@ -167,7 +172,7 @@ impl Append {
             }
         };
         drop(bytes);
-        front.peer.append_admitted(admission, Some(permit), table, rows, producer).await
+        front.peer.append_admitted(admission, Some(permit), table, rows, producer, recovered_at).await
     }
 }
 

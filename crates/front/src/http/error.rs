@@ -77,7 +77,8 @@ fn status(error: &Error) -> StatusCode {
         | Error::MadeLater { .. }
         | Error::ListForgotten { .. }
         | Error::UnknownSnapshot { .. }
-        | Error::LostSnapshot(_) => StatusCode::NOT_FOUND,
+        | Error::LostSnapshot(_)
+        | Error::Recovered => StatusCode::NOT_FOUND,
         Error::StaleSequence { .. } | Error::TooManyProducers | Error::Killed => StatusCode::CONFLICT,
         Error::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
         Error::Overloaded => StatusCode::TOO_MANY_REQUESTS,

@@ -25,6 +25,7 @@ pub async fn describe(State(front): State<Arc<Front>>, Bearer(permit): Bearer, n
     let column = |it: &Column| json!({"name": it.name, "type": it.ty.to_string(), "nullable": it.nullable});
     let mut description =
         json!({"id": table.id.0, "columns": table.schema.columns().iter().map(column).collect::<Value>()});
+    description["recovered_at"] = front.peer.recovered_at().into();
     let (period, horizon) = front.peer.retention(&table);
     if let Some(period) = period {
         description["retention_seconds"] = period.as_secs().into();

@@ -133,6 +133,7 @@ fn sqlstate(error: &Error) -> &'static str {
         | Error::BadRows(_)
         | Error::UnknownSnapshot { .. }
         | Error::LostSnapshot(_)
+        | Error::Recovered
         | Error::StaleSequence { .. } => "22023",
         Error::BadSql(_) => "42601",
         Error::Mistaken(mistake, _) => match mistake {

@@ -36,10 +36,22 @@ impl Peer {
         digest: u64,
         producer: Producer,
         author: Author,
+        last_recovery: Option<u64>,
     ) -> Result<Ack, Error> {
-        self.commit(table, Commit { digest, ..self.nowhere(table.id, rows, producer, author) })
-            .await?
-            .map_err(|_| Error::TooFewPeers)
+        let commit = Commit { digest, ..self.nowhere(table.id, rows, producer, author) };
+        self.check_last_recovery(last_recovery)?;
+        self.commit(table, commit).await?.map_err(|_| Error::TooFewPeers)
+    }
+
+    /// The first snapshot after the last `recover` that this peer has heard of, or 0.
+    pub fn recovered_at(&self) -> u64 {
+        self.0.catalog.view().recovered_at().map_or(0, |snapshot| snapshot.0)
+    }
+
+    /// Call it once the commit is born. The catalog takes none that was born before a recovery, which covers those
+    /// that this peer has not heard of.
+    pub(super) fn check_last_recovery(&self, last: Option<u64>) -> Result<(), Error> {
+        if last.is_some_and(|last| self.recovered_at() > last) { Err(Error::Recovered) } else { Ok(()) }
     }
 
     /// Whether the producer has committed this sequence or a later one, as of some moment during the call.

@@ -92,7 +92,7 @@ impl Peer {
         producer: Producer,
     ) -> Result<Ack, Error> {
         let admission = self.admit_append(rows.get_array_memory_size()).await?;
-        self.append_admitted(&admission, None, table, rows, producer).await
+        self.append_admitted(&admission, None, table, rows, producer, None).await
     }
 
     /// Waits for a turn, for rows of about this size. Reading them only then makes a refusal cheap.
@@ -111,7 +111,8 @@ impl Peer {
         _ = self.0.host.memory().room(bytes, WAIT_FOR_ROOM).await;
     }
 
-    /// For the client with this `permit`, unless its token is revoked before the commit.
+    /// For the client with this `permit`, unless its token is revoked before the commit, or it names the
+    /// `last_recovery` (see [`Peer::recovered_at`]) and there is a later one.
     pub async fn append_admitted(
         &self,
         admission: &Admission,
@@ -119,12 +120,13 @@ impl Peer {
         table: &Arc<Table>,
         rows: RecordBatch,
         producer: Producer,
+        last_recovery: Option<u64>,
     ) -> Result<Ack, Error> {
         if permit.is_some() && producer.as_ref().is_some_and(|(name, _)| is_of_a_listener(name)) {
             return Err(Error::ForeignProducer);
         }
         let author = permit.map_or(Author::Peer, |permit| Author::of(permit.token, self.0.config.root_token));
-        let ack = self.write(table, rows, producer, author).await;
+        let ack = self.write(table, rows, producer, author, last_recovery).await;
         self.0.metrics.appends.record(&ack, admission.asked.elapsed());
         ack.inspect(|ack| _ = self.0.metrics.rows_appended.inc_by(ack.rows))
     }
@@ -135,9 +137,10 @@ impl Peer {
         rows: RecordBatch,
         producer: Producer,
         author: Author,
+        last_recovery: Option<u64>,
     ) -> Result<Ack, Error> {
         if rows.num_rows() == 0 {
-            return self.commit_nowhere(table, 0, 0, producer, author).await;
+            return self.commit_nowhere(table, 0, 0, producer, author, last_recovery).await;
         }
         let lookup_bytes = if table.schema.is_lookup() { lookup::size(table, &rows) } else { 0 };
         self.room_for_append(rows.get_array_memory_size()).await;
@@ -149,6 +152,7 @@ impl Peer {
 
         let mut delivery = Delivery::new(self, table.id, &producer, pieces);
         while let Some(Attempt { group, append, born, .. }) = delivery.synced().await {
+            self.check_last_recovery(last_recovery)?;
             // The pieces may use labels or columns that a `recover` has lost since, whose numbers will go to others.
             // It may have taken the horizon back, too.
             let view = self.0.catalog.view();
@@ -180,8 +184,12 @@ impl Peer {
         if producer.is_none() {
             return Err(refusal);
         }
-        match timeout(RECALL, self.commit_nowhere(table, summary.rows, digest, producer, author)).await {
-            Ok(earlier @ (Ok(_) | Err(Error::StaleSequence { .. } | Error::ForeignProducer))) => earlier,
+        let recall = self.commit_nowhere(table, summary.rows, digest, producer, author, last_recovery);
+        match timeout(RECALL, recall).await {
+            Ok(
+                earlier @ (Ok(_)
+                | Err(Error::StaleSequence { .. } | Error::ForeignProducer | Error::Recovered)),
+            ) => earlier,
             _ => Err(refusal),
         }
     }

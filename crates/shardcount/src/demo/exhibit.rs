@@ -47,6 +47,7 @@ pub async fn show(cluster: &Cluster, world: &World, scratch: &Path) -> anyhow::R
         .append(Batch {
             table: TABLE,
             table_id: None,
+            recovered_at: None,
             content_type: "text/csv",
             body,
             producer: TABLE,

@@ -7,14 +7,17 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Schema};
+use arrow::compute::kernels::length::length;
+use arrow::compute::{cast, take};
+use arrow::datatypes::{DataType, Int64Type, Schema};
 use arrow::ipc::writer::StreamWriter;
 use arrow::record_batch::{RecordBatch, RecordBatchOptions, RecordBatchReader};
 use bytes::Bytes;
 use front::body::{self, Compression};
 use indicatif::ProgressBar;
 
-use super::arrow_input::ArrowInput;
+use super::arrow_file::{self, ArrowFile};
+use super::arrow_stream::ArrowStream;
 
 /// A body ends once it has this many bytes, well short of the 64 MiB that a peer takes.
 const FULL_BODY: usize = 16 << 20;
@@ -127,12 +130,21 @@ pub fn cut(path: &Path, format: Format, most_rows: usize, bar: &ProgressBar, sin
             sink(chunk)
         });
     }
+    if format == Format::Arrow
+        && !piped
+        && let Some(file) = ArrowFile::in_place(path, bar)?
+    {
+        return batches(&name, file, most_rows, sink);
+    }
     let input: Box<dyn Read> = if piped { Box::new(std::io::stdin()) } else { Box::new(File::open(path)?) };
-    let input = BufReader::with_capacity(BUFFER_BYTES, decompressed(bar.wrap_read(input))?);
+    let mut input = BufReader::with_capacity(BUFFER_BYTES, decompressed(bar.wrap_read(input))?);
     if format != Format::Arrow {
         return lines(&name, input, format == Format::Csv, most_rows, sink);
     }
-    batches(&name, ArrowInput::open(input)?, most_rows, sink)
+    if input.fill_buf()?.starts_with(arrow_file::MAGIC) {
+        return batches(&name, ArrowFile::by_a_copy(input)?, most_rows, sink);
+    }
+    batches(&name, ArrowStream::open(input)?, most_rows, sink)
 }
 
 /// Compression is known by the first bytes, so it is found in a pipe as well.
@@ -211,15 +223,17 @@ fn batches(name: &str, reader: impl RecordBatchReader, most_rows: usize, sink: S
         rows_before += rows;
         sink(Chunk { format, body, file: name.into(), header_lines: 0, skipped })
     };
-    let (mut writer, mut rows) = (start()?, 0);
+    let (mut writer, mut rows, mut expanded) = (start()?, 0, 0);
     for batch in reader {
         let mut batch = batch?;
         while batch.num_rows() > 0 {
             let first = first_rows(&batch, ROWS_IN_A_STEP.min(most_rows - rows))?;
             let step = first.num_rows();
             writer.write(&first)?;
+            expanded += first.columns().iter().map(expanded_bytes).sum::<Result<usize>>()?;
             (batch, rows) = (batch.slice(step, batch.num_rows() - step), rows + step);
-            if rows == most_rows || writer.get_ref().len() >= FULL_BODY {
+            if rows == most_rows || writer.get_ref().len() + expanded >= FULL_BODY {
+                expanded = 0;
                 finish(std::mem::replace(&mut writer, start()?), std::mem::take(&mut rows))?;
             }
         }
@@ -241,8 +255,8 @@ fn first_rows(batch: &RecordBatch, most: usize) -> Result<RecordBatch> {
             };
             bytes += match column.data_type() {
                 DataType::Utf8View | DataType::BinaryView => column.get_buffer_memory_size(),
-                // It is sent once, for however few rows.
-                DataType::Dictionary(..) => 0,
+                // The dictionary itself is sent once, for however few rows.
+                DataType::Dictionary(..) => expanded_bytes(&column)?,
                 _ => column.to_data().get_slice_memory_size()?,
             };
             columns.push(column);
@@ -253,6 +267,15 @@ fn first_rows(batch: &RecordBatch, most: usize) -> Result<RecordBatch> {
         }
         rows /= 2;
     }
+}
+
+/// What the strings of a dictionary column take once a peer has given each row its own. Of any other column, 0.
+fn expanded_bytes(column: &ArrayRef) -> Result<usize> {
+    let Some(dictionary) = column.as_any_dictionary_opt() else { return Ok(0) };
+    // Numbers and times have no lengths.
+    let Ok(lengths) = length(dictionary.values()) else { return Ok(0) };
+    let lengths = cast(&take(&lengths, dictionary.keys(), None)?, &DataType::Int64)?;
+    Ok(lengths.as_primitive::<Int64Type>().iter().flatten().sum::<i64>() as usize)
 }
 
 #[cfg(test)]

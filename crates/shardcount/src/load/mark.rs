@@ -1,11 +1,14 @@
 //! How far a load has got, in one number that the cluster keeps: the sequence of a producer that appends no rows.
 //!
 //! Being in the catalog, it outlives the loader and its machine. It goes when the table goes, and is lost only
-//! together with the appends that came after it.
+//! together with the appends that came after it. None is saved after a `recover` that the load has not seen, since it
+//! would cover the appends that were given up.
 
 use anyhow::{Context, ensure};
 use client::{Batch, Client, Failure};
 use ring::digest::{Digest, SHA256, digest};
+
+use super::send::Target;
 
 /// The rest of a sequence counts chunks. A change goes unnoticed once in 2^40.
 const DIGEST_BITS: u32 = 40;
@@ -33,11 +36,12 @@ impl Mark {
         Ok(Mark(chunks << DIGEST_BITS | all >> (64 - DIGEST_BITS)))
     }
 
-    pub async fn save(self, client: &Client, table: &str, load: &str) -> Result<(), Failure> {
+    pub async fn save(self, client: &Client, table: &Target, load: &str) -> Result<(), Failure> {
         let (producer, body) = (&format!("load-{load}-mark"), Default::default());
         let batch = Batch {
-            table,
+            table: &table.name,
             table_id: None,
+            recovered_at: Some(table.recovered_at),
             content_type: "application/x-ndjson",
             body,
             producer,
@@ -47,14 +51,14 @@ impl Mark {
     }
 
     /// The refusal of a sequence that is lower than any mark names the latest.
-    pub async fn fetch(client: &Client, table: &str, load: &str) -> anyhow::Result<Mark> {
+    pub async fn fetch(client: &Client, table: &Target, load: &str) -> anyhow::Result<Mark> {
         let latest = match Mark(0).save(client, table, load).await {
             Ok(()) => None,
             Err(Failure::Refused { latest: Some(latest), .. }) => Some(Mark(latest)),
             Err(failure) => return Err(failure.into()),
         };
         latest.with_context(|| {
-            format!("{table} knows of no load {load}; check the name, the table and the cluster")
+            format!("{} knows of no load {load}; check the name, the table and the cluster", table.name)
         })
     }
 }

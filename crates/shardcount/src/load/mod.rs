@@ -3,7 +3,8 @@
 //! The files are cut into chunks (`cut`), which are checked (`check`) and then appended (`send`, which says why resuming
 //! is safe). Each append is atomic; the load as a whole is not.
 
-mod arrow_input;
+mod arrow_file;
+mod arrow_stream;
 mod bad_rows;
 mod check;
 mod chunks;
@@ -24,7 +25,7 @@ use bad_rows::BadRowsFiles;
 use check::Rules;
 use chunks::{Chunks, Unchecked};
 use cut::Format;
-use send::{Dropped, Sender, Tally, Target, is_unknown_table};
+use send::{Sender, Tally, Target, is_unknown_table, voids_tally};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -82,7 +83,7 @@ async fn load(args: &Args) -> anyhow::Result<()> {
         (Ok(()), _) => {
             println!("{table} has all {rows} rows at snapshot {snapshot}, after {:.1?}", began.elapsed())
         }
-        (Err(error), _) if error.is::<Dropped>() => {}
+        (Err(error), _) if voids_tally(error) => {}
         (Err(_), 0) => eprintln!("The first {rows} rows are stored, and no others."),
         (Err(_), _) => eprintln!("{rows} rows are stored, and {} more may be.", HumanCount(in_doubt)),
     }
@@ -99,9 +100,9 @@ async fn open(args: &Args, client: Client, name: &str) -> anyhow::Result<(Sender
     });
     let files = files.collect::<anyhow::Result<_>>()?;
     let mut unchecked = Unchecked::read(files, args.batch_rows as usize)?;
-    let Table { id, columns, closed_times } = table(args, &client, &mut unchecked).await?;
+    let Table { id, columns, closed_times, recovered_at } = table(args, &client, &mut unchecked).await?;
     let rules = Rules { schema: check::schema(columns)?, closed_times };
-    let table = Target { name: args.table.clone(), id, schema: rules.schema.clone() };
+    let table = Target { name: args.table.clone(), id, recovered_at, schema: rules.schema.clone() };
     let bad_rows = args.bad_rows.as_ref().map(|path| BadRowsFiles::create(path, args.resume.is_some()));
     let mut chunks = unchecked.checked_against(rules, bad_rows.transpose()?);
     let sender = Sender::new(client, table, name.to_owned());

@@ -10,6 +10,9 @@
 //! Its appends name their table's id, so no copy of one can reach a later table of that name. A load also looks, as it goes
 //! and at its end, whether its table is still there.
 //!
+//! A `recover` takes the mark back together with the appends, so both rules still hold of what it keeps. A load that is
+//! running knows more than that, and must add nothing: its appends and marks are refused, and it has to be resumed.
+//!
 //! A retention may be lengthened once a chunk is marked, and close the times of rows that passed the check. The load cannot
 //! stop before them, since later chunks may be stored. Had the chunk come before that change, they would have been
 //! acknowledged, and would have expired by now. So it is sent again without them, to the same effect.
@@ -37,6 +40,7 @@ const MOST_REFUSALS: usize = 8;
 pub struct Target {
     pub name: String,
     pub id: u64,
+    pub recovered_at: u64,
     pub schema: SchemaRef,
 }
 
@@ -64,18 +68,26 @@ pub struct Tally {
 /// The table is gone, with what the load had stored in it.
 #[derive(Debug, thiserror::Error)]
 #[error("{0} was dropped during the load, and its rows with it; load again")]
-pub struct Dropped(String);
+struct Dropped(String);
+
+/// Appends that were acknowledged may have been given up.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the catalog was recovered during the load, and may have given up some of its rows; resume it with all of its \
+     input, or load again if the table no longer knows of it"
+)]
+struct Recovered;
 
 impl Sender {
     pub async fn start(self) -> anyhow::Result<Sender> {
-        self.mark.save(&self.client, &self.table.name, &self.name).await?;
+        self.mark.save(&self.client, &self.table, &self.name).await?;
         Ok(self)
     }
 
     /// Reads as many chunks as the load had got to, and refuses to go on if they have changed.
     pub async fn resume(self, chunks: &mut Chunks) -> anyhow::Result<Sender> {
         let name = &self.name;
-        let saved = Mark::fetch(&self.client, &self.table.name, name).await?;
+        let saved = Mark::fetch(&self.client, &self.table, name).await?;
         let refusal = format!(
             "nothing was added, since the input has changed within the {} appends that load {name} has made; \
              give the same files and --batch-rows as then, edited only after those rows, and the same table",
@@ -118,12 +130,14 @@ impl Sender {
         while !self.in_flight.is_empty() {
             outcome = outcome.and(self.await_oldest().await);
         }
-        let says_gone = |error: &anyhow::Error| error.downcast_ref().is_some_and(is_unknown_table);
-        match outcome {
-            Err(error) if says_gone(&error) => Err(Dropped(self.table.name.clone()).into()),
-            Err(error) => Err(error),
-            Ok(()) => self.table.closed_times(&self.client).await.map(drop),
-        }
+        let Err(error) = outcome else { return self.table.closed_times(&self.client).await.map(drop) };
+        Err(match error.downcast_ref::<Failure>() {
+            Some(failure) if is_unknown_table(failure) => Dropped(self.table.name.clone()).into(),
+            Some(failure) if failure.code() == Some("unknown_snapshot") => Recovered.into(),
+            Some(_) => error,
+            // The input is at fault, and the tally will be told, so it must still hold.
+            None => self.table.closed_times(&self.client).await.err().filter(voids_tally).unwrap_or(error),
+        })
     }
 
     async fn send_until_failure(&mut self, chunks: &mut Chunks) -> anyhow::Result<()> {
@@ -137,7 +151,7 @@ impl Sender {
             }
             let number = self.mark.chunks();
             self.mark = self.mark.after(checked.digest)?;
-            self.mark.save(&self.client, &self.table.name, &self.name).await?;
+            self.mark.save(&self.client, &self.table, &self.name).await?;
             self.send(number, checked);
         }
         Ok(())
@@ -157,16 +171,20 @@ impl Sender {
         let (append, rows) = self.in_flight.pop_front().expect("an append is in flight");
         let ack = append.await??;
         self.tally.in_doubt -= rows;
-        self.tally.stored += ack.rows;
+        // Not the reply's count, which leaves out expired rows if this run or an earlier one had to.
+        self.tally.stored += rows;
         self.tally.snapshot = self.tally.snapshot.max(ack.snapshot);
         Ok(())
     }
 }
 
 impl Target {
-    /// They may change while a load runs. This fails if it is no longer the same table.
+    /// They may change while a load runs. This fails if it is no longer the same table, or may have lost appends.
     async fn closed_times(&self, client: &Client) -> anyhow::Result<Option<ClosedTimes>> {
         match client.anywhere().table(&self.name).await {
+            Ok(table) if table.id == self.id && table.recovered_at != self.recovered_at => {
+                Err(Recovered.into())
+            }
             Ok(table) if table.id == self.id => Ok(table.closed_times),
             Err(failure) if !is_unknown_table(&failure) => Err(failure.into()),
             _ => Err(Dropped(self.name.clone()).into()),
@@ -188,6 +206,7 @@ impl Target {
                 .append(Batch {
                     table: &self.name,
                     table_id: Some(self.id),
+                    recovered_at: Some(self.recovered_at),
                     content_type,
                     body,
                     producer,
@@ -213,7 +232,7 @@ impl Target {
                         );
                         eprintln!("{}, and no query sees them.", printable(&note));
                     }
-                    return Ok(Ack { rows: ack.rows + expired, ..ack });
+                    return Ok(ack);
                 }
             }
         }
@@ -223,6 +242,10 @@ impl Target {
         let rules = Rules { schema: self.schema.clone(), closed_times: self.closed_times(client).await? };
         spawn_blocking(move || check(chunk, &rules, true)).await?
     }
+}
+
+pub fn voids_tally(error: &anyhow::Error) -> bool {
+    error.is::<Dropped>() || error.is::<Recovered>()
 }
 
 pub fn is_unknown_table(failure: &Failure) -> bool {
