@@ -152,4 +152,5 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [273](273-unmatched-rows-grouped-for-each-page.md) | A look-up table's unmatched rows are grouped afresh for every page | Fixed |
 | [295](295-ties-change-at-one-snapshot.md) | Rows that tie change from one asking of a snapshot to the next | Fixed |
 | [296](296-bound-lost-in-a-product.md) | A relative bound is lost in a product with a decimal or a sum | Fixed |
+| [300](300-load-across-a-recovery.md) | A load that runs across `recover` claims rows that were given up | Fixed |
 | [305](305-set-local-outside-a-transaction.md) | `SET LOCAL` and `SET TRANSACTION SNAPSHOT` did nothing outside a transaction, without a word | Fixed |
