@@ -74,6 +74,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [245](bugs/245-recover-run-again.md) | A recovery's roster names the former voters | | | wire, catalog |
 | [263](bugs/263-files-from-dataframes.md) | `load` reads an Arrow file by its index | | One that is compressed or piped needs room for a temporary copy | |
 | [300](bugs/300-load-across-a-recovery.md) | A load's appends are refused after a `recover` | Any recovery stops a running load, which must be resumed | | `recovered_at` in HTTP |
+| [310](bugs/310-recover-falls-back-to-an-older-state.md) | `recover` keeps every commit that a peer which answers has | It fails, and must be run again, if no such peer can deliver its log | | |
 
 ## Timings
 

@@ -154,3 +154,5 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [296](296-bound-lost-in-a-product.md) | A relative bound is lost in a product with a decimal or a sum | Fixed |
 | [300](300-load-across-a-recovery.md) | A load that runs across `recover` claims rows that were given up | Fixed |
 | [305](305-set-local-outside-a-transaction.md) | `SET LOCAL` and `SET TRANSACTION SNAPSHOT` did nothing outside a transaction, without a word | Fixed |
+| [310](310-recover-falls-back-to-an-older-state.md) | `recover` falls back to an older state when its last copy of the log fails | Fixed |
+| [311](311-recover-before-the-first-cells.md) | `recover` before the first cells are formed succeeds, and the cluster stays down | Fixed |

@@ -439,6 +439,81 @@ async fn a_recovery_keeps_an_append_whose_leader_was_lost_just_after_acknowledgi
     panic!("no append was acknowledged");
 }
 
+/// In place of the request for a peer's log. Its reply makes no sense to the caller.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Uncopied;
+
+impl net::Request for Uncopied {
+    type Reply = ();
+    const NAME: &'static str = "catalog.fetch";
+}
+
+/// Five voters come back just before a recovery claims the cluster, an append is acknowledged, and then `mishap` happens.
+/// Returns the append's snapshot and the recovery's outcome.
+async fn recover_past_a_late_append(
+    mishap: impl AsyncFnOnce(&Cluster, &[u32]),
+) -> (layout::Snapshot, Result<Overruled, OverruleError>) {
+    /// One for the arbiters, and one for the state.
+    const COPIES_BEFORE_CLAIM: u64 = 2;
+    let mut cluster = cluster().await;
+    let voters = cluster.voters().await;
+    let operator = cluster.peer((0..PEERS).find(|id| !voters.contains(id)).unwrap());
+    cluster.freeze(voters[8..].to_vec());
+    let copies = Arc::new(AtomicU64::new(0));
+    for &voter in &voters[..8] {
+        let copies = copies.clone();
+        cluster.peer(voter).net.on_frame(move |frame| {
+            copies.fetch_add(u64::from(frame.name == <Uncopied as net::Request>::NAME), Relaxed);
+        });
+    }
+    let (go_on, held) = std::sync::mpsc::channel::<()>();
+    let (held, seen) = (Mutex::new(held), copies.clone());
+    operator.net.on_frame(move |_| {
+        if seen.load(Relaxed) >= COPIES_BEFORE_CLAIM {
+            let _ = held.lock().recv();
+        }
+    });
+    let recovery = operator.run(|catalog| async move { Ok(catalog.overrule().await) });
+    let meanwhile = async {
+        eventually(async || (copies.load(Relaxed) >= COPIES_BEFORE_CLAIM).then_some(())).await;
+        cluster.thaw();
+        let acknowledged = append_at(&cluster, || cluster.peer(voters[0])).await;
+        mishap(&cluster, &cluster.voters().await).await;
+        drop(go_on);
+        acknowledged
+    };
+    let (outcome, acknowledged) = tokio::join!(recovery, meanwhile);
+    (acknowledged, outcome.unwrap())
+}
+
+#[tokio::test]
+async fn a_recovery_that_cannot_copy_the_longest_log_takes_the_next() {
+    let (acknowledged, outcome) = recover_past_a_late_append(async |cluster, voters| {
+        let leader = cluster.peer(voters[0]);
+        for &follower in &voters[1..] {
+            cluster.peer(follower).net.serve(|_, Unheard| std::future::pending());
+        }
+        leader.net.serve(|_, Uncopied| std::future::ready(()));
+        // Only the leader's log gets this entry.
+        let _ = timeout(Duration::from_millis(200), leader.append_as(cluster.table, None)).await;
+    })
+    .await;
+    let kept = outcome.unwrap().kept;
+    assert!(kept >= acknowledged, "{acknowledged} was acknowledged, and {kept} kept");
+}
+
+#[tokio::test]
+async fn a_recovery_that_can_copy_no_log_after_its_claim_loses_nothing_unsaid() {
+    let (acknowledged, outcome) = recover_past_a_late_append(async |cluster, voters| {
+        voters.iter().for_each(|&it| cluster.peer(it).net.serve(|_, Uncopied| std::future::ready(())));
+    })
+    .await;
+    match outcome {
+        Ok(Overruled { kept, .. }) => assert!(kept >= acknowledged, "{acknowledged} was lost"),
+        Err(error) => assert!(error.to_string().contains("could not be copied"), "{error}"),
+    }
+}
+
 #[tokio::test]
 async fn half_of_the_peers_cannot_recover_since_the_other_half_might() {
     let mut cluster = cluster().await;

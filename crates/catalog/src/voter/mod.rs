@@ -249,11 +249,16 @@ impl Voter {
     }
 
     async fn commit(&self, node: &Node, batch: Vec<Pending>) -> Option<()> {
-        node.roster().filter(|roster| roster.voters.len() >= FEWEST_VOTERS)?;
+        // Too few voters acknowledge nothing. But more are enlisted only from the cells, so until there are any, joins are written.
+        let is_short = node.roster()?.voters.len() < FEWEST_VOTERS;
+        if is_short && self.replica.read(|state| !state.common.peers.is_empty()) {
+            return None;
+        }
         // An arbiter that has moved can be asked only once it has joined, so a join needs no confirmation.
         let is_join = |proposal: &Proposal| matches!(proposal.command, Command::Join { .. });
         let wanted = Vec::from_iter(batch.into_iter().filter(|pending| !pending.reply.is_closed()));
-        let takes_all = wanted.iter().all(|it| is_join(&it.proposal)) || self.may_decide(node).await;
+        let takes_all =
+            !is_short && (wanted.iter().all(|it| is_join(&it.proposal)) || self.may_decide(node).await);
         let wanted = wanted.into_iter().filter(|it| takes_all || is_join(&it.proposal));
         let (proposals, replies): (Vec<_>, Vec<_>) = wanted.map(|it| (it.proposal, it.reply)).unzip();
         if proposals.is_empty() {
@@ -261,6 +266,9 @@ impl Voter {
         }
         let (mark, receipts) = self.write(node, &proposals).await?;
         self.seen_a_join.fetch_or(proposals.iter().any(is_join), Relaxed);
+        if is_short {
+            return None;
+        }
         node.within(WRITE_LIMIT, node.spread_mark(mark)).await.ok()??;
         for (reply, receipt) in replies.into_iter().zip(receipts) {
             let _ = reply.send(receipt);

@@ -4,6 +4,7 @@
 //! has enlisted others. Terms, snapshots and ids leap ahead, so none that was given out is used again. Of two
 //! peers that try this at once, `claim` lets one go on.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use super::LogId;
 use super::claim::Claim;
 use super::image::{Checkpoint, Image};
-use super::survey::{Heard, best, holders, surely_best};
+use super::survey::{Heard, best, surely_best};
 use crate::Access;
 use crate::latest::Among;
 use crate::node::{Node, RETRY};
@@ -32,6 +33,8 @@ const LAST_CHANCE: Duration = Duration::from_secs(5);
 const LAST_CHANCE_TO_REJOIN: Duration = Duration::from_secs(30);
 const TOKENS_FRESH: Duration = Duration::from_secs(2);
 const START_LIMIT: Duration = Duration::from_secs(20);
+/// A voter that is just leaving its seat may name an entry that never reaches its disk, so a copy can fail and then succeed.
+const MOST_COPIES: usize = 3;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Overruled {
@@ -52,6 +55,10 @@ pub enum OverruleError {
     #[error("no peer that answers has a copy of the catalog; start more of the voters")]
     NoLog,
     #[error(
+        "{0} has the latest of the catalog, but it could not be copied; run this again, or stop that peer first to give up what only it has"
+    )]
+    CopyFailed(PeerId),
+    #[error(
         "another recovery came first; check the status, and run this again only if the catalog stays down"
     )]
     Overtaken,
@@ -61,6 +68,11 @@ pub enum OverruleError {
     TooFewPeers,
     #[error("the catalog did not start on this peer; see its log, and run this again at another")]
     DidNotStart,
+}
+
+/// The entries that some peer knows to be committed.
+fn marks(heard: &Heard) -> impl Iterator<Item = LogId> {
+    heard.values().flat_map(|it| &it.ledger).flat_map(|it| it.mark.into_iter().chain([it.committed]))
 }
 
 impl Node {
@@ -73,13 +85,13 @@ impl Node {
         if self.within(chance, self.commit_something()).await.is_ok() {
             return Err(OverruleError::NotNeeded);
         }
-        let panels = self.find_arbiters(self.panels_in(&self.best_state(&heard).await?), &heard).await?;
+        let panels = self.find_arbiters(self.panels_in(&self.best_state(&heard).await?.1), &heard).await?;
         // The claim of an earlier recovery may have come to be known only through the arbiters.
         let former = self.known_roster().await.former.clone().into_keys();
         heard = self
             .survey_members(self.seeds().chain(heard.into_keys()).chain(former).chain(panels.ids()))
             .await;
-        let mut state = self.best_state(&heard).await?;
+        let (mut source, mut state) = self.best_state(&heard).await?;
         // An earlier recovery may have been lost too, and its roster must not outrank this one. Rounding gives
         // rivals the same index, so that the loser's roster does not outrank the winner's either.
         let index = (state.snapshot.0.max(replaces) + GAP).next_multiple_of(GAP);
@@ -91,21 +103,29 @@ impl Node {
         let claim = Claim { replaces, roster: Arc::new(roster) };
         let panels = self.claim(claim.clone(), panels, &heard).await?;
         // Until now the old voters could have come back and acknowledged more.
-        // One that is just leaving its seat may name an entry that never reaches its disk, so a copy can fail once.
-        for _ in 0..2 {
+        let mut copies = 1..=MOST_COPIES;
+        let later = loop {
             let later = self.survey_after(&claim, &panels, &heard).await;
-            let Ok(newer) = self.best_state(&later).await else { continue };
-            if newer.snapshot > state.snapshot {
-                (state, heard) = (newer, later);
+            match self.best_state(&later).await {
+                Ok(newer) if newer.1.snapshot > state.snapshot => {
+                    ((source, state), heard) = (newer, later.clone());
+                }
+                Err(error) if marks(&later).any(|mark| mark.index > state.snapshot.0) => {
+                    if copies.next() == Some(MOST_COPIES) {
+                        return Err(error);
+                    }
+                    continue;
+                }
+                _ => {}
             }
-            break;
-        }
+            break later;
+        };
         let kept = state.snapshot;
         if kept.0 >= index || self.known_roster().await.index != index {
             return Err(OverruleError::Overtaken);
         }
-        let (source, ledger, vote) = best(&heard).ok_or(OverruleError::NoLog)?;
-        let silent = ledger.silent(&heard).into_iter().collect();
+        let (_, ledger, vote) = best(&heard).ok_or(OverruleError::NoLog)?;
+        let silent = ledger.silent(&later).into_iter().collect();
         tracing::warn!(%source, %kept, ?silent, "restarting the catalog on the operator's word");
         state.skip(index - kept.0);
         state.panels = Arc::new(panels.recovered_at(index));
@@ -138,7 +158,7 @@ impl Node {
         if let Some((_, access)) = recent.as_ref().filter(|(when, _)| when.elapsed() < TOKENS_FRESH) {
             return Ok(access.clone());
         }
-        let access = self.best_state(&self.survey_for_logs().await?).await?.common.access;
+        let access = self.best_state(&self.survey_for_logs().await?).await?.1.common.access;
         *recent = Some((Instant::now(), access.clone()));
         Ok(access)
     }
@@ -149,19 +169,29 @@ impl Node {
         Ok(self.survey_members(self.seeds().chain(roster.former.keys().copied())).await)
     }
 
-    /// The best log, as far as any peer knows it to be committed. A token stays revoked if this peer knows more than that log.
-    async fn best_state(&self, heard: &Heard) -> Result<State, OverruleError> {
-        let last = best(heard).ok_or(OverruleError::NoLog)?.1.last;
-        let image =
-            self.fetch_any(self.by_health(holders(heard, last)), last).await.ok_or(OverruleError::NoLog)?;
-        let ledgers = heard.values().flat_map(|it| &it.ledger);
-        let marks: Vec<_> = ledgers.flat_map(|it| it.mark.into_iter().chain([it.committed])).collect();
+    /// The best log that can be copied, as far as any peer knows it to be committed, and whose it is. A token stays revoked
+    /// if this peer knows more than that log.
+    async fn best_state(&self, heard: &Heard) -> Result<(PeerId, State), OverruleError> {
+        let (holder, longest, _) = best(heard).ok_or(OverruleError::NoLog)?;
+        let marks = Vec::from_iter(marks(heard));
+        // Nothing beyond the marks is kept, so any log that reaches them is as good as the longest.
+        let needed = marks.iter().copied().fold(longest.committed, LogId::max).min(longest.last);
+        let last = |peer: &PeerId| heard[peer].ledger.as_ref().map(|ledger| ledger.last);
+        let mut sources = self.by_health(heard.keys().copied().filter(|peer| last(peer) >= Some(needed)));
+        sources.sort_by_key(|peer| (Reverse(last(peer)), *peer != self.me()));
+        let mut sources = sources.into_iter();
+        let (source, image) = loop {
+            let source = sources.next().ok_or(OverruleError::CopyFailed(holder))?;
+            if let Some(image) = self.fetch_any([source], needed).await {
+                break (source, image);
+            }
+        };
         let replayed = self.host.blocking(move || image.committed_state(&marks));
         let mut state = replayed.await.map_err(|_| OverruleError::NoLog)?;
         if let Some(newer) = self.tokens().filter(|tokens| tokens.snapshot > state.snapshot) {
             state.common.access.take_tokens_of(&newer.access);
         }
-        Ok(state)
+        Ok((source, state))
     }
 
     /// Returns once the new catalog answers.
