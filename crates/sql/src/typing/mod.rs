@@ -170,7 +170,9 @@ pub(crate) fn constants(
     let Some(types) = types_of(&values) else { return Ok(None) };
     let ty = rules::common_type(&types).or_else(|| type_union_resolution(&types));
     let ty = ty.ok_or_else(|| SqlError::BadSql("the rows of VALUES must have matching types".into()))?;
-    let values = values.into_iter().map(|value| fold_all(value.cast_to(&ty, schema)?));
+    // DataFusion refuses a column in which only some have a mark, such as that of a local time.
+    let unmarked = |value| if let Expr::Literal(value, _) = value { Expr::Literal(value, None) } else { value };
+    let values = values.into_iter().map(|value| fold_all(value.cast_to(&ty, schema)?).map(unmarked));
     Ok(Some((values.collect::<Result<_>>()?, is_numeric)))
 }
 
