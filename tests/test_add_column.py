@@ -123,3 +123,14 @@ def test_a_column_that_makes_no_sense_is_refused(cluster):
         assert refused(cluster.ask, f"ALTER TABLE few ADD {change}").code == code, change
     cluster.ask("ALTER TABLE few ADD COLUMN IF NOT EXISTS a INT")
     assert len(cluster.request("/v1/tables/few")["columns"]) == 2
+
+
+def test_a_retry_gets_its_first_reply_once_a_new_column_makes_its_rows_too_large(cluster):
+    cluster.ask(f"CREATE TABLE widened ({', '.join(f'c{n} BIGINT' for n in range(16))})")
+    body = "c0,c1\n" + "1,2\n" * 1_000_000
+    first = eventually(lambda: cluster.append("widened", body, producer="p", sequence=1), "an acknowledgement")
+    cluster.ask("ALTER TABLE widened ADD COLUMN more BIGINT")
+    assert cluster.append("widened", body, producer="p", sequence=1, peer=3) == first
+    for producer, sequence in ("p", 2), ("new", 1):
+        assert refused(cluster.append, "widened", body, producer=producer, sequence=sequence).code == "too_large"
+    assert cluster.append("widened", "c0\n1\n", producer="p", sequence=2)["rows"] == 1

@@ -144,3 +144,5 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [265](265-append-outlives-its-table.md) | A paused peer stores an old append in the next table of that name | Fixed |
 | [266](266-browser-resends-a-drop.md) | The browser sends the console's `DROP TABLE` a second time | Fixed |
 | [267](267-resume-after-a-short-append.md) | `--resume` refuses rows that were added after a short last append | **Open** |
+| [285](285-late-change-undoes-a-later-one.md) | A change that was given up takes effect after a later one | Fixed |
+| [286](286-retry-too-large-after-add-column.md) | After `ADD COLUMN`, the retry of a committed append is `too_large` | Fixed |

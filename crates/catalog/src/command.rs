@@ -3,8 +3,8 @@
 //! A command names its effect in full. Applying it checks a few preconditions and stores it, and never chooses among
 //! peers or groups: see `placement`.
 //!
-//! A command may be delivered twice. Commits and DDL are remembered, and get their first reply again; for
-//! the others a second delivery changes nothing, or nothing that matters.
+//! A command may be delivered twice. Commits and operators' changes are remembered, and get their first reply again; for
+//! the others a second delivery changes nothing, or nothing that matters. A first delivery may be late: see `state::order`.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -296,6 +296,8 @@ pub enum Refusal {
     VoterFull,
     #[error("the cell would have under 14 peers")]
     TooFewPeers,
+    #[error("another change of the same thing came in between")]
+    Overtaken,
 }
 
 /// A command as it is stored in the log.

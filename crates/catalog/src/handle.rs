@@ -188,7 +188,22 @@ impl Catalog {
             Command::Redeem { ticket, .. } => (ticket.id, ticket.after),
             _ => (self.0.host.random(), self.view_at(Snapshot(1), None).await?.snapshot),
         };
-        let reply = self.0.outbox.send(Proposal::new(id, born, command))?;
+        self.submit(Proposal::new(id, born, command)).await
+    }
+
+    /// For an operator's change. `asked` was [`Catalog::latest`] while the operator waited for it. It is refused as
+    /// [`crate::Refusal::Overtaken`] if it would undo a change that came after that.
+    pub async fn propose_as_of(
+        &self,
+        asked: Snapshot,
+        command: Command,
+    ) -> Result<(Snapshot, Outcome), CatalogError> {
+        self.0.feed.check_unforked()?;
+        self.submit(Proposal::new(self.0.host.random(), asked, command)).await
+    }
+
+    async fn submit(&self, proposal: Proposal) -> Result<(Snapshot, Outcome), CatalogError> {
+        let reply = self.0.outbox.send(proposal)?;
         match self.0.within(PROPOSAL_LIMIT, reply).await? {
             Ok((snapshot, Some(outcome))) => Ok((snapshot, outcome)),
             _ => Err(CatalogError::NoQuorum),

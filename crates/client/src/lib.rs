@@ -161,10 +161,15 @@ impl Client {
     /// There is no second attempt, so a query first finds a peer that is awake and reaches the catalog.
     async fn change<T: DeserializeOwned>(&self, question: &Value) -> (Result<T, Failure>, Attempts) {
         let (probed, attempts) = self.send::<Value>(&Request::post(SQL, &json!({"sql": "SELECT 1"}))).await;
-        if let Err(failure) = probed {
-            return (Err(failure), attempts);
-        }
-        let (reply, attempts) = self.at(attempts.last_heard).once().send(&Request::post(SQL, question)).await;
+        let after = match probed {
+            Ok(answer) => answer["snapshot"].clone(),
+            Err(failure) => return (Err(failure), attempts),
+        };
+        // However late it is read, it then undoes no change that was made after the probe.
+        let mut question = question.clone();
+        question["once"] = json!({"id": rand::random::<u64>(), "after": after});
+        let (reply, attempts) =
+            self.at(attempts.last_heard).once().send(&Request::post(SQL, &question)).await;
         (reply.map_err(Failure::of_change), attempts)
     }
 

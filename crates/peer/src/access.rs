@@ -12,6 +12,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use catalog::{Access, AccessChange, Command, Fingerprint, Invitation, Outcome, Refusal, Role, View};
 use host::{Disk, Host, Priority};
+use layout::Snapshot;
 use net::PeerId;
 use ring::digest::{SHA256, digest};
 use tokio::time::{sleep, timeout};
@@ -53,7 +54,7 @@ impl Peer {
         match self.permit(print) {
             // It may have been made a moment ago, or this peer may just have started.
             Err(error) if token.starts_with(TOKEN_PREFIX) || matches!(error, Error::NoQuorum) => {
-                self.catch_up().await.and_then(|()| self.permit(print))
+                self.catch_up().await.and_then(|_| self.permit(print))
             }
             known => known,
         }
@@ -66,7 +67,7 @@ impl Peer {
         proof: scram::Key,
     ) -> Result<(Permit, scram::Key), Error> {
         match self.try_proof(transcript.into(), proof).await {
-            Err(_) => self.catch_up().await?,
+            Err(_) => _ = self.catch_up().await?,
             known => return known,
         }
         self.try_proof(transcript.into(), proof).await
@@ -89,7 +90,7 @@ impl Peer {
     /// missing, so the best log that can be reached decides.
     pub(crate) async fn authorize_recovery(&self, token: &str) -> Result<(), Error> {
         let access = match self.catch_up().await {
-            Ok(()) => self.0.catalog.view().access().clone(),
+            Ok(_) => self.0.catalog.view().access().clone(),
             Err(_) => self.0.catalog.tokens_after_recovery().await?,
         };
         self.permit_by(&access, fingerprint(token))?.require(Role::Admin)
@@ -111,8 +112,14 @@ impl Peer {
 
     /// Succeeds for one who is an administrator in a view that has every revocation answered so far.
     pub async fn administer(&self, permit: Permit) -> Result<(), Error> {
+        self.begin_change(permit).await.map(drop)
+    }
+
+    /// Like [`Self::administer`], and gives the snapshot for [`Self::change`].
+    pub(crate) async fn begin_change(&self, permit: Permit) -> Result<Snapshot, Error> {
         permit.require(Role::Admin)?;
-        self.confirm_afresh(permit).await
+        let asked = self.catch_up().await?;
+        self.confirm(permit).map(|()| asked)
     }
 
     /// Checks the token again, in a view that has every revocation answered so far.
@@ -121,8 +128,13 @@ impl Peer {
         self.confirm(permit)
     }
 
-    async fn catch_up(&self) -> Result<(), Error> {
-        timeout(CATCH_UP, self.fresh_view()).await.map_err(|_| Error::NoQuorum)?.map(drop)
+    /// Gives the snapshot that the voters told. The view may be later.
+    async fn catch_up(&self) -> Result<Snapshot, Error> {
+        let catching_up = async {
+            let latest = self.0.catalog.latest().await?;
+            self.0.catalog.view_at(latest, None).await.map(|_| latest)
+        };
+        Ok(timeout(CATCH_UP, catching_up).await.map_err(|_| Error::NoQuorum)??)
     }
 
     /// By name.
@@ -210,8 +222,8 @@ impl Peer {
     }
 
     async fn change_access(&self, permit: Permit, change: AccessChange) -> Result<(), Error> {
-        self.administer(permit).await?;
-        match self.0.catalog.propose(Command::Access(change)).await? {
+        let asked = self.begin_change(permit).await?;
+        match self.change(asked, Command::Access(change)).await? {
             (_, Outcome::Refused(Refusal::Outdated)) => {
                 Err(Error::BadRequest("there is no such token".into()))
             }

@@ -13,6 +13,7 @@ impl Peer {
     /// Returns the first snapshot that has the change.
     pub(crate) async fn alter_table(
         &self,
+        asked: Snapshot,
         view: &View,
         name: String,
         if_exists: bool,
@@ -20,7 +21,7 @@ impl Peer {
     ) -> Result<Snapshot, Error> {
         let altered = match (view.table(&name), change) {
             (None, _) => Err(Error::UnknownTable(name)),
-            (Some(table), Alteration::Retention(period)) => self.set_retention(table, period).await,
+            (Some(table), Alteration::Retention(period)) => self.set_retention(asked, table, period).await,
             (Some(table), Alteration::AddColumn { column, if_not_exists }) => {
                 self.add_column(table.clone(), &column, if_not_exists).await
             }
@@ -58,12 +59,17 @@ impl Peer {
         }
     }
 
-    async fn set_retention(&self, table: &Table, period: Option<Duration>) -> Result<Snapshot, Error> {
+    async fn set_retention(
+        &self,
+        asked: Snapshot,
+        table: &Table,
+        period: Option<Duration>,
+    ) -> Result<Snapshot, Error> {
         if period.is_some() && table.schema.time().is_none() {
             let name = &table.name;
             return Err(Error::BadSql(format!("{name} has no time column, so its rows have no age")));
         }
-        match self.0.catalog.propose(Command::SetRetention { table: table.id, period }).await? {
+        match self.change(asked, Command::SetRetention { table: table.id, period }).await? {
             (_, Outcome::Refused(_)) => Err(Error::UnknownTable(table.name.clone())),
             (snapshot, _) => Ok(snapshot),
         }

@@ -9,15 +9,28 @@ use rollup::Definition;
 use crate::{Error, Peer};
 
 impl Peer {
+    /// Makes an operator's change. `asked` is the latest snapshot, as the voters told it after the request had arrived.
+    pub(crate) async fn change(
+        &self,
+        asked: Snapshot,
+        command: Command,
+    ) -> Result<(Snapshot, Outcome), Error> {
+        match self.0.catalog.propose_as_of(asked, command).await? {
+            (_, Outcome::Refused(Refusal::Overtaken)) => Err(Error::Overtaken),
+            decided => Ok(decided),
+        }
+    }
+
     pub(crate) async fn create_table(
         &self,
+        asked: Snapshot,
         name: String,
         schema: Schema,
         plain: bool,
         if_not_exists: bool,
     ) -> Result<Snapshot, Error> {
         let command = Command::CreateTable { name: name.clone(), schema: Box::new(schema.clone()) };
-        match self.0.catalog.propose(command).await? {
+        match self.change(asked, command).await? {
             (snapshot, Outcome::Refused(Refusal::TableExists)) if if_not_exists => Ok(snapshot),
             (_, Outcome::Refused(refusal @ Refusal::TableExists)) => {
                 Err(Error::Mistaken(sql::Mistake::NameTaken, format!("cannot create {name}: {refusal}")))
@@ -26,8 +39,12 @@ impl Peer {
             (snapshot, Outcome::Table(id)) if plain => {
                 let defaults = rollup::defaults(&Table { id, name, schema, labels: Labels::default() });
                 // The table is there and right without them, so their failure is not the client's.
-                join_all(defaults.into_iter().map(|(name, definition)| self.declare(id, name, definition)))
-                    .await;
+                join_all(
+                    defaults
+                        .into_iter()
+                        .map(|(name, definition)| self.declare(snapshot, id, name, definition)),
+                )
+                .await;
                 Ok(snapshot)
             }
             (snapshot, _) => Ok(snapshot),
@@ -36,6 +53,7 @@ impl Peer {
 
     pub(crate) async fn drop_table(
         &self,
+        asked: Snapshot,
         view: &View,
         name: String,
         if_exists: bool,
@@ -45,11 +63,12 @@ impl Peer {
             return Err(Error::BadSql(format!("{name} is a view; use DROP VIEW")));
         }
         let command = view.table(&name).map(|table| Command::DropTable { table: table.id, cascade });
-        self.drop_relation(command, name, if_exists).await
+        self.drop_relation(asked, command, name, if_exists).await
     }
 
     pub(crate) async fn drop_view(
         &self,
+        asked: Snapshot,
         view: &View,
         name: String,
         if_exists: bool,
@@ -59,18 +78,19 @@ impl Peer {
             return Err(Error::BadSql(format!("{name} is a table; use DROP TABLE")));
         }
         let command = view.sql_view(&name).map(|known| Command::DropView { view: known.id, cascade });
-        self.drop_relation(command, name, if_exists).await
+        self.drop_relation(asked, command, name, if_exists).await
     }
 
     /// There is no command if the name is unknown.
     async fn drop_relation(
         &self,
+        asked: Snapshot,
         command: Option<Command>,
         name: String,
         if_exists: bool,
     ) -> Result<Snapshot, Error> {
         if let Some(command) = command {
-            match self.0.catalog.propose(command).await? {
+            match self.change(asked, command).await? {
                 (_, Outcome::Refused(refusal @ Refusal::HasDependents)) => {
                     return Err(Error::Mistaken(
                         sql::Mistake::HasDependents,
@@ -84,10 +104,15 @@ impl Peer {
         if if_exists { Ok(self.0.catalog.latest().await?) } else { Err(Error::UnknownTable(name)) }
     }
 
-    pub(crate) async fn create_view(&self, view: SqlView, or_replace: bool) -> Result<Snapshot, Error> {
+    pub(crate) async fn create_view(
+        &self,
+        asked: Snapshot,
+        view: SqlView,
+        or_replace: bool,
+    ) -> Result<Snapshot, Error> {
         let name = view.name.clone();
         let (snapshot, outcome) =
-            self.0.catalog.propose(Command::CreateView { view: Box::new(view), or_replace }).await?;
+            self.change(asked, Command::CreateView { view: Box::new(view), or_replace }).await?;
         let Outcome::Refused(refusal) = outcome else { return Ok(snapshot) };
         let why = format!("cannot create {name}: {refusal}");
         Err(match refusal {
@@ -101,6 +126,7 @@ impl Peer {
 
     pub(crate) async fn create_rollup(
         &self,
+        asked: Snapshot,
         view: &View,
         name: String,
         job: &Job,
@@ -109,7 +135,7 @@ impl Peer {
         let refuse = |why: &dyn std::fmt::Display| Error::BadSql(format!("cannot create {name}: {why}"));
         let table = view.table_by_id(job.table).ok_or_else(|| refuse(&Refusal::UnknownTable))?;
         let definition = Definition::new(job, table).map_err(|refusal| refuse(&refusal))?;
-        match self.declare(table.id, name.clone(), definition).await? {
+        match self.declare(asked, table.id, name.clone(), definition).await? {
             (snapshot, Outcome::Refused(Refusal::RollupExists)) if if_not_exists => Ok(snapshot),
             (_, Outcome::Refused(refusal)) => Err(refuse(&refusal)),
             (snapshot, _) => Ok(snapshot),
@@ -118,12 +144,13 @@ impl Peer {
 
     pub(crate) async fn drop_rollup(
         &self,
+        asked: Snapshot,
         view: &View,
         name: &str,
         if_exists: bool,
     ) -> Result<Snapshot, Error> {
         match view.rollups().find(|rollup| rollup.name == name) {
-            Some(rollup) => Ok(self.0.catalog.propose(Command::DropRollup { rollup: rollup.id }).await?.0),
+            Some(rollup) => Ok(self.change(asked, Command::DropRollup { rollup: rollup.id }).await?.0),
             None if if_exists => Ok(self.0.catalog.latest().await?),
             None => Err(Error::BadSql(format!("there is no rollup {name}; /v1/status lists them"))),
         }
@@ -131,14 +158,11 @@ impl Peer {
 
     async fn declare(
         &self,
+        asked: Snapshot,
         table: TableId,
         name: String,
         definition: Definition,
     ) -> Result<(Snapshot, Outcome), Error> {
-        Ok(self
-            .0
-            .catalog
-            .propose(Command::CreateRollup { table, name, definition: definition.to_bytes() })
-            .await?)
+        self.change(asked, Command::CreateRollup { table, name, definition: definition.to_bytes() }).await
     }
 }

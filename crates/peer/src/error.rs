@@ -77,6 +77,10 @@ pub enum Error {
         "this statement came a second time, and its first copy may or may not have made the change; look before you send it again"
     )]
     SentBefore,
+    #[error(
+        "another change of the same thing came in between, and this one was not made; send it again if it is still wanted"
+    )]
+    Overtaken,
 }
 
 impl Error {
@@ -94,7 +98,7 @@ impl Error {
             Self::StaleSequence { .. } => "stale_sequence",
             Self::TooManyProducers => "too_many_producers",
             Self::TooLarge(_) => "too_large",
-            Self::Overloaded => "overloaded",
+            Self::Overloaded | Self::Overtaken => "overloaded",
             Self::TooFewPeers | Self::DisksFull | Self::NoMeetingPlace => "too_few_peers",
             Self::RangeUnavailable(_) | Self::Expired(_) => "range_unavailable",
             Self::NoQuorum => "no_quorum",

@@ -18,14 +18,14 @@ pub struct Seats {
 impl Peer {
     /// Starts or stops moving a peer's fragments to others. Call it again to see how far it has got.
     pub async fn drain(&self, permit: Permit, peer: PeerId, draining: bool) -> Result<Seats, Error> {
-        self.administer(permit).await?;
+        let asked = self.begin_change(permit).await?;
         let view = self.0.catalog.view();
         let unknown = || Error::BadRequest(format!("there is no peer {peer}; check the id"));
         let info = view.peer(peer).ok_or_else(unknown)?;
         let mut since = view.snapshot();
         if info.draining != draining {
             let outcome;
-            (since, outcome) = self.0.catalog.propose(Command::SetDraining { peer, draining }).await?;
+            (since, outcome) = self.change(asked, Command::SetDraining { peer, draining }).await?;
             if outcome == Outcome::Refused(Refusal::TooFewPeers) {
                 return Err(Error::BadRequest(format!(
                     "{peer}'s cell would have under 14 peers; add one first"
@@ -42,7 +42,12 @@ impl Peer {
         let stripes = cell.all_stripes().filter(|stripe| groups.contains(&stripe.group)).count();
         let votes = self.0.catalog.is_seated(peer)
             || draining && groups.is_empty() && self.0.catalog.is_leaving_the_panel(peer, since).await?;
-        Ok(Seats { groups: groups.len(), stripes, votes })
+        let seats = Seats { groups: groups.len(), stripes, votes };
+        // The operator acts on this answer, so the opposite order, if one is still on its way, must not undo it.
+        if info.draining == draining && (!draining || seats == Seats::default()) {
+            self.change(asked, Command::SetDraining { peer, draining }).await?;
+        }
+        Ok(seats)
     }
 
     /// Restarts the catalog on this peer, giving up the voters that do not answer and what only they knew.
@@ -53,8 +58,8 @@ impl Peer {
 
     /// Forgets a peer that has been drained.
     pub async fn remove(&self, permit: Permit, peer: PeerId) -> Result<(), Error> {
-        self.administer(permit).await?;
-        let (removed, outcome) = self.0.catalog.propose(Command::Remove { peer }).await?;
+        let asked = self.begin_change(permit).await?;
+        let (removed, outcome) = self.change(asked, Command::Remove { peer }).await?;
         match outcome {
             Outcome::Refused(Refusal::StillVotes) => {
                 Err(Error::BadRequest(format!("{peer} still has a vote in the catalog; drain it first")))

@@ -8,9 +8,9 @@ impl Peer {
     /// Forgets the table's producers whose names begin with `prefix`, and says how many there were. A retry by one of
     /// them would be stored a second time, so only an administrator may ask for this.
     pub async fn forget_producers(&self, permit: Permit, table: &str, prefix: String) -> Result<u64, Error> {
-        self.administer(permit).await?;
+        let asked = self.begin_change(permit).await?;
         let id = self.table(table).await?.id;
-        match self.0.catalog.propose(Command::ForgetProducers { table: id, prefix }).await? {
+        match self.change(asked, Command::ForgetProducers { table: id, prefix }).await? {
             (_, Outcome::Forgot(count)) => Ok(count),
             _ => Err(Error::UnknownTable(table.into())),
         }

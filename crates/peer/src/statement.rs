@@ -101,7 +101,7 @@ impl Peer {
     /// Dropping the future stops the query on every peer.
     pub async fn sql(&self, permit: Permit, text: &str, options: Options) -> Result<Answer, Error> {
         let (start, text) = (Instant::now(), Arc::<str>::from(text));
-        let answering = timeout(options.timeout, self.answer(permit, text.clone(), &options));
+        let answering = timeout(options.timeout, self.answer(permit, text.clone(), &options, start));
         let answer =
             self.killable(permit, text, answering.map(|done| done.unwrap_or(Err(Error::Timeout)))).await;
         self.0.metrics.statements.record(&answer, start.elapsed());
@@ -133,9 +133,15 @@ impl Peer {
     }
 
     /// A query that outlasts its snapshot's rows begins again at a newer one, unless it asked for that one.
-    async fn answer(&self, permit: Permit, text: Arc<str>, options: &Options) -> Result<Answer, Error> {
+    async fn answer(
+        &self,
+        permit: Permit,
+        text: Arc<str>,
+        options: &Options,
+        start: Instant,
+    ) -> Result<Answer, Error> {
         loop {
-            match self.attempt(permit, text.clone(), options).await {
+            match self.attempt(permit, text.clone(), options, start).await {
                 Err(Error::Expired(_) | Error::LostSnapshot(_) | Error::ListForgotten { .. })
                     if options.snapshot.is_none() => {}
                 outcome => return outcome,
@@ -143,7 +149,13 @@ impl Peer {
         }
     }
 
-    async fn attempt(&self, permit: Permit, text: Arc<str>, options: &Options) -> Result<Answer, Error> {
+    async fn attempt(
+        &self,
+        permit: Permit,
+        text: Arc<str>,
+        options: &Options,
+        start: Instant,
+    ) -> Result<Answer, Error> {
         let Options { snapshot: at, routing, ref session, .. } = *options;
         permit.require(Role::Read)?;
         let _running = self.0.statements.try_acquire().map_err(|_| Error::Overloaded)?;
@@ -157,6 +169,7 @@ impl Peer {
             Either::Right((Some(error), _)) => return Err(error),
             Either::Right((None, latest)) => latest.await?,
         };
+        let asked = options.once.map_or(latest, |ticket| ticket.after.min(latest));
         let view = self.0.catalog.view_at(latest, None).await?;
         self.confirm(permit)?;
         let latest = self.with_all_definitions(&view, latest).await?;
@@ -190,27 +203,32 @@ impl Peer {
             _ if at.is_some() => {
                 Err(Error::BadRequest("only a query can name a snapshot; leave it out".into()))
             }
+            // After a pause this may run before its time limit is noticed, and `asked` may have been read since.
+            _ if start.elapsed() >= options.timeout => Err(Error::Timeout),
             _ if !self.is_first(options.once).await? => Err(Error::SentBefore),
-            Statement::CreateTable { name, schema, plain, if_not_exists } => {
-                Ok(Answer::done(self.create_table(name, schema, plain, if_not_exists).await?, "CREATE TABLE"))
-            }
+            Statement::CreateTable { name, schema, plain, if_not_exists } => Ok(Answer::done(
+                self.create_table(asked, name, schema, plain, if_not_exists).await?,
+                "CREATE TABLE",
+            )),
             Statement::DropTable { name, if_exists, cascade } => {
-                Ok(Answer::done(self.drop_table(&view, name, if_exists, cascade).await?, "DROP TABLE"))
+                Ok(Answer::done(self.drop_table(asked, &view, name, if_exists, cascade).await?, "DROP TABLE"))
             }
             Statement::CreateView { view, or_replace } => {
-                Ok(Answer::done(self.create_view(view, or_replace).await?, "CREATE VIEW"))
+                Ok(Answer::done(self.create_view(asked, view, or_replace).await?, "CREATE VIEW"))
             }
             Statement::DropView { name, if_exists, cascade } => {
-                Ok(Answer::done(self.drop_view(&view, name, if_exists, cascade).await?, "DROP VIEW"))
+                Ok(Answer::done(self.drop_view(asked, &view, name, if_exists, cascade).await?, "DROP VIEW"))
             }
-            Statement::AlterTable { name, if_exists, change } => {
-                Ok(Answer::done(self.alter_table(&view, name, if_exists, change).await?, "ALTER TABLE"))
-            }
-            Statement::CreateRollup { name, job, if_not_exists } => {
-                Ok(Answer::done(self.create_rollup(&view, name, &job, if_not_exists).await?, "CREATE ROLLUP"))
-            }
+            Statement::AlterTable { name, if_exists, change } => Ok(Answer::done(
+                self.alter_table(asked, &view, name, if_exists, change).await?,
+                "ALTER TABLE",
+            )),
+            Statement::CreateRollup { name, job, if_not_exists } => Ok(Answer::done(
+                self.create_rollup(asked, &view, name, &job, if_not_exists).await?,
+                "CREATE ROLLUP",
+            )),
             Statement::DropRollup { name, if_exists } => {
-                Ok(Answer::done(self.drop_rollup(&view, &name, if_exists).await?, "DROP ROLLUP"))
+                Ok(Answer::done(self.drop_rollup(asked, &view, &name, if_exists).await?, "DROP ROLLUP"))
             }
         }
     }

@@ -169,9 +169,9 @@ impl State {
         Ok(())
     }
 
-    pub(super) fn forget_producers(&mut self, table: TableId, prefix: &str) -> Decision {
+    pub(super) fn forget_producers(&mut self, table: TableId, prefix: &str, born: Snapshot) -> Decision {
         self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
-        Ok(Outcome::Forgot(self.producers.forget(table, prefix, self.snapshot)))
+        Ok(Outcome::Forgot(self.producers.forget(table, prefix, born, self.snapshot)))
     }
 
     pub(super) fn close_stripe(&mut self, id: StripeId) -> Decision {

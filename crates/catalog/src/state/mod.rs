@@ -7,6 +7,7 @@ mod appends;
 mod arrivals;
 mod cells;
 mod groups;
+mod order;
 mod producers;
 mod recent;
 mod recovery;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 use self::arrivals::Arrivals;
 use self::cells::Applicant;
+use self::order::Touched;
 use self::producers::Producers;
 use self::recent::Recent;
 use crate::change::{CellChange, Change, CommonChange};
@@ -54,6 +56,7 @@ pub(crate) struct State {
     arrivals: OrdMap<TableId, Arc<Arrivals>>,
     producers: Producers,
     recent: Recent,
+    touched: Touched,
     freed_names: FreedNames,
     /// The snapshot of the newest append that has expired and been forgotten.
     newest_deleted: Snapshot,
@@ -111,6 +114,8 @@ impl State {
                 | Command::CreateView { .. }
                 | Command::DropView { .. }
                 | Command::ForgetProducers { .. }
+                | Command::SetDraining { .. }
+                | Command::Remove { .. }
                 | Command::Access(_)
                 | Command::Redeem { .. }
         );
@@ -132,7 +137,7 @@ impl State {
         {
             return (self.snapshot, verdict);
         }
-        let outcome = self.decide(command).unwrap_or_else(Outcome::Refused);
+        let outcome = self.decide_in_order(command, born).unwrap_or_else(Outcome::Refused);
         // These leave no record, and their reasons can pass before another delivery comes.
         let may_pass = matches!(
             outcome,
@@ -146,7 +151,7 @@ impl State {
         (self.snapshot, Some(outcome))
     }
 
-    fn decide(&mut self, command: Command) -> Decision {
+    fn decide(&mut self, command: Command, born: Snapshot) -> Decision {
         match command {
             Command::CreateTable { name, schema } => self.create_table(name, *schema),
             Command::AddColumn { table, name, ty, family } => self.add_column(table, name, ty, family),
@@ -174,7 +179,7 @@ impl State {
             Command::SetPanels(panels) => self.set_panels(panels),
             Command::Remove { peer } => self.remove_peer(peer),
             Command::Commit(commit) => self.commit(commit),
-            Command::ForgetProducers { table, prefix } => self.forget_producers(table, &prefix),
+            Command::ForgetProducers { table, prefix } => self.forget_producers(table, &prefix, born),
             Command::CloseStripe { stripe } => self.close_stripe(stripe),
             Command::RaiseFloor { group, floor } => self.raise_floor(group, floor),
             Command::Holds { stripe, group, peer, moves } => self.holds(stripe, group, peer, moves),

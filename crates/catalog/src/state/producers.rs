@@ -87,11 +87,14 @@ impl Producers {
         }
     }
 
-    /// Returns how many names began with `prefix`.
-    pub fn forget(&mut self, table: TableId, prefix: &str, now: Snapshot) -> u64 {
+    /// Forgets those whose names begin with `prefix`, and returns how many. It spares any that has committed since this
+    /// was `asked` for: nobody has said that no retry of that commit will come.
+    pub fn forget(&mut self, table: TableId, prefix: &str, asked: Snapshot, now: Snapshot) -> u64 {
         let Some(of_table) = self.0.get_mut(&table) else { return 0 };
-        let from_prefix = of_table.by_name.range(Arc::<str>::from(prefix)..).map(|(name, _)| name.clone());
-        let names: Vec<_> = from_prefix.take_while(|name| name.starts_with(prefix)).collect();
+        let from_prefix = of_table.by_name.range(Arc::<str>::from(prefix)..);
+        let with_prefix = from_prefix.take_while(|(name, _)| name.starts_with(prefix));
+        let names: Vec<_> =
+            with_prefix.filter(|(_, it)| it.snapshot <= asked).map(|(name, _)| name.clone()).collect();
         for name in &names {
             of_table.remove(name);
             of_table.forgot_at = now;

@@ -11,6 +11,7 @@ mod balance;
 mod churn;
 mod domains;
 mod log;
+mod order;
 mod producers;
 mod retention;
 

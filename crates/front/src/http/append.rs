@@ -133,7 +133,9 @@ impl Append {
         let mut refusal = None;
         if self.bytes.len() <= SMALL_BODY_BYTES && sender.check(&known, &known).is_ok() {
             match self.clone().attempt(front, &admission, &known).await {
-                Err(error @ (Error::BadRows(_) | Error::UnknownTable(_))) => refusal = Some(error),
+                Err(error @ (Error::BadRows(_) | Error::TooLarge(_) | Error::UnknownTable(_))) => {
+                    refusal = Some(error)
+                }
                 settled => return settled,
             }
         }
@@ -146,6 +148,16 @@ impl Append {
     }
 
     async fn attempt(self, front: &Front, admission: &Admission, table: &Arc<Table>) -> Result<Ack, Error> {
+        let (permit, producer) = (self.permit, self.producer.clone());
+        match self.store(front, admission, table).await {
+            Err(refusal @ (Error::BadRows(_) | Error::TooLarge(_))) => {
+                front.peer.first_reply(permit, table, producer).await?.ok_or(refusal)
+            }
+            settled => settled,
+        }
+    }
+
+    async fn store(self, front: &Front, admission: &Admission, table: &Arc<Table>) -> Result<Ack, Error> {
         let Self { permit, format, bytes, producer } = self;
         let (mut room, mut share) = (FREE_ROOM + USUAL_ROOM * bytes.len(), None);
         front.peer.room_for_append(bytes.len()).await;

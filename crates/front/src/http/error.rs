@@ -45,7 +45,7 @@ impl IntoResponse for Refusal {
         let mut response = (status(&error), Json(json!({"error": body}))).into_response();
         let headers = response.headers_mut();
         match error {
-            Error::Overloaded => headers.insert(RETRY_AFTER, HeaderValue::from(1)),
+            Error::Overloaded | Error::Overtaken => headers.insert(RETRY_AFTER, HeaderValue::from(1)),
             Error::Unauthorized => headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")),
             _ => None,
         };
@@ -80,7 +80,7 @@ fn status(error: &Error) -> StatusCode {
         | Error::LostSnapshot(_) => StatusCode::NOT_FOUND,
         Error::StaleSequence { .. } | Error::TooManyProducers | Error::Killed => StatusCode::CONFLICT,
         Error::TooLarge(_) => StatusCode::PAYLOAD_TOO_LARGE,
-        Error::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+        Error::Overloaded | Error::Overtaken => StatusCode::TOO_MANY_REQUESTS,
         Error::TooFewPeers
         | Error::DisksFull
         | Error::NoMeetingPlace

@@ -129,6 +129,23 @@ impl Peer {
         ack.inspect(|ack| _ = self.0.metrics.rows_appended.inc_by(ack.rows))
     }
 
+    /// For rows that do not fit the table: they may have fitted, and been committed, before it got another column.
+    pub async fn first_reply(
+        &self,
+        permit: Permit,
+        table: &Table,
+        producer: Producer,
+    ) -> Result<Option<Ack>, Error> {
+        if producer.is_none() || table.schema.altered() == Snapshot(0) {
+            return Ok(None);
+        }
+        let author = Author::of(permit.token, self.0.config.root_token);
+        match self.commit_nowhere(table, 1, 0, producer, author).await {
+            Err(Error::TooFewPeers | Error::TooManyProducers) => Ok(None),
+            earlier => earlier.map(Some),
+        }
+    }
+
     async fn write(
         &self,
         table: &Arc<Table>,
