@@ -146,3 +146,4 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [267](267-resume-after-a-short-append.md) | `--resume` refuses rows that were added after a short last append | **Open** |
 | [285](285-late-change-undoes-a-later-one.md) | A change that was given up takes effect after a later one | Fixed |
 | [286](286-retry-too-large-after-add-column.md) | After `ADD COLUMN`, the retry of a committed append is `too_large` | Fixed |
+| [287](287-long-commands-in-the-log.md) | Long commands take the voters past their memory, and strand one that was paused | Fixed |

@@ -21,7 +21,7 @@ use crate::command::{Proposal, Receipt};
 use crate::node::{Backoff, Node, RETRY};
 
 const MOST_WAITING: usize = 16_384;
-/// By count, at each hop on the way to the leader. A busy writer's commits are ready together, so they need no timetable.
+/// By [`Pending::weight`], at each hop on the way to the leader. A busy writer's commits are ready together, so they need no timetable.
 const PROPOSALS: Batching = Batching { size: 1024, period: Duration::ZERO, delay: Duration::from_millis(20) };
 /// A leader or feeder that is alive but cut off from the rest keeps a batch no longer than this.
 const HOLD_LIMIT: Duration = Duration::from_secs(2);
@@ -33,6 +33,13 @@ const WATCHED_TIMEOUTS: u32 = 6;
 pub(crate) struct Pending {
     pub proposal: Proposal,
     pub reply: oneshot::Sender<Receipt>,
+}
+
+impl Pending {
+    /// One, and more for a long command, so that a batch stays within a few MiB.
+    pub fn weight(&self) -> usize {
+        1 + postcard::experimental::serialized_size(&self.proposal).expect("it can be serialised") / 2048
+    }
 }
 
 /// A bounded queue of proposals that are waiting to be batched.
@@ -113,7 +120,7 @@ impl Node {
         for (waiting, is_own) in [(own, true), (relayed, false)] {
             let node = self.clone();
             let deliver = move |batch| node.clone().deliver(batch, is_own);
-            self.spawn(self.net.clone().in_batches(waiting, PROPOSALS, |_| 1, deliver));
+            self.spawn(self.net.clone().in_batches(waiting, PROPOSALS, Pending::weight, deliver));
         }
     }
 

@@ -26,6 +26,10 @@ use crate::node::Node;
 
 const FILE: &str = "log";
 const MOST_QUEUED: usize = 256;
+/// Raft keeps some hundred entries that a checkpoint covers, whatever their size. Past this, only half as much is kept.
+const MOST_BYTES: usize = 16 << 20;
+/// The entries of one message end with the one that passes this.
+const MESSAGE_BYTES: usize = 4 << 20;
 
 #[derive(Serialize, Deserialize)]
 enum Record {
@@ -76,6 +80,10 @@ pub(super) fn load_committed(disk: &dyn Disk) -> io::Result<Option<LogId>> {
     Ok(files::read(disk, FILE)?.into_iter().filter_map(committed).max())
 }
 
+fn bytes_of(entry: &Entry) -> usize {
+    if let EntryPayload::Normal(batch) = &entry.payload { batch.0.len() } else { 0 }
+}
+
 struct Contents {
     vote: Vote,
     committed: LogId,
@@ -90,11 +98,9 @@ struct Contents {
 impl Contents {
     fn push(&mut self, entry: Entry) {
         assert_eq!(entry.log_id.index, self.last().index + 1, "the log has no gaps");
-        self.written += 64;
-        match &entry.payload {
-            EntryPayload::Membership(_) => self.memberships.push(entry.log_id.index),
-            EntryPayload::Normal(batch) => self.written += batch.0.len() as u64,
-            EntryPayload::Blank => {}
+        self.written += 64 + bytes_of(&entry) as u64;
+        if let EntryPayload::Membership(_) = &entry.payload {
+            self.memberships.push(entry.log_id.index);
         }
         self.entries.push_back(entry);
     }
@@ -198,6 +204,19 @@ impl Log {
 
     pub fn bytes_written(&self) -> u64 {
         self.contents.lock().written
+    }
+
+    /// If the log takes too many bytes, the index up to which it should be purged.
+    pub fn excess(&self) -> Option<u64> {
+        let contents = self.contents.lock();
+        let passing = |limit| {
+            let mut bytes = 0;
+            contents.entries.iter().rev().find(|entry| {
+                bytes += bytes_of(entry);
+                bytes > limit
+            })
+        };
+        passing(MOST_BYTES).and_then(|_| passing(MOST_BYTES / 2)).map(|entry| entry.log_id.index)
     }
 
     /// Writes the file anew from memory.
@@ -329,6 +348,16 @@ impl RaftLogReader<Types> for Log {
             .take_while(|entry| range.contains(&entry.log_id.index))
             .cloned()
             .collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let (entries, mut bytes) = (self.try_get_log_entries(start..end).await?, 0);
+        let fits = |entry: &Entry| {
+            let before = bytes;
+            bytes += bytes_of(entry);
+            before < MESSAGE_BYTES
+        };
+        Ok(entries.into_iter().take_while(fits).collect())
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

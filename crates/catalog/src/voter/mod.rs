@@ -70,7 +70,7 @@ type Raft = openraft::Raft<Types, Machine>;
 const HEARTBEAT_MS: u64 = 200;
 /// openraft waits for a lease and then for a timeout, so an election starts after twice this much silence.
 const ELECTION_MS: std::ops::Range<u64> = 550..850;
-/// By count. An entry costs the voters some seventy packets and thirteen syncs, whatever it holds.
+/// By [`Pending::weight`]. An entry costs the voters some seventy packets and thirteen syncs, whatever it holds.
 const ENTRIES: Batching =
     Batching { size: 2048, period: Duration::from_millis(10), delay: Duration::from_millis(20) };
 /// A leader that cannot commit falls silent for this long, by turns. Its followers may be too few for it and still so
@@ -245,7 +245,7 @@ impl Voter {
 
     async fn batch(self: Arc<Self>, node: Arc<Node>, waiting: mpsc::Receiver<Pending>) {
         let commit = |batch| self.commit(&node, batch).map(drop);
-        node.net.clone().in_batches(waiting, ENTRIES, |_| 1, commit).await;
+        node.net.clone().in_batches(waiting, ENTRIES, Pending::weight, commit).await;
     }
 
     async fn commit(&self, node: &Node, batch: Vec<Pending>) -> Option<()> {

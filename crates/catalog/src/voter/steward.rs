@@ -53,6 +53,9 @@ impl Voter {
                 checkpointed = written;
                 let _ = self.raft.trigger().snapshot().await;
             }
+            if let Some(index) = self.log.excess() {
+                let _ = self.raft.trigger().purge_log(index).await;
+            }
             // A leader that was frozen itself has no grounds to call others silent.
             if !self.leads() || !self.is_in_touch() || tick.elapsed() > TICK + PRESENT {
                 term = Term::default();
