@@ -42,8 +42,9 @@ def give_up_with_stopped_clocks(start_cluster, tmp_path, count):
     return cluster, paused, latest
 
 
-def test_voters_whose_clocks_stood_still_during_a_recovery_give_no_old_answer(start_cluster, tmp_path):
-    cluster, paused, latest = give_up_with_stopped_clocks(start_cluster, tmp_path, 7)
+@pytest.mark.parametrize("count", [7, 9])
+def test_voters_whose_clocks_stood_still_during_a_recovery_give_no_old_answer(start_cluster, tmp_path, count):
+    cluster, paused, latest = give_up_with_stopped_clocks(start_cluster, tmp_path, count)
     with contextlib.suppress(Refused):
         assert cluster.ask(COUNT, peer=paused[0], timeout_ms=5000)["snapshot"] >= latest
 

@@ -41,3 +41,6 @@ With three or four voters silent, and so many more started afresh at new address
 **Tests.** `test_voters_on_both_sides.py` has both cases, the second with seven and with eight voters left behind, and what seven still do. The last test in `catalog/src/latest/model.rs` has the count.
 
 **Attacked.** The first fix, with copied disks on 18 peers, cut nine to nine and ten to eight, and on 14. The first failed until the lease was changed.
+
+**Attacked again,** after reads took nine. Up to four voters were killed, wiped, paused or cut off 44 times, on 14 and 22 peers. None of 21,400 answers was stale or wrong, and none of 3,400 appends was lost.
+With five voters dead, HTTP, the shell, views, transactions and cursors all named the range.

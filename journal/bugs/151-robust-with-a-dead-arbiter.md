@@ -17,3 +17,5 @@ No panel has fewer than 14 arbiters, so a cluster with 13 peers up is never robu
 
 **Attacked.** On 0e360f1, with one of 14 peers dead that had no vote. Status called the catalog robust, by that exception. After four more deaths and a blackout the nine voters did not answer
 within 60 s, and did once a tenth peer was back. Five peers were away, so no promise of the list is broken. But `robust` said more than was true, so the exception was taken out.
+
+**Attacked again.** Six times, on 15 and 17 peers, one to three died. On the word `robust` came a blackout with four more away, and the cluster served within 12 s.

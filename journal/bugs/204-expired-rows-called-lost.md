@@ -19,3 +19,5 @@ By reading, a query that names no snapshot then fails too, where it should begin
 
 **Attacked.** `feeders-cut-off` passed on 0e360f1 with another seed, which shows little, since the window is narrow. By reading, the first relay's word still stood if no other relay gave its opinion within 2 s,
 for the root did not then look at the horizon itself. The second test brought that about, for expired rows and for a dropped table, and it is mended.
+
+**Attacked again,** with no snapshot named and the table made anew. No range was falsely called lost.

@@ -28,3 +28,8 @@ A request may also wait for the round before its own. If half of the peers are s
 
 **Tests.** Both in `test_stopped_clocks.py` fail without the fix. A request that is confirmed before the claim and takes its marks after it was not brought about.
 `lost_voters_are_replaced_until_none_of_the_first_is_left` killed 13 of 26 arbiters and marked none down, which is [bug 206](206-more-than-half.md). It had passed by ending within the last lease. It now marks them down once they are replaced, as detectors would.
+
+**Attacked.** About 40 recoveries claimed a working catalog under load, with slow disks and links, and lost nothing. With the leader's disk stalled one did, before this fix too: that is bug 310.
+
+**What it broke.** The suite showed two things, both mended. A read's future had grown, and with it an idle PostgreSQL session from 57 to 137 KB, which took a peer past its memory (`test_slow_clients.py`). It is now boxed.
+And with half of the peers dead a query no longer named its ranges, which the lease had allowed for 5 s (`test_sql_names_the_unreadable_range_whichever_peers_it_tries`). The read that serves only to fail with ranges now asks no arbiters, so that holds for as long as seven voters answer.

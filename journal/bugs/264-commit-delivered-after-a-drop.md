@@ -12,3 +12,5 @@ The one request then stored its rows in the new table too. Without a new table i
 **Cost.** So does one that was resent over a drop and had never arrived, where `unknown_table` would have been true.
 
 **Tests.** `a_commit_delivered_again_after_its_table_was_dropped_is_not_called_refused`. On real processes it takes a race, which the tester's script won within 25 tries.
+
+**Attacked.** The race was run 28 times, half of them with the table made again. Nothing that had been seen was refused or stored again.

@@ -110,16 +110,23 @@ impl Catalog {
         self.read(Among::Quorum).await
     }
 
-    /// Like [`Catalog::latest`], but it needs only 7, and may be behind if voters run twice. It will do to follow stripes and
-    /// to tell what is unreadable. No rows may be given out at it, and nothing deleted by it.
+    /// Like [`Catalog::latest`], but it needs only 7, and may be behind if voters run twice. It will do for status.
+    /// No rows may be given out at it, and nothing deleted by it.
     pub async fn probably_latest(&self) -> Result<Snapshot, CatalogError> {
         self.read(Among::Majority).await
+    }
+
+    /// Nor does this need the arbiters, so it may be of voters that `recover` has given up. It will do to follow stripes and to
+    /// tell what is unreadable, which a query must also when half of the peers are out.
+    pub async fn perhaps_latest(&self) -> Result<Snapshot, CatalogError> {
+        self.read(Among::VotersAlone).await
     }
 
     async fn read(&self, among: Among) -> Result<Snapshot, CatalogError> {
         let read = async {
             self.0.caught_up().await;
-            self.0.latest(among).await
+            // It takes tens of KB, which every future that may come to read would have to keep free.
+            Box::pin(self.0.latest(among)).await
         };
         let latest = self.0.within(READ_LIMIT, read).await?;
         self.0.feed.check_against(latest)?;

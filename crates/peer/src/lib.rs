@@ -175,6 +175,11 @@ impl Peer {
         Ok(self.0.catalog.view_at(self.0.catalog.latest().await?, None).await?)
     }
 
+    /// See [`Catalog::perhaps_latest`].
+    async fn perhaps_fresh_view(&self) -> Result<Arc<View>, Error> {
+        Ok(self.0.catalog.view_at(self.0.catalog.perhaps_latest().await?, None).await?)
+    }
+
     /// See [`Catalog::probably_latest`].
     async fn probably_fresh_view(&self) -> Result<Arc<View>, Error> {
         Ok(self.0.catalog.view_at(self.0.catalog.probably_latest().await?, None).await?)

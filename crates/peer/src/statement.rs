@@ -121,7 +121,7 @@ impl Peer {
         };
         // Drivers ask this first, so it must let a query get as far as its ranges. But a refusal is final, and must be sure.
         let describing = async {
-            let view = self.probably_fresh_view().await?;
+            let view = self.perhaps_fresh_view().await?;
             let described = describe_in(view.clone()).await;
             if described.is_ok() {
                 return described;
@@ -249,7 +249,7 @@ impl Peer {
         options: &Options,
     ) -> Option<Error> {
         self.0.net.outlast(WAIT_FOR_QUORUM).await;
-        let view = self.probably_fresh_view().await.ok()?;
+        let view = self.perhaps_fresh_view().await.ok()?;
         self.confirm(permit).ok()?;
         let snapshot = options.snapshot.unwrap_or(view.snapshot());
         if snapshot > view.snapshot() || view.has_lost(snapshot) {

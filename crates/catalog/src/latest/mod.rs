@@ -36,13 +36,15 @@ pub(crate) enum Among {
     Quorum,
     /// It gives a committed entry, which is the latest unless voters run twice.
     Majority,
+    /// As many, and the arbiters are not asked.
+    VotersAlone,
 }
 
 impl Among {
     fn of(self, voters: usize) -> usize {
         match self {
             Among::Quorum => quorum(voters),
-            Among::Majority => voters / 2 + 1,
+            Among::Majority | Among::VotersAlone => voters / 2 + 1,
         }
     }
 }
@@ -168,6 +170,9 @@ impl Node {
 
     /// Takes for ever with too few voters or arbiters.
     pub async fn read_mark(&self, among: Among) -> LogId {
+        if let Among::VotersAlone = among {
+            return self.unconfirmed_mark(among).await;
+        }
         loop {
             if let Some(mark) = self.confirmed(self.unconfirmed_mark(among)).await {
                 return mark;

@@ -65,16 +65,17 @@ impl<'a> Session<'a> {
         loop {
             let (tag, body) = self.next_request().await?;
             let fields = Fields(&body);
+            // Work is boxed, or every idle session would keep room for it.
             let outcome = match tag {
                 b'X' => return Ok(()),
                 b'S' => Ok(()),
                 b'H' => Ok(self.wire.flush().await?),
                 b'Q' | b'P' | b'B' | b'D' | b'E' | b'C' if is_skipping => continue,
-                b'Q' => self.simple_query(fields).await,
+                b'Q' => Box::pin(self.simple_query(fields)).await,
                 b'P' => self.parse(fields),
                 b'B' => self.bind(fields),
-                b'D' => self.describe(fields).await,
-                b'E' => self.execute(fields).await,
+                b'D' => Box::pin(self.describe(fields)).await,
+                b'E' => Box::pin(self.execute(fields)).await,
                 b'C' => self.close(fields),
                 _ => return Err(malformed()),
             };

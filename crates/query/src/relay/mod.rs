@@ -223,7 +223,7 @@ impl<'a> Relay<'a> {
     /// With no quorum nothing can move, and lost ranges should be named all the same.
     async fn latest_view(&self) -> Result<Arc<View>, Failure> {
         let catalog = &self.node.catalog;
-        let now = catalog.probably_latest().await.unwrap_or(self.round.snapshot).max(self.round.snapshot);
+        let now = catalog.perhaps_latest().await.unwrap_or(self.round.snapshot).max(self.round.snapshot);
         self.view_at(now).await
     }
 

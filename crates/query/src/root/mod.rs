@@ -104,7 +104,7 @@ impl Root {
                 *known = horizon.min(*known);
             }
             match self.round(&view, job, ask).await {
-                Err(Failure::Dropped) => view = self.view_at(catalog.probably_latest().await?).await?,
+                Err(Failure::Dropped) => view = self.view_at(catalog.perhaps_latest().await?).await?,
                 Ok(gathered) if !gathered.lost.is_empty() => {
                     return self.check_not_deleted(job).await.map(|()| gathered);
                 }
@@ -126,7 +126,7 @@ impl Root {
     async fn check_not_deleted(&self, job: &Job) -> Result<(), Failure> {
         let catalog = &self.node.catalog;
         // If this peer cannot catch up either, the ranges are named all the same.
-        if let Ok(latest) = catalog.probably_latest().await {
+        if let Ok(latest) = catalog.perhaps_latest().await {
             _ = catalog.view_at(latest, None).await;
         }
         let view = self.view_at(self.snapshot).await?;
