@@ -72,6 +72,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [243](bugs/243-drains-below-14.md), [247](bugs/247-removed-arbiters.md) | Drains and removals leave enough peers | A draining peer takes appends while there are no 14 others. `remove` waits for the panel | | wire, catalog |
 | [244](bugs/244-directory-changed-under-a-voter.md) | A running peer checks the catalog's files | One `open` for each sync of a voter's log, and a few every second | | |
 | [245](bugs/245-recover-run-again.md) | A recovery's roster names the former voters | | | wire, catalog |
+| [320](bugs/320-drained-peers-get-appends.md) | The end of a drain is final | Appends are refused while a cell has under 14 peers besides the drained ones. A drain waits while there are no 14 others | | catalog |
 | [263](bugs/263-files-from-dataframes.md) | `load` reads an Arrow file by its index | | One that is compressed or piped needs room for a temporary copy | |
 | [300](bugs/300-load-across-a-recovery.md) | A load's appends are refused after a `recover` | Any recovery stops a running load, which must be resumed | | `recovered_at` in HTTP |
 

@@ -5,7 +5,8 @@ from pathlib import Path
 import pytest
 
 from cluster import eventually
-from installation import Tally
+from installation import Tally, within
+from known_issues import open_bug
 
 
 def empty(catalog, _):
@@ -57,5 +58,20 @@ def test_an_idle_cluster_writes_its_files_anew(start_cluster):
         eventually(lambda: all(map(Path.exists, files)), "a voter's files")
         empty(catalog, None)
         eventually(lambda: all(map(Path.exists, files)), "the files to be back")
+    lose_power(cluster)
+    tally.check()
+
+
+@open_bug(244)
+def test_logs_that_are_overwritten_in_place_are_written_anew(start_cluster):
+    cluster = start_cluster()
+    tally = Tally(cluster)
+    tally.add()
+    logs = [catalog / "log" for catalog in catalogs(cluster)]
+    for log in logs:
+        with open(log, "r+b") as file:
+            file.write(bytes(200))
+    tally.add()
+    assert within(10, lambda: all(any(log.read_bytes()[:200]) for log in logs))
     lose_power(cluster)
     tally.check()

@@ -7,7 +7,8 @@ import pytest
 
 import test_host
 from cluster import eventually, refused
-from installation import Installation, Tally, install  # noqa: F401
+from installation import Installation, Tally, install, within  # noqa: F401
+from known_issues import open_bug
 from test_host import Fleet
 
 SEEDS = range(14)
@@ -55,6 +56,15 @@ def test_seeds_that_nobody_calls_found_nothing(start_cluster):
     eventually(lambda: all(map(cluster.listens, SEEDS)), "the seeds to start")
     time.sleep(LISTENING + 3)
     assert refused(cluster.ask, "CREATE TABLE t (a INT, b INT)").code == "no_quorum"
+
+
+@open_bug(240)
+def test_seeds_with_a_file_from_before_the_founding_that_nobody_calls_found_nothing(install):
+    cluster = install(1, 14)
+    cluster.kill(*SEEDS)
+    forget_the_founding(cluster)
+    cluster.restart(*SEEDS, empty=True, wait=False)
+    assert not within(LISTENING + 60, lambda: cluster.ask("CREATE TABLE IF NOT EXISTS t (a INT, b INT)"))
 
 
 def test_a_founder_with_all_the_seeds_returns_from_a_copy_of_its_config(binary, tmp_path, monkeypatch):

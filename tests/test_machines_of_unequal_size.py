@@ -1,6 +1,7 @@
 """A machine is one loss, however many peers it runs."""
 from cluster import eventually
-from installation import Tally, install  # noqa: F401
+from installation import Tally, install, within  # noqa: F401
+from known_issues import open_bug
 
 
 def test_the_four_largest_machines_are_lost_in_a_blackout(install):
@@ -17,3 +18,11 @@ def test_the_four_largest_machines_are_lost_in_a_blackout(install):
     cluster.kill(*large, *range(14))
     cluster.restart(*range(14), wait=False)
     tally.check(timeout_ms=3000)
+
+
+@open_bug(242)
+def test_the_catalog_is_not_called_robust_unless_it_can_lose_four_machines(install):
+    cluster = install(7, 2)
+    if within(20, lambda: cluster.status()["catalog"]["robust"]):
+        cluster.kill(*cluster.on(0, 1, 2, 3))
+        assert within(20, lambda: cluster.status()["catalog"]["writable"])

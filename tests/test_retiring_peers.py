@@ -1,13 +1,11 @@
-"""A drain is refused if its cell would be left with fewer than 14, and appends go on meanwhile. Peers that are removed are not missed."""
+"""A drain is refused if its cell would be left with fewer than 14, and appends go on meanwhile. Peers that are drained or removed are not missed."""
 import contextlib
 import http.client
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
-from cluster import PATIENCE, Refused, eventually
-from installation import Tally, install  # noqa: F401
+from cluster import PATIENCE, Refused, eventually, refused
+from installation import Tally, install, within  # noqa: F401
 
 
 def test_of_six_drains_at_once_only_four_are_granted(start_cluster):
@@ -23,30 +21,85 @@ def test_of_six_drains_at_once_only_four_are_granted(start_cluster):
     assert len(eventually(cluster.status, "the status")["peers"]["draining"]) <= 4
 
 
-@pytest.mark.parametrize("drain_first", [False, True])
-def test_appends_go_on_with_one_of_15_dead_and_another_draining(start_cluster, drain_first):
+def drain(cluster, peer):
+    """Whether it can be switched off."""
+    return not any(eventually(lambda: cluster.request(f"/v1/peers/p{peer}/drain", ""), "the drain").values())
+
+
+def await_death(cluster, peer):
+    logs = lambda: "".join(log.read_text() for log in cluster.directory.glob("logs/*.log"))
+    eventually(lambda: f"peer=p{peer} up=false" in logs(), "its death to be noted")
+
+
+def test_appends_go_on_with_one_of_15_dead_and_another_draining(start_cluster):
     cluster = start_cluster(peers=15)
     tally = Tally(cluster)
     tally.add(1000, 3)
-    drain = lambda: eventually(lambda: cluster.request("/v1/peers/p3/drain", ""), "the drain")
-    if drain_first:
-        eventually(lambda: not any(drain().values()), "a drained peer")
     cluster.kill(7)
-    drain()
+    await_death(cluster, 7)
+    tally.add()  # so each of the 14 has a seat
+    assert not drain(cluster, 3)
     tally.add(100, 10)
     tally.check()
+    assert not drain(cluster, 3)
 
     cluster.restart(7)
     tally.add(100, 3)
     tally.check()
 
 
+def test_a_drained_peer_takes_no_appends_until_its_drain_is_cancelled(start_cluster):
+    cluster = start_cluster(peers=15)
+    tally = Tally(cluster)
+    tally.add(1000, 3)
+    eventually(lambda: drain(cluster, 3), "a drained peer")
+    cluster.kill(7)
+    await_death(cluster, 7)
+    assert refused(cluster.append, "numbers", "n,word\n0,late\n").code == "too_few_peers"
+    assert drain(cluster, 3)
+    tally.check()
+
+    cluster.command("drain", "--cancel", "p3")
+    tally.add(100, 10)
+    tally.check()
+
+
+def test_drained_peers_are_switched_off_after_five_others_were_away(install):
+    cluster, drained = install(19), range(14, 19)
+    tally = Tally(cluster)
+    tally.add(1000, 3)
+    for peer in drained:
+        assert "can be switched off" in cluster.command("drain", f"p{peer}")
+    cluster.await_whole()
+    voters = cluster.voters()
+    away = sorted(range(14), key=lambda peer: (peer in voters, -peer))[:5]
+    cluster.kill(*away)
+    acknowledged = within(15, lambda: cluster.append("numbers", "n,word\n0,late\n", producer="late", sequence=1, peer=0, patience=10))
+    assert not acknowledged, "five of its fragments are on drained peers"
+    cluster.kill(*drained)
+    cluster.restart(*away, wait=False)
+    count = lambda: cluster.rows("SELECT count(*), sum(n) FROM numbers WHERE word <> 'late'", timeout_ms=3000)
+    assert eventually(count, "an answer") == [tally.expected()[0][:2]]
+
+
+def test_a_machine_is_invited_after_all_the_founders_are_retired(install):
+    cluster, founders = install(1, 14), range(14)
+    living = cluster.peers[cluster.add_machine(14)[0]]["http"]
+    eventually(lambda: cluster.status()["peers"]["up"] == 28, "the newcomers")
+    for peer in founders:
+        drain(cluster, peer)
+    for peer in founders:
+        eventually(lambda: drain(cluster, peer), "a drained peer")
+    cluster.kill(*founders)
+    [newcomer] = cluster.add_machine(flags=["--peer", living])
+    Tally(cluster).add(peer=newcomer)
+
+
 def test_a_replacement_joins_the_cell_of_the_dead_peer(install):
     cluster = install(28, flags=["--cell-size", 14])
     dead = next(peer for peer in range(28) if eventually(lambda: cluster.status(peer=peer), "the status")["cell"] == 1)
     cluster.kill(dead)
-    logs = lambda: "".join(log.read_text() for log in cluster.directory.glob("logs/*.log"))
-    eventually(lambda: f"peer=p{dead} up=false" in logs(), "its death to be noted")
+    await_death(cluster, dead)
     [newcomer] = cluster.add_machine()
     assert eventually(lambda: cluster.status(peer=newcomer), "the status")["cell"] == 1
 

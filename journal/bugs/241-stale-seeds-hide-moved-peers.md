@@ -12,3 +12,5 @@ Found by a tester of the operator's tools.
 **Cost.** One dial in vain to each voter, after all have been given other ports at once.
 
 **Tests.** `test_a_blackout_after_peers_have_moved` in `test_changed_addresses.py`.
+
+**Attacked.** Sixteen peers moved onto each other's addresses, singly and at once, and onto new ones with staggered starts. Each time they survived a blackout with four out.

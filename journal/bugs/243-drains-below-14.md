@@ -7,8 +7,10 @@ Found by a tester of the operator's tools.
 
 **Cause.** Each asked peer counted in its own view. And a draining peer was never given an append.
 
-**Fix.** The catalog counts as it applies the command. While a cell has no 14 other peers for appends, a draining peer that is up and sound still takes them (`View::is_needed_though_draining`).
+**Fix.** The catalog counts as it applies the command. While a cell has no 14 other peers for appends, a draining peer that is up and sound, and whose drain has not ended, still takes them (`View::is_needed_though_draining`).
 
-**Cost.** Meanwhile a drained peer may get fragments again, and `remove` refuses it until they have moved. One more refusal in the catalog's log.
+**Cost.** Meanwhile its drain waits. One more refusal in the catalog's log.
 
 **Tests.** `test_retiring_peers.py`.
+
+**Attacked.** Under load with 15 and 17 peers, appends went on and drains finished. But peers whose drain had ended were given appends too, which lost data: [bug 320](320-drained-peers-get-appends.md). The attack was made before that was fixed.

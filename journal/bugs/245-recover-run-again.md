@@ -12,3 +12,5 @@ Found by a tester of the operator's tools.
 **Cost.** One more field in the roster, on the wire and on disk.
 
 **Tests.** `test_a_recovery_finds_the_voters_logs_after_another_has_died_with_its_claim_made` in `test_seeds_gone.py`.
+
+**Attacked.** Among 24 peers, the recovering peer was destroyed at five points before and while it enlisted voters. A second `recover` kept every row. Not tried with 156 peers.

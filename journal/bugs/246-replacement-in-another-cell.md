@@ -12,3 +12,5 @@ Found by a tester of the operator's tools.
 **Cost.** None.
 
 **Tests.** `test_a_replacement_joins_the_cell_of_the_dead_peer` in `test_retiring_peers.py`.
+
+**Attacked.** In three cells, the replacements for dead, draining and revoked peers joined the right cells.

@@ -128,11 +128,11 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [207](207-large-appends-and-slow-disks.md) | Large appends that wait for a slow disk get `too_few_peers` | Fixed |
 | [230](230-system-tables-at-old-snapshots.md) | The system tables listed the newest tables at any snapshot | Fixed |
 | [231](231-load-races-a-longer-retention.md) | A load failed with later rows stored, if a retention was lengthened under it | Fixed |
-| [240](240-a-second-founding.md) | Seeds that all came back with empty disks founded a second cluster | Fixed |
+| [240](240-a-second-founding.md) | Seeds that all came back with empty disks founded a second cluster | **Partly fixed** |
 | [241](241-stale-seeds-hide-moved-peers.md) | After peers had moved, a blackout left the cluster down | Fixed |
-| [242](242-arbiters-on-large-machines.md) | Losing four large machines stopped the cluster for good | Fixed |
+| [242](242-arbiters-on-large-machines.md) | Losing four large machines stopped the cluster for good | **Partly fixed** |
 | [243](243-drains-below-14.md) | Drains left a cell with under 14 peers for appends | Fixed |
-| [244](244-directory-changed-under-a-voter.md) | A voter whose directory was emptied or put back while it ran acknowledged into a deleted file | Fixed |
+| [244](244-directory-changed-under-a-voter.md) | A voter whose directory was emptied or put back while it ran acknowledged into a deleted file | **Partly fixed** |
 | [245](245-recover-run-again.md) | A `recover` that was run again could restart from an ancient log | Fixed |
 | [246](246-replacement-in-another-cell.md) | A dead peer's replacement joined another cell | Fixed |
 | [247](247-removed-arbiters.md) | `remove` was granted while the peer was still an arbiter | Fixed |
@@ -154,3 +154,6 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [296](296-bound-lost-in-a-product.md) | A relative bound is lost in a product with a decimal or a sum | Fixed |
 | [300](300-load-across-a-recovery.md) | A load that runs across `recover` claims rows that were given up | Fixed |
 | [305](305-set-local-outside-a-transaction.md) | `SET LOCAL` and `SET TRANSACTION SNAPSHOT` did nothing outside a transaction, without a word | Fixed |
+| [320](320-drained-peers-get-appends.md) | Peers that `drain` had called free to switch off were given appends | Fixed |
+| [321](321-invite-after-the-founders.md) | `invite` failed once every peer in `cluster.json` was retired | Fixed |
+| [322](322-null-keys.md) | A `null` key kept a peer from starting | Fixed |

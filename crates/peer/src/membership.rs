@@ -36,7 +36,8 @@ impl Peer {
                 )));
             }
         }
-        let cell = self.0.catalog.cell_view(info.cell, view.snapshot()).await?;
+        // Until it was marked, it could be given seats.
+        let cell = self.0.catalog.cell_view(info.cell, since).await?;
         let groups: Vec<_> =
             cell.groups().filter(|group| group.members.contains(&peer)).map(|group| group.id).collect();
         let stripes = cell.all_stripes().filter(|stripe| groups.contains(&stripe.group)).count();

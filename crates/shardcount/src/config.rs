@@ -91,10 +91,23 @@ struct TlsFiles {
     key: PathBuf,
 }
 
+/// So that a key that is `null` has its default. Among the settings, `null` is a value of its own.
+fn drop_nulls(value: &mut Value) {
+    match value {
+        Value::Object(keys) => {
+            keys.retain(|_, value| !value.is_null());
+            keys.iter_mut().filter(|(key, _)| *key != "settings").for_each(|(_, value)| drop_nulls(value));
+        }
+        Value::Array(values) => values.iter_mut().for_each(drop_nulls),
+        _ => {}
+    }
+}
+
 impl PeerFile {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let read = || {
-            let content: Value = serde_json::from_slice(&fs::read(path)?)?;
+            let mut content: Value = serde_json::from_slice(&fs::read(path)?)?;
+            drop_nulls(&mut content);
             ensure!(content["version"] == VERSION, "its version is {}, not {VERSION}", content["version"]);
             Ok(serde_json::from_value(content)?)
         };

@@ -83,6 +83,9 @@ pub struct InviteArgs {
     /// How long the join token is good for
     #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
     expires_in: u64,
+    /// A living peer's HTTP address, as the new machine reaches it [default: those in cluster.json]
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    peer: Vec<String>,
     /// An administrator's token [default: the one in cluster.json]
     #[arg(long, env = "SHARDCOUNT_TOKEN", hide_env_values = true)]
     token: Option<String>,
@@ -93,10 +96,14 @@ pub fn invite(args: InviteArgs) -> anyhow::Result<()> {
     cluster.token = args.token.unwrap_or(cluster.token);
     let domain = args.domain.unwrap_or_else(|| args.machine.to_string());
     let sites = Site::several(args.machine, args.first_port, args.peers, &domain)?;
-    let client = || cluster.client().anywhere();
+    let listed = || cluster.peers.iter().map(|peer| peer.http.clone()).collect();
+    let asked = if args.peer.is_empty() { listed() } else { args.peer.clone() };
+    let client = || Client::trusting(cluster.authority.clone(), asked.clone(), &cluster.token).anywhere();
     let dir = ConfigDir(args.dir.join("config"));
     let next_peer = || block_on(async { Ok(client().with(BRIEF).next_peer().await?) });
-    let (mut first_free, mut refusals) = (next_peer()?, 0);
+    let hint =
+        "cannot ask the cluster (if the peers in cluster.json are gone, name a living one with --peer)";
+    let (mut first_free, mut refusals) = (next_peer().context(hint)?, 0);
     let living = block_on(async { living_peers(&client()).await })?;
     dir.note_founded().context("cannot note in p0's file that the cluster exists")?;
     let secret = Secret(BASE64.encode(rand::random::<[u8; 24]>()));
@@ -124,7 +131,8 @@ pub fn invite(args: InviteArgs) -> anyhow::Result<()> {
     };
     cluster.peers.shuffle(&mut rand::rng());
     cluster.peers.sort_by_cached_key(|peer| living.iter().all(|(id, _)| id.to_string() != peer.id));
-    let contacts = cluster.peers.iter().take(CONTACTS).map(|peer| &peer.http).join(",");
+    let contacts =
+        args.peer.iter().chain(cluster.peers.iter().map(|peer| &peer.http)).take(CONTACTS).join(",");
     eprintln!(
         "For {}. On {}, run `shardcount join --dir DIR` with:",
         files.iter().map(PeerFile::name).join(", "),

@@ -54,7 +54,14 @@ impl View {
     /// Whether a peer still takes appends while it is drained, because the cell has no 14 others for them.
     pub fn is_needed_though_draining(&self, peer: PeerId) -> bool {
         self.peer(peer).is_some_and(|peer| peer.draining && peer.up && peer.condition == Condition::Sound)
+            && !self.is_drained(peer)
             && self.peers_of(self.cell).filter(|peer| peer.is_eligible()).count() < WIDTH
+    }
+
+    /// Whether a draining peer has no seat left in this cell. It gets none again, since it may be switched off at any moment.
+    pub(crate) fn is_drained(&self, peer: PeerId) -> bool {
+        self.peer(peer).is_some_and(|peer| peer.draining)
+            && !self.groups().any(|group| group.members.contains(&peer))
     }
 
     /// The members of a new home.

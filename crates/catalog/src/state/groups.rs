@@ -1,7 +1,7 @@
 //! Homes, detours and successors, and moving stripes among them.
 //!
 //! The proposer has chosen the members. What is checked here is what safety rests on, whatever the policy: a group is
-//! 14 distinct peers of one cell, and no move gives a peer a second slot of a stripe.
+//! 14 distinct peers of one cell, none of them drained, and no move gives a peer a second slot of a stripe.
 
 use layout::{GroupId, Snapshot, StripeId, TableId};
 
@@ -42,7 +42,12 @@ impl State {
     fn cell_of(&self, members: &Members) -> Result<CellId, Refusal> {
         let cell = |peer| self.common.peers.get(peer).map(|peer| peer.cell);
         let fits = |(place, peer)| cell(peer) == cell(&members[0]) && !members[..place].contains(peer);
-        cell(&members[0]).filter(|_| members.iter().enumerate().all(fits)).ok_or(Refusal::UnsafeMembers)
+        let cell = cell(&members[0]).filter(|_| members.iter().enumerate().all(fits));
+        let view = self.view(cell.ok_or(Refusal::UnsafeMembers)?);
+        if members.iter().any(|&peer| view.is_drained(peer)) {
+            return Err(Refusal::Outdated);
+        }
+        Ok(view.cell)
     }
 
     pub(super) fn form_group(

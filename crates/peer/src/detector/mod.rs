@@ -182,6 +182,7 @@ impl Peer {
     async fn carry_out(self, commands: Vec<Command>, leaving: Vec<PeerId>) -> bool {
         let (view, settings) = (|| self.0.catalog.view(), &self.0.config.settings.catalog);
         let mut decided = self.propose_all(commands).await;
+        let leaving = plan::spared(&view(), &leaving);
         // One at a time, since each changes who is the least loaded.
         for _ in 0..MOST_REGROUPINGS {
             let Some(command) = view().regroup(&leaving, settings).filter(|_| decided) else { break };

@@ -45,9 +45,7 @@ impl Planner {
 
     pub fn plan(&mut self, view: &View, leaving: &[PeerId], now: Instant) -> Vec<Command> {
         let mut commands = self.close_stripes(view, now);
-        let leaving =
-            Vec::from_iter(leaving.iter().copied().filter(|&peer| !view.is_needed_though_draining(peer)));
-        commands.extend(self.retire_groups(view, &leaving, now));
+        commands.extend(self.retire_groups(view, &spared(view, leaving), now));
         commands
     }
 
@@ -110,6 +108,11 @@ impl Planner {
         commands.extend(detours().take(surplus).map(|group| Command::CloseGroup { group: group.id }));
         commands
     }
+}
+
+/// Those of `leaving` that the cell can do without. A drain waits while appends need the peer, since its end is final.
+pub(super) fn spared(view: &View, leaving: &[PeerId]) -> Vec<PeerId> {
+    leaving.iter().copied().filter(|&peer| !view.is_needed_though_draining(peer)).collect()
 }
 
 /// Moves stripes off those who are leaving, the most endangered first, and folds closed groups into their homes.

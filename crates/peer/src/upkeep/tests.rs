@@ -75,6 +75,7 @@ async fn a_peer_does_not_lack_a_fragment_that_is_only_moving_to_it() {
 
     let start = Command::Move { stripe: stripe.id, moves: stripe.moves, to: Target::New(to) };
     let proposer = cluster.peers[0].clone();
+    assert!(proposer.propose_all(vec![Command::SetDraining { peer: outsider.id(), draining: false }]).await);
     tokio::spawn(async move { proposer.propose_all(vec![start]).await });
     let is_moving = |view: &Arc<View>| view.stripe(stripe.id).is_some_and(|it| it.moves > stripe.moves);
     let view = outsider.0.catalog.watch().wait_for(is_moving).await.unwrap().clone();

@@ -72,6 +72,21 @@ fn a_voter_with_other_ideas_of_placement_replays_the_same_groups() {
 }
 
 #[test]
+fn no_policy_can_seat_a_drained_peer() {
+    let mut script = admitted_by_hand();
+    let Outcome::Group(home) = form(&mut script, run_of(0), Purpose::Home) else { panic!() };
+    script.append(home, 10, None);
+    script.run(Command::SetDraining { peer: PeerId(20), draining: true });
+    let (members, refused) = (with(run_of(0), 5, 20), Outcome::Refused(Refusal::Outdated));
+    for purpose in [Purpose::Home, Purpose::Detour(home), Purpose::Successor(home)] {
+        assert_eq!(form(&mut script, members, purpose), refused);
+    }
+    assert_eq!(script.run(script.stripe().move_to(Target::New(members))), refused);
+    script.run(Command::SetDraining { peer: PeerId(20), draining: false });
+    assert!(matches!(form(&mut script, members, Purpose::Detour(home)), Outcome::Group(_)));
+}
+
+#[test]
 fn no_policy_can_seat_a_peer_twice_or_give_it_a_second_slot() {
     let mut script = admitted_by_hand();
     let refused = Outcome::Refused(Refusal::UnsafeMembers);

@@ -1,0 +1,14 @@
+# 322. A `null` key kept a peer from starting
+
+**Fixed.**
+
+**How it showed.** With `"founded": null` in its file, p0 did not start, though [such a key has its default](../../docs/configuration.md).
+Found by a tester of the operator's tools.
+
+**Cause.** Only optional keys took `null`. Switches and lists had a default only when absent.
+
+**Fix.** Such keys are dropped as the file is read, except those under `peer.settings`.
+
+**Cost.** None.
+
+**Tests.** `test_null_keys.py`.
