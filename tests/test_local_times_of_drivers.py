@@ -69,6 +69,8 @@ def test_a_local_time_means_what_it_does_to_postgres(both, case):
     f"SELECT $1 IN ({NINE})", f"SELECT $1 = ANY ({NINE})", f"SELECT min(t) FROM ({NINE} UNION ALL SELECT $1) AS x (t)",
     "SELECT min(t) FROM (VALUES ($1), (TIMESTAMP '2028-01-01')) AS x (t)",
     "SELECT count(*) FROM generate_series($1, TIMESTAMP '2027-01-04 12:00', INTERVAL '1 hour') AS g",
+    "SELECT max(date_bin('1 day', ts, $1)) FROM local_times", "SELECT max(date_bin('1 hour', $1, ts)) FROM local_times",
+    "SELECT age(max(ts), $1) FROM local_times", "SELECT age($1, min(ts)) FROM local_times", "SELECT min(n) FROM local_times WHERE nullif(ts, $1) IS NULL",
     # As text it stays what it is.
     "SELECT $1", "SELECT $1 || 'x'", "SELECT min(t) FROM (SELECT $1 UNION ALL SELECT 'z') AS x (t)", "SELECT min(t) FROM (VALUES ($1), ('z')) AS x (t)",
     "SELECT t FROM (SELECT $1 AS t, n FROM local_times) AS x GROUP BY t ORDER BY count(*)", "SELECT max($1::text) OVER () FROM generate_series(1, 2)",

@@ -9,6 +9,7 @@ from test_listener_losses import BYTES, INTERFACE, PACKETS, SAMPLING_INTERVAL, S
 from test_listeners import Listener
 
 TOTAL_BYTES, TOTAL_PACKETS, SAMPLER, SAMPLER_INTERVAL, START_SECONDS, END_SECONDS = 85, 86, 48, 50, 150, 151
+REASON, ACTIVE, ENDED = 136, 2, 3
 
 
 def under(domain, message):
@@ -62,3 +63,43 @@ def test_rates_that_are_announced_for_each_interface(cluster):
                   ipfix(template(256, INTERFACE, BYTES, PACKETS), record(256, 1, 1000, 10, 2, 1000, 10)))
     counts = settled(listener)
     assert listener.rows("SELECT sum(bytes) FROM t") == [[1000 * sum(rates)]], counts
+
+
+def at(seconds, message):
+    return message[:4] + struct.pack(">I", seconds) + message[8:]
+
+
+def test_reports_that_are_idle_close_together_or_swapped(cluster):
+    listener, t = Listener(cluster, "netflow"), int(time.time()) - 600
+    plain = lambda *values: ipfix(template(256, SOURCE_PORT, START_SECONDS, END_SECONDS, TOTAL_BYTES), record(256, *values))
+    reasoned = lambda *values: ipfix(template(257, SOURCE_PORT, START_SECONDS, END_SECONDS, REASON, TOTAL_BYTES), record(257, *values))
+    cases = {
+        "control": (3000, [plain(1, t, t + 60 * n, 1000 * n) for n in (1, 2, 3)]),
+        "control with reasons": (1040, [reasoned(2, t, t + 60, ACTIVE, 1000), reasoned(2, t, t + 61, ENDED, 1040)]),
+        # A permanent cache exports every entry at each interval, also one that has had no packet since.
+        "idle flow reported again": (1000, [at(t + 60 * n, plain(3, t, t + 30, 1000)) for n in range(1, 6)]),
+        "last packet just after a report": (1040, [reasoned(4, t, t + 60, ACTIVE, 1000), reasoned(4, t, t + 60, ENDED, 1040)]),
+        "two reports swapped": (4000, [plain(7, t, t + 60 * n, 1000 * n) for n in (1, 3, 2, 4)]),
+    }
+    listener.send(*(message for _, messages in cases.values() for message in messages))
+    settled(listener)
+    sums = [total for _, total in listener.rows("SELECT src_port, sum(bytes) FROM t GROUP BY 1 ORDER BY 1")]
+    assert dict(zip(cases, sums)) == {name: total for name, (total, _) in cases.items()}
+
+
+def test_a_rate_for_one_interface_under_source_0_is_not_given_to_another_source(cluster):
+    listener = Listener(cluster, "netflow")
+    listener.send(under(0, ipfix(options_template(300, INTERFACE, SAMPLING_INTERVAL), record(300, 1, 1000))),
+                  under(5, ipfix(template(256, INTERFACE, BYTES), record(256, 2, 1000))))
+    settled(listener)
+    assert listener.rows("SELECT sum(bytes) FROM t") == [[1000]]
+
+
+def test_a_source_of_its_own_rate_keeps_it(cluster):
+    """Source 5 announces 1 in 10 for its sampler, with an interface as the scope; source 0 has a sampler of that number too."""
+    listener = Listener(cluster, "netflow")
+    listener.send(under(0, ipfix(options_template(300, 48, SAMPLING_INTERVAL), record(300, 1, 1000))),
+                  under(5, ipfix(options_template(300, INTERFACE, 48, SAMPLING_INTERVAL), record(300, 9, 1, 10))),
+                  under(5, ipfix(template(256, 48, BYTES), record(256, 1, 1000))))
+    settled(listener)
+    assert listener.rows("SELECT sum(bytes) FROM t") == [[10_000]]

@@ -17,3 +17,5 @@ Sending chunks with expired rows one at a time would not do, since a retention c
 **Cost.** Such rows are not in the file of `--bad-rows`. After eight refusals of one append, each of which takes another change of the retention, the load gives up.
 
 **Tests.** `test_a_load_outlasts_a_retention_that_is_lengthened_while_an_expired_row_is_on_its_way` and the next in `test_horizon.py`, which hold the append in a proxy.
+
+**Attacked.** Eight loads had their retention lengthened with all appends held, or afterwards, and were resumed. Their rows were right.

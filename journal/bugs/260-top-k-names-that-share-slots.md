@@ -14,3 +14,5 @@ So no choice of names can make the answer wrong in this way, and only slower. Th
 **Cost.** The slots are part of a rollup's stored form. One that was written earlier fails the reading, and its rows are scanned.
 
 **Tests.** `test_top_k_from_rollups.py`, and two in `frequent.rs`.
+
+**Attacked.** Five families of names gave the true top 100 after a rollup, also with four peers dead. The longest names fell back to scanning.

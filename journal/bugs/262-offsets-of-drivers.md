@@ -16,3 +16,5 @@ A date may be followed by an offset.
 
 **Attacked.** In some 70 places, beside PostgreSQL. The first fix went by the types that a statement is described with. Those were wrong beside `now()`, which shifted four forms that had been right, and missing in seven others.
 All are in the test now.
+
+In its second form, 91 statements under three types of parameter showed that `date_bin`, `age` and `nullif` read the string by themselves. They are in the test too.

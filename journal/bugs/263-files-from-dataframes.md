@@ -22,3 +22,5 @@ A tester of the clients then found what the first fix had left. It had looked fo
 A load of Arrow with dictionaries that an older program began may be cut elsewhere now, and is then refused by `--resume`.
 
 **Tests.** `test_files_from_dataframes.py`.
+
+**Attacked.** After that, 36 sound files from Polars, pandas and PyArrow loaded rightly, most also piped or gzipped. Six that were cut or joined were refused, with nothing stored.

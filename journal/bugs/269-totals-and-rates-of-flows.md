@@ -15,3 +15,5 @@ Storing only a flow's last report would need no memory, but most exporters do no
 **Cost.** Up to 5 MiB for a listener that gets such flows. Two flows that agree in their start and in all the fields that are compared, and of which the larger ends later, are taken for one.
 
 **Tests.** `test_totals_and_rates_of_flows.py`, in which one is expected to fail. No real exporter of totals was tried.
+
+**Attacked.** The first fix let source 0's rate win over a source's own, and reach interfaces that it was not for. It also still summed an idle flow's reports, a last one just after another, and two that were swapped. All five are mended and in the test.

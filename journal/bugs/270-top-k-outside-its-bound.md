@@ -12,3 +12,5 @@ Of 40 such answers, 30 were outside the bound. That breaks promise 12.
 **Cost.** The bound is `(100 k)^(1/5) / 2048` of the group's weight, where it was `e / 2048`: 0.12% for one value, 0.19% for ten and 0.31% for a hundred, against 0.13%.
 
 **Tests.** `test_the_bound_holds_among_many_values_of_one_weight` in `test_heaviest_values.py`.
+
+**Attacked.** Four lists, flat and skewed, had the true values and kept their bounds.

@@ -15,3 +15,5 @@ Otherwise the root counts that group's distinct values in a second job, a page a
 **Left.** A column's bound is the loosest of the groups that the root looked at. Under `ORDER BY` another aggregate with a `LIMIT`, which groups those are may still depend on the cut. The rows do not.
 
 **Tests.** `test_heaviest_values.py`, and `approx_top_k_lists_the_truly_heaviest_however_the_rows_are_cut` in `aggregate/tests/kernels/rounds.rs`.
+
+**Attacked.** Sixteen statements with joins, weights and subtotals kept their rows on 28 peers, through rollups and four peers out. 1.4 million nearly distinct values were answered too.

@@ -12,3 +12,5 @@ A correlated subquery makes keys of the outer values, so it gets doubles as thei
 **Cost.** One more key for each column of doubles when the table is read, and a copy of each double key at the root in those statements. Not measured.
 
 **Tests.** `test_zeros_in_lookups.py`.
+
+**Attacked.** Some 75 statements on zeros, NaN and infinities ran beside PostgreSQL. They differed only in earlier refusals, and in the documented 0 above an aggregate.

@@ -11,3 +11,5 @@
 **Cost.** The root keeps that one copy until the aggregate is finished.
 
 **Tests.** `test_the_first_few_of_many_unmatched_rows` in `test_lookups.py`.
+
+**Attacked.** Top-k, medians and distinct counts over a left join of 400,000 look-up rows were answered.

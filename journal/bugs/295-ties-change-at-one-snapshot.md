@@ -16,3 +16,5 @@ The peers' rounds already brought every group that ties with the last winner, so
 A sort in a plan with a `LIMIT` carries 8 more bytes for each row, and counts as three operators towards the limit on a plan's size.
 
 **Tests.** `test_ties.py`.
+
+**Attacked.** Forty statements paged consistently in two cells. Their rows stayed the same through rollups, three peers dead and one frozen, and their return. A small `memory_mib` was not tried.

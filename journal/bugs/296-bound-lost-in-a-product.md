@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `test_bounds_of_products.py`.
+
+**Attacked.** In 21 formulas no bound was wrongly kept. A cast to a bare `NUMERIC` still loses it.

@@ -9,3 +9,5 @@
 **Fix.** So does the port now, at no cost.
 
 **Tests.** `test_a_pin_that_ends_with_its_statement_is_warned_of` in `test_postgres_transactions.py`.
+
+**Attacked.** In twelve statements, only settings that ended unused got the warning.

@@ -229,7 +229,7 @@ impl Scatter for Tasks<'_> {
         }
         traffic.rounds += 1;
         let mut replies = Vec::new();
-        for partial in if is_new { &cuts[cuts.len() - 1] } else { cuts.choose(random).unwrap() } {
+        for partial in if is_new && cuts.len() == 2 { &cuts[1] } else { cuts.choose(random).unwrap() } {
             let (reply, bytes) = send(&partial.answer(&job, &ask)?);
             traffic.bytes += bytes;
             replies.push(reply);

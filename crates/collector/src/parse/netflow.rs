@@ -117,19 +117,22 @@ impl Exporter {
     /// `None` if the flow names a sampler whose rate has not come. Exporters that do not sample name none, or 0.
     fn rate(&self, flow: &Fields, setting: &Setting) -> Option<Rate> {
         let interface = flow.number(&[Field::IngressInterface]);
-        // The latest for its interface, or else for all, or else for another.
-        let best = |fits: &dyn Fn(&Sampler) -> bool| {
-            let fitting = setting.rates.iter().chain(&self.rates).filter(|sampler| fits(sampler));
-            let is_own = |sampler: &Sampler| interface.is_some() && sampler.interface == interface;
-            Some(fitting.max_by_key(|sampler| (is_own(sampler), sampler.interface.is_none()))?.rate)
+        let is_own = |sampler: &Sampler| interface.is_some() && sampler.interface == interface;
+        let among = |rates: &mut dyn Iterator<Item = &Sampler>| {
+            // The latest for its interface, or else for all, or else for another.
+            let mut rates = Vec::from_iter(rates);
+            rates.sort_by_key(|sampler| (is_own(sampler), sampler.interface.is_none()));
+            let of = |id| rates.iter().rfind(|sampler| sampler.id == id);
+            let best = match flow.sampler() {
+                None => rates.last(),
+                Some(0) => of(Some(0)).or(rates.last()),
+                id => of(id).or_else(|| of(None)),
+            };
+            best.map(|sampler| sampler.rate)
         };
-        let of = |id| best(&|sampler| sampler.id == id);
-        let latest = || best(&|_| true).or(Some(Rate::one_in(1)));
-        flow.rate().or_else(|| match flow.sampler() {
-            None => latest(),
-            Some(0) => of(Some(0)).or_else(latest),
-            id => of(id).or_else(|| of(None)),
-        })
+        let mut shared = setting.rates.iter().filter(|it| is_own(it) || it.interface.is_none());
+        let unsampled = matches!(flow.sampler(), None | Some(0)).then(|| Rate::one_in(1));
+        flow.rate().or_else(|| among(&mut self.rates.iter())).or_else(|| among(&mut shared)).or(unsampled)
     }
 
     fn note(&mut self, options: &Fields) {
@@ -158,11 +161,10 @@ impl Exporter {
         if totals.iter().zip(deltas).any(|(total, delta)| total.is_some() && delta.is_none())
             && start.is_some()
         {
-            let is_last =
-                fields.number(&[Field::FlowEndReason]).is_some_and(|reason: u8| reason != ACTIVE_TIMEOUT);
+            let goes_on = fields.number(&[Field::FlowEndReason]).map(|reason: u8| reason == ACTIVE_TIMEOUT);
             let flow =
                 (setting.source, START.map(|name| fields.bytes(name)), KEY.map(|name| fields.bytes(name)));
-            totals = setting.totals.increase(flow, Report { totals, end }, is_last);
+            totals = setting.totals.increase(flow, Report { totals, end, sent: clock.seconds, goes_on });
         }
         let count = |at: usize| deltas[at].or(totals[at]).map(|count| rate.scale(count)).transpose();
         let flow = Flow {

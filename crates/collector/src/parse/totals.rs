@@ -14,6 +14,21 @@ pub struct Report {
     /// Of bytes and of packets.
     pub totals: [Option<u64>; 2],
     pub end: Option<i128>,
+    /// In seconds.
+    pub sent: u32,
+    /// Whether the flow has not ended yet, if the exporter says.
+    pub goes_on: Option<bool>,
+}
+
+impl Report {
+    /// Whether this is a later report of the same flow, given that they agree in its start and its key.
+    fn follows(&self, earlier: &Report) -> bool {
+        let ends_later =
+            self.end.zip(earlier.end).is_none_or(|(end, then)| end - then >= LEAST_MICROS_BETWEEN);
+        let was_idle = self.totals == earlier.totals && self.sent > earlier.sent;
+        self.totals.iter().zip(&earlier.totals).all(|(now, then)| now >= then)
+            && (earlier.goes_on == Some(true) || ends_later || was_idle)
+    }
 }
 
 #[derive(Default)]
@@ -25,21 +40,20 @@ pub struct Totals {
 
 impl Totals {
     /// What this report adds to the one before it.
-    pub fn increase(&mut self, flow: impl Hash, report: Report, is_last: bool) -> [Option<u64>; 2] {
+    pub fn increase(&mut self, flow: impl Hash, report: Report) -> [Option<u64>; 2] {
         let flow = self.hasher.hash_one(flow);
-        let goes_on = |last: &Report| {
-            let is_later =
-                report.end.zip(last.end).is_none_or(|(end, last)| end - last >= LEAST_MICROS_BETWEEN);
-            let is_same = report.end == last.end && report.totals == last.totals && is_last;
-            is_same || is_later && report.totals.iter().zip(&last.totals).all(|(now, then)| now >= then)
+        let (latest, counted) = match self.newer.remove(&flow).or_else(|| self.older.remove(&flow)) {
+            Some(last) if report.follows(&last) => (report, last.totals),
+            // It was overtaken on its way.
+            Some(last) if last.follows(&report) => (last, report.totals),
+            _ => (report, [None; 2]),
         };
-        let last = self.newer.remove(&flow).or_else(|| self.older.remove(&flow)).filter(goes_on);
-        if !is_last {
+        if latest.goes_on != Some(false) {
             if self.newer.len() == FLOWS {
                 self.older = std::mem::take(&mut self.newer);
             }
-            self.newer.insert(flow, report);
+            self.newer.insert(flow, latest);
         }
-        [0, 1].map(|at| Some(report.totals[at]? - last.and_then(|last| last.totals[at]).unwrap_or(0)))
+        [0, 1].map(|at| Some(report.totals[at]? - counted[at].unwrap_or(0)))
     }
 }

@@ -291,9 +291,27 @@ impl Typer<'_> {
         }
     }
 
+    /// A function would read a string by itself, and count its offset.
+    fn read_local_times(&self, call: &mut ScalarFunction) -> Result<()> {
+        if !call.args.iter().any(is_local_time) {
+            return Ok(());
+        }
+        let types = call.args.iter().map(|argument| self.type_of(argument)).collect::<Result<Vec<_>>>()?;
+        let (name, is_local) = (call.func.name(), types.contains(&TIMESTAMP) && !types.iter().any(has_zone));
+        for (place, argument) in call.args.iter_mut().enumerate() {
+            let is_time = matches!(name, "-" | "nullif" | "time_bucket")
+                || aggregate::argument_type(name, place, types.len()) == Some(ValueType::Timestamp);
+            if is_local && is_time && is_local_time(argument) {
+                *argument = self.cast(take(argument), &TIMESTAMP)?;
+            }
+        }
+        Ok(())
+    }
+
     fn call(&self, mut call: ScalarFunction) -> Result<Expr> {
         let now = || lit(ScalarValue::TimestampMicrosecond(Some(self.now), None));
         let function = call.func.clone();
+        self.read_local_times(&mut call)?;
         match (function.name(), &mut call.args[..]) {
             ("now", []) => return self.cast(now(), &ValueType::timestamptz()),
             // `AT TIME ZONE` takes the zone off a time that has one, or that would be given one to fit.
@@ -302,11 +320,6 @@ impl Typer<'_> {
             }
             // It is not folded, since `IN` may yet cast its fields.
             (ROW, _) => return Ok(Expr::ScalarFunction(call)),
-            ("-", [time, local] | [local, time])
-                if is_local_time(local) && self.type_of(time)? == TIMESTAMP =>
-            {
-                *local = self.cast(take(local), &TIMESTAMP)?
-            }
             ("current_date", []) => return self.cast(now(), &DataType::Date32),
             // The result is of the first's type, so it gains neither an hour nor a zone.
             ("nullif", [time, _]) if matches!(self.type_of(time)?, DataType::Date32 | TIMESTAMP) => {}
