@@ -116,10 +116,10 @@ impl Catalog {
         self.read(Among::Majority).await
     }
 
-    /// Nor does this need the arbiters, so it may be of voters that `recover` has given up. It will do to follow stripes and to
+    /// And this needs just half of the arbiters, who still know of any `recover`. It will do to follow stripes and to
     /// tell what is unreadable, which a query must also when half of the peers are out.
     pub async fn perhaps_latest(&self) -> Result<Snapshot, CatalogError> {
-        self.read(Among::VotersAlone).await
+        self.read(Among::Fewest).await
     }
 
     async fn read(&self, among: Among) -> Result<Snapshot, CatalogError> {

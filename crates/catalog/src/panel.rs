@@ -57,10 +57,12 @@ fn spare_domains<'a>(domains: impl Iterator<Item = &'a str>) -> usize {
     (1..=LOSSES).take_while(|&lost| left(lost) >= Quorum::Change.sizes(arbiters).1).count()
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Quorum {
     /// Two of these meet too, so that voters that run twice cannot serve on both sides of a cut.
     Confirm,
+    /// As many but for one, if that leaves just half. It still meets every claim, in one arbiter fewer.
+    Half,
     Claim,
     /// As for a claim, but a panel of under 16 must be able to replace four peers that a blackout took. It then shares only
     /// four arbiters with a confirmation from named processes (see bug 150 in the journal).
@@ -78,6 +80,7 @@ impl Quorum {
         let sharing_five_with = |other: usize| (arbiters + LOSSES + 1 - other).min(arbiters);
         match self {
             Quorum::Confirm => (over_half, sharing_five_with(most)),
+            Quorum::Half => (arbiters.div_ceil(2), sharing_five_with(most)),
             Quorum::Claim => (most, sharing_five_with(over_half)),
             Quorum::Change => (most, sharing_five_with(most)),
             Quorum::Reserve => (sharing_five_with(most) + LOSSES, sharing_five_with(most) + LOSSES),
@@ -205,6 +208,7 @@ mod tests {
             let [confirm, claim, change] = sizes(arbiters);
             assert!(meet(claim, confirm) && meet(claim, claim) && meet(claim, change));
             assert!(meet(change, confirm) && meet(confirm, confirm) || arbiters < 16);
+            assert!(Quorum::Half.sizes(arbiters).0 + claim.0.min(claim.1) > arbiters);
             assert!(confirm.1.max(change.1) + LOSSES <= arbiters);
             assert!(
                 confirm.0 <= claim.0 && confirm.1 <= claim.1,

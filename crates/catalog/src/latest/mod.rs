@@ -27,6 +27,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::VOTERS;
 use crate::node::{Node, RETRY};
+use crate::panel::Quorum;
 use crate::roster::Roster;
 use crate::voter::{LogId, quorum};
 
@@ -36,15 +37,15 @@ pub(crate) enum Among {
     Quorum,
     /// It gives a committed entry, which is the latest unless voters run twice.
     Majority,
-    /// As many, and the arbiters are not asked.
-    VotersAlone,
+    /// As many, and just half of the arbiters.
+    Fewest,
 }
 
 impl Among {
     fn of(self, voters: usize) -> usize {
         match self {
             Among::Quorum => quorum(voters),
-            Among::Majority | Among::VotersAlone => voters / 2 + 1,
+            Among::Majority | Among::Fewest => voters / 2 + 1,
         }
     }
 }
@@ -170,11 +171,9 @@ impl Node {
 
     /// Takes for ever with too few voters or arbiters.
     pub async fn read_mark(&self, among: Among) -> LogId {
-        if let Among::VotersAlone = among {
-            return self.unconfirmed_mark(among).await;
-        }
+        let by = if let Among::Fewest = among { Quorum::Half } else { Quorum::Confirm };
         loop {
-            if let Some(mark) = self.confirmed(self.unconfirmed_mark(among)).await {
+            if let Some(mark) = self.confirmed(by, self.unconfirmed_mark(among)).await {
                 return mark;
             }
             sleep(RETRY).await;
@@ -188,7 +187,7 @@ impl Node {
 
     /// Returns once every later read will cover this committed entry. `None` if a recovery has come since.
     pub async fn spread_mark(&self, mark: LogId) -> Option<LogId> {
-        self.confirmed(self.settle(Among::Quorum, Some(mark))).await
+        self.confirmed(Quorum::Confirm, self.settle(Among::Quorum, Some(mark))).await
     }
 
     async fn settle(&self, among: Among, at_least: Option<LogId>) -> LogId {

@@ -32,7 +32,7 @@ const ARBITERS_PER_MS: usize = 32;
 pub(super) type Waiter = oneshot::Sender<Snapshot>;
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Confirm;
+pub(super) struct Confirm(Quorum);
 
 impl Request for Confirm {
     /// Where the voter's log began anew at its last recovery. No later one had claimed the cluster when the call began.
@@ -41,21 +41,21 @@ impl Request for Confirm {
 }
 
 impl Node {
-    pub(super) async fn answer_confirm(self: Arc<Self>, _: PeerId, _: Confirm) -> Option<Snapshot> {
+    pub(super) async fn answer_confirm(self: Arc<Self>, _: PeerId, Confirm(by): Confirm) -> Option<Snapshot> {
         let (waiter, reply) = oneshot::channel();
-        self.voter()?.unconfirmed.try_send(waiter).ok()?;
+        self.voter()?.unconfirmed[usize::from(matches!(by, Quorum::Half))].try_send(waiter).ok()?;
         reply.await.ok()
     }
 
     /// Gets `mark` and, side by side, the word that its catalog had not been replaced before this call. Takes for ever
     /// without a quorum of the arbiters.
-    pub async fn confirmed(&self, mark: impl Future<Output = LogId>) -> Option<LogId> {
-        let (mark, began) = tokio::join!(biased; mark, self.confirm());
+    pub async fn confirmed(&self, by: Quorum, mark: impl Future<Output = LogId>) -> Option<LogId> {
+        let (mark, began) = tokio::join!(biased; mark, self.confirm(by));
         // The marks may be of voters that were given up, and the word of one that took their place.
         (mark.index >= began.0).then_some(mark)
     }
 
-    async fn confirm(&self) -> Snapshot {
+    async fn confirm(&self, by: Quorum) -> Snapshot {
         // All who are no voters turn to the same one, so that they share its rounds.
         let voters = || {
             let (mut voters, leader) =
@@ -63,7 +63,7 @@ impl Node {
             voters.sort_by_cached_key(|&it| (it != self.me(), self.net.health(it), Some(it) != leader));
             voters
         };
-        self.hedged(voters, self.hedge_after(RETRY), Confirm).await
+        self.hedged(voters, self.hedge_after(RETRY), Confirm(by)).await
     }
 }
 
@@ -72,21 +72,26 @@ impl Voter {
     /// nothing, since the peers on their side would act on it.
     pub(super) async fn may_decide(&self, node: &Node) -> bool {
         let own = self.replica.read(|state| state.panels.edition.recovery);
-        node.within(ASK_LIMIT, node.confirm()).await.is_ok_and(|began| began.0 <= own)
+        node.within(ASK_LIMIT, node.confirm(Quorum::Confirm)).await.is_ok_and(|began| began.0 <= own)
     }
 
-    pub(super) async fn keep_confirming(self: Arc<Self>, node: Arc<Node>, waiting: mpsc::Receiver<Waiter>) {
-        node.net.clone().in_batches(waiting, ROUNDS, |_| 1, |waiters| self.round(&node, waiters)).await;
+    pub(super) async fn keep_confirming(
+        self: Arc<Self>,
+        node: Arc<Node>,
+        by: Quorum,
+        waiting: mpsc::Receiver<Waiter>,
+    ) {
+        node.net.clone().in_batches(waiting, ROUNDS, |_| 1, |waiters| self.round(&node, by, waiters)).await;
     }
 
-    async fn round(&self, node: &Node, mut waiters: Vec<Waiter>) {
+    async fn round(&self, node: &Node, by: Quorum, mut waiters: Vec<Waiter>) {
         // In this order, since it may be taking in a later recovery's checkpoint. Its log follows its state there.
         let vouch = Motion::Vouch { log_end: self.log_end() };
         let own = self.replica.read(|state| node.panels_in(state));
         let agreed = tokio::select! {
             biased;
             _ = join_all(waiters.iter_mut().map(Waiter::closed)) => return,
-            agreed = node.within(ASK_LIMIT, node.carry(&vouch, Quorum::Confirm, own.clone(), &[])) => agreed,
+            agreed = node.within(ASK_LIMIT, node.carry(&vouch, by, own.clone(), &[])) => agreed,
         };
         // The panels of a later recovery never took its claim.
         if agreed.ok().flatten().is_some_and(|agreed| agreed.edition.recovery == own.edition.recovery) {

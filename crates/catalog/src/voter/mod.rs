@@ -56,6 +56,7 @@ use self::transport::Transport;
 use crate::command::{Command, Proposal, Receipt};
 use crate::files;
 use crate::node::Node;
+use crate::panel::Quorum;
 use crate::propose::{Pending, Queue};
 
 openraft::declare_raft_types!(pub(crate) Types: D = Batch, R = Vec<Receipt>, NodeId = u32, Membership = Members);
@@ -109,8 +110,8 @@ pub(crate) struct Voter {
     machine: Machine,
     /// The highest mark that it has been told (see `latest`). `None` until it knows that it has missed none.
     told: Mutex<Option<LogId>>,
-    /// Those who wait for its next round of the arbiters.
-    unconfirmed: mpsc::Sender<confirm::Waiter>,
+    /// Those who wait for its next round of the arbiters, and those for whom half of them will do.
+    unconfirmed: [mpsc::Sender<confirm::Waiter>; 2],
     /// A peer has started, and may be an arbiter.
     seen_a_join: AtomicBool,
     /// Held while it answers a request for its vote.
@@ -150,7 +151,7 @@ impl Voter {
         let raft =
             Raft::new(node.me().0, config, Transport(node.clone()), log.clone(), machine.clone()).await;
         let (raft, (inbox, waiting)) = (raft.map_err(io::Error::other)?, Queue::new());
-        let (unconfirmed, waiters) = mpsc::channel(confirm::MOST_WAITING);
+        let [(to_most, for_most), (to_half, for_half)] = [confirm::MOST_WAITING; 2].map(mpsc::channel);
         let voter = Arc::new(Voter {
             replica,
             inbox,
@@ -161,7 +162,7 @@ impl Voter {
             log,
             machine,
             told: Mutex::default(),
-            unconfirmed,
+            unconfirmed: [to_most, to_half],
             seen_a_join: AtomicBool::new(false),
             voting: tokio::sync::Mutex::default(),
             stop,
@@ -171,7 +172,8 @@ impl Voter {
         voter.spawn(voter.clone().oust_stalled_leaders(node.clone()));
         voter.spawn(voter.clone().keep_files_fresh());
         voter.spawn(voter.clone().watch_files());
-        voter.spawn(voter.clone().keep_confirming(node.clone(), waiters));
+        voter.spawn(voter.clone().keep_confirming(node.clone(), Quorum::Confirm, for_most));
+        voter.spawn(voter.clone().keep_confirming(node.clone(), Quorum::Half, for_half));
         voter.spawn(voter.clone().tend_panels(node.clone()));
         let ending = voter.clone();
         tokio::spawn(async move {
