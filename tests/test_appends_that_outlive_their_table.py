@@ -2,6 +2,7 @@
 import contextlib
 import http.client
 import random
+import socket
 import subprocess
 import time
 
@@ -97,6 +98,26 @@ def test_an_append_that_waited_unread_at_a_paused_peer_stays_out_of_the_next_tab
         cluster.thaw(paused)
 
     assert outlive(cluster, paused, in_the_socket) == [[1000]]
+
+
+def test_so_does_one_whose_peer_was_paused_between_its_head_and_its_body(start_cluster):
+    cluster = start_cluster(peers=18)
+    paused, = cluster.most_dispensable(1)
+    cluster.ask(create := "CREATE TABLE t (k INT, g INT, v INT)", peer=paused)
+    old = b"v\n1\n"
+    headers = {"Authorization": f"Bearer {cluster.token}", "Content-Type": "text/csv", "Content-Length": len(old), "Expect": "100-continue"}
+    with contextlib.closing(http.client.HTTPConnection(cluster.peers[paused]["http"], timeout=PATIENCE)) as link:
+        link.request("POST", "/v1/tables/t/rows?producer=p&sequence=1", None, headers)
+        assert link.sock.recv(12, socket.MSG_PEEK) == b"HTTP/1.1 100"
+        with cluster.while_frozen(paused):
+            link.send(old)
+            time.sleep(2)
+            eventually(lambda: cluster.append("t", old, producer="p", sequence=1), "the retry")
+            cluster.ask("DROP TABLE t")
+            cluster.ask(create)
+        link.getresponse()
+    eventually(lambda: cluster.append("t", "v\n1000\n", producer="p", sequence=1), "the new append")
+    assert cluster.rows("SELECT sum(v) FROM t") == [[1000]]
 
 
 @open_bug(265)

@@ -1,15 +1,24 @@
 """A change that its sender has given up does not undo a later one, however late it arrives."""
+import contextlib
+import http.client
 import http.server
 import json
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cluster import PATIENCE, refused
+from analyst import log_in
+from cluster import PATIENCE, eventually, refused
+from known_issues import open_bug
 
 DAY = 86400
+TABLE = "CREATE TABLE {0} (ts TIMESTAMP, n INT)"
+VIEW = "CREATE VIEW {0}_v AS SELECT n FROM {0}"
+ROLLUP = "CREATE ROLLUP {0}_r AS SELECT n, count(*) FROM {0} GROUP BY n"
+COLUMN = "ALTER TABLE {0} ADD COLUMN x INT"
 
 
 def keep(table, days):
@@ -68,6 +77,61 @@ def test_a_late_statement_is_refused(cluster, name, late, later):
         cluster.ask(sql.format(f"{name}_t"))
     assert refused(cluster.request, "/v1/sql", json.dumps(late), peer=1).code == "overloaded"
     assert cluster.rows(f"SELECT count(*) FROM {name}_t") == [[0]]
+
+
+@pytest.mark.parametrize("name, before, late, later", [
+    ("drop_after_retention", [TABLE], "DROP TABLE {0}", [keep("{0}", 90)]),
+    ("drop_after_column", [TABLE], "DROP TABLE {0}", [COLUMN]),
+    ("drop_after_rollup", [TABLE], "DROP TABLE {0}", [ROLLUP]),
+    ("cascade_after_view", [TABLE], "DROP TABLE {0} CASCADE", [VIEW]),
+    ("column_in_next_table", [TABLE], COLUMN, ["DROP TABLE {0}", TABLE]),
+    ("rollup_of_next_table", [TABLE], ROLLUP, ["DROP TABLE {0}", TABLE]),
+    ("view_of_next_table", [TABLE], VIEW, ["DROP TABLE {0}", TABLE]),
+    ("table_after_drop", [], TABLE, ["DROP TABLE IF EXISTS {0}"]),
+    ("view_after_drop", [TABLE], VIEW, ["DROP VIEW IF EXISTS {0}_v"]),
+    ("rollup_after_drop", [TABLE], ROLLUP, ["DROP ROLLUP IF EXISTS {0}_r"]),
+])
+def test_so_is_one_that_a_change_of_another_kind_has_overtaken(cluster, name, before, late, later):
+    for sql in before:
+        cluster.ask(sql.format(name))
+    request = held_back(cluster, late.format(name))
+    for sql in later:
+        cluster.ask(sql.format(name))
+    assert refused(cluster.request, "/v1/sql", request).code == "overloaded"
+    cluster.ask(late.format(name))
+
+
+def test_changes_without_a_ticket_that_waited_at_a_paused_peer_undo_nothing(start_cluster):
+    cluster = start_cluster(peers=18)
+    paused, = cluster.most_dispensable(1)
+    for table in (tables := ["by_http", "by_postgres"]):
+        cluster.ask(TABLE.format(table), peer=paused)
+    link = http.client.HTTPConnection(cluster.peers[paused]["http"], timeout=PATIENCE)
+    with contextlib.closing(link), contextlib.closing(log_in(cluster, peer=paused)) as session:
+        with cluster.while_frozen(paused):
+            link.request("POST", "/v1/sql", json.dumps({"sql": keep("by_http", 1)}), {"Authorization": f"Bearer {cluster.token}"})
+            session.pgconn.send_query(keep("by_postgres", 1).encode())
+            session.pgconn.flush()
+            time.sleep(2)
+            for table in tables:
+                eventually(lambda: cluster.ask(keep(table, 90)), "the later retention")
+        link.getresponse()
+        session.pgconn.get_result()
+    eventually(lambda: cluster.ask("SELECT 1", peer=paused), "the peer to catch up")
+    assert [cluster.request(f"/v1/tables/{table}", peer=paused)["retention_seconds"] // DAY for table in tables] == [90, 90]
+    eventually(lambda: cluster.ask(keep("by_http", 2), peer=paused), "a new change at that peer")
+
+
+@open_bug(285)
+def test_nor_does_one_without_a_ticket_that_is_held_up_on_its_way(cluster):
+    cluster.ask(TABLE.format("delayed"))
+    with contextlib.closing(http.client.HTTPConnection(cluster.peers[0]["http"], timeout=PATIENCE)) as link:
+        link.connect()
+        cluster.ask(keep("delayed", 90))
+        link.request("POST", "/v1/sql", json.dumps({"sql": keep("delayed", 1)}), {"Authorization": f"Bearer {cluster.token}"})
+        link.getresponse()
+    cluster.ask("SELECT 1", peer=0)
+    assert cluster.request("/v1/tables/delayed", peer=0)["retention_seconds"] == 90 * DAY
 
 
 def test_many_may_run_one_script_at_once(cluster):

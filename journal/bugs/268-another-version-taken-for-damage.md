@@ -10,3 +10,5 @@ That breaks promises 1 and 56.
 **Fix.** Both versions are raised. Such a record now keeps the peer from starting, as another version does (`catalog/src/files.rs`). So a forgotten version no longer costs data, unless the old bytes happen to decode. It costs nothing.
 
 **Tests.** `a_sound_record_of_another_shape_is_not_taken_for_a_torn_end`.
+
+**Attacked.** All 14 peers refused the previous version's directories, and changed no file.

@@ -11,3 +11,5 @@
 **Cost.** Such a refusal takes a commit, and is `no_quorum` while the catalog is down.
 
 **Tests.** `test_add_column.py::test_a_retry_gets_its_first_reply_once_...`.
+
+**Attacked.** A million gzipped rows that were retried after three added columns got their first reply. Bad or oversized rows under other sequences were rightly refused.

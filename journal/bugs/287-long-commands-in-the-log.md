@@ -12,3 +12,5 @@ Once the paused ones stayed behind, and two more losses stopped the catalog for 
 **Cost.** A voter that has missed over 8 MiB of the log may need a checkpoint to catch up.
 
 **Tests.** `test_long_commands.py`.
+
+**Attacked.** After 120 commands of 500 KB with four voters paused, the catalog was robust at once, and no peer held over 141 MiB. Killing all peers twice amid such commands lost none of 40 acknowledged appends.

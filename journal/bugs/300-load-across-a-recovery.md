@@ -15,3 +15,5 @@ A look before each mark would not do. A busy load has requests on their way when
 A load that is interrupted, or cannot reach the cluster, still tells how many rows were acknowledged, without a look at whether they were kept.
 
 **Tests.** `test_load_across_recover.py`, which also holds a mark and an append in a proxy until after the recovery.
+
+**Attacked.** A load of 12,000 rows across two recoveries failed with the right message both times, and `--resume` ended with each row once.

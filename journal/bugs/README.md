@@ -150,7 +150,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [271](271-top-k-depends-on-the-cut.md) | `approx_top_k` at one snapshot changes once a rollup is built | Fixed |
 | [272](272-negative-zero-in-a-look-up-table.md) | A look-up table gives back -0 as 0 | Fixed |
 | [273](273-unmatched-rows-grouped-for-each-page.md) | A look-up table's unmatched rows are grouped afresh for every page | Fixed |
-| [285](285-late-change-undoes-a-later-one.md) | A change that was given up takes effect after a later one | Fixed |
+| [285](285-late-change-undoes-a-later-one.md) | A change that was given up takes effect after a later one | **Partly fixed** |
 | [286](286-retry-too-large-after-add-column.md) | After `ADD COLUMN`, the retry of a committed append is `too_large` | Fixed |
 | [287](287-long-commands-in-the-log.md) | Long commands take the voters past their memory, and strand one that was paused | Fixed |
 | [295](295-ties-change-at-one-snapshot.md) | Rows that tie change from one asking of a snapshot to the next | Fixed |

@@ -179,6 +179,15 @@ pub enum Command {
         ticket: Ticket,
         lot: u64,
     },
+    /// A drop has found no table or view of this name, so none that was asked for earlier may still be made. It is refused
+    /// if there is one by now.
+    NoSuchRelation {
+        name: String,
+    },
+    /// Likewise.
+    NoSuchRollup {
+        name: String,
+    },
 }
 
 /// What a new group is for.

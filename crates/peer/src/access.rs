@@ -118,7 +118,8 @@ impl Peer {
     /// Like [`Self::administer`], and gives the snapshot for [`Self::change`].
     pub(crate) async fn begin_change(&self, permit: Permit) -> Result<Snapshot, Error> {
         permit.require(Role::Admin)?;
-        let asked = self.catch_up().await?;
+        let arrival = self.arrival();
+        let asked = self.asked_at(arrival, self.catch_up().await?);
         self.confirm(permit).map(|()| asked)
     }
 

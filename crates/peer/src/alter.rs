@@ -23,7 +23,7 @@ impl Peer {
             (None, _) => Err(Error::UnknownTable(name)),
             (Some(table), Alteration::Retention(period)) => self.set_retention(asked, table, period).await,
             (Some(table), Alteration::AddColumn { column, if_not_exists }) => {
-                self.add_column(table.clone(), &column, if_not_exists).await
+                self.add_column(asked, table.clone(), &column, if_not_exists).await
             }
         };
         match altered {
@@ -35,6 +35,7 @@ impl Peer {
     /// If another column is added meanwhile, the family is chosen again.
     async fn add_column(
         &self,
+        asked: Snapshot,
         mut table: Arc<Table>,
         column: &NewColumn,
         if_not_exists: bool,
@@ -43,7 +44,7 @@ impl Peer {
         while table.schema.find(name).is_none() {
             let family = family_for(&table, column)?;
             let command = Command::AddColumn { table: table.id, name: name.clone(), ty: *ty, family };
-            let (snapshot, outcome) = catalog.propose(command).await?;
+            let (snapshot, outcome) = self.change(asked, command).await?;
             if outcome == Outcome::Done {
                 return Ok(snapshot);
             }

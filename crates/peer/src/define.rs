@@ -9,7 +9,8 @@ use rollup::Definition;
 use crate::{Error, Peer};
 
 impl Peer {
-    /// Makes an operator's change. `asked` is the latest snapshot, as the voters told it after the request had arrived.
+    /// Makes an operator's change. `asked` is the latest snapshot, as the voters told it after the request had arrived,
+    /// or an earlier one if the request may be older.
     pub(crate) async fn change(
         &self,
         asked: Snapshot,
@@ -17,7 +18,11 @@ impl Peer {
     ) -> Result<(Snapshot, Outcome), Error> {
         match self.0.catalog.propose_as_of(asked, command).await? {
             (_, Outcome::Refused(Refusal::Overtaken)) => Err(Error::Overtaken),
-            decided => Ok(decided),
+            (snapshot, outcome) => {
+                // Whatever is asked for after this answer comes after it, even if a pause follows.
+                self.look_for_a_pause(snapshot);
+                Ok((snapshot, outcome))
+            }
         }
     }
 
@@ -101,7 +106,8 @@ impl Peer {
                 (snapshot, _) => return Ok(snapshot),
             }
         }
-        if if_exists { Ok(self.0.catalog.latest().await?) } else { Err(Error::UnknownTable(name)) }
+        let (snapshot, _) = self.change(asked, Command::NoSuchRelation { name: name.clone() }).await?;
+        if if_exists { Ok(snapshot) } else { Err(Error::UnknownTable(name)) }
     }
 
     pub(crate) async fn create_view(
@@ -149,10 +155,13 @@ impl Peer {
         name: &str,
         if_exists: bool,
     ) -> Result<Snapshot, Error> {
-        match view.rollups().find(|rollup| rollup.name == name) {
-            Some(rollup) => Ok(self.change(asked, Command::DropRollup { rollup: rollup.id }).await?.0),
-            None if if_exists => Ok(self.0.catalog.latest().await?),
-            None => Err(Error::BadSql(format!("there is no rollup {name}; /v1/status lists them"))),
+        if let Some(rollup) = view.rollups().find(|rollup| rollup.name == name) {
+            return Ok(self.change(asked, Command::DropRollup { rollup: rollup.id }).await?.0);
+        }
+        let (snapshot, _) = self.change(asked, Command::NoSuchRollup { name: name.into() }).await?;
+        match if_exists {
+            true => Ok(snapshot),
+            false => Err(Error::BadSql(format!("there is no rollup {name}; /v1/status lists them"))),
         }
     }
 

@@ -12,6 +12,7 @@ mod explain;
 mod membership;
 mod metrics;
 mod names;
+mod pauses;
 mod producers;
 mod running;
 pub mod scram;
@@ -39,6 +40,7 @@ pub use catalog::{CellId, Fingerprint, Founding, Role, Ticket};
 pub use config::{Config, Settings};
 pub use error::Error;
 pub use membership::Seats;
+pub use pauses::{Arrival, Known};
 pub use query::{LostRange, Route};
 pub use running::RunningQuery;
 pub use statement::{Answer, Options, Stats};
@@ -58,6 +60,7 @@ struct Parts {
     writer: append::Writer,
     intake: upkeep::Intake,
     looks: status::Looks,
+    pauses: pauses::Pauses,
     statements: Semaphore,
     running: running::Running,
     /// Held while a whole fragment is sent to another peer.
@@ -100,6 +103,7 @@ impl Peer {
             writer,
             intake: Default::default(),
             looks: Default::default(),
+            pauses: Default::default(),
             statements: Semaphore::new(statement::MAX_RUNNING),
             running: Default::default(),
             handing_over: Default::default(),
@@ -113,6 +117,7 @@ impl Peer {
         peer.start_upkeep();
         peer.start_detector();
         tokio::spawn(host::vital(peer.clone().keep_revocations(revoked)));
+        tokio::spawn(host::vital(peer.clone().keep_ticking()));
         Ok(peer)
     }
 
@@ -159,11 +164,6 @@ impl Peer {
             Some(table) => Ok(table.clone()),
             None => self.table_now(name).await,
         }
-    }
-
-    /// Any table that it has not heard of yet has a greater id.
-    pub fn newest_table(&self) -> layout::TableId {
-        self.0.catalog.view().tables().map(|table| table.id).max().unwrap_or(layout::TableId(0))
     }
 
     /// The table after all DDL that has been answered anywhere.

@@ -17,7 +17,7 @@ use query::Report;
 use sql::{Description, Output, Planner, Session, Statement, Tables};
 use tokio::time::{Instant, timeout};
 
-use crate::{Error, Peer, Permit, Role, names};
+use crate::{Arrival, Error, Peer, Permit, Role, names};
 
 /// Statements that one peer is the root of at a time.
 pub(crate) const MAX_RUNNING: usize = 256;
@@ -33,6 +33,8 @@ pub struct Options {
     pub session: Arc<Session>,
     /// Of all requests that have this ticket, only one may change anything.
     pub once: Option<Ticket>,
+    /// If its request began to arrive before this call.
+    pub arrival: Option<Arrival>,
 }
 
 impl Default for Options {
@@ -43,6 +45,7 @@ impl Default for Options {
             routing: query::Options::default(),
             session: Arc::default(),
             once: None,
+            arrival: None,
         }
     }
 }
@@ -156,6 +159,7 @@ impl Peer {
         options: &Options,
         start: Instant,
     ) -> Result<Answer, Error> {
+        let arrival = options.arrival.unwrap_or_else(|| self.arrival());
         let Options { snapshot: at, routing, ref session, .. } = *options;
         permit.require(Role::Read)?;
         let _running = self.0.statements.try_acquire().map_err(|_| Error::Overloaded)?;
@@ -169,7 +173,8 @@ impl Peer {
             Either::Right((Some(error), _)) => return Err(error),
             Either::Right((None, latest)) => latest.await?,
         };
-        let asked = options.once.map_or(latest, |ticket| ticket.after.min(latest));
+        let asked =
+            options.once.map_or_else(|| self.asked_at(arrival, latest), |ticket| ticket.after.min(latest));
         let view = self.0.catalog.view_at(latest, None).await?;
         self.confirm(permit)?;
         let latest = self.with_all_definitions(&view, latest).await?;

@@ -110,6 +110,8 @@ impl State {
                 | Command::DropRollup { .. }
                 | Command::DropTable { .. }
                 | Command::AddColumn { .. }
+                | Command::NoSuchRelation { .. }
+                | Command::NoSuchRollup { .. }
                 | Command::SetRetention { .. }
                 | Command::CreateView { .. }
                 | Command::DropView { .. }
@@ -171,6 +173,8 @@ impl State {
             }
             Command::Access(change) => self.change_access(change),
             Command::Redeem { lot, .. } => Ok(Outcome::Redeemed(lot)),
+            Command::NoSuchRelation { name } => self.no_such_relation(&name),
+            Command::NoSuchRollup { name } => self.no_such_rollup(&name),
             Command::Admit(peers) => self.admit(peers),
             Command::SetUp { peer, up } => self.update_peer(peer, |peer| peer.up = up),
             Command::SetDraining { peer, draining } => self.set_draining(peer, draining),

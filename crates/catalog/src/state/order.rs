@@ -12,7 +12,7 @@ use net::PeerId;
 use serde::{Deserialize, Serialize};
 
 use super::{Decision, State};
-use crate::{AccessChange, Command, Refusal};
+use crate::{AccessChange, Command, Outcome, Refusal};
 
 /// Far more than are changed while one change is on its way.
 pub(super) const MOST_SUBJECTS: usize = 4096;
@@ -54,12 +54,12 @@ impl Touched {
 
 impl State {
     pub(super) fn decide_in_order(&mut self, command: Command, born: Snapshot) -> Decision {
-        let Some(subject) = self.subject_of(&command) else { return self.decide(command, born) };
-        // Its peer may have looked the name up later, and found the next table of that name.
-        let is_of_a_later_table = matches!(&subject, Subject::Retention(table)
-            if self.common.dates.get(table).is_some_and(|dates| dates.made > born));
-        if self.touched.last(&subject) <= born && !is_of_a_later_table {
-            self.touched.note(subject, self.snapshot);
+        let subject = self.subject_of(&command);
+        let is_latest = subject.as_ref().is_none_or(|subject| self.touched.last(subject) <= born);
+        if is_latest && !self.is_of_a_later_table(&command, born) && !self.drops_later_work(&command, born) {
+            if let Some(subject) = subject {
+                self.touched.note(subject, self.snapshot);
+            }
             return self.decide(command, born);
         }
         // Many may ask for the same at once. One that would change nothing gets its usual answer.
@@ -68,15 +68,57 @@ impl State {
         if trial.changes.len() == self.changes.len() { decision } else { Err(Refusal::Overtaken) }
     }
 
+    /// Its peer may have looked a name up later, and found the next table of that name.
+    fn is_of_a_later_table(&self, command: &Command, born: Snapshot) -> bool {
+        let is_later = |table| self.common.dates.get(table).is_some_and(|dates| dates.made > born);
+        match command {
+            Command::SetRetention { table, .. }
+            | Command::AddColumn { table, .. }
+            | Command::CreateRollup { table, .. } => is_later(table),
+            Command::CreateView { view, .. } => view.reads.iter().any(|(table, _)| is_later(table)),
+            _ => false,
+        }
+    }
+
+    /// A drop also undoes what was done to its table, and what was built on it.
+    fn drops_later_work(&self, command: &Command, born: Snapshot) -> bool {
+        let (Command::DropTable { table: id, .. } | Command::DropView { view: id, .. }) = command else {
+            return false;
+        };
+        let common = &self.common;
+        let views =
+            self.dependents(*id).into_iter().map(|view| Subject::Name(common.sql_views[&view].name.clone()));
+        let rollups = common.rollups.values().filter(|rollup| rollup.table == *id);
+        let mut parts =
+            views.chain(rollups.map(|it| Subject::Rollup(it.name.clone()))).chain([Subject::Retention(*id)]);
+        parts.any(|part| self.touched.last(&part) > born)
+            || common.dates.get(id).is_some_and(|dates| dates.added.iter().any(|&added| added > born))
+    }
+
+    pub(super) fn no_such_relation(&self, name: &str) -> Decision {
+        let is_taken = self.common.tables.values().any(|table| table.name == name)
+            || self.common.sql_views.values().any(|view| view.name == name);
+        if is_taken { Err(Refusal::Overtaken) } else { Ok(Outcome::Done) }
+    }
+
+    pub(super) fn no_such_rollup(&self, name: &str) -> Decision {
+        let is_taken = self.common.rollups.values().any(|rollup| rollup.name == name);
+        if is_taken { Err(Refusal::Overtaken) } else { Ok(Outcome::Done) }
+    }
+
     fn subject_of(&self, command: &Command) -> Option<Subject> {
         let common = &self.common;
         Some(match command {
-            Command::CreateTable { name, .. } => Subject::Name(name.clone()),
+            Command::CreateTable { name, .. } | Command::NoSuchRelation { name } => {
+                Subject::Name(name.clone())
+            }
             Command::DropTable { table, .. } => Subject::Name(common.tables.get(table)?.name.clone()),
             Command::CreateView { view, .. } => Subject::Name(view.name.clone()),
             Command::DropView { view, .. } => Subject::Name(common.sql_views.get(view)?.name.clone()),
             Command::SetRetention { table, .. } => Subject::Retention(*table),
-            Command::CreateRollup { name, .. } => Subject::Rollup(name.clone()),
+            Command::CreateRollup { name, .. } | Command::NoSuchRollup { name } => {
+                Subject::Rollup(name.clone())
+            }
             Command::DropRollup { rollup } => Subject::Rollup(common.rollups.get(rollup)?.name.clone()),
             Command::Access(AccessChange::Grant { name, .. } | AccessChange::RevokeToken { name }) => {
                 Subject::Token(name.clone())

@@ -75,7 +75,7 @@ impl State {
     }
 
     /// The views that read a table or a view, directly or through others.
-    fn dependents(&self, of: TableId) -> BTreeSet<TableId> {
+    pub(super) fn dependents(&self, of: TableId) -> BTreeSet<TableId> {
         let (mut found, mut pending) = (BTreeSet::new(), vec![of]);
         while let Some(read) = pending.pop() {
             let readers = self.common.sql_views.values().filter(|view| view.depends_on(read));

@@ -13,7 +13,7 @@ use axum::response::Json;
 use bytes::Bytes;
 use host::Priority;
 use layout::{Table, TableId};
-use peer::{Ack, Admission, Error, Permit, Role};
+use peer::{Ack, Admission, Arrival, Error, Permit, Role};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -60,12 +60,11 @@ pub async fn append(
     Bearer(permit): Bearer,
     table: Result<Path<String>, PathRejection>,
     parameters: Result<Query<Parameters>, QueryRejection>,
-    Extension(connection): Extension<Connection>,
+    (Extension(connection), Extension(arrival)): (Extension<Connection>, Extension<Arrival>),
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Value>, Refusal> {
     permit.require(Role::Append)?;
-    let newest_meant = front.newest_table_before_a_pause();
     let parameters = parameters.map_err(Refusal::bad_request)?.0;
     let recovered_at = parameters.recovered_at;
     let (table_id, producer) = (parameters.table_id.map(TableId), parameters.producer()?);
@@ -77,6 +76,7 @@ pub async fn append(
     let growth = if matches!(content, Content::Direct(_)) { 1 } else { GROWTH };
     let (bytes, share) = front.intake.rows(permit, body, growth).await?;
     connection.enter(Stage::Working);
+    let newest_meant = front.peer.before_a_pause(arrival).map(|known| known.newest_table);
     let waiting = Arc::new(());
     let sender =
         Sender { table_id, newest_meant, waiting: Arc::downgrade(&waiting), sent_at: Instant::now() };

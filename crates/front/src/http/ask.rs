@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use host::{Memory, Priority};
 use layout::Snapshot;
-use peer::{Answer, Error, Options, Role};
+use peer::{Answer, Arrival, Error, Options, Role};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use sql::OutputColumn;
@@ -49,6 +49,7 @@ pub async fn ask(
     State(front): State<Arc<Front>>,
     Bearer(permit): Bearer,
     Extension(connection): Extension<Connection>,
+    Extension(arrival): Extension<Arrival>,
     body: Body,
 ) -> Result<Response, Refusal> {
     permit.require(Role::Read)?;
@@ -57,7 +58,7 @@ pub async fn ask(
     let question = Question::parse(&bytes).map_err(|error| {
         Refusal::bad_request(format!(r#"send a JSON object such as {{"sql": "SELECT ..."}}: {error}"#))
     })?;
-    let options = question.options();
+    let options = Options { arrival: Some(arrival), ..question.options() };
     let deadline = Instant::now() + options.timeout;
     let answer = front.peer.sql(permit, &question.sql, options).await?;
     let trace = (question.trace == Some(true)).then(|| trace::in_json(front.peer.id(), &answer.stats.report));

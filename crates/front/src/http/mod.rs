@@ -10,7 +10,6 @@ mod console;
 mod error;
 mod intake;
 mod members;
-mod pauses;
 mod tables;
 mod trace;
 mod watch;
@@ -50,28 +49,12 @@ struct Front {
     peer: Peer,
     host: Host,
     intake: Intake,
-    pauses: pauses::Pauses,
-}
-
-impl Front {
-    /// See [`pauses::Pauses::look`].
-    fn newest_table_before_a_pause(&self) -> Option<layout::TableId> {
-        self.pauses.look(tokio::time::Instant::now(), self.peer.newest_table())
-    }
 }
 
 /// Never returns.
 pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
     let memory = host.memory().clone();
-    let front =
-        Arc::new(Front { peer, intake: Intake::new(memory.clone()), host, pauses: Default::default() });
-    let ticking = front.clone();
-    tokio::spawn(async move {
-        loop {
-            ticking.newest_table_before_a_pause();
-            tokio::time::sleep(pauses::TICK).await;
-        }
-    });
+    let front = Arc::new(Front { peer: peer.clone(), intake: Intake::new(memory.clone()), host });
     let tokenless = Router::new()
         .route("/v1/ping", get(async || Json(serde_json::json!({}))))
         .route("/v1/ready", get(ready))
@@ -92,12 +75,20 @@ pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
         .method_not_allowed_fallback(unknown)
         .layer(axum::middleware::from_fn(error::contain_panic))
         .with_state(front);
-    let serve =
-        |stream, connection| converse(stream, connection, door.clone(), private.clone(), public.clone());
+    let serve = |stream, connection| {
+        converse(stream, connection, peer.clone(), door.clone(), private.clone(), public.clone())
+    };
     crate::listen::accept(listener, memory, serve).await;
 }
 
-async fn converse(stream: TcpStream, connection: Connection, door: Door, private: Router, public: Router) {
+async fn converse(
+    stream: TcpStream,
+    connection: Connection,
+    peer: Peer,
+    door: Door,
+    private: Router,
+    public: Router,
+) {
     let (router, mut stream) = match door.admit_http(stream, &connection).await {
         Ok(visitor) => (if visitor.private { private } else { public }, connection.watch(visitor.stream)),
         Err(error) => return tracing::debug!(%error, "an HTTP client did not get in"),
@@ -107,6 +98,7 @@ async fn converse(stream: TcpStream, connection: Connection, door: Door, private
         connection.enter(Stage::Receiving);
         connection.keeps(0);
         request.extensions_mut().insert(connection.clone());
+        request.extensions_mut().insert(peer.arrival());
         router.call(request).inspect(|_| connection.enter(Stage::Waiting))
     });
     let outcome = http1::Builder::new()
