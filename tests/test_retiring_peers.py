@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from cluster import PATIENCE, Refused, eventually, refused
 from installation import Tally, install, within  # noqa: F401
+from known_issues import open_bug
 
 
 def test_of_six_drains_at_once_only_four_are_granted(start_cluster):
@@ -42,6 +43,21 @@ def test_appends_go_on_with_one_of_15_dead_and_another_draining(start_cluster):
     tally.add(100, 10)
     tally.check()
     assert not drain(cluster, 3)
+
+    cluster.restart(7)
+    tally.add(100, 3)
+    tally.check()
+
+
+@open_bug(243, every_time=False)
+def test_so_they_do_if_the_drain_comes_before_the_death_is_noted(start_cluster):
+    cluster = start_cluster(peers=15)
+    tally = Tally(cluster)
+    tally.add(1000, 3)
+    cluster.kill(7)
+    drain(cluster, 3)
+    tally.add(100, 10)
+    tally.check()
 
     cluster.restart(7)
     tally.add(100, 3)

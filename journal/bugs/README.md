@@ -131,7 +131,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [240](240-a-second-founding.md) | Seeds that all came back with empty disks founded a second cluster | **Partly fixed** |
 | [241](241-stale-seeds-hide-moved-peers.md) | After peers had moved, a blackout left the cluster down | Fixed |
 | [242](242-arbiters-on-large-machines.md) | Losing four large machines stopped the cluster for good | **Partly fixed** |
-| [243](243-drains-below-14.md) | Drains left a cell with under 14 peers for appends | Fixed |
+| [243](243-drains-below-14.md) | Drains left a cell with under 14 peers for appends | **Partly fixed** |
 | [244](244-directory-changed-under-a-voter.md) | A voter whose directory was emptied or put back while it ran acknowledged into a deleted file | **Partly fixed** |
 | [245](245-recover-run-again.md) | A `recover` that was run again could restart from an ancient log | Fixed |
 | [246](246-replacement-in-another-cell.md) | A dead peer's replacement joined another cell | Fixed |
