@@ -77,10 +77,12 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [263](bugs/263-files-from-dataframes.md) | `load` reads an Arrow file by its index | | One that is compressed or piped needs room for a temporary copy | |
 | [300](bugs/300-load-across-a-recovery.md) | A load's appends are refused after a `recover` | Any recovery stops a running load, which must be resumed | | `recovered_at` in HTTP |
 | [310](bugs/310-recover-falls-back-to-an-older-state.md) | `recover` keeps every commit that a peer which answers has | It fails, and must be run again, if no such peer can deliver its log | | |
+| [262](bugs/262-offsets-of-drivers.md) | A parameter that meets a `TIMESTAMP` loses its offset | | An instant that is sent without a type needs `::timestamptz` | |
+| [265](bugs/265-append-outlives-its-table.md), [266](bugs/266-browser-resends-a-drop.md) | Late copies of appends and of the console's statements are kept out | An append for a table that was made while its peer was paused gets `timeout` for 2 s. A change from the console takes one more read and one more commit | | wire, catalog; `table_id` and `once` in HTTP |
 
 ## Timings
 
-The code from before the fixes and a2c5bee, which has nearly all of them, ran in turn, three times each, on a quiet machine of 32 cores:
+The code from before the fixes and d83d62e, which has all but the last two small ones, ran in turn, three times each, on a quiet machine of 32 cores:
 
     shardcount bench --rows 3M --duration 20 --rate 60000 --append-rate 40k --seed 1 --rough --outage 8
 
@@ -88,12 +90,13 @@ That is 28 peers, one of them slow and one dead, and 333 queries a run. Each fig
 
 | | before | after |
 | --- | --- | --- |
-| a query's median wait | 14.4 ms (14.1 to 14.4) | 16.5 ms (16.4 to 16.7) |
-| its 90th percentile | 27.0 ms (26.3 to 27.4) | 30.5 ms (29.2 to 31.8) |
-| its 99th percentile | 72.7 ms (71.7 to 73.2) | 74.3 ms (73.7 to 78.7) |
-| a heavy query's median wait | 25.1 ms (24.9 to 26.7) | 28.4 ms (28.3 to 28.5) |
-| an acknowledgement's median wait | 39.9 ms (39.8 to 39.9) | 40.1 ms (40.0 to 40.1) |
-| its 99th percentile | 156 ms (154 to 173) | 157 ms (156 to 158) |
-| processor time of the whole run | 209 s (207 to 215) | 228 s (227 to 232) |
+| a query's median wait | 14.5 ms (14.3 to 15.0) | 18.7 ms (17.4 to 18.9) |
+| its 90th percentile | 27.0 ms (26.5 to 29.1) | 34.7 ms (33.1 to 35.1) |
+| its 99th percentile | 71.1 ms (69.5 to 73.3) | 70.6 ms (69.8 to 73.8) |
+| a heavy query's median wait | 25.7 ms (25.6 to 27.4) | 32.0 ms (31.5 to 33.7) |
+| an acknowledgement's median wait | 39.8 ms (39.8 to 40.0) | 41.4 ms (40.7 to 41.5) |
+| its 99th percentile | 155 ms (153 to 172) | 161 ms (159 to 182) |
+| rows a second in small appends, while loading | 447,000 (445,000 to 456,000) | 347,000 (344,000 to 372,000) |
+| processor time of the whole run | 211 s (210 to 219) | 257 s (246 to 258) |
 
-So the fixes cost about 15% in a query's usual wait, and 9% in processor time. The run is small and short: it says nothing of large tables, whose queries bug 83's fix slows most, nor of 1,000 peers.
+So the fixes cost about 30% in a query's usual wait, and 22% in processor time. Before bugs 150 and 205 were fixed, on a2c5bee, it was 15% and 9%. The run is small and short: it says nothing of large tables, whose queries bug 83's fix slows most, nor of 1,000 peers.

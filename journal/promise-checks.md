@@ -22,9 +22,11 @@ All of these runs were on one machine of 32 cores, which was busy with other wor
 | f62f4ad | 2111, 2112 | the five for bug 22, `stolen-peer`, `strangers` and `invitations`; four of them twice | 8 of 12 | 19,517 | 6,690 | 120 |
 | 7b7752d | 2201 | all, with the audit | 73 of 75 | 76,990 | 47,864 | 857 |
 | 7b7752d | 2202 | the eight that were then made stricter, or added | 7 of 8 | 8,826 | 5,517 | 91 |
+| 639cd5d | 3101 | all, with the audit | 72 of 76 | 72,545 | 43,894 and the audit's | 813 |
+| ca938a9 | 3201 | all, with the audit | 75 of 76 | 80,053 | 49,045 | 942 |
 
 Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only on f3b1eb3, in the five scenarios for bug 22, but see bug 202 below.
-Four answers up to seed 1113, five on 2101, 27 on 2111 and seven on 2201 could not be judged, since too many appends were in doubt.
+Four answers up to seed 1113, five on 2101, 27 on 2111 seven on 2201, 36 on 3101 and 46 on 3201 could not be judged, since too many appends were in doubt.
 
 ## What broke on f3b1eb3
 
@@ -61,6 +63,18 @@ These are narrower than the list too, and were at first recorded only as costs o
 | 58 | Large appends that wait too long for a member with a slow disk get `too_few_peers`, and not `overloaded`, though all 14 are there | bug 196; fixed since, as [bug 207](bugs/207-large-appends-and-slow-disks.md) |
 | 71 | A load can fail with later rows stored, if a retention is lengthened while a row behind its horizon is on its way | bug 125; fixed since, as [bug 231](bugs/231-load-races-a-longer-retention.md) |
 | 18 | The system tables list the newest tables at any snapshot | always; fixed since, as [bug 230](bugs/230-system-tables-at-old-snapshots.md) |
+
+## On 639cd5d and ca938a9
+
+Each was run once, by one who had not written the code, at a load average of 100 to 435. No answer was wrong, and no row lost.
+
+- **`stolen-peer`, both:** what is left of bug 53.
+- **`strangers-among-few`, 3101:** bug 73. Nine stripes stayed stranded after one of 20 peers was revoked.
+- **`listener-and-load` and `long-queries`, 3101,** ran out of time while going on steadily. That was put down to the load, and not confirmed on a quiet machine. Both passed on 3201.
+
+Testers with their own checkers and aimed faults found far more than the check did: bugs 240 to 322, of which it reaches none. They also read every change to an existing test.
+Three had been weakened, and were put right: the stopped clocks needed nine voters too, the kernels' seeds had come to give other cuts, and bug 243's test had come to wait for the death.
+The last changes for bugs 205, 262, 265, 269, 285 and 312 came after ca938a9.
 
 ## The other failures
 

@@ -145,3 +145,9 @@ def test_many_may_run_one_script_at_once(cluster):
     for peer in range(12):
         cluster.ask(keep("common", 40 + peer), peer=peer)
     assert days_kept(cluster, "common") == 51
+
+
+@open_bug(285, every_time=False)
+def test_a_drop_may_name_the_snapshot_that_its_table_was_made_at(cluster):
+    made = cluster.ask("CREATE TABLE brief (ts TIMESTAMP, site VARCHAR, bytes BIGINT, x DOUBLE)")["snapshot"]
+    cluster.request("/v1/sql", json.dumps({"sql": "DROP TABLE brief", "once": {"id": 285, "after": made}}))

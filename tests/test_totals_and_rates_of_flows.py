@@ -9,7 +9,7 @@ from test_listener_losses import BYTES, INTERFACE, PACKETS, SAMPLING_INTERVAL, S
 from test_listeners import Listener
 
 TOTAL_BYTES, TOTAL_PACKETS, SAMPLER, SAMPLER_INTERVAL, START_SECONDS, END_SECONDS = 85, 86, 48, 50, 150, 151
-REASON, ACTIVE, ENDED = 136, 2, 3
+NEXT_HOP, REASON, ACTIVE, ENDED = 15, 136, 2, 3
 
 
 def under(domain, message):
@@ -103,3 +103,36 @@ def test_a_source_of_its_own_rate_keeps_it(cluster):
                   under(5, ipfix(template(256, 48, BYTES), record(256, 1, 1000))))
     settled(listener)
     assert listener.rows("SELECT sum(bytes) FROM t") == [[10_000]]
+
+
+def test_active_timeouts_do_not_hide_other_bytes(cluster):
+    listener, t = Listener(cluster, "netflow"), int(time.time()) - 600
+    fields = SOURCE_PORT, START_SECONDS, END_SECONDS, NEXT_HOP, REASON, TOTAL_BYTES
+    flow = lambda port, end, hop, reason, total: ipfix(template(256, *fields), record(256, port, t, t + end, hop, reason, total))
+    cases = {
+        "control: two ended flows": (3000, [flow(1, 60, 1, ENDED, 1000), flow(1, 60, 2, ENDED, 2000)]),
+        "two flows that end together, smaller first": (3000, [flow(2, 60, 1, ACTIVE, 1000), flow(2, 60, 2, ACTIVE, 2000)]),
+        "two flows that end together, larger first": (3000, [flow(3, 60, 1, ACTIVE, 2000), flow(3, 60, 2, ACTIVE, 1000)]),
+        "counters begin anew at each report": (6000, [flow(4, 60 * n, 1, ACTIVE, 4000 - 1000 * n) for n in (1, 2, 3)]),
+        "a small flow that ended before a long one's report": (2500, [flow(5, 60, 1, ACTIVE, 2000), flow(5, 10, 2, ENDED, 500)]),
+        "last report overtakes the one before": (3000, [flow(6, 60, 1, ACTIVE, 1000), flow(6, 121, 1, ENDED, 3000), flow(6, 120, 1, ACTIVE, 2000)]),
+    }
+    listener.send(*(message for _, messages in cases.values() for message in messages))
+    settled(listener)
+    sums = [total for _, total in listener.rows("SELECT src_port, sum(bytes) FROM t GROUP BY 1 ORDER BY 1")]
+    assert dict(zip(cases, sums)) == {name: total for name, (total, _) in cases.items()}
+
+
+def test_the_rate_for_a_flows_interface_wins_over_that_for_another(cluster):
+    listener, rate = Listener(cluster, "netflow"), lambda *values: ipfix(options_template(300, INTERFACE, SAMPLING_INTERVAL), record(300, *values))
+    listener.send(under(0, rate(2, 100)), under(5, rate(1, 10)), under(5, ipfix(template(256, INTERFACE, BYTES), record(256, 2, 1000))))
+    settled(listener)
+    assert listener.rows("SELECT sum(bytes) FROM t") == [[100_000]]
+
+
+def test_a_flow_gets_the_rate_of_the_sampler_that_it_names(cluster):
+    listener = Listener(cluster, "netflow")
+    listener.send(under(0, ipfix(options_template(300, INTERFACE, SAMPLER, SAMPLING_INTERVAL), record(300, 9, 1, 100))),
+                  under(5, ipfix(template(256, SAMPLER, BYTES), record(256, 1, 1000))))
+    counts = settled(listener)
+    assert listener.rows("SELECT sum(bytes) FROM t") == [[100_000]], counts

@@ -34,3 +34,5 @@ A request may also wait for the round before its own. If half of the peers are s
 **What it broke.** The suite showed two things, both mended. A read's future had grown, and with it an idle PostgreSQL session from 57 to 137 KB, which took a peer past its memory (`test_slow_clients.py`). It is now boxed.
 And with half of the peers dead a query no longer named its ranges, which the lease had allowed for 5 s (`test_sql_names_the_unreadable_range_whichever_peers_it_tries`). The read that serves only to fail with ranges now takes just half of the arbiters, which still meets every claim. At first it asked none, and an attack showed that seven voters who had been given up
 then told a revoked token a table's columns and times (`test_given_up_voters_and_tokens.py`). With over half out a query names no range, which is part of [bug 206](206-more-than-half.md).
+
+With half of 14 or 18 peers out, also after a blackout, both ports then named the lost ranges, and nine peers that had been given up told a revoked token nothing. Arbiters that run twice were not tried.

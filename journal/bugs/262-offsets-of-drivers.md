@@ -18,3 +18,5 @@ A date may be followed by an offset.
 All are in the test now.
 
 In its second form, 91 statements under three types of parameter showed that `date_bin`, `age` and `nullif` read the string by themselves. They are in the test too.
+
+Thirty-six more expressions then differed only where one of the two refuses them.

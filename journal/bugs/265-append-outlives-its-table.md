@@ -19,3 +19,5 @@ A pause of under 2 s can hold it up likewise, if the retry, the drop and the cre
 
 **Attacked.** Of 72 appends that were sent to a paused peer and hung up on, none reached the new table. With the connection left open they did, which led to `pauses.rs`.
 A second tester paused the peer between an append's head and the end of its body, and the rows reached the new table 5 times of 5: the peer looked for a pause only at the head. Now it looks at both ends.
+
+After that, three appends whose bodies ended 2.5 s after a pause stayed out of the next table, and one for an unchanged table was stored.

@@ -17,3 +17,5 @@ Storing only a flow's last report would need no memory, but most exporters do no
 **Tests.** `test_totals_and_rates_of_flows.py`, in which one is expected to fail. No real exporter of totals was tried.
 
 **Attacked.** The first fix let source 0's rate win over a source's own, and reach interfaces that it was not for. It also still summed an idle flow's reports, a last one just after another, and two that were swapped. All five are mended and in the test.
+
+A second attack found that the mended rules hid other flows' bytes behind an active timeout, and passed over two kinds of rate under source id 0. Those are mended and in the test too, and the result has not been attacked.

@@ -27,3 +27,6 @@ For 2 s after a pause, a peer gives `overloaded` for a change without a ticket o
 **Attacked.** Scripts on three interfaces, eight concurrent copies of one set-up script, and drain, cancel and remove were never refused. While four clients repeated `CREATE TABLE IF NOT EXISTS`, 12 of 40 drops and 13 of 278 creates got `overloaded`.
 That tester also found these holes, which were mended afterwards. A retention without a ticket that waited in a paused peer's socket undid a later one and deleted rows, on both ports. With a ticket, a late drop went through after a later retention, column
 or view of its table, a late `CREATE` after `DROP ... IF EXISTS`, and a late column went into the next table of that name.
+
+**Attacked again.** Seven retentions that waited at a paused peer were refused, and scripts on four interfaces never were. But a drop whose ticket names its table's first snapshot is refused wrongly, since the default rollups count as later work.
+That is open, with a test that is expected to fail. By reading, `DROP ... CASCADE` does not note the views that it drops, and an `ADD COLUMN IF NOT EXISTS` that changes nothing does not stop a late drop. Neither was run.

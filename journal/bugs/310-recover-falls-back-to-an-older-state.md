@@ -13,3 +13,5 @@ and a peer knows of a commit that the earlier copy lacks, `recover` fails and na
 **Cost.** Such a failure leaves the catalog down until `recover` is run again, as an interrupted one does. Each stalled peer that is tried takes up to 10 s.
 
 **Tests.** `a_recovery_that_cannot_copy_the_longest_log_takes_the_next` and `a_recovery_that_can_copy_no_log_after_its_claim_loses_nothing_unsaid`, in `crates/catalog/tests/faults.rs`.
+
+**Attacked.** Eleven recoveries completed with the leader's disk, four voters' disks or all stalled. None lost an acknowledged append, though some had to be run again. The refusal was not brought about on real processes.

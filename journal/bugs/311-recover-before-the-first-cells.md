@@ -11,3 +11,5 @@
 **Cost.** Each repeated join is an entry in the log until the cells are formed.
 
 **Tests.** `test_recover_while_founding.py`.
+
+**Attacked.** It held through a second recovery and a blackout, but only if the late peers started at once. That was [bug 312](312-lone-voter-stops.md).

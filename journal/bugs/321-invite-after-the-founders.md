@@ -12,3 +12,5 @@ Found by a tester of the operator's tools.
 **Cost.** None.
 
 **Tests.** `test_a_machine_is_invited_after_all_the_founders_are_retired` in `test_retiring_peers.py`.
+
+**Attacked.** `--peer` worked with the founders removed and a dead address first. Only the first five addresses enter the token, so one of those must be alive.

@@ -12,3 +12,5 @@ Found by a tester of the operator's tools.
 **Cost.** None.
 
 **Tests.** `test_null_keys.py`.
+
+**Attacked.** For 34 keys, a peer started with `null` just when it did without the key, except under `peer.settings`, as documented.

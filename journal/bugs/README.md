@@ -159,6 +159,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [305](305-set-local-outside-a-transaction.md) | `SET LOCAL` and `SET TRANSACTION SNAPSHOT` did nothing outside a transaction, without a word | Fixed |
 | [310](310-recover-falls-back-to-an-older-state.md) | `recover` falls back to an older state when its last copy of the log fails | Fixed |
 | [311](311-recover-before-the-first-cells.md) | `recover` before the first cells are formed succeeds, and the cluster stays down | Fixed |
+| [312](312-lone-voter-stops.md) | `recover` succeeds, and the catalog stays down | Fixed |
 | [320](320-drained-peers-get-appends.md) | Peers that `drain` had called free to switch off were given appends | Fixed |
 | [321](321-invite-after-the-founders.md) | `invite` failed once every peer in `cluster.json` was retired | Fixed |
 | [322](322-null-keys.md) | A `null` key kept a peer from starting | Fixed |

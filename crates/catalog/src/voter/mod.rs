@@ -208,7 +208,9 @@ impl Voter {
         let metrics = self.raft.metrics();
         let metrics = metrics.borrow_watched();
         let heard = metrics.last_quorum_acked.into_iter().chain(metrics.last_leader_contact);
-        heard.into_iter().any(|when| when.elapsed() < self.touch)
+        // The voter that a recovery leaves is a quorum by itself, and hears from nobody.
+        let is_alone = metrics.membership_config.membership().voter_ids().eq([metrics.id]);
+        is_alone || heard.into_iter().any(|when| when.elapsed() < self.touch)
     }
 
     /// `None` if this voter's word does not count for that roster.

@@ -118,21 +118,20 @@ impl Exporter {
     fn rate(&self, flow: &Fields, setting: &Setting) -> Option<Rate> {
         let interface = flow.number(&[Field::IngressInterface]);
         let is_own = |sampler: &Sampler| interface.is_some() && sampler.interface == interface;
-        let among = |rates: &mut dyn Iterator<Item = &Sampler>| {
-            // The latest for its interface, or else for all, or else for another.
-            let mut rates = Vec::from_iter(rates);
-            rates.sort_by_key(|sampler| (is_own(sampler), sampler.interface.is_none()));
-            let of = |id| rates.iter().rfind(|sampler| sampler.id == id);
-            let best = match flow.sampler() {
-                None => rates.last(),
-                Some(0) => of(Some(0)).or(rates.last()),
-                id => of(id).or_else(|| of(None)),
-            };
-            best.map(|sampler| sampler.rate)
-        };
-        let mut shared = setting.rates.iter().filter(|it| is_own(it) || it.interface.is_none());
-        let unsampled = matches!(flow.sampler(), None | Some(0)).then(|| Rate::one_in(1));
-        flow.rate().or_else(|| among(&mut self.rates.iter())).or_else(|| among(&mut shared)).or(unsampled)
+        let named = flow.sampler();
+        let applies =
+            |it: &&Sampler| is_own(it) || it.interface.is_none() || named.is_some() && it.id == named;
+        let shared = setting.rates.iter().filter(applies).map(|it| (false, it));
+        // The best is last: one for its interface, then one of its own source, then one for all interfaces, then the latest.
+        let mut rates = Vec::from_iter(shared.chain(self.rates.iter().map(|it| (true, it))));
+        rates.sort_by_key(|&(of_its_source, it)| (is_own(it), of_its_source, it.interface.is_none()));
+        let of = |id| rates.iter().rfind(|(_, it)| it.id == id).map(|(_, it)| it.rate);
+        let any = || Some(rates.last().map_or(Rate::one_in(1), |(_, it)| it.rate));
+        flow.rate().or_else(|| match named {
+            None => any(),
+            Some(0) => of(Some(0)).or_else(any),
+            id => of(id).or_else(|| of(None)),
+        })
     }
 
     fn note(&mut self, options: &Fields) {

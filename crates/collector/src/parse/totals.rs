@@ -25,9 +25,11 @@ impl Report {
     fn follows(&self, earlier: &Report) -> bool {
         let ends_later =
             self.end.zip(earlier.end).is_none_or(|(end, then)| end - then >= LEAST_MICROS_BETWEEN);
+        let ends_it = (earlier.goes_on, self.goes_on) == (Some(true), Some(false)) && self.end >= earlier.end;
         let was_idle = self.totals == earlier.totals && self.sent > earlier.sent;
         self.totals.iter().zip(&earlier.totals).all(|(now, then)| now >= then)
-            && (earlier.goes_on == Some(true) || ends_later || was_idle)
+            && earlier.goes_on != Some(false)
+            && (ends_later || was_idle || ends_it)
     }
 }
 
@@ -48,7 +50,8 @@ impl Totals {
             Some(last) if last.follows(&report) => (last, report.totals),
             _ => (report, [None; 2]),
         };
-        if latest.goes_on != Some(false) {
+        // A flow that ends with its first report is the usual kind, and would push out the long ones.
+        if latest.goes_on != Some(false) || counted != [None; 2] {
             if self.newer.len() == FLOWS {
                 self.older = std::mem::take(&mut self.newer);
             }
