@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from analyst import log_in
-from cluster import PATIENCE, eventually, refused
+from cluster import PATIENCE, Refused, eventually, refused
 from known_issues import open_bug
 
 DAY = 86400
@@ -151,3 +151,16 @@ def test_many_may_run_one_script_at_once(cluster):
 def test_a_drop_may_name_the_snapshot_that_its_table_was_made_at(cluster):
     made = cluster.ask("CREATE TABLE brief (ts TIMESTAMP, site VARCHAR, bytes BIGINT, x DOUBLE)")["snapshot"]
     cluster.request("/v1/sql", json.dumps({"sql": "DROP TABLE brief", "once": {"id": 285, "after": made}}))
+
+
+def test_a_peer_that_has_just_woken_adds_to_a_table_that_was_made_meanwhile(start_cluster):
+    cluster = start_cluster(peers=18)
+    paused, = cluster.most_dispensable(1)
+    with cluster.while_frozen(paused):
+        eventually(lambda: cluster.ask("CREATE TABLE IF NOT EXISTS t (ts TIMESTAMP, a INT, b INT, c INT)"), "a table")
+        time.sleep(2)
+    for statement in "CREATE ROLLUP r AS SELECT a, sum(b) FROM t GROUP BY a", "ALTER TABLE t ADD COLUMN d INT":
+        try:
+            cluster.ask(statement, peer=paused)
+        except Refused as error:
+            assert error.code in ("no_quorum", "timeout"), error

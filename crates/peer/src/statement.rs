@@ -173,8 +173,7 @@ impl Peer {
             Either::Right((Some(error), _)) => return Err(error),
             Either::Right((None, latest)) => latest.await?,
         };
-        let asked =
-            options.once.map_or_else(|| self.asked_at(arrival, latest), |ticket| ticket.after.min(latest));
+        let (told_first, if_it_waited) = (latest, self.asked_at(arrival, latest));
         let view = self.0.catalog.view_at(latest, None).await?;
         self.confirm(permit)?;
         let latest = self.with_all_definitions(&view, latest).await?;
@@ -190,7 +189,14 @@ impl Peer {
             return Err(Error::LostSnapshot(snapshot.0));
         }
         told.check_dates(&view, snapshot)?;
-        match statement? {
+        let statement = statement?;
+        let asked = match options.once {
+            Some(ticket) => ticket.after.min(told_first),
+            // A mere suspicion refuses nothing that can do no harm.
+            None if only_adds(&statement) => told_first,
+            None => if_it_waited,
+        };
+        match statement {
             Statement::Query(query) => {
                 let reads_only_catalog = told.listed_tables && !query.reads_tables();
                 let (output, report) = self.0.engine.run(query, snapshot, routing).await?;
@@ -278,4 +284,14 @@ impl Peer {
         }
         Ok(latest.max(needed))
     }
+}
+
+fn only_adds(statement: &Statement) -> bool {
+    matches!(
+        statement,
+        Statement::CreateTable { .. }
+            | Statement::CreateRollup { .. }
+            | Statement::CreateView { or_replace: false, .. }
+            | Statement::AlterTable { change: sql::Alteration::AddColumn { .. }, .. }
+    )
 }
