@@ -16,7 +16,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [8](bugs/08-rows-behind-an-old-horizon.md) | Rows behind an old horizon are refused | | One such row refuses its whole append | wire, catalog |
 | [9](bugs/09-shared-producer-names.md), [10](bugs/10-producer-names-not-utf8.md) | A producer belongs to its token | While a token is replaced, its senders are refused until the old one is revoked | No load is resumed under a second valid token. No producer's name has U+FFFD, or is a listener's | wire, catalog |
 | [11](bugs/11-ddl-sent-twice.md), [39](bugs/39-statement-overflows-the-stack.md) | The client sends DDL once, and a query that ends peers to two at most | DDL takes one more round trip, and fails if its peer dies just then. A query fails if two peers die under it | | |
-| [285](bugs/285-late-change-undoes-a-later-one.md) | A late change undoes no later one | Of two different changes of one thing at the same moment, one may get `overloaded`. So may one without a ticket, for 2 s after a pause of its peer. DDL from the commands takes one more commit, and so does a drop that finds nothing | `forget-producers` spares a producer that commits meanwhile | wire, catalog |
+| [285](bugs/285-late-change-undoes-a-later-one.md) | A late change undoes no later one | Of two different changes of one thing at the same moment, one may get `overloaded`. So may one without a ticket, for half a second after a pause of its peer. DDL from the commands takes one more commit, and so does a drop that finds nothing | `forget-producers` spares a producer that commits meanwhile | wire, catalog |
 | [13](bugs/13-deleted-despite-a-rollback.md) | No deletion where a rollback could follow | | Over PostgreSQL, `DROP` and a retention are refused in a transaction, and before another statement of a message | |
 | [14](bugs/14-load-claims-too-much.md), [26](bugs/26-guessed-type-merges.md) | `load` checks its input and its table | One read of the catalog for each append | A column with both `1` and `1.0` is guessed to be text | An earlier version's load cannot be resumed |
 | [15](bugs/15-peer-runs-twice.md) | A peer that runs twice ends | Two such processes that are both restarted end each other in turn | | |
@@ -78,7 +78,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [300](bugs/300-load-across-a-recovery.md) | A load's appends are refused after a `recover` | Any recovery stops a running load, which must be resumed | | `recovered_at` in HTTP |
 | [310](bugs/310-recover-falls-back-to-an-older-state.md) | `recover` keeps every commit that a peer which answers has | It fails, and must be run again, if no such peer can deliver its log | | |
 | [262](bugs/262-offsets-of-drivers.md) | A parameter that meets a `TIMESTAMP` loses its offset | | An instant that is sent without a type needs `::timestamptz` | |
-| [265](bugs/265-append-outlives-its-table.md), [266](bugs/266-browser-resends-a-drop.md) | Late copies of appends and of the console's statements are kept out | An append for a table that was made while its peer was paused gets `timeout` for 2 s. A change from the console takes one more read and one more commit | | wire, catalog; `table_id` and `once` in HTTP |
+| [265](bugs/265-append-outlives-its-table.md), [266](bugs/266-browser-resends-a-drop.md) | Late copies of appends and of the console's statements are kept out | An append for a table that was made while its peer was paused gets `timeout` for half a second. A change from the console takes one more read and one more commit | | wire, catalog; `table_id` and `once` in HTTP |
 
 ## Timings
 

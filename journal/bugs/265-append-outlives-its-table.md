@@ -8,7 +8,7 @@ The new table got the old rows. The producer's first append to the new table had
 **Cause.** An append goes on after a hang-up. Its commit was rightly refused, since its table was gone. The peer took that for its own view being behind, and looked the name up again.
 
 **Fix.** An append moves on to another table only while its client waits, and within 3 s of its arrival, in case the hang-up was lost (`front/src/http/append.rs`). `shardcount load` also names its table's id in each append, as any client now may.
-And for 2 s after a pause of its own, a peer takes no append for a table that was made meanwhile (`peer/src/pauses.rs`), since the request may have waited in its socket. Nor does it if it was paused while it read the request.
+And for half a second after a pause of its own, a peer takes no append for a table that was made meanwhile (`peer/src/pauses.rs`), since the request may have waited in its socket. Nor does it if it was paused while it read the request.
 
 **What is left.** A request without `table_id` whose hang-up does not reach the peer, and that is held up on its way until after the drop. No peer can tell it from a new one, since it has the same bytes, and a new one must be stored.
 A pause of under 2 s can hold it up likewise, if the retry, the drop and the creation all fit into that.

@@ -15,12 +15,12 @@ A request without a ticket that may have waited through a pause of its peer carr
 A drop is also older than a later retention, column, rollup or view of what it drops. A column, rollup or view is not added to a table that was made after it was asked for. A drop that finds nothing is noted too.
 
 **What is left.** A request without a ticket that is held up on its way, on a connection that stays open. No peer can tell it from a new one, since it has the same bytes, and a new one must be obeyed. PostgreSQL's clients cannot send a ticket.
-A pause of under 2 s can hold it up likewise, and so can earlier statements on its connection that run for over 2 s after a pause.
+A pause of under 2 s can hold it up likewise, and so can earlier statements on its connection that run for over half a second after a pause.
 
 A change of unknown outcome may still take effect as long as no other has dealt with the same thing.
 
 **Cost.** Of two different changes of one thing at the same moment, one may get `overloaded` (SQLSTATE 40001), which the commands send again. A change by `shardcount sql` takes one more commit. The catalog keeps up to 4,096 more records, and its formats change.
-For 2 s after a pause, a peer gives `overloaded` for a change without a ticket of anything that has been dealt with since just before the pause, even through that peer. At first that held for statements that only add something too, which `test_fuzz.py` met; those are now left out. A drop that finds nothing takes a commit.
+For half a second after a pause, a peer gives `overloaded` for a change without a ticket of anything that has been dealt with since just before the pause, even through that peer. At first that held for statements that only add something too, which `test_fuzz.py` met; those are now left out. A drop that finds nothing takes a commit.
 
 **Tests.** `test_late_changes.py`, of which one is expected to fail, and `crates/catalog/src/state/tests/order.rs`.
 

@@ -11,8 +11,10 @@ use tokio::time::{Instant, sleep};
 use crate::Peer;
 
 const TICK: Duration = Duration::from_secs(1);
-/// So long without a tick is a pause. What waited through one has been read this long after it.
+/// So long without a tick is a pause.
 const PAUSE: Duration = Duration::from_secs(2);
+/// What waited through one has begun to be read this long after it. New requests are suspected until then too.
+const UNREAD: Duration = Duration::from_millis(500);
 
 /// What a peer had heard of at some moment.
 #[derive(Clone, Copy, Debug)]
@@ -56,7 +58,7 @@ impl State {
 
     /// What was known before the last pause, unless that was long over `at` that time.
     fn just_woken(&self, at: Instant) -> Option<Known> {
-        self.woke.filter(|&(woke, _)| at < woke + PAUSE).map(|(_, before)| before)
+        self.woke.filter(|&(woke, _)| at < woke + UNREAD).map(|(_, before)| before)
     }
 }
 
