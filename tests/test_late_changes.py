@@ -164,3 +164,13 @@ def test_a_peer_that_has_just_woken_adds_to_a_table_that_was_made_meanwhile(star
             cluster.ask(statement, peer=paused)
         except Refused as error:
             assert error.code in ("no_quorum", "timeout"), error
+
+
+def test_once_it_has_answered_a_query_it_drops_such_a_table_too(start_cluster):
+    cluster = start_cluster(peers=18)
+    paused, = cluster.most_dispensable(1)
+    with cluster.while_frozen(paused):
+        eventually(lambda: cluster.ask("CREATE TABLE IF NOT EXISTS t (a INT, b INT)"), "a table")
+        time.sleep(2)
+    eventually(lambda: cluster.ask("SELECT count(*) FROM t", peer=paused), "an answer")
+    cluster.ask("DROP TABLE t", peer=paused)

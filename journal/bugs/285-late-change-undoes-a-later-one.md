@@ -20,7 +20,7 @@ A pause of under 2 s can hold it up likewise, and so can earlier statements on i
 A change of unknown outcome may still take effect as long as no other has dealt with the same thing.
 
 **Cost.** Of two different changes of one thing at the same moment, one may get `overloaded` (SQLSTATE 40001), which the commands send again. A change by `shardcount sql` takes one more commit. The catalog keeps up to 4,096 more records, and its formats change.
-For half a second after a pause, a peer gives `overloaded` for a change without a ticket of anything that has been dealt with since just before the pause, even through that peer. At first that held for statements that only add something too, which `test_fuzz.py` met; those are now left out. A drop that finds nothing takes a commit.
+For half a second after a pause, a peer gives `overloaded` for a change without a ticket of anything that has been dealt with since just before the pause, even through that peer. At first that held for statements that only add something too, which `test_fuzz.py` met; those are now left out, and the suspicion ends as soon as the peer has answered a query. A drop that finds nothing takes a commit.
 
 **Tests.** `test_late_changes.py`, of which one is expected to fail, and `crates/catalog/src/state/tests/order.rs`.
 

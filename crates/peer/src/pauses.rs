@@ -40,6 +40,8 @@ struct State {
     /// Each is a moment, and what this peer knew: at the last look, and before the pause that ended then.
     looked: Option<(Instant, Known)>,
     woke: Option<(Instant, Known)>,
+    /// When a query that it began to read after the last pause was first done.
+    answered: Option<Instant>,
 }
 
 impl State {
@@ -50,6 +52,7 @@ impl State {
             if now - looked >= PAUSE {
                 // Requests from an earlier pause may still be unread.
                 self.woke = Some((now, self.just_woken(looked).unwrap_or(then)));
+                self.answered = None;
             }
         }
         self.looked = Some((now, known));
@@ -58,7 +61,8 @@ impl State {
 
     /// What was known before the last pause, unless that was long over `at` that time.
     fn just_woken(&self, at: Instant) -> Option<Known> {
-        self.woke.filter(|&(woke, _)| at < woke + UNREAD).map(|(_, before)| before)
+        let is_early = self.answered.is_none_or(|answered| at <= answered);
+        self.woke.filter(|&(woke, _)| is_early && at < woke + UNREAD).map(|(_, before)| before)
     }
 }
 
@@ -73,6 +77,15 @@ impl Peer {
     pub fn before_a_pause(&self, arrival: Arrival) -> Option<Known> {
         self.arrival();
         self.0.pauses.0.lock().just_woken(arrival.at).map(|_| arrival.known)
+    }
+
+    /// A query takes many turns of the event loop. So whatever waited beside it has begun to be read by now.
+    pub(crate) fn note_answered(&self, arrival: Arrival) {
+        self.arrival();
+        let mut state = self.0.pauses.0.lock();
+        if state.woke.is_some_and(|(woke, _)| woke <= arrival.at) {
+            state.answered.get_or_insert_with(Instant::now);
+        }
     }
 
     /// The snapshot for [`Self::change`], given the `latest` that the voters have told since the request arrived.

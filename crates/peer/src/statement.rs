@@ -200,6 +200,7 @@ impl Peer {
             Statement::Query(query) => {
                 let reads_only_catalog = told.listed_tables && !query.reads_tables();
                 let (output, report) = self.0.engine.run(query, snapshot, routing).await?;
+                self.note_answered(arrival);
                 Ok(Answer { reads_only_catalog, ..Answer::rows(snapshot, output, report) })
             }
             Statement::Explain { analyze, query } => {
