@@ -21,3 +21,5 @@ A pause of under 2 s can hold it up likewise, if the retry, the drop and the cre
 A second tester paused the peer between an append's head and the end of its body, and the rows reached the new table 5 times of 5: the peer looked for a pause only at the head. Now it looks at both ends.
 
 After that, three appends whose bodies ended 2.5 s after a pause stayed out of the next table, and one for an unchanged table was stored.
+
+The test of a pause before the body then failed once. By reading, the pause had begun just after the body was read, which was when the peer looked for one. It now looks each time that it chooses a table.

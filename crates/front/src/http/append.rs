@@ -76,10 +76,8 @@ pub async fn append(
     let growth = if matches!(content, Content::Direct(_)) { 1 } else { GROWTH };
     let (bytes, share) = front.intake.rows(permit, body, growth).await?;
     connection.enter(Stage::Working);
-    let newest_meant = front.peer.before_a_pause(arrival).map(|known| known.newest_table);
     let waiting = Arc::new(());
-    let sender =
-        Sender { table_id, newest_meant, waiting: Arc::downgrade(&waiting), sent_at: Instant::now() };
+    let sender = Sender { table_id, arrival, waiting: Arc::downgrade(&waiting), sent_at: Instant::now() };
     let expected = FREE_BYTES + growth * bytes.len();
     let turn = if growth == 1 { None } else { Some(front.intake.turn_to_unpack(permit).await?) };
     let (format, bytes) = content.unpack(&front, bytes).await?;
@@ -110,7 +108,7 @@ struct Sender {
     /// The only table that it means, if it says so.
     table_id: Option<TableId>,
     /// Its request may have waited through a pause of this peer, and then cannot have been meant for a newer table.
-    newest_meant: Option<TableId>,
+    arrival: Arrival,
     /// It is gone once the client has hung up.
     waiting: Weak<()>,
     sent_at: Instant,
@@ -119,12 +117,13 @@ struct Sender {
 impl Sender {
     /// Whether its rows may go to the table that has the name `now`, where this peer had `known` another. If the client
     /// no longer waits, its retry may have stored them in the old one, and they must not turn up in the new.
-    fn check(&self, known: &Table, now: &Table) -> Result<(), Error> {
+    fn check(&self, front: &Front, known: &Table, now: &Table) -> Result<(), Error> {
+        let newest_meant = front.peer.before_a_pause(self.arrival).map(|known| known.newest_table);
         let has_left = self.waiting.strong_count() == 0 || self.sent_at.elapsed() > CLIENTS_PATIENCE;
         match self.table_id {
             Some(id) if id != now.id => Err(Error::UnknownTable(now.name.clone())),
             None if now.id != known.id && has_left => Err(Error::Timeout),
-            None if self.newest_meant.is_some_and(|newest| now.id > newest) => Err(Error::Timeout),
+            None if newest_meant.is_some_and(|newest| now.id > newest) => Err(Error::Timeout),
             _ => Ok(()),
         }
     }
@@ -141,7 +140,7 @@ impl Append {
         sender: Sender,
     ) -> Result<Ack, Error> {
         let mut refusal = None;
-        if self.bytes.len() <= SMALL_BODY_BYTES && sender.check(&known, &known).is_ok() {
+        if self.bytes.len() <= SMALL_BODY_BYTES && sender.check(front, &known, &known).is_ok() {
             match self.clone().attempt(front, &admission, &known).await {
                 Err(error @ (Error::BadRows(_) | Error::TooLarge(_) | Error::UnknownTable(_))) => {
                     refusal = Some(error)
@@ -150,7 +149,7 @@ impl Append {
             }
         }
         let table = front.peer.table_now(&known.name).await?;
-        sender.check(&known, &table)?;
+        sender.check(front, &known, &table)?;
         match refusal {
             Some(error) if table.id == known.id && table.schema == known.schema => Err(error),
             _ => self.attempt(front, &admission, &table).await,
