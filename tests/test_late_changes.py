@@ -3,6 +3,7 @@ import contextlib
 import http.client
 import http.server
 import json
+import socket
 import subprocess
 import threading
 import time
@@ -84,12 +85,17 @@ def test_a_late_statement_is_refused(cluster, name, late, later):
     ("drop_after_column", [TABLE], "DROP TABLE {0}", [COLUMN]),
     ("drop_after_rollup", [TABLE], "DROP TABLE {0}", [ROLLUP]),
     ("cascade_after_view", [TABLE], "DROP TABLE {0} CASCADE", [VIEW]),
+    ("drop_after_no_rollup", [TABLE, ROLLUP], "DROP TABLE {0}", ["DROP ROLLUP {0}_r"]),
+    ("drop_after_no_view", [TABLE, VIEW], "DROP TABLE {0} CASCADE", ["DROP VIEW {0}_v"]),
+    ("drop_after_moved_view", [TABLE, VIEW], "DROP TABLE {0} CASCADE", ["CREATE OR REPLACE VIEW {0}_v AS SELECT CAST(1 AS INT) AS n"]),
+    ("drop_after_same_column", [TABLE, COLUMN], "DROP TABLE {0}", ["ALTER TABLE {0} ADD COLUMN IF NOT EXISTS x INT"]),
     ("column_in_next_table", [TABLE], COLUMN, ["DROP TABLE {0}", TABLE]),
     ("rollup_of_next_table", [TABLE], ROLLUP, ["DROP TABLE {0}", TABLE]),
     ("view_of_next_table", [TABLE], VIEW, ["DROP TABLE {0}", TABLE]),
     ("table_after_drop", [], TABLE, ["DROP TABLE IF EXISTS {0}"]),
     ("view_after_drop", [TABLE], VIEW, ["DROP VIEW IF EXISTS {0}_v"]),
     ("rollup_after_drop", [TABLE], ROLLUP, ["DROP ROLLUP IF EXISTS {0}_r"]),
+    ("view_after_cascade", [TABLE, VIEW, "CREATE TABLE {0}_other (n INT, m INT)"], "CREATE OR REPLACE VIEW {0}_v AS SELECT n FROM {0}_other", ["DROP TABLE {0} CASCADE"]),
 ])
 def test_so_is_one_that_a_change_of_another_kind_has_overtaken(cluster, name, before, late, later):
     for sql in before:
@@ -122,6 +128,26 @@ def test_changes_without_a_ticket_that_waited_at_a_paused_peer_undo_nothing(star
     eventually(lambda: cluster.ask(keep("by_http", 2), peer=paused), "a new change at that peer")
 
 
+def test_nor_does_an_order_whose_body_ends_well_after_a_pause(start_cluster):
+    cluster = start_cluster(peers=18)
+    paused, = cluster.most_dispensable(1)
+    cluster.ask(TABLE.format("t"), peer=paused)
+    path, body = "/v1/tables/t/producers/forget", json.dumps({"prefix": "sender"}).encode()
+    append = lambda: cluster.append("t", "ts,n\n2027-01-01 00:00:00,5\n", producer="sender", sequence=1)
+    with contextlib.closing(http.client.HTTPConnection(cluster.peers[paused]["http"], timeout=PATIENCE)) as link:
+        link.request("POST", path, None, {"Authorization": f"Bearer {cluster.token}", "Content-Length": len(body), "Expect": "100-continue"})
+        assert link.sock.recv(12, socket.MSG_PEEK) == b"HTTP/1.1 100"
+        with cluster.while_frozen(paused):
+            time.sleep(3)
+            eventually(lambda: cluster.request(path, body), "the order, sent again")
+            first = eventually(append, "an acknowledgement")
+        time.sleep(1)
+        link.send(body)
+        link.getresponse()
+    assert eventually(append, "the retry") == first
+    assert cluster.rows("SELECT count(*) FROM t") == [[1]]
+
+
 @open_bug(285)
 def test_nor_does_one_without_a_ticket_that_is_held_up_on_its_way(cluster):
     cluster.ask(TABLE.format("delayed"))
@@ -147,7 +173,6 @@ def test_many_may_run_one_script_at_once(cluster):
     assert days_kept(cluster, "common") == 51
 
 
-@open_bug(285, every_time=False)
 def test_a_drop_may_name_the_snapshot_that_its_table_was_made_at(cluster):
     made = cluster.ask("CREATE TABLE brief (ts TIMESTAMP, site VARCHAR, bytes BIGINT, x DOUBLE)")["snapshot"]
     cluster.request("/v1/sql", json.dumps({"sql": "DROP TABLE brief", "once": {"id": 285, "after": made}}))

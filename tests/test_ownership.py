@@ -29,7 +29,8 @@ def test_peers_on_copies_of_others_directories_rejoin_as_if_empty(start_cluster)
         shutil.rmtree(directory(cluster, peer))
         shutil.copytree(source, directory(cluster, peer))
     shutil.copytree(copies[0] / "fragments", directory(cluster, 2) / "fragments", dirs_exist_ok=True)
-    copied = {peer: files(directory(cluster, peer)) for peer in copies}
+    # A peer that is killed between making a file and stamping it leaves an empty one, which is nobody's.
+    copied = {peer: {name for name in files(source) if (source / name).stat().st_size} for peer, source in copies.items()}
     cluster.restart(0, 1, 2, 13)
     cluster.await_whole()
     cluster.kill(3, 4, 5, 6)
@@ -37,7 +38,7 @@ def test_peers_on_copies_of_others_directories_rejoin_as_if_empty(start_cluster)
 
     for peer, owner in {0: "p13", 1: "p1", 2: "p13"}.items():
         (aside,) = (directory(cluster, peer) / "set-aside").glob(f"{owner}-of-*")
-        assert peer not in copied or {name for name in copied[peer] - files(aside) if "/" in name} <= {"fragments/unfinished"}
+        assert peer not in copied or not {name for name in copied[peer] - files(aside) if "/" in name}
 
 
 def test_status_notices_files_that_are_deleted_under_a_running_peer(start_cluster):

@@ -28,5 +28,5 @@ For half a second after a pause, a peer gives `overloaded` for a change without 
 That tester also found these holes, which were mended afterwards. A retention without a ticket that waited in a paused peer's socket undid a later one and deleted rows, on both ports. With a ticket, a late drop went through after a later retention, column
 or view of its table, a late `CREATE` after `DROP ... IF EXISTS`, and a late column went into the next table of that name.
 
-**Attacked again.** Seven retentions that waited at a paused peer were refused, and scripts on four interfaces never were. But a drop whose ticket names its table's first snapshot is refused wrongly, since the default rollups count as later work.
-That is open, with a test that is expected to fail. By reading, `DROP ... CASCADE` does not note the views that it drops, and an `ADD COLUMN IF NOT EXISTS` that changes nothing does not stop a late drop. Neither was run.
+**Attacked again.** Seven retentions that waited at a paused peer were refused, and scripts on four interfaces never were. But a drop whose ticket named the snapshot that `CREATE TABLE` had answered with was refused wrongly, since the default rollups came after that.
+`CREATE TABLE` now answers with the first snapshot that has them too. The check of promises then found [330](330-late-drop-after-a-removal.md) and [331](331-order-ends-after-a-pause.md).

@@ -163,3 +163,5 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [320](320-drained-peers-get-appends.md) | Peers that `drain` had called free to switch off were given appends | Fixed |
 | [321](321-invite-after-the-founders.md) | `invite` failed once every peer in `cluster.json` was retired | Fixed |
 | [322](322-null-keys.md) | A `null` key kept a peer from starting | Fixed |
+| [330](330-late-drop-after-a-removal.md) | A drop that was given up goes through after a later change of its table | Fixed |
+| [331](331-order-ends-after-a-pause.md) | An order whose body ends after a pause counts as a new one | Fixed |

@@ -52,7 +52,12 @@ impl Peer {
             table = now.ok_or_else(|| Error::UnknownTable(table.name.clone()))?;
         }
         match if_not_exists {
-            true => Ok(catalog.latest().await?),
+            // The catalog refuses it, and notes that the table was wanted: a drop that was given up must not follow.
+            true => {
+                let family = table.schema.column(table.schema.find(name).expect("the loop has ended")).family;
+                let command = Command::AddColumn { table: table.id, name: name.clone(), ty: *ty, family };
+                Ok(self.change(asked, command).await?.0)
+            }
             false => Err(Error::Mistaken(
                 Mistake::NameTaken,
                 format!("{} has a column {name} already", table.name),

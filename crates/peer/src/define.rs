@@ -43,14 +43,16 @@ impl Peer {
             (_, Outcome::Refused(refusal)) => Err(Error::BadSql(format!("cannot create {name}: {refusal}"))),
             (snapshot, Outcome::Table(id)) if plain => {
                 let defaults = rollup::defaults(&Table { id, name, schema, labels: Labels::default() });
-                // The table is there and right without them, so their failure is not the client's.
-                join_all(
-                    defaults
-                        .into_iter()
-                        .map(|(name, definition)| self.declare(snapshot, id, name, definition)),
-                )
-                .await;
-                Ok(snapshot)
+                let declared = defaults
+                    .into_iter()
+                    .map(|(name, definition)| self.declare(snapshot, id, name, definition));
+                // The table is there and right without them, so their failure is not the client's. But they are part of
+                // the change: a drop that is asked for at the snapshot in the answer must not find them later work.
+                Ok(join_all(declared)
+                    .await
+                    .into_iter()
+                    .flatten()
+                    .fold(snapshot, |last, (at, _)| last.max(at)))
             }
             (snapshot, _) => Ok(snapshot),
         }

@@ -34,7 +34,7 @@ use rebuild::Reader;
 use store::{OwnedDisk, Owner, Store};
 use tokio::sync::Semaphore;
 
-pub use access::{Permit, fingerprint};
+pub use access::{Order, Permit, fingerprint};
 pub use append::{Ack, Admission};
 pub use catalog::{CellId, Fingerprint, Founding, Role, Ticket};
 pub use config::{Config, Settings};

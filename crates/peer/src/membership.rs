@@ -4,7 +4,7 @@ use catalog::{Command, Outcome, Overruled, Refusal};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Peer, Permit};
+use crate::{Error, Order, Peer};
 
 /// What a peer still has a seat in. Once that is nothing, it can be switched off at no cost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,8 +17,8 @@ pub struct Seats {
 
 impl Peer {
     /// Starts or stops moving a peer's fragments to others. Call it again to see how far it has got.
-    pub async fn drain(&self, permit: Permit, peer: PeerId, draining: bool) -> Result<Seats, Error> {
-        let asked = self.begin_change(permit).await?;
+    pub async fn drain(&self, order: Order, peer: PeerId, draining: bool) -> Result<Seats, Error> {
+        let asked = self.begin_change(order).await?;
         let view = self.0.catalog.view();
         let unknown = || Error::BadRequest(format!("there is no peer {peer}; check the id"));
         let info = view.peer(peer).ok_or_else(unknown)?;
@@ -58,8 +58,8 @@ impl Peer {
     }
 
     /// Forgets a peer that has been drained.
-    pub async fn remove(&self, permit: Permit, peer: PeerId) -> Result<(), Error> {
-        let asked = self.begin_change(permit).await?;
+    pub async fn remove(&self, order: Order, peer: PeerId) -> Result<(), Error> {
+        let asked = self.begin_change(order).await?;
         let (removed, outcome) = self.change(asked, Command::Remove { peer }).await?;
         match outcome {
             Outcome::Refused(Refusal::StillVotes) => {

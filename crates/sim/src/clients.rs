@@ -17,6 +17,10 @@ async fn run_sql(peer: Peer, sql: String, options: Options) -> Result<peer::Answ
     peer.sql(peer.authorize(TOKEN).await?, &sql, options).await
 }
 
+async fn order_at(peer: &Peer) -> Result<peer::Order, peer::Error> {
+    Ok(peer::Order { arrival: peer.arrival(), permit: peer.authorize(TOKEN).await? })
+}
+
 impl World {
     /// For statements that are not checked. Says whether it was answered.
     pub async fn execute(&self, peer: PeerId, sql: &str) -> bool {
@@ -32,13 +36,12 @@ impl World {
     }
 
     pub async fn drain(&self, at: PeerId, leaving: PeerId, draining: bool) -> bool {
-        let drain =
-            |peer: Peer| async move { peer.drain(peer.authorize(TOKEN).await?, leaving, draining).await };
+        let drain = |peer: Peer| async move { peer.drain(order_at(&peer).await?, leaving, draining).await };
         matches!(self.request(at, PATIENCE, drain).await, Some(Ok(_)))
     }
 
     pub async fn remove(&self, at: PeerId, leaving: PeerId) -> bool {
-        let remove = |peer: Peer| async move { peer.remove(peer.authorize(TOKEN).await?, leaving).await };
+        let remove = |peer: Peer| async move { peer.remove(order_at(&peer).await?, leaving).await };
         matches!(self.request(at, PATIENCE, remove).await, Some(Ok(())))
     }
 

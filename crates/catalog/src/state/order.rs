@@ -7,7 +7,7 @@
 //! A change that finds everything as it wants it counts too: sending one again is how an operator settles the first.
 
 use imbl::OrdMap;
-use layout::{Snapshot, TableId};
+use layout::{Snapshot, SqlView, TableId};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,8 @@ enum Subject {
     Rollup(String),
     Token(String),
     Peer(PeerId),
+    /// All that a drop takes along: a table's retention, columns and rollups, and the views that read it.
+    Parts(TableId),
 }
 
 /// When each subject was last dealt with.
@@ -57,7 +59,7 @@ impl State {
         let subject = self.subject_of(&command);
         let is_latest = subject.as_ref().is_none_or(|subject| self.touched.last(subject) <= born);
         if is_latest && !self.is_of_a_later_table(&command, born) && !self.drops_later_work(&command, born) {
-            if let Some(subject) = subject {
+            for subject in subject.into_iter().chain(self.also_dealt_with(&command)) {
                 self.touched.note(subject, self.snapshot);
             }
             return self.decide(command, born);
@@ -82,17 +84,36 @@ impl State {
 
     /// A drop also undoes what was done to its table, and what was built on it.
     fn drops_later_work(&self, command: &Command, born: Snapshot) -> bool {
-        let (Command::DropTable { table: id, .. } | Command::DropView { view: id, .. }) = command else {
+        let (Command::DropTable { table: id, .. } | Command::DropView { view: id, .. }) = *command else {
             return false;
         };
-        let common = &self.common;
-        let views =
-            self.dependents(*id).into_iter().map(|view| Subject::Name(common.sql_views[&view].name.clone()));
-        let rollups = common.rollups.values().filter(|rollup| rollup.table == *id);
-        let mut parts =
-            views.chain(rollups.map(|it| Subject::Rollup(it.name.clone()))).chain([Subject::Retention(*id)]);
-        parts.any(|part| self.touched.last(&part) > born)
-            || common.dates.get(id).is_some_and(|dates| dates.added.iter().any(|&added| added > born))
+        self.dependents(id).into_iter().chain([id]).any(|it| self.touched.last(&Subject::Parts(it)) > born)
+    }
+
+    /// What a change deals with beside its own subject.
+    fn also_dealt_with(&self, command: &Command) -> Vec<Subject> {
+        let (views, rollups) = (&self.common.sql_views, &self.common.rollups);
+        let of_view = |view: &SqlView| {
+            let read = view.reads.iter().map(|&(table, _)| Subject::Parts(table));
+            Vec::from_iter(read.chain([Subject::Name(view.name.clone())]))
+        };
+        match command {
+            Command::SetRetention { table, .. }
+            | Command::AddColumn { table, .. }
+            | Command::CreateRollup { table, .. } => vec![Subject::Parts(*table)],
+            Command::DropRollup { rollup } => {
+                Vec::from_iter(rollups.get(rollup).map(|it| Subject::Parts(it.table)))
+            }
+            Command::CreateView { view, .. } => {
+                let former = views.values().filter(|it| it.name == view.name);
+                former.flat_map(|it| of_view(it)).chain(of_view(view)).collect()
+            }
+            Command::DropTable { table: id, cascade } | Command::DropView { view: id, cascade } => {
+                let cascaded = self.dependents(*id).into_iter().filter(|_| *cascade);
+                cascaded.chain([*id]).filter_map(|id| views.get(&id)).flat_map(|it| of_view(it)).collect()
+            }
+            _ => Vec::new(),
+        }
     }
 
     pub(super) fn no_such_relation(&self, name: &str) -> Decision {

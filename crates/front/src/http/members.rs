@@ -10,21 +10,21 @@ use peer::Seats;
 use serde_json::{Value, json};
 
 use super::error::Refusal;
-use super::{Bearer, Front, token_in};
+use super::{Front, Ordered, token_in};
 
 /// `POST /v1/peers/PEER/drain`, `undrain`, `remove`, `revoke` and `revoke-unlisted`. Each may be sent again.
 pub async fn change(
     State(front): State<Arc<Front>>,
-    Bearer(permit): Bearer,
+    Ordered(order): Ordered,
     Path((name, action)): Path<(String, String)>,
 ) -> Result<Json<Seats>, Refusal> {
     let id = peer_id(&name)?;
     Ok(Json(match action.as_str() {
-        "drain" => front.peer.drain(permit, id, true).await?,
-        "undrain" => front.peer.drain(permit, id, false).await?,
-        "remove" => front.peer.remove(permit, id).await.map(|()| Seats::default())?,
+        "drain" => front.peer.drain(order, id, true).await?,
+        "undrain" => front.peer.drain(order, id, false).await?,
+        "remove" => front.peer.remove(order, id).await.map(|()| Seats::default())?,
         "revoke" | "revoke-unlisted" => {
-            front.peer.revoke_peer(permit, id, action != "revoke").await.map(|()| Seats::default())?
+            front.peer.revoke_peer(order, id, action != "revoke").await.map(|()| Seats::default())?
         }
         _ => {
             return Err(Refusal::bad_request(format!(

@@ -31,7 +31,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use peer::{Error, Peer, Permit};
+use peer::{Error, Order, Peer, Permit};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 
@@ -128,6 +128,18 @@ impl FromRequestParts<Arc<Front>> for Bearer {
         let permit = front.peer.authorize(token_in(&parts.headers)?).await?;
         parts.extensions.get().into_iter().for_each(Connection::showed_token);
         Ok(Self(permit))
+    }
+}
+
+/// Like [`Bearer`], with the moment that the request's head was read. Its body may end much later.
+struct Ordered(Order);
+
+impl FromRequestParts<Arc<Front>> for Ordered {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, front: &Arc<Front>) -> Result<Self, Refusal> {
+        let Bearer(permit) = Bearer::from_request_parts(parts, front).await?;
+        Ok(Self(Order { permit, arrival: *parts.extensions.get().expect("`converse` has noted it") }))
     }
 }
 

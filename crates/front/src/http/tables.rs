@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use super::access::{Reply, read};
 use super::error::Refusal;
-use super::{Bearer, Front};
+use super::{Bearer, Front, Ordered};
 use crate::cells::{Cell, Dialect};
 
 type Name = Result<Path<String>, PathRejection>;
@@ -44,7 +44,7 @@ pub async fn describe(State(front): State<Arc<Front>>, Bearer(permit): Bearer, n
 
 pub async fn forget_producers(
     State(front): State<Arc<Front>>,
-    Bearer(permit): Bearer,
+    Ordered(order): Ordered,
     name: Name,
     body: Body,
 ) -> Reply {
@@ -53,7 +53,8 @@ pub async fn forget_producers(
     struct Which {
         prefix: String,
     }
-    permit.require(Role::Admin)?;
-    let (table, Which { prefix }) = (name.map_err(Refusal::bad_request)?, read(&front, permit, body).await?);
-    Ok(Json(json!({"forgotten": front.peer.forget_producers(permit, &table, prefix).await?})))
+    order.permit.require(Role::Admin)?;
+    let (table, Which { prefix }) =
+        (name.map_err(Refusal::bad_request)?, read(&front, order.permit, body).await?);
+    Ok(Json(json!({"forgotten": front.peer.forget_producers(order, &table, prefix).await?})))
 }
