@@ -137,20 +137,28 @@ impl Peer {
         }
         let is_replacement = self.slot_in(view, stripe.group).is_some();
         self.0.store.check_room_to_install(is_replacement).await?;
-        let members = view.group(stripe.group).expect("a group outlives its stripes").members;
-        let (table, group, stripes) = (stripe.table, stripe.group, vec![stripe.name()]);
-        let scan =
-            Scan { table, group, members, stripes, snapshot: view.snapshot(), altered: view.snapshot() };
+        let scan_of = |group| {
+            let members = view.group(group).expect("a group outlives its stripes").members;
+            let (table, stripes) = (stripe.table, vec![stripe.name()]);
+            Scan { table, group, members, stripes, snapshot: view.snapshot(), altered: view.snapshot() }
+        };
+        let scan = scan_of(stripe.group);
         let began = Instant::now();
         let arrival = self.make_way_for_fragment(slot, is_replacement).await?;
-        let whole = self.0.reader.rebuild_fragment(&scan, slot).await?;
+        let whole = match (self.0.reader.rebuild_fragment(&scan, slot).await, stripe.moving_to) {
+            // There may be ten only with the fragments that have arrived, and the move waits for this one.
+            (Err(_), Some(next)) if !stripe.arrived.is_empty() => {
+                self.0.reader.rebuild_fragment(&scan_of(next), slot).await?
+            }
+            (whole, _) => whole?,
+        };
         let mib = whole.lanes.iter().map(|(_, symbols)| symbols.byte_len()).sum::<usize>() as f64
             / f64::from(1 << 20);
         self.0.store.install(whole).await?;
         drop(arrival);
         self.0.metrics.fragments_repaired.inc();
         // A low priority keeps repair behind this peer's queries, but not behind others on the same link or machine.
-        if members.iter().filter(|&&member| !view.is_up(member)).count() < 2 {
+        if scan.members.iter().filter(|&&member| !view.is_up(member)).count() < 2 {
             let rate = f64::from(self.0.config.settings.repair_mib_s.max(1)) / REPAIRS_AT_ONCE as f64;
             sleep_until(began + Duration::from_secs_f64(mib / rate).min(LONGEST_REPAIR / 2)).await;
         }

@@ -1,0 +1,38 @@
+"""A fragment that has arrived at its new holder counts for repair, though its stripe's move has not ended."""
+import shutil
+from pathlib import Path
+
+from cluster import eventually
+
+
+def test_kept_rows_are_readable_after_a_recovery_that_undoes_a_removal(start_cluster):
+    cluster = start_cluster(peers=40, flags=["--grace-seconds", 5])
+    directory = lambda peer: Path(cluster.peers[peer]["dir"])
+    holders = lambda: {peer for peer in cluster.healthy() if any(directory(peer).glob("fragments/[0-9]*"))}
+    voters = lambda: {int(name[1:]) for name in eventually(cluster.status, "status")["catalog"]["voters"]}
+    cluster.ask("CREATE TABLE t (k VARCHAR, g BIGINT, v BIGINT)")
+    cluster.deliver("t", "k,g,v\n" + "a,1,1\n" * 100)
+    cluster.ask("ALTER TABLE t ADD COLUMN z INT")  # It closes the stripe.
+    first = eventually(lambda: len(found := holders()) == 14 and found, "14 sealed fragments")
+
+    # Its log stops here, and is the only one that is left in the end.
+    former = min(voters() - first)
+    cluster.command("drain", f"p{former}")
+    # The stripe loses at most four of its present members with the voters, but five of those that the log knows.
+    removed = set()
+    while len(voters() & holders()) > 4 or len(removed | voters() & first) < 5:
+        old = first - removed
+        peer = min(old & voters() if len(voters() & holders()) > 4 and old & voters() else old - voters())
+        cluster.command("remove", f"p{peer}")
+        cluster.kill(peer)
+        shutil.rmtree(directory(peer))
+        removed.add(peer)
+    eventually(lambda: not cluster.status()["stripes"]["degraded"], "no degraded stripe")
+
+    cluster.kill(*(lost := voters()))
+    cluster.restart(*lost, empty=True, wait=False)
+    assert len(holders()) >= 10
+    cluster.command("recover", "--accept-loss", "--peer", cluster.peers[former]["http"])
+    for peer in removed:
+        eventually(lambda: cluster.request(f"/v1/peers/p{peer}/drain", ""), "the drain, done again")
+    assert eventually(lambda: cluster.rows("SELECT count(*) FROM t"), "the kept rows") == [[100]]
