@@ -2,7 +2,7 @@
 import shutil
 from pathlib import Path
 
-from cluster import eventually
+from cluster import Refused, eventually
 
 
 def test_kept_rows_are_readable_after_a_recovery_that_undoes_a_removal(start_cluster):
@@ -35,4 +35,12 @@ def test_kept_rows_are_readable_after_a_recovery_that_undoes_a_removal(start_clu
     cluster.command("recover", "--accept-loss", "--peer", cluster.peers[former]["http"])
     for peer in removed:
         eventually(lambda: cluster.request(f"/v1/peers/p{peer}/drain", ""), "the drain, done again")
-    assert eventually(lambda: cluster.rows("SELECT count(*) FROM t"), "the kept rows") == [[100]]
+
+    def kept_rows():
+        try:
+            return cluster.rows("SELECT count(*) FROM t")
+        except Refused as error:
+            if error.code != "range_unavailable":
+                raise
+
+    assert eventually(kept_rows, "the kept rows") == [[100]]

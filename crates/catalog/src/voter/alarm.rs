@@ -114,7 +114,7 @@ impl Node {
         }
     }
 
-    fn raise_alarm(&self, lost: LogId) {
+    pub(super) fn raise_alarm(&self, lost: LogId) {
         let snapshot = Snapshot(lost.index);
         let mut alarm = self.seat.alarm.lock();
         if *alarm >= Some(snapshot) {

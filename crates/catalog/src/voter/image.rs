@@ -158,6 +158,12 @@ impl Image {
         self.entries.last().map_or(self.checkpoint.last, |entry| entry.log_id)
     }
 
+    /// Whether it has another entry in the place of this one. It does not for any from before a `recover`.
+    pub fn contradicts(&self, entry: LogId) -> bool {
+        self.checkpoint.term_ends.contradicts(self.checkpoint.last, entry)
+            || self.entries.iter().any(|it| it.log_id.index == entry.index && it.log_id != entry)
+    }
+
     pub fn ledger(&self) -> Ledger {
         let latest = self.entries.iter().rev().find_map(|entry| match &entry.payload {
             EntryPayload::Membership(members) => Some(members),

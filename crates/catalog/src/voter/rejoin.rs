@@ -22,7 +22,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::fence::{MARGIN, abstention};
-use super::image::Image;
+use super::image::{Checkpoint, Image};
+use super::quorum::quorum;
 use super::survey::{Doubt, Heard, holders, surely_best};
 use super::{LogId, Vote};
 use crate::node::Node;
@@ -135,8 +136,16 @@ impl Node {
             let mut sources = self.by_health(followers.map(|(&peer, _)| peer));
             sources.insert(0, leader);
             sources.truncate(MOST_SOURCES);
-            let image = self.copy(sources, barrier, None).await?;
-            return Ok(Permit { image, barrier: Some(barrier) });
+            let mut image = self.fetch_from(sources, barrier).await?;
+            match self.own_checkpoint_beyond(&image).await? {
+                // The leader has all that was committed before the barrier, unless too many disks have gone back.
+                Some(own) if !image.entries.iter().any(|entry| entry.log_id == own.last) => {
+                    self.raise_alarm(own.last)
+                }
+                Some(own) => image = Image::new(Some(image.vote), own, image.entries),
+                None => {}
+            }
+            return Ok(Permit { image: self.not_leading(image), barrier: Some(barrier) });
         }
         let (began, heard) = (Instant::now(), so_far.pass_over_failing(heard, Instant::now()));
         let outcome = self.rejoin_without_leader(heard, &mut so_far).await;
@@ -188,29 +197,52 @@ impl Node {
     async fn copy_best(&self, heard: &Heard, promised: Vote) -> Result<Permit, RejoinError> {
         let (_, ledger, vote) = surely_best(heard)?;
         let vote = if promised > vote { promised } else { vote };
-        let image = self.copy(self.by_health(holders(heard, ledger.last)), ledger.last, Some(vote)).await?;
-        Ok(Permit { image, barrier: None })
+        let mut image = self.fetch_from(self.by_health(holders(heard, ledger.last)), ledger.last).await?;
+        if let Some(rest) = without_those_left_behind(heard, &image) {
+            let last = surely_best(&rest)?.1.last;
+            self.raise_alarm(ledger.committed);
+            image = self.fetch_from(self.by_health(holders(&rest, last)), last).await?;
+        } else if let Some(own) = self.own_checkpoint_beyond(&image).await? {
+            image = Image::new(Some(image.vote), own, image.entries);
+        }
+        if vote > image.vote {
+            image.vote = vote;
+        }
+        Ok(Permit { image: self.not_leading(image), barrier: None })
     }
 
-    async fn copy(
-        &self,
-        sources: Vec<PeerId>,
-        at_least: LogId,
-        promised: Option<Vote>,
-    ) -> Result<Image, RejoinError> {
-        let failed = || RejoinError::CopyFailed(sources.clone());
-        let mut image = self.fetch_any(sources.clone(), at_least).await.ok_or_else(failed)?;
-        // The checkpoint on disk must never go back, or a crash could leave a gap before the log.
-        if let Some(own) = self.own_image().await.map_err(|_| RejoinError::CopyFailed(vec![self.me()]))?
-            && own.checkpoint.last > image.checkpoint.last
-        {
-            image = Image::new(Some(image.vote), own.checkpoint, image.entries);
-        }
-        image.vote = promised.filter(|promised| *promised > image.vote).unwrap_or(image.vote);
-        // If it was the leader, it is no longer.
-        image.vote.committed &= image.vote.leader_id.node_id != self.me().0;
-        Ok(image)
+    async fn fetch_from(&self, sources: Vec<PeerId>, at_least: LogId) -> Result<Image, RejoinError> {
+        self.fetch_any(sources.clone(), at_least).await.ok_or(RejoinError::CopyFailed(sources))
     }
+
+    /// Within one history the checkpoint on disk must never go back, or a crash could leave a gap before the log.
+    async fn own_checkpoint_beyond(&self, image: &Image) -> Result<Option<Checkpoint>, RejoinError> {
+        let own = self.own_image().await.map_err(|_| RejoinError::CopyFailed(vec![self.me()]))?;
+        Ok(own.map(|own| own.checkpoint).filter(|own| own.last > image.checkpoint.last))
+    }
+
+    /// If it was the leader, it is no longer.
+    fn not_leading(&self, mut image: Image) -> Image {
+        image.vote.committed &= image.vote.leader_id.node_id != self.me().0;
+        image
+    }
+}
+
+/// What was heard, less the logs that rank higher than a quorum's though they lack what it has committed. Then the
+/// quorum's disks had gone back, and it has worked on since. `None` if `best` is not such a log.
+fn without_those_left_behind(heard: &Heard, best: &Image) -> Option<Heard> {
+    let ledgers = heard.values().flat_map(|standing| &standing.ledger);
+    let others: Vec<_> = ledgers.filter(|ledger| best.contradicts(ledger.committed)).collect();
+    let theirs = others.iter().max_by_key(|ledger| ledger.last)?;
+    theirs.voters.iter().all(|voters| others.len() >= quorum(voters.len())).then(|| {
+        let mut rest = heard.clone();
+        for standing in rest.values_mut() {
+            if standing.ledger.take_if(|ledger| ledger.last.leader_id > theirs.last.leader_id).is_some() {
+                standing.roster = None;
+            }
+        }
+        rest
+    })
 }
 
 #[cfg(test)]
