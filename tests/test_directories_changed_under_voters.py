@@ -1,4 +1,4 @@
-"""Voters' directories are emptied, or put back to older copies, while they run. Later all peers lose power."""
+"""Voters' directories are emptied, put back to older copies or written over while they run. Later all peers lose power."""
 import shutil
 from pathlib import Path
 
@@ -6,7 +6,8 @@ import pytest
 
 from cluster import eventually
 from installation import Tally, within
-from known_issues import open_bug
+
+GARBAGE = b"garbage!"
 
 
 def empty(catalog, _):
@@ -62,7 +63,6 @@ def test_an_idle_cluster_writes_its_files_anew(start_cluster):
     tally.check()
 
 
-@open_bug(244)
 def test_logs_that_are_overwritten_in_place_are_written_anew(start_cluster):
     cluster = start_cluster()
     tally = Tally(cluster)
@@ -73,5 +73,31 @@ def test_logs_that_are_overwritten_in_place_are_written_anew(start_cluster):
             file.write(bytes(200))
     tally.add()
     assert within(10, lambda: all(any(log.read_bytes()[:200]) for log in logs))
+    lose_power(cluster)
+    tally.check()
+
+
+def overwrite(path, place):
+    """Gives a check of whether the file has been written anew since."""
+    with open(path, "r+b") as file:
+        offset = place(file.seek(0, 2))
+        file.seek(offset)
+        file.write(GARBAGE)
+    return lambda: GARBAGE not in path.read_bytes()
+
+
+@pytest.mark.parametrize("names, place", [
+    (["log"], lambda length: length // 2),
+    (["checkpoint", "roster", "panels"], lambda length: length - len(GARBAGE)),
+], ids=["middle_of_the_log", "ends_of_the_others"])
+def test_a_few_bytes_that_are_overwritten_far_into_a_file_are_noticed(start_cluster, names, place):
+    cluster = start_cluster()
+    tally = Tally(cluster)
+    tally.add()
+    files = [catalog / name for catalog in catalogs(cluster) for name in names]
+    eventually(lambda: all(map(Path.exists, files)), "the voters' files")
+    checks = [overwrite(file, place) for file in files]
+    tally.add()
+    eventually(lambda: all(is_mended() for is_mended in checks), "the files to be written anew")
     lose_power(cluster)
     tally.check()

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use host::{Disk, File};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 const DIRECTORY: &str = "catalog";
 /// It rises when a command's shape changes, or the way in which it is applied. Placement policy is no part of that.
@@ -17,7 +17,6 @@ pub(crate) const VERSION: u32 = 19;
 /// Far above the state of 9,000 peers and 300,000 stripes.
 pub(crate) const MOST_BYTES: u64 = 1 << 31;
 pub(crate) const CHUNK_BYTES: usize = 256 << 10;
-const OUTLINE_BYTES: u64 = 64;
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("the catalog's types can all be encoded")
@@ -98,29 +97,57 @@ pub(crate) fn parse<T: DeserializeOwned>(bytes: &[u8], name: &str) -> io::Result
     }
 }
 
-/// A file's length and first bytes. They hold its first record's checksum, so they tell it from an older copy.
-pub(crate) type Outline = (u64, Vec<u8>);
-
-pub(crate) fn outline(disk: &dyn Disk, name: &str) -> io::Result<Outline> {
-    let file = disk.open(&format!("{DIRECTORY}/{name}"))?;
-    let len = file.len()?;
-    Ok((len, file.read(len.min(OUTLINE_BYTES) as usize, 0)?))
+/// The length and checksum of what this process has written to a file.
+#[derive(Clone, Default)]
+pub(crate) struct Written {
+    pub len: u64,
+    checksum: Xxh3Default,
 }
 
-/// Whether the file of this name is gone, or not `as_left`. An open file does not show that. Other errors say nothing.
-pub(crate) fn has_changed(disk: &dyn Disk, name: &str, as_left: impl FnOnce(Outline) -> bool) -> bool {
-    let changed =
-        outline(disk, name).map_or_else(|error| error.kind() == ErrorKind::NotFound, |it| !as_left(it));
-    if changed {
-        tracing::warn!("{DIRECTORY}/{name} is not as this peer left it, and is written anew");
+impl Written {
+    fn of(bytes: &[u8]) -> Written {
+        let mut written = Written::default();
+        written.add(bytes);
+        written
     }
-    changed
+
+    pub fn add(&mut self, bytes: &[u8]) {
+        self.len += bytes.len() as u64;
+        self.checksum.update(bytes);
+    }
+
+    /// Whether the file of this name no longer begins with just that. It reads all of it.
+    pub fn is_lost(&self, disk: &dyn Disk, name: &str) -> bool {
+        has_changed(disk, name, |file| {
+            let mut found = Written::default();
+            while found.len < self.len {
+                found.add(&file.read(CHUNK_BYTES.min((self.len - found.len) as usize), found.len)?);
+            }
+            Ok(found.checksum.digest() == self.checksum.digest())
+        })
+    }
+}
+
+/// Whether the file of this name is gone, cut or not `as_left`. An open file does not show that. Other errors say nothing.
+pub(crate) fn has_changed(
+    disk: &dyn Disk,
+    name: &str,
+    as_left: impl FnOnce(&dyn File) -> io::Result<bool>,
+) -> bool {
+    match disk.open(&format!("{DIRECTORY}/{name}")).and_then(|file| as_left(&*file)) {
+        Ok(as_left) => !as_left,
+        Err(error) => matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof),
+    }
+}
+
+pub(crate) fn warn_of_change(name: &str) {
+    tracing::warn!("{DIRECTORY}/{name} is not as this peer left it, and is written anew");
 }
 
 /// Writes a file of one record anew if it has changed.
 pub(crate) fn mend(disk: &dyn Disk, name: &str, record: &impl Serialize) -> io::Result<()> {
-    let bytes = contents(name, [record]);
-    if has_changed(disk, name, |(len, first)| len == bytes.len() as u64 && bytes.starts_with(&first)) {
+    if Written::of(&contents(name, [record])).is_lost(disk, name) {
+        warn_of_change(name);
         replace(disk, name, [record])?;
     }
     Ok(())
@@ -138,7 +165,7 @@ pub(crate) fn replace<T: Serialize>(
     disk: &dyn Disk,
     name: &str,
     records: impl IntoIterator<Item = T>,
-) -> io::Result<Arc<dyn File>> {
+) -> io::Result<(Arc<dyn File>, Written)> {
     replace_in_chunks(disk, name, records, &|| {})
 }
 
@@ -147,7 +174,7 @@ pub(crate) fn replace_in_chunks<T: Serialize>(
     name: &str,
     records: impl IntoIterator<Item = T>,
     before_chunk: &dyn Fn(),
-) -> io::Result<Arc<dyn File>> {
+) -> io::Result<(Arc<dyn File>, Written)> {
     let bytes = contents(name, records);
     let draft = format!("{DIRECTORY}/{name}.new");
     let file = disk.create(&draft)?;
@@ -159,7 +186,7 @@ pub(crate) fn replace_in_chunks<T: Serialize>(
         .inspect_err(|_| _ = disk.remove(&draft))?;
     disk.rename(&draft, &format!("{DIRECTORY}/{name}"))?;
     disk.sync_dir(DIRECTORY)?;
-    Ok(file)
+    Ok((file, Written::of(&bytes)))
 }
 
 #[cfg(test)]
@@ -204,6 +231,24 @@ mod tests {
         assert!(read_after((1u32, 5u64)).unwrap().is_empty());
         assert!(read_after(1u32).is_err());
         assert!(read_after((VERSION + 1, "log")).is_err());
+    }
+
+    #[test]
+    fn a_change_in_any_chunk_is_noticed_and_a_longer_file_is_none() -> io::Result<()> {
+        let dir = tempfile::tempdir()?;
+        let disk = LocalDisk::new(dir.path());
+        let (file, written) = replace(&disk, "log", [vec![1u8; 2 * CHUNK_BYTES]])?;
+        file.write_at(b"a later record", written.len)?;
+        for place in [0, CHUNK_BYTES as u64, written.len - 1] {
+            assert!(!written.is_lost(&disk, "log"));
+            let byte = file.read(1, place)?;
+            file.write_at(&[!byte[0]], place)?;
+            assert!(written.is_lost(&disk, "log"), "at {place}");
+            file.write_at(&byte, place)?;
+        }
+        file.set_len(written.len - 1)?;
+        assert!(written.is_lost(&disk, "log"));
+        Ok(())
     }
 
     #[test]

@@ -17,7 +17,7 @@ use super::alarm::TermEnds;
 use super::survey::Ledger;
 use super::{Entry, LogId, Membership, Vote, log, room};
 use crate::command::Receipt;
-use crate::files;
+use crate::files::{self, Written};
 use crate::node::Node;
 use crate::roster::Roster;
 use crate::state::State;
@@ -87,9 +87,8 @@ impl Checkpoint {
         })
     }
 
-    /// Returns the size of the file.
-    pub fn save(&self, disk: &dyn Disk) -> io::Result<u64> {
-        room::lend(disk, |make_room| files::replace_in_chunks(disk, FILE, [self], make_room)?.len())
+    pub fn save(&self, disk: &dyn Disk) -> io::Result<Written> {
+        room::lend(disk, |make_room| Ok(files::replace_in_chunks(disk, FILE, [self], make_room)?.1))
     }
 }
 

@@ -18,10 +18,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedMutexGuard, mpsc, oneshot};
 
-use super::image::{self, Image};
+use super::image::Image;
 use super::replica::Machine;
 use super::{Entry, LogId, Types, Vote};
-use crate::files;
+use crate::files::{self, Written};
 use crate::node::Node;
 
 const FILE: &str = "log";
@@ -130,6 +130,8 @@ struct Write {
 #[derive(Clone)]
 pub(super) struct Log {
     contents: Arc<Mutex<Contents>>,
+    /// As the writer last left it.
+    tail: Arc<Mutex<Tail>>,
     writes: mpsc::Sender<Write>,
     /// Ends the writer, which other clones would keep alive.
     close: Arc<Mutex<Option<oneshot::Sender<()>>>>,
@@ -152,17 +154,18 @@ impl Log {
         let files = node.seat.files.clone().lock_owned().await;
         let (disk, checkpoint, records) =
             (node.host.disk().clone(), image.checkpoint.clone(), contents.records());
-        let outline = node.seat.outline.clone();
+        let left = node.seat.checkpoint.clone();
         let create = move || {
-            checkpoint.save(&*disk)?;
-            *outline.lock() = files::outline(&*disk, image::FILE).unwrap_or_default();
+            *left.lock() = checkpoint.save(&*disk)?;
             Tail::replacing(&*disk, records)
         };
-        let (tail, contents) = (node.host.blocking(create).await?, Arc::new(Mutex::new(contents)));
+        let tail = Arc::new(Mutex::new(node.host.blocking(create).await?));
+        let contents = Arc::new(Mutex::new(contents));
         let ((writes, queued), (close, closed)) = (mpsc::channel(MOST_QUEUED), oneshot::channel());
         let (host, close) = (node.host.clone(), Arc::new(Mutex::new(Some(close))));
-        let writer = Writer { host, contents: contents.clone(), tail, queued, closed, _files: files };
-        Ok((Log { contents, writes, close }, writer))
+        let writer =
+            Writer { host, contents: contents.clone(), tail: tail.clone(), queued, closed, _files: files };
+        Ok((Log { contents, tail, writes, close }, writer))
     }
 
     pub fn close(&self) {
@@ -224,9 +227,19 @@ impl Log {
         self.write(true, IOFlushed::noop(), |contents| contents.records()).await
     }
 
-    /// Has the writer do that if the file is not as it was left.
-    pub async fn mend(&self) -> io::Result<()> {
-        self.write(false, IOFlushed::noop(), |_| Vec::new()).await
+    /// Does that if the file is not as it was left. It is read beside the writer, so that no commit waits for it.
+    pub async fn mend(&self, host: &Host) -> io::Result<()> {
+        let (disk, Tail { file, written, .. }) = (host.disk().clone(), self.tail.lock().clone());
+        let is_lost = host.blocking(move || written.is_lost(&*disk, FILE)).await;
+        // The writer makes its own check, and ends any rewrite that would explain what was found.
+        let (done, checked) = Types::oneshot();
+        self.write(false, IOFlushed::signal(done), |_| Vec::new()).await?;
+        checked.await.map_err(io::Error::other)??;
+        if is_lost && Arc::ptr_eq(&file, &self.tail.lock().file) {
+            files::warn_of_change(FILE);
+            self.rewrite().await?;
+        }
+        Ok(())
     }
 
     /// Changes the contents and queues the records in one step, so that the file has the order of memory.
@@ -247,35 +260,35 @@ impl Log {
 #[derive(Clone)]
 struct Tail {
     file: Arc<dyn File>,
-    end: u64,
+    written: Written,
     is_synced: bool,
 }
 
 impl Tail {
     fn replacing(disk: &dyn Disk, records: Vec<Record>) -> io::Result<Tail> {
-        let file = files::replace(disk, FILE, records)?;
-        Ok(Tail { end: file.len()?, file, is_synced: true })
+        let (file, written) = files::replace(disk, FILE, records)?;
+        Ok(Tail { file, written, is_synced: true })
     }
 
     /// `None` if the file has been cut, deleted or replaced, so that the records would be lost.
     fn append(mut self, disk: &dyn Disk, records: &[Record]) -> io::Result<Option<Tail>> {
         // A write beyond the end would hide that it was cut.
-        let was_cut = self.file.len()? != self.end;
+        let was_cut = self.file.len()? != self.written.len;
         if !was_cut && !records.is_empty() {
             let mut bytes = Vec::new();
             if self.is_synced {
-                files::push_record(&mut bytes, &Record::Synced(self.end));
+                files::push_record(&mut bytes, &Record::Synced(self.written.len));
             }
             records.iter().for_each(|record| files::push_record(&mut bytes, record));
-            self.file.write_at(&bytes, self.end)?;
-            self.end += bytes.len() as u64;
+            self.file.write_at(&bytes, self.written.len)?;
+            self.written.add(&bytes);
             self.is_synced = !records.iter().all(|record| matches!(record, Record::Committed(_)));
             if !self.is_synced {
                 return Ok(Some(self));
             }
             self.file.sync()?;
         }
-        let has_changed = files::has_changed(disk, FILE, |(len, _)| len == self.end);
+        let has_changed = files::has_changed(disk, FILE, |file| Ok(file.len()? == self.written.len));
         Ok((!has_changed && !was_cut).then_some(self))
     }
 }
@@ -283,7 +296,7 @@ impl Tail {
 pub(super) struct Writer {
     host: Host,
     contents: Arc<Mutex<Contents>>,
-    tail: Tail,
+    tail: Arc<Mutex<Tail>>,
     queued: mpsc::Receiver<Write>,
     closed: oneshot::Receiver<()>,
     _files: OwnedMutexGuard<()>,
@@ -299,14 +312,15 @@ impl Writer {
                 _ = &mut self.closed => return,
                 _ = self.queued.recv_many(&mut writes, MOST_QUEUED) => {}
             }
-            let written = self.write(&mut writes, &machine).await;
+            let written = self.write(&mut writes, &machine).await.map(|tail| *self.tail.lock() = tail);
             for write in writes {
                 write
                     .done
                     .io_completed(written.as_ref().map(drop).map_err(|it| io::Error::other(it.to_string())));
             }
-            let Ok(tail) = written else { return };
-            self.tail = tail;
+            if written.is_err() {
+                return;
+            }
         }
     }
 
@@ -315,10 +329,11 @@ impl Writer {
         let mut records: Vec<_> =
             writes[fresh.unwrap_or(0)..].iter_mut().flat_map(|it| it.records.drain(..)).collect();
         if fresh.is_none() {
-            let (disk, tail) = (self.host.disk().clone(), self.tail.clone());
+            let (disk, tail) = (self.host.disk().clone(), self.tail.lock().clone());
             if let Some(tail) = self.host.blocking(move || tail.append(&*disk, &records)).await? {
                 return Ok(tail);
             }
+            files::warn_of_change(FILE);
             // The log is of no use without its checkpoint, which may have gone the same way.
             machine.mend().await?;
             // The contents have all that is queued, too.
@@ -437,7 +452,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let disk = LocalDisk::new(dir.path());
         assert!(is_damaged(&disk).unwrap(), "it is missing");
-        let file = files::replace(&disk, FILE, [Record::Vote(Vote::new(1, 0))]).unwrap();
+        let (file, _) = files::replace(&disk, FILE, [Record::Vote(Vote::new(1, 0))]).unwrap();
         let mut bytes = files::read_bytes(&disk, FILE).unwrap();
         let synced = bytes.len();
         for record in [Record::Synced(synced as u64), Record::Truncate(1), Record::Truncate(2)] {

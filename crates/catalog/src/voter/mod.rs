@@ -171,7 +171,7 @@ impl Voter {
         voter.spawn(voter.clone().tend(node.clone()));
         voter.spawn(voter.clone().oust_stalled_leaders(node.clone()));
         voter.spawn(voter.clone().keep_files_fresh());
-        voter.spawn(voter.clone().watch_files());
+        voter.spawn(voter.clone().watch_files(node.host.clone()));
         voter.spawn(voter.clone().keep_confirming(node.clone(), Quorum::Confirm, for_most));
         voter.spawn(voter.clone().keep_confirming(node.clone(), Quorum::Half, for_half));
         voter.spawn(voter.clone().tend_panels(node.clone()));

@@ -121,12 +121,13 @@ impl Machine {
     async fn save(&self, checkpoint: Checkpoint) -> io::Result<()> {
         let mut saved = self.saved.clone().lock_owned().await;
         let (disk, replica) = (self.node.host.disk().clone(), self.replica.clone());
-        let outline = self.node.seat.outline.clone();
+        let left = self.node.seat.checkpoint.clone();
         // The lock goes with the work, which runs to its end even if the voter is stopped meanwhile.
         let save = move || {
             if checkpoint.last >= saved.last {
-                replica.saved_bytes.store(checkpoint.save(&*disk)?, Relaxed);
-                *outline.lock() = files::outline(&*disk, image::FILE).unwrap_or_default();
+                let written = checkpoint.save(&*disk)?;
+                replica.saved_bytes.store(written.len, Relaxed);
+                *left.lock() = written;
                 *saved = checkpoint;
             }
             Ok(())
@@ -143,11 +144,13 @@ impl Machine {
     /// Does that if the file is not as it was left.
     pub(super) async fn mend(&self) -> io::Result<()> {
         let saved = self.saved.lock().await;
-        let (disk, left) = (self.node.host.disk().clone(), self.node.seat.outline.lock().clone());
-        let look = move || files::has_changed(&*disk, image::FILE, |found| found == left);
-        let has_changed = self.node.host.blocking(look).await;
+        let (disk, left) = (self.node.host.disk().clone(), self.node.seat.checkpoint.lock().clone());
+        if !self.node.host.blocking(move || left.is_lost(&*disk, image::FILE)).await {
+            return Ok(());
+        }
         drop(saved);
-        if has_changed { self.rewrite().await } else { Ok(()) }
+        files::warn_of_change(image::FILE);
+        self.rewrite().await
     }
 
     /// Waits until no checkpoint is being written.

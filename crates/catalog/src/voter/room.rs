@@ -8,7 +8,7 @@ use std::io;
 use host::Disk;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::files::CHUNK_BYTES;
+use crate::files::{CHUNK_BYTES, Written};
 
 const FILE: &str = "catalog/room";
 /// What the store leaves free at the least, and what it leaves as long as it takes rows.
@@ -25,15 +25,18 @@ pub(super) fn give_up(disk: &dyn Disk) {
     _ = disk.remove(FILE);
 }
 
-/// `save` gives the checkpoint's size, and calls its argument before each chunk that it writes.
-pub(super) fn lend(disk: &dyn Disk, save: impl FnOnce(&dyn Fn()) -> io::Result<u64>) -> io::Result<u64> {
+/// `save` calls its argument before each chunk that it writes.
+pub(super) fn lend(
+    disk: &dyn Disk,
+    save: impl FnOnce(&dyn Fn()) -> io::Result<Written>,
+) -> io::Result<Written> {
     let before = held(disk);
     let saved = save(&|| {
         if before > 0 && disk.free_bytes().is_ok_and(|free| free < LEAST_FREE) {
             give_up(disk);
         }
     });
-    let (now, size) = (held(disk), *saved.as_ref().unwrap_or(&(before / 3 * 2)));
+    let (now, size) = (held(disk), saved.as_ref().map_or(before / 3 * 2, |written| written.len));
     if size <= SMALL_BYTES && now > 0 {
         give_up(disk);
     } else if size > SMALL_BYTES && !(size + size / 4..2 * size).contains(&now) {

@@ -18,7 +18,7 @@ use super::image::{Checkpoint, Image, Parcels};
 use super::rejoin::{Permit, Waiting};
 use super::survey::{Heard, Ledger, Seated, Survey};
 use super::{LogId, Voter, fence, log, room, transport};
-use crate::files::Outline;
+use crate::files::Written;
 use crate::node::{Backoff, Node, RETRY};
 use crate::panel::{Panel, Panels};
 use crate::roster::ClusterId;
@@ -37,7 +37,7 @@ pub(crate) struct Seat {
     /// Held by whoever writes the log, or reads it from disk.
     pub(super) files: Arc<tokio::sync::Mutex<()>>,
     /// The checkpoint's file as it was last written.
-    pub(super) outline: Arc<Mutex<Outline>>,
+    pub(super) checkpoint: Arc<Mutex<Written>>,
     pub(super) parcels: Parcels,
     /// The founder and the operator start Raft from an image of their own making.
     pub(super) orders: mpsc::Sender<Image>,
@@ -54,7 +54,7 @@ pub(crate) struct Seat {
 impl Seat {
     pub fn new() -> (Seat, mpsc::Receiver<Image>) {
         let (orders, received) = mpsc::channel(1);
-        let (voter, ready, stored, files, outline, parcels, promised, alarm, recovering, recent_tokens) =
+        let (voter, ready, stored, files, checkpoint, parcels, promised, alarm, recovering, recent_tokens) =
             Default::default();
         (
             Seat {
@@ -62,7 +62,7 @@ impl Seat {
                 ready,
                 stored,
                 files,
-                outline,
+                checkpoint,
                 parcels,
                 orders,
                 promised,

@@ -1,16 +1,20 @@
-//! A directory may be emptied, or put back to an older copy, under a running peer. It remembers all that it has promised, so it
-//! writes that anew. The log does not wait for these looks: its writer checks before it acknowledges anything.
+//! A directory may be emptied, put back to an older copy or written over under a running peer. It remembers all that it has
+//! promised, so it reads its files back, and writes anew what differs. The log's writer also checks its file's name and
+//! length before it acknowledges anything.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use host::Host;
+use tokio::time::{Instant, sleep};
 
 use super::Voter;
 use crate::node::Node;
 
 const VOTERS_LOOK: Duration = Duration::from_secs(1);
 const OTHERS_LOOK: Duration = Duration::from_secs(5);
+/// Large files are read less often: a pause is so many times as long as the look before it, up to that of the others.
+const REST: u32 = 20;
 
 impl Node {
     pub(super) async fn watch_files(self: Arc<Self>) {
@@ -26,14 +30,17 @@ impl Node {
 }
 
 impl Voter {
-    pub(super) async fn watch_files(self: Arc<Self>) {
+    pub(super) async fn watch_files(self: Arc<Self>, host: Host) {
+        let mut pause = VOTERS_LOOK;
         loop {
-            sleep(VOTERS_LOOK).await;
-            if let Err(error) = self.machine.mend().await.and(self.log.mend().await) {
+            sleep(pause).await;
+            let began = Instant::now();
+            if let Err(error) = self.machine.mend().await.and(self.log.mend(&host).await) {
                 tracing::warn!(%error, "cannot mend the catalog's files");
                 // Otherwise it would pass for a sound voter.
                 return self.log.close();
             }
+            pause = (began.elapsed() * REST).clamp(VOTERS_LOOK, OTHERS_LOOK);
         }
     }
 }
