@@ -1,18 +1,18 @@
 """All the seeds come back with empty disks, to a cluster that has grown beyond them. And a founding that is interrupted."""
-import json
 import shutil
-import time
+import subprocess
 
 import pytest
 
 import test_host
-from cluster import eventually, refused
-from installation import Installation, Tally, install, within  # noqa: F401
+from cluster import PATIENCE, eventually, program, refused
+from installation import Installation, Tally, install  # noqa: F401
 from known_issues import open_bug
 from test_host import Fleet
 
 SEEDS = range(14)
-LISTENING = 10  # seconds for which a founder waits for a call, if its file does not say that the cluster exists
+WAITING = "no seed knows of the cluster"
+FOUNDING = "founding the cluster"
 
 
 def drain_seeds(cluster):
@@ -25,46 +25,93 @@ def drain_seeds(cluster):
     return cluster
 
 
-def forget_the_founding(cluster):
-    cluster.file(0).write_text(json.dumps(json.loads(cluster.file(0).read_text()) | {"founded": False}))
+@pytest.fixture
+def plan(binary, tmp_path_factory):
+    """The files of a cluster whose peers have yet to start."""
+    cluster = Installation(binary, tmp_path_factory.mktemp("plan"), 1, 14)
+    cluster.lay_out()
+    yield cluster
+    cluster.stop()
+    shutil.rmtree(cluster.directory)
 
 
-def test_seeds_with_a_file_from_before_the_founding_are_found_by_their_cluster(install):
-    cluster = install(1, 14)
-    cluster.add_machine(20)
-    tally = Tally(drain_seeds(cluster))
+def decides_to_wait(log):
+    """What p0 does once all seeds have told it that they know of no cluster."""
+    said = eventually(lambda: log.exists() and [line for line in log.read_text().splitlines() if WAITING in line or FOUNDING in line], "p0 to decide")
+    return not any(FOUNDING in line for line in said)
+
+
+def found(cluster, peer=0):
+    return subprocess.run([cluster.binary, "found", "--config", cluster.file(peer)], capture_output=True, text=True, timeout=PATIENCE)
+
+
+def test_seeds_with_a_file_from_before_the_founding_are_found_by_their_cluster(plan):
+    original = plan.file(0).read_bytes()
+    plan.restart(*SEEDS)
+    plan.add_machine(20)
+    tally = Tally(drain_seeds(plan))
     tally.add()
-    cluster.kill(*SEEDS)
-    forget_the_founding(cluster)
-    cluster.restart(*SEEDS, empty=True)
+    plan.kill(*SEEDS)
+    plan.file(0).write_bytes(original)
+    plan.restart(*SEEDS, empty=True)
     tally.check(peer=0)
-    assert json.loads(cluster.file(0).read_text())["founded"]
 
 
-def test_invite_notes_that_the_cluster_exists(install):
-    cluster = install(1, 14)
-    forget_the_founding(cluster)
-    cluster.add_machine()
-    assert json.loads(cluster.file(0).read_text())["founded"]
+def test_seeds_with_a_file_from_before_the_founding_that_nobody_calls_found_nothing(plan):
+    """As if the rest were down or cut off, or had removed them. To p0 a read-only file is just such a copy."""
+    original, log = plan.file(0).read_bytes(), plan.directory / "logs/p0.log"
+    plan.restart(*SEEDS)
+    plan.kill(*SEEDS)
+    plan.file(0).write_bytes(original)
+    log.unlink()
+    plan.restart(*SEEDS, empty=True, wait=False)
+    assert decides_to_wait(log)
+    assert refused(plan.ask, "CREATE TABLE t (a INT, b INT)").code == "no_quorum"
+
+
+def test_dev_founds_nothing_when_it_is_run_again_on_empty_disks(start_cluster):
+    cluster = start_cluster()
+    cluster.stop()
+    shutil.rmtree(cluster.directory / "logs")
+    for peer in cluster.peers:
+        shutil.rmtree(peer["dir"])
+    with program(cluster.binary, "dev", "--peers", len(SEEDS), "--dir", cluster.directory):
+        assert decides_to_wait(cluster.directory / "logs/p0.log")
 
 
 def test_seeds_that_nobody_calls_found_nothing(start_cluster):
-    """As if the rest were down or cut off, or had removed them."""
     cluster = start_cluster()
     cluster.kill(*SEEDS)
-    cluster.restart(*SEEDS, empty=True, wait=False)
-    eventually(lambda: all(map(cluster.listens, SEEDS)), "the seeds to start")
-    time.sleep(LISTENING + 3)
-    assert refused(cluster.ask, "CREATE TABLE t (a INT, b INT)").code == "no_quorum"
+    cluster.restart(*SEEDS[1:], empty=True, wait=False)
+    shutil.rmtree(cluster.peers[0]["dir"])
+    log = cluster.directory / "again.log"
+    with open(log, "w") as file, program(*cluster.peers[0]["argv"], stderr=file):
+        assert decides_to_wait(log)
+        assert refused(cluster.ask, "CREATE TABLE t (a INT, b INT)", peer=1).code == "no_quorum"
 
 
-@open_bug(240)
-def test_seeds_with_a_file_from_before_the_founding_that_nobody_calls_found_nothing(install):
-    cluster = install(1, 14)
-    cluster.kill(*SEEDS)
-    forget_the_founding(cluster)
-    cluster.restart(*SEEDS, empty=True, wait=False)
-    assert not within(LISTENING + 60, lambda: cluster.ask("CREATE TABLE IF NOT EXISTS t (a INT, b INT)"))
+def start_elsewhere(plan):
+    """The peers' machines have their files, and nothing else that `init` wrote."""
+    shutil.rmtree(plan.directory / "data", ignore_errors=True)
+    plan.restart(*SEEDS, wait=False)
+    return decides_to_wait(plan.directory / "logs/p0.log")
+
+
+def test_found_lets_p0_found_once(plan):
+    assert start_elsewhere(plan)
+    assert "not the first seed" in found(plan, 1).stderr
+    assert found(plan).returncode == 0
+    tally = Tally(plan)
+    tally.add()
+    tally.check()
+    data = plan.directory / "data/p0"
+    eventually(lambda: (data / "catalog/roster").exists() and not any(data.glob("permit*")), "the permit to be used up")
+    assert "holds a cluster already" in found(plan).stderr
+
+
+@open_bug(248)
+def test_a_plan_from_another_machine_forms_once_its_peers_start(plan):
+    assert not start_elsewhere(plan)
 
 
 def test_a_founder_with_all_the_seeds_returns_from_a_copy_of_its_config(binary, tmp_path, monkeypatch):
@@ -87,7 +134,7 @@ def test_a_founder_with_all_the_seeds_returns_from_a_copy_of_its_config(binary, 
         tally.check()
 
 
-@pytest.mark.parametrize("step", ["no seed knows of a cluster", "founding the cluster", "running Raft"])
+@pytest.mark.parametrize("step", ["started", FOUNDING, "running Raft"])
 def test_a_founder_that_is_killed_as_it_founds_goes_on(install, monkeypatch, step):
     restart = Installation.restart
 

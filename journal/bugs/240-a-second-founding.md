@@ -1,20 +1,21 @@
 # 240. Seeds that all came back with empty disks founded a second cluster
 
-**Partly fixed.**
+**Fixed.**
 
 **How it showed.** A cluster was founded on one machine, and grew. That machine lost its disk and got its `config/` back. Its peers formed a new, empty catalog under the same ids and token, and acknowledged appends that the real cluster never saw.
 Found by a tester of the operator's tools.
 
 **Cause.** p0 founded whenever no seed knew of a cluster. Nothing outside their directories said that there was one.
 
-**Fix.** p0 sets `founded` in its own file once it knows of the cluster, and then never founds. `invite` sets it in its copy. Without the key, p0 first waits 10 s for a cluster to call a seed, except in the first run of `dev` or `host`.
-Under the systemd unit p0 cannot write its file, so it warns, and setting the key is a step of [the installation](../../docs/deploying.md#installing).
+**Fix.** p0 founds only if its directory holds a permit, an empty file named for the cluster, and deletes it before it joins (`catalog/src/join.rs`). The permit is kept with the data, so whatever empties
+the seeds leaves none behind. `dev` and `host` write it just before they write a new `config/`. For a plan from `init` the operator runs `shardcount found`, which `init` does itself on the first machine.
 
-**What is left.** If that step is left out, or the file is from before the founding, only the wait protects, and not while the cluster is down, is cut off, or has removed all the seeds.
-Empty seeds with such a file are then just what they were before the first founding, so nothing that they have could tell the two apart. Only a founding that an operator must ask for would end this. That was not tried.
+An earlier fix had p0 note `founded` in its file. That failed where the file was read-only, as under systemd, or a copy from before the founding. The key is gone, and so is a wait of 10 s that went with it.
 
-**Cost.** A cluster from `init` forms 10 s later. One whose directories were all emptied no longer starts afresh from the same files.
+To found again now takes asking again: running `found` on an empty disk, or putting back an image of p0's disk from between `found` and the founding, while no other seed has its disk.
 
-**Tests.** `test_founded_once.py`, where one is expected to fail.
+**Cost.** One more step after `init`, which breaks a promise: see [bug 248](248-one-more-step-after-init.md). A cluster whose directories were all emptied no longer starts afresh from the same files.
 
-**Attacked.** Fourteen removed seeds came back empty, and founded nothing.
+**Tests.** `test_founded_once.py`.
+
+**Attacked.** Under the earlier fix, fourteen removed seeds came back empty, and founded nothing. The permit has not been attacked, nor tried under systemd itself.

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-**How it showed.** With `"founded": null` in its file, p0 did not start, though [such a key has its default](../../docs/configuration.md).
+**How it showed.** With `null` for a switch in its file, p0 did not start, though [such a key has its default](../../docs/configuration.md).
 Found by a tester of the operator's tools.
 
 **Cause.** Only optional keys took `null`. Switches and lists had a default only when absent.

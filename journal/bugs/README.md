@@ -128,14 +128,15 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [207](207-large-appends-and-slow-disks.md) | Large appends that wait for a slow disk get `too_few_peers` | Fixed |
 | [230](230-system-tables-at-old-snapshots.md) | The system tables listed the newest tables at any snapshot | Fixed |
 | [231](231-load-races-a-longer-retention.md) | A load failed with later rows stored, if a retention was lengthened under it | Fixed |
-| [240](240-a-second-founding.md) | Seeds that all came back with empty disks founded a second cluster | **Partly fixed** |
+| [240](240-a-second-founding.md) | Seeds that all came back with empty disks founded a second cluster | Fixed |
 | [241](241-stale-seeds-hide-moved-peers.md) | After peers had moved, a blackout left the cluster down | Fixed |
 | [242](242-arbiters-on-large-machines.md) | Losing four large machines stopped the cluster for good | **Partly fixed** |
 | [243](243-drains-below-14.md) | Drains left a cell with under 14 peers for appends | **Partly fixed** |
-| [244](244-directory-changed-under-a-voter.md) | A voter whose directory was emptied or put back while it ran acknowledged into a deleted file | **Partly fixed** |
+| [244](244-directory-changed-under-a-voter.md) | A voter whose directory was emptied or put back while it ran acknowledged into a deleted file | Fixed |
 | [245](245-recover-run-again.md) | A `recover` that was run again could restart from an ancient log | Fixed |
 | [246](246-replacement-in-another-cell.md) | A dead peer's replacement joined another cell | Fixed |
 | [247](247-removed-arbiters.md) | `remove` was granted while the peer was still an arbiter | Fixed |
+| [248](248-one-more-step-after-init.md) | A cluster from `init` needs one more command to form | **Open** |
 | [260](260-top-k-names-that-share-slots.md) | Through a rollup, `approx_top_k` drops the heaviest values | Fixed |
 | [261](261-empty-values-in-ipfix.md) | An empty value in IPFIX loses the rest of its set, uncounted | Fixed |
 | [262](262-offsets-of-drivers.md) | A driver's local time is shifted by its machine's offset | Fixed |

@@ -154,7 +154,8 @@ def strangers(n):
         n.expect(judge.LOGS, "the limits on a core dump", re.search(r"core file size +(\S+) +(\S+)", limits).groups(), ["0", "0"])
 
     stolen, greets, version = steal(n)
-    n.cluster.command("init", "--out", n.cluster.home / "other", "--machines", REMOTE, "--peers-per-machine", 32)
+    n.cluster.command("init", "--out", n.cluster.home / "other", "--data", n.cluster.home / "other",
+                      "--machines", REMOTE, "--peers-per-machine", 32)
     foreigner = greeter(n, json.loads((n.cluster.home / f"other/config/{stolen}.json").read_text())["peer"]["credentials"])
     for promise, what, tries in ((judge.TLS, "no certificate", lambda peer: greeter(n, None)(peer, stolen, version)),
                                  (judge.TLS, "another cluster's certificate", lambda peer: foreigner(peer, stolen, version)),

@@ -94,11 +94,6 @@ impl Catalog {
         }
     }
 
-    /// Resolves once this peer knows that the cluster has been founded.
-    pub async fn founded(&self) {
-        self.0.known_roster().await;
-    }
-
     /// Ends its tasks, as the death of the process would.
     pub fn shutdown(&self) {
         self.0.stop.cancel();

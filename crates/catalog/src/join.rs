@@ -9,7 +9,7 @@ use futures::future::OptionFuture;
 use layout::Snapshot;
 use net::{Health, PeerId, Request};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::command::Proposal;
 use crate::node::{Backoff, Node, RETRY};
@@ -23,8 +23,8 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
 const CROWD: u32 = 2048;
 /// A peer that waits in vain asks one more after this long, and again whenever its wait has doubled.
 const WIDEN: Duration = Duration::from_secs(20);
-/// A cluster calls each peer that it lists within this time, even if it first needs another failure detector.
-const CALL_LIMIT: Duration = Duration::from_secs(10);
+/// How often a first seed that may not found the cluster says so.
+const REMINDER: Duration = Duration::from_secs(10);
 
 /// Asks for the caller's cell, and waits until it has one.
 #[derive(Clone, Serialize, Deserialize)]
@@ -82,10 +82,10 @@ impl Node {
     }
 
     async fn join(self: Arc<Self>) {
-        let (mut pause, mut founding) = (Backoff::up_to(20 * RETRY), self.config.founding);
+        let (mut pause, mut warned) = (Backoff::up_to(20 * RETRY), None);
         while self.roster().is_none() {
             if self.seeds().next() == Some(self.me()) {
-                self.found_if_none(&mut founding).await;
+                self.found_if_none(&mut warned).await;
                 // Everyone else is waiting for the founder, so it alone does not slow down.
                 pause = Backoff::up_to(RETRY);
             } else {
@@ -93,31 +93,47 @@ impl Node {
             }
             let _ = timeout(pause.next(), self.known_roster()).await;
         }
+        self.use_up_permit().await;
         // A peer that has been here before learns its cell without a leader. If the answer is out of date, the feed corrects it.
         tokio::join!(self.keep_address(), self.locate());
     }
 
-    /// Does as `founding` says if every seed knows of no cluster. A founder whose disk was emptied hears of the
+    /// Founds the cluster, if it may and every seed knows of no cluster. A founder whose disk was emptied hears of the
     /// cluster from any seed that kept its own or has been called, and founds nothing while one of them is silent.
-    async fn found_if_none(&self, founding: &mut Founding) {
+    async fn found_if_none(&self, warned: &mut Option<Instant>) {
         let heard = self.survey(self.seeds()).await;
         let knows_none = |seed| heard.get(&seed).is_some_and(|standing| standing.roster.is_none());
         if !self.seeds().all(knows_none) || self.roster().is_some() {
             return;
         }
-        match founding {
-            Founding::AtOnce => return self.found(&heard).await,
-            Founding::UnlessCalled => {
-                tracing::info!(
-                    "no seed knows of a cluster; founding one unless it calls within {CALL_LIMIT:?}"
-                );
-                *founding = Founding::AtOnce;
-            }
-            Founding::Never => tracing::warn!(
-                "no seed knows of the cluster, but this peer's file says that it was `founded`; waiting for it to call"
-            ),
+        if self.config.founding == Founding::AtOnce || self.permit().await.is_some() {
+            return self.found(&heard).await;
         }
-        let _ = timeout(CALL_LIMIT, self.known_roster()).await;
+        if warned.is_none_or(|when| when.elapsed() >= REMINDER) {
+            *warned = Some(Instant::now());
+            tracing::warn!(
+                "no seed knows of the cluster; waiting for it to call, or, only if it is new, for `shardcount found`"
+            );
+        }
+        let _ = timeout(20 * RETRY, self.known_roster()).await;
+    }
+
+    /// The name of the first seed's permit to found the cluster, if it has one.
+    async fn permit(&self) -> Option<String> {
+        let Founding::WithPermit(cluster) = self.config.founding else { return None };
+        let (disk, name) = (self.host.disk().clone(), Founding::permit(cluster));
+        self.host.blocking(move || disk.list("").ok()?.contains(&name).then_some(name)).await
+    }
+
+    /// Only once the cluster exists, so that a founder that is killed before then goes on by itself.
+    async fn use_up_permit(&self) {
+        let Some(name) = self.permit().await else { return };
+        let disk = self.host.disk().clone();
+        if let Err(error) =
+            self.host.blocking(move || disk.remove(&name).and_then(|()| disk.sync_dir(""))).await
+        {
+            tracing::warn!(%error, "cannot delete the permit to found the cluster");
+        }
     }
 
     /// Of two processes with one id, the catalog lists the one that joined last. The other gives way once it has seen

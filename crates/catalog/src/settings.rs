@@ -21,13 +21,20 @@ pub struct Config {
 /// What the first seed does when no seed knows of a cluster. They may all have lost their disks, while it lives on elsewhere.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Founding {
-    /// The peers' files have only just been made.
+    /// For simulations and tests.
     AtOnce,
-    /// It is not known whether the cluster exists. If it does, it gets the time to call a seed.
+    /// Only if its directory holds the [permit](Founding::permit) for the cluster of this number, which is then used up.
+    /// It is kept with the data, so that whatever takes the data away leaves no permit behind.
+    WithPermit(u64),
     #[default]
-    UnlessCalled,
-    /// The cluster has been founded before.
     Never,
+}
+
+impl Founding {
+    /// The name of an empty file.
+    pub fn permit(cluster: u64) -> String {
+        format!("permit-to-found-{cluster}")
+    }
 }
 
 /// Only the founder's count: they are stored in the catalog.

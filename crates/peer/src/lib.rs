@@ -141,11 +141,6 @@ impl Peer {
         view.feeders(view.cell()).contains(&me) || self.0.catalog.voters().contains(&me)
     }
 
-    /// Resolves once it knows that the cluster has been founded.
-    pub async fn founded(&self) {
-        self.0.catalog.founded().await;
-    }
-
     /// Resolves if the process must be started anew, because it remembers commits that the catalog has lost.
     pub async fn forked(&self) {
         self.0.catalog.forked().await;

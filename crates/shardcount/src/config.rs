@@ -7,12 +7,12 @@ use std::fs::{self, DirBuilder, File};
 use std::io::Write;
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZero;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
-use host::Machine;
+use host::{Disk, LocalDisk, Machine};
 use itertools::Itertools;
 use net::PeerId;
 use net::identity::Authority;
@@ -79,9 +79,6 @@ pub struct PeerFile {
     // a second, and an idle peer with four listeners had 6.0 MiB, against 5.5 to 6.2. See journal/listeners.md.
     #[serde(default)]
     pub listeners: Vec<collector::Listener>,
-    /// Whether the cluster is known to exist, so that the first seed must not found it.
-    #[serde(default)]
-    pub founded: bool,
     pub peer: peer::Config,
 }
 
@@ -114,17 +111,19 @@ impl PeerFile {
         read().with_context(|| format!("cannot read {}", path.display()))
     }
 
-    /// Sets `founded` in the file at `path`, and leaves its other keys as they are.
-    pub fn note_founded(path: &Path) -> anyhow::Result<()> {
-        let path = path.canonicalize()?;
-        let turn = File::open(path.parent().context("it is in no directory")?)?;
-        turn.lock()?;
-        let mut content: serde_json::Map<_, _> = serde_json::from_slice(&fs::read(&path)?)?;
-        if content.insert("founded".into(), true.into()) != Some(true.into()) {
-            write_secret(&path, &content)?;
-            turn.sync_all()?;
-        }
-        Ok(())
+    /// Lets the first seed found the cluster, once. It must be done on that peer's machine.
+    pub fn permit_founding(&self) -> anyhow::Result<()> {
+        ensure!(self.is_first_seed(), "{} is not the first seed, which founds the cluster", self.name());
+        let (disk, is_new) = (LocalDisk::new(&self.dir), !self.dir.exists());
+        let write = || {
+            disk.create(&peer::Founding::permit(self.peer.cluster))?.sync()?;
+            // Root may do this for a peer that runs as the user who was given the directory above.
+            if is_new && let Ok(above) = self.dir.join("..").metadata() {
+                _ = chown(&self.dir, Some(above.uid()), None);
+            }
+            disk.sync_dir("")
+        };
+        write().with_context(|| format!("cannot put a permit to found into {}", self.dir.display()))
     }
 
     pub fn is_first_seed(&self) -> bool {
@@ -398,7 +397,6 @@ impl Charter {
             plaintext: front::Plaintext::default(),
             may_drag: false,
             listeners: Vec::new(),
-            founded: false,
             peer,
         };
         tuning.apply(&mut pattern);
@@ -411,8 +409,20 @@ impl Charter {
 pub struct ConfigDir(pub PathBuf);
 
 impl ConfigDir {
-    /// Writes a new cluster's secrets, and the files to be `kept` here. Their peers will store under `data`.
+    /// Like [`ConfigDir::plan`], where the first seed is to run. Its permit comes first, so that a crash cannot
+    /// leave files that found nothing.
     pub fn found(
+        &self,
+        charter: &Charter,
+        kept: impl Fn(&PeerFile) -> bool,
+        data: &Path,
+    ) -> anyhow::Result<Vec<PeerFile>> {
+        stored_under(data, charter.files[..1].to_vec())[0].permit_founding()?;
+        self.plan(charter, kept, data)
+    }
+
+    /// Writes a new cluster's secrets, and the files to be `kept` here. Their peers will store under `data`.
+    pub fn plan(
         &self,
         charter: &Charter,
         kept: impl Fn(&PeerFile) -> bool,
@@ -447,11 +457,6 @@ impl ConfigDir {
     pub fn issue(&self, ids: &[PeerId], sites: &[Site]) -> anyhow::Result<Vec<PeerFile>> {
         let (authority, pattern) = (self.secret(AUTHORITY)?, PeerFile::read(&self.path(PeerId(0)))?);
         ids.iter().zip(sites).map(|(&id, site)| pattern.sibling(id, site, &authority)).collect()
-    }
-
-    /// For when the first seed runs from a copy of its file, and may be given another after losing it.
-    pub fn note_founded(&self) -> anyhow::Result<()> {
-        PeerFile::note_founded(&self.path(PeerId(0)))
     }
 
     pub fn admitted(&self) -> anyhow::Result<Admitted> {

@@ -22,8 +22,6 @@ use crate::drag::{Drag, SlowDisk, SlowNetwork, slow_stream};
 
 /// Set by a supervisor to its own pid, for a peer that must not outlive it.
 pub const PARENT: &str = "SHARDCOUNT_PARENT";
-/// Set by a supervisor that has only just made or fetched the peer's file.
-pub const FIRST_RUN: &str = "SHARDCOUNT_FIRST_RUN";
 const DISK_THREADS: usize = 8;
 const MAX_OPEN_FILES: u64 = 1 << 16;
 /// Running a query recurses over its plan. Only the pages that it touches cost memory.
@@ -81,11 +79,9 @@ fn live(args: Args) -> anyhow::Result<()> {
     setrlimit(Resource::RLIMIT_CORE, 0, 0)?;
 
     let mut file = PeerFile::read(&args.config)?;
-    file.peer.founding = match (file.founded, std::env::var_os(FIRST_RUN)) {
-        (true, _) => Founding::Never,
-        (false, Some(_)) => Founding::AtOnce,
-        (false, None) => Founding::UnlessCalled,
-    };
+    if file.is_first_seed() {
+        file.peer.founding = Founding::WithPermit(file.peer.cluster);
+    }
     ensure!(
         args.drag.is_none() || file.is_on_loopback() || file.may_drag,
         "--drag is only for a cluster on loopback addresses, or for the peers of `host --drag`"
@@ -95,12 +91,12 @@ fn live(args: Args) -> anyhow::Result<()> {
     let io_thread = std::thread::Builder::new().name("io".into()).stack_size(STACK_BYTES).spawn(|| {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         runtime.max_blocking_threads(DISK_THREADS).thread_stack_size(2 << 20).enable_all();
-        runtime.build()?.block_on(host::vital(serve(file, args.config, drag)))
+        runtime.build()?.block_on(host::vital(serve(file, drag)))
     })?;
     io_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
-async fn serve(file: PeerFile, path: PathBuf, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
+async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
     // The ports come first: while they are held, no second process can be writing to this peer's files.
     let bind = |address| front::bind(address).with_context(|| format!("cannot listen on {address}"));
     let (http, postgres) = (bind(file.http)?, bind(file.postgres)?);
@@ -121,11 +117,7 @@ async fn serve(file: PeerFile, path: PathBuf, drag: Option<Arc<Drag>>) -> anyhow
         ),
     };
     let host = host.with_memory(allocator::limit_to(file.memory_bytes()));
-    let may_found = file.is_first_seed() && !file.founded;
     let peer = Peer::start(file.peer, host.clone()).await.context("cannot start the peer")?;
-    if may_found {
-        tokio::spawn(note_when_founded(peer.clone(), path));
-    }
     collector::start(file.listeners, &peer, &host)?;
     tracing::info!(http = %file.http, postgres = %file.postgres, dir = %file.dir.display(), "started");
     tokio::spawn(start_afresh_if_forked(peer.clone()));
@@ -143,17 +135,6 @@ async fn serve(file: PeerFile, path: PathBuf, drag: Option<Arc<Drag>>) -> anyhow
         }
     }
     Ok(())
-}
-
-/// The one write holds up the I/O thread on purpose: a copy of the file that is made once the peer is ready has the note.
-async fn note_when_founded(peer: Peer, path: PathBuf) {
-    peer.founded().await;
-    if let Err(error) = PeerFile::note_founded(&path) {
-        tracing::warn!(
-            error = format!("{error:#}"),
-            "set `founded` to true in this peer's file, so that it never founds a second cluster"
-        );
-    }
 }
 
 /// In the same process, so that it takes no supervisor.

@@ -1,7 +1,7 @@
 //! `shardcount init`: writes the files of a new cluster that spans several machines.
 
 use std::fs;
-use std::net::IpAddr;
+use std::net::{IpAddr, UdpSocket};
 use std::num::NonZero;
 use std::path::PathBuf;
 
@@ -44,7 +44,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let sites = machines.into_iter().flatten().sorted_by_key(|site| site.first.port());
     let sites: Vec<_> = sites.collect();
     let charter = Charter::new(&sites, sites.len(), peer::Settings::default(), &args.tuning, None)?;
-    let files = dir.found(&charter, |_| true, &args.data)?;
+    let files = dir.plan(&charter, |_| true, &args.data)?;
     let peers = files.iter().map(|file| file.describe(&dir.argv(file, "shardcount".as_ref()), None));
     files[0].publish(&args.out, &dir.root_token()?, peers)?;
     println!(
@@ -52,5 +52,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         files.len(),
         dir.0.display()
     );
+    let is_first_machine = UdpSocket::bind((args.machines[0], 0)).is_ok();
+    if !is_first_machine || files[0].permit_founding().is_err() {
+        println!("Then, once only, run `shardcount found --config p0.json` on {}.", args.machines[0]);
+    }
     Ok(())
 }

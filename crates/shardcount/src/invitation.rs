@@ -105,7 +105,6 @@ pub fn invite(args: InviteArgs) -> anyhow::Result<()> {
         "cannot ask the cluster (if the peers in cluster.json are gone, name a living one with --peer)";
     let (mut first_free, mut refusals) = (next_peer().context(hint)?, 0);
     let living = block_on(async { living_peers(&client()).await })?;
-    dir.note_founded().context("cannot note in p0's file that the cluster exists")?;
     let secret = Secret(BASE64.encode(rand::random::<[u8; 24]>()));
     let files = loop {
         let ids = dir.take_ids(sites.len(), first_free)?;

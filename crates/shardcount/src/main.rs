@@ -16,6 +16,7 @@ mod dev;
 mod drag;
 mod drain;
 mod forget;
+mod found;
 mod init;
 mod invitation;
 mod load;
@@ -48,6 +49,8 @@ enum Command {
     Host(machine::Args),
     /// Write the files of a new cluster that spans several machines
     Init(init::Args),
+    /// Let the first peer of a new cluster from `init` found it, once
+    Found(found::Args),
     /// Run one peer
     Peer(daemon::Args),
     /// Show a cluster's health, and fail if any data is unreadable
@@ -98,6 +101,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Dev(args) => dev::run(args),
         Command::Host(args) => machine::run(args),
         Command::Init(args) => init::run(args),
+        Command::Found(args) => found::run(args),
         Command::Peer(args) => daemon::run(args),
         Command::Status(args) => status::run(args),
         Command::Drain(args) => drain::run(args),

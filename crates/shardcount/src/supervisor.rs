@@ -112,7 +112,7 @@ impl Supervisor {
             _ = fs::remove_file(drag);
             argv.extend(["--drag".into(), drag.clone()]);
         }
-        let child = spawn(&argv, file, &self.home, self.fresh)?;
+        let child = spawn(&argv, file, &self.home)?;
         let mut entry = file.describe(&argv, child.id());
         if let Some(drag) = drag {
             entry["drag"] = serde_json::to_value(drag)?;
@@ -137,13 +137,12 @@ fn log_path(home: &Path, file: &PeerFile) -> PathBuf {
     home.join(format!("logs/{}.log", file.name()))
 }
 
-fn spawn(argv: &[PathBuf], file: &PeerFile, home: &Path, fresh: bool) -> anyhow::Result<Child> {
+fn spawn(argv: &[PathBuf], file: &PeerFile, home: &Path) -> anyhow::Result<Child> {
     fs::create_dir_all(&file.dir)?;
     let log = File::options().create(true).append(true).open(log_path(home, file))?;
     Command::new(&argv[0])
         .args(&argv[1..])
         .env(daemon::PARENT, std::process::id().to_string())
-        .envs(fresh.then_some((daemon::FIRST_RUN, "1")))
         .env_remove("SHARDCOUNT_TOKEN")
         .env_remove("SHARDCOUNT_JOIN_TOKEN")
         .stdin(Stdio::null())

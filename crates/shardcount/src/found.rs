@@ -1,0 +1,27 @@
+//! `shardcount found`: the operator's word that a cluster from `init` is new.
+//!
+//! Seeds with empty disks cannot tell their first start from the loss of all their disks, so no peer's file allows a founding.
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+
+use crate::config::PeerFile;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The first peer's file. Run this on its machine, before or after it has started
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let file = PeerFile::read(&args.config)?;
+    ensure!(!file.dir.join("catalog/roster").exists(), "{} holds a cluster already", file.dir.display());
+    file.permit_founding()?;
+    println!(
+        "{} founds the cluster once all its peers have started. Never run this again for it.",
+        file.name()
+    );
+    Ok(())
+}
