@@ -32,7 +32,7 @@ groups:
   - name: shardcount-catalog
     rules:
       - alert: ShardcountCatalogFragile
-        expr: max(shardcount_cluster_catalog_robust) == 0
+        expr: max(shardcount_cluster_catalog_complete) == 0
         for: 20m
         labels: {severity: warning}
         annotations: {summary: "The catalog could not survive 4 more losses"}

@@ -69,12 +69,13 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [270](bugs/270-top-k-outside-its-bound.md), [271](bugs/271-top-k-depends-on-the-cut.md) | `approx_top_k` lists the truly heaviest values | Where weights are close it scans the rows, even with a rollup, and costs what `mode` does. Its bound is up to 2.3 times as wide | | wire, rollups |
 | [295](bugs/295-ties-change-at-one-snapshot.md) | Groups leave an aggregation sorted, and ties are cut by key | The root sorts the groups that it keeps. A query that keeps a million takes about twice as long | A sort under a `LIMIT` takes 8 more bytes for each row, and two more operators | |
 | [240](bugs/240-a-second-founding.md) | A cluster is founded once | One from `init` forms 10 s later | Files whose directories were all emptied found nothing | one key in p0's file |
-| [242](bugs/242-arbiters-on-large-machines.md) | Arbiters are spread over machines | With machines of unequal size, fewer peers are arbiters | | |
-| [243](bugs/243-drains-below-14.md), [247](bugs/247-removed-arbiters.md) | Drains and removals leave enough peers | A draining peer takes appends while there are no 14 others. `remove` waits for the panel | | wire, catalog |
+| [242](bugs/242-arbiters-on-large-machines.md) | Arbiters are spread over machines | With machines of unequal size, fewer peers are arbiters | `catalog.robust` is false with under 14 machines; wait for `catalog.complete` there | wire |
+| [243](bugs/243-drains-below-14.md), [247](bugs/247-removed-arbiters.md) | Drains and removals leave enough peers | A draining peer takes appends while there are no 14 others. A drain ends only when 14 others answer, with one more commit. `remove` waits for the panel | | wire, catalog |
 | [244](bugs/244-directory-changed-under-a-voter.md) | A running peer checks the catalog's files | One `open` for each sync of a voter's log, and a few every second | | |
 | [245](bugs/245-recover-run-again.md) | A recovery's roster names the former voters | | | wire, catalog |
 | [320](bugs/320-drained-peers-get-appends.md) | The end of a drain is final | Appends are refused while a cell has under 14 peers besides the drained ones. A drain waits while there are no 14 others | | catalog |
 | [263](bugs/263-files-from-dataframes.md) | `load` reads an Arrow file by its index | | One that is compressed or piped needs room for a temporary copy | |
+| [267](bugs/267-resume-after-a-short-append.md) | A resumed load finds where its file once ended | Arrow and Parquet are digested row by row | A resumed load takes one more producer, and one for each time that its input has grown | A load from before cannot be resumed |
 | [300](bugs/300-load-across-a-recovery.md) | A load's appends are refused after a `recover` | Any recovery stops a running load, which must be resumed | | `recovered_at` in HTTP |
 | [310](bugs/310-recover-falls-back-to-an-older-state.md) | `recover` keeps every commit that a peer which answers has | It fails, and must be run again, if no such peer can deliver its log | | |
 | [262](bugs/262-offsets-of-drivers.md) | A parameter that meets a `TIMESTAMP` loses its offset | | An instant that is sent without a type needs `::timestamptz` | |

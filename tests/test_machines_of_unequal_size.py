@@ -1,7 +1,6 @@
 """A machine is one loss, however many peers it runs."""
 from cluster import eventually
-from installation import Tally, install, within  # noqa: F401
-from known_issues import open_bug
+from installation import Tally, install  # noqa: F401
 
 
 def test_the_four_largest_machines_are_lost_in_a_blackout(install):
@@ -20,9 +19,7 @@ def test_the_four_largest_machines_are_lost_in_a_blackout(install):
     tally.check(timeout_ms=3000)
 
 
-@open_bug(242)
 def test_the_catalog_is_not_called_robust_unless_it_can_lose_four_machines(install):
     cluster = install(7, 2)
-    if within(20, lambda: cluster.status()["catalog"]["robust"]):
-        cluster.kill(*cluster.on(0, 1, 2, 3))
-        assert within(20, lambda: cluster.status()["catalog"]["writable"])
+    catalog = eventually(lambda: (it := cluster.status()["catalog"])["complete"] and it, "all voters and arbiters")
+    assert not catalog["robust"]

@@ -1,10 +1,13 @@
 """Rows that a load had not sent may be added before it is resumed."""
+import json
 import re
 
-from known_issues import open_bug
+import pyarrow as pa
+import pyarrow.feather
+import pyarrow.parquet
+import pytest
 
 
-@open_bug(267)
 def test_rows_are_added_after_those_that_were_sent(cluster):
     table, sent, rows = "t", 250, ["k,g,v\n"] + [f"{k},1,1\n" for k in range(400)]
     cluster.ask(f"CREATE TABLE {table} (k INT, g INT, v INT)")
@@ -12,3 +15,62 @@ def test_rows_are_added_after_those_that_were_sent(cluster):
     name = re.search(r"--resume (\w+)", cluster.command(*load, input="".join(rows[:1 + sent])))[1]
     cluster.command(*load, "--resume", name, input="".join(rows))
     assert cluster.rows(f"SELECT count(*), count(DISTINCT k) FROM {table}") == [[400, 400]]
+
+
+def columns(numbers):
+    """With a dictionary and bitmaps, whose bytes depend on later rows."""
+    words = pa.array([f"w{n // 9}" if n % 3 else None for n in numbers]).dictionary_encode()
+    return pa.table({"n": numbers, "word": words, "odd": [n % 2 == 1 for n in numbers]})
+
+
+# The last line of text has no end.
+WRITERS = {
+    "csv": lambda numbers, path: path.write_text("word,n" + "".join(f'\r\n"a\nb",{n}' for n in numbers)),
+    "ndjson": lambda numbers, path: path.write_text("\n".join(json.dumps({"n": n}) for n in numbers)),
+    "parquet": lambda numbers, path: pyarrow.parquet.write_table(columns(numbers), path),
+    "arrow": lambda numbers, path: pyarrow.feather.write_feather(columns(numbers), path, "uncompressed", chunksize=33),
+}
+
+
+class Load:
+    """Every run but the first resumes it."""
+
+    def __init__(self, cluster, table, *arguments):
+        cluster.ask(f"CREATE TABLE {table} (n BIGINT, word VARCHAR, odd BOOLEAN)")
+        self.cluster, self.table, self.arguments = cluster, table, ["--batch-rows", 100, *arguments]
+
+    def run(self, ok=True):
+        report = self.cluster.command("load", self.table, *self.arguments, ok=ok)
+        if "--resume" not in self.arguments:
+            self.arguments += re.search(r"(--resume) (\w+)", report).groups()
+        return report
+
+    def numbers(self):
+        return [n for n, count in self.cluster.rows(f"SELECT n, count(*) FROM {self.table} GROUP BY n ORDER BY n") for _ in range(count)]
+
+
+@pytest.mark.parametrize("extension", WRITERS)
+def test_a_file_grows_again_and_again_but_may_not_change(cluster, tmp_path, extension):
+    path, write = tmp_path / f"rows.{extension}", WRITERS[extension]
+    load = Load(cluster, f"grown_{extension}", path)
+    for rows in (150, 151, 175, 175, 300, 1234, 1250):
+        write(list(range(rows)), path)
+        assert f"all {rows:,} rows" in load.run()
+        assert load.numbers() == list(range(rows))
+    for changed in (149, 150, 1249):
+        write([n * 10 if n == changed else n for n in range(1300)], path)
+        assert "has changed" in load.run(ok=False)
+    write(list(range(1249)), path)
+    assert "has changed" in load.run(ok=False)
+    assert load.numbers() == list(range(1250))
+
+
+def test_bad_rows_on_both_sides_of_a_former_end_are_set_aside_once(cluster, tmp_path):
+    path, aside, bad = tmp_path / "rows.csv", tmp_path / "bad.csv", (120, 149, 150, 170)
+    load = Load(cluster, "sifted", path, "--bad-rows", aside)
+    for rows in (150, 180, 250):
+        path.write_text("n\n" + "".join(f"oops{n}\n" if n in bad else f"{n}\n" for n in range(rows)))
+        report = load.run()
+        assert load.numbers() == [n for n in range(rows) if n not in bad]
+        assert aside.read_text().split() == ["n"] + [f"oops{n}" for n in bad if n < rows]
+        assert re.findall(r"line (\d+)", report) == [str(n + 2) for n in bad if n < rows]

@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 from cluster import PATIENCE, Refused, eventually, refused
 from installation import Tally, install, within  # noqa: F401
-from known_issues import open_bug
 
 
 def test_of_six_drains_at_once_only_four_are_granted(start_cluster):
@@ -49,7 +48,6 @@ def test_appends_go_on_with_one_of_15_dead_and_another_draining(start_cluster):
     tally.check()
 
 
-@open_bug(243, every_time=False)
 def test_so_they_do_if_the_drain_comes_before_the_death_is_noted(start_cluster):
     cluster = start_cluster(peers=15)
     tally = Tally(cluster)
@@ -61,6 +59,25 @@ def test_so_they_do_if_the_drain_comes_before_the_death_is_noted(start_cluster):
 
     cluster.restart(7)
     tally.add(100, 3)
+    tally.check()
+
+
+def test_the_drain_of_an_idle_spare_waits_while_a_death_leaves_no_14_others(start_cluster):
+    cluster, spare = start_cluster(peers=15), 14
+    tally = Tally(cluster)
+    tally.add(1000, 3)
+    eventually(lambda: drain(cluster, spare), "a spare without a seat")
+    cluster.command("drain", "--cancel", f"p{spare}")
+    cluster.kill(7)
+    assert not drain(cluster, spare)
+    tally.add(100, 10)
+    assert not drain(cluster, spare)
+    tally.check()
+
+    cluster.restart(7)
+    eventually(lambda: drain(cluster, spare), "the end of the drain")
+    cluster.kill(spare)
+    tally.add()
     tally.check()
 
 

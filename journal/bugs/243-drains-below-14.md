@@ -1,6 +1,6 @@
 # 243. Drains left a cell with under 14 peers for appends
 
-**Partly fixed.**
+**Fixed.**
 
 **How it showed.** Six drains sent at once to 18 peers were all granted. And with one of 15 peers dead and another draining, every append was refused, though 14 were up.
 Found by a tester of the operator's tools.
@@ -9,12 +9,12 @@ Found by a tester of the operator's tools.
 
 **Fix.** The catalog counts as it applies the command. While a cell has no 14 other peers for appends, a draining peer that is up and sound, and whose drain has not ended, still takes them (`View::is_needed_though_draining`).
 
-**What is left.** The fix of bug 320 brought a part of it back, and stays, since that one lost data. A peer counts as drained as soon as it has no seat. So a drain still ends if its moves began before a death was noted,
-or if the peer was an idle spare, and appends are then refused until `drain --cancel`. That fix also made this bug's test wait for the death, which hid it; the test as it was is back, and expected to fail.
-Not tried yet: let the catalog record the end of a drain, and only while the cell has 14 others.
+The fix of bug 320 brought a part of it back: a peer counted as drained as soon as it had no seat. So a drain still ended if its moves began before a death was noted, or if the peer was an idle spare.
+Now the catalog records the end of a drain (`Command::EndDrain`), and only while the peer has no seat and the cell has 14 others for appends. Until then the peer can be given a seat if appends need it.
+The catalog learns of a death late, so the peer that was asked first sees that 14 others answer. Only after that record does `drain` say that the peer can be switched off. A removal needs 14 others too.
 
-**Cost.** Meanwhile its drain waits. One more refusal in the catalog's log.
+**Cost.** Meanwhile its drain waits, and the reply says `"needed": true`. The end of a drain takes a survey of the cell and one more commit. The catalog has one more command, and one more flag for each peer.
 
-**Tests.** `test_retiring_peers.py`.
+**Tests.** `test_retiring_peers.py`, and `a_drain_ends_only_while_the_cell_has_14_others_and_then_for_good` in `catalog/src/state/tests/log.rs`.
 
-**Attacked.** Under load with 15 and 17 peers, appends went on and drains finished. But peers whose drain had ended were given appends too, which lost data: [bug 320](320-drained-peers-get-appends.md). The attack was made before that was fixed.
+**Attacked.** Under load with 15 and 17 peers, appends went on and drains finished. But peers whose drain had ended were given appends too, which lost data: [bug 320](320-drained-peers-get-appends.md). The attack was made before that was fixed, and before the end of a drain was recorded.

@@ -16,4 +16,4 @@ While appends need a draining peer that still has a seat, nothing is moved off i
 **Tests.** `test_drained_peers_are_switched_off_after_five_others_were_away` and `test_a_drained_peer_takes_no_appends_until_its_drain_is_cancelled` in `test_retiring_peers.py`; `no_policy_can_seat_a_drained_peer` in `catalog/src/state/tests/log.rs`.
 The second replaces a case of bug 243's test, which demanded that a drained peer take appends.
 
-**Attacked.** Under random drains, cancels and kills, with 5,657 appends and six ended drains, nothing was lost and no drained peer regained a seat. But a part of [bug 243](243-drains-below-14.md) came back.
+**Attacked.** Under random drains, cancels and kills, with 5,657 appends and six ended drains, nothing was lost and no drained peer regained a seat. But a part of [bug 243](243-drains-below-14.md) came back. Since that was mended, a drain ends by a record in the catalog, and not with its last seat.

@@ -130,8 +130,8 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [231](231-load-races-a-longer-retention.md) | A load failed with later rows stored, if a retention was lengthened under it | Fixed |
 | [240](240-a-second-founding.md) | Seeds that all came back with empty disks founded a second cluster | **Partly fixed** |
 | [241](241-stale-seeds-hide-moved-peers.md) | After peers had moved, a blackout left the cluster down | Fixed |
-| [242](242-arbiters-on-large-machines.md) | Losing four large machines stopped the cluster for good | **Partly fixed** |
-| [243](243-drains-below-14.md) | Drains left a cell with under 14 peers for appends | **Partly fixed** |
+| [242](242-arbiters-on-large-machines.md) | Losing four large machines stopped the cluster for good | Fixed |
+| [243](243-drains-below-14.md) | Drains left a cell with under 14 peers for appends | Fixed |
 | [244](244-directory-changed-under-a-voter.md) | A voter whose directory was emptied or put back while it ran acknowledged into a deleted file | **Partly fixed** |
 | [245](245-recover-run-again.md) | A `recover` that was run again could restart from an ancient log | Fixed |
 | [246](246-replacement-in-another-cell.md) | A dead peer's replacement joined another cell | Fixed |
@@ -143,7 +143,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [264](264-commit-delivered-after-a-drop.md) | An append that was seen is refused, or stored again, if its table is dropped meanwhile | Fixed |
 | [265](265-append-outlives-its-table.md) | A paused peer stores an old append in the next table of that name | **Partly fixed** |
 | [266](266-browser-resends-a-drop.md) | The browser sends the console's `DROP TABLE` a second time | Fixed |
-| [267](267-resume-after-a-short-append.md) | `--resume` refuses rows that were added after a short last append | **Open** |
+| [267](267-resume-after-a-short-append.md) | `--resume` refuses rows that were added after a short last append | Fixed |
 | [268](268-another-version-taken-for-damage.md) | A catalog of another version was taken for damage, and a new cluster founded over it | Fixed |
 | [269](269-totals-and-rates-of-flows.md) | Running totals of flows were summed, and rates given to the wrong flows | **Partly fixed** |
 | [270](270-top-k-outside-its-bound.md) | `approx_top_k` breaks its bound among many values of like weight | Fixed |

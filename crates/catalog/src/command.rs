@@ -104,6 +104,10 @@ pub enum Command {
         peer: PeerId,
         draining: bool,
     },
+    /// Refused while the peer has a seat, or its cell has no 14 others for appends.
+    EndDrain {
+        peer: PeerId,
+    },
     SetFull {
         peer: PeerId,
         full: bool,

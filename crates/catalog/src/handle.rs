@@ -224,9 +224,9 @@ impl Catalog {
     }
 
     /// Whether the voters would be confirmed after 4 more losses and a blackout. A dead peer counts against that until it has
-    /// been marked down and taken off the panel. It asks until a voter answers.
-    pub async fn has_arbiters_to_spare(&self) -> bool {
-        self.0.has_arbiters_to_spare().await
+    /// been marked down and taken off the panel. It asks until a voter answers. The losses are of peers, or `of_domains`.
+    pub async fn has_arbiters_to_spare(&self, of_domains: bool) -> bool {
+        self.0.has_arbiters_to_spare(of_domains).await
     }
 
     /// Whether enough voters answer for a commit. An answer to a query needs as many.

@@ -47,13 +47,13 @@ fn lot(peer: PeerId) -> u64 {
 type Absence = (bool, bool);
 const SERVING: Absence = (false, false);
 
-/// How many of its largest domains, up to four, a panel with arbiters in these can lose in a blackout.
-fn spare_domains<'a>(domains: impl Iterator<Item = &'a str>) -> usize {
+/// How many of the largest domains, up to four, a panel of so many can lose in a blackout, if those that serve are in these.
+fn spare_domains<'a>(arbiters: usize, domains: impl Iterator<Item = &'a str>) -> usize {
     let mut sizes = BTreeMap::<&str, usize>::new();
     domains.for_each(|domain| *sizes.entry(domain).or_default() += 1);
     let mut sizes = Vec::from_iter(sizes.into_values());
     sizes.sort_unstable();
-    let (arbiters, left) = (sizes.iter().sum(), |lost| sizes.iter().rev().skip(lost).sum::<usize>());
+    let left = |lost| sizes.iter().rev().skip(lost).sum::<usize>();
     (1..=LOSSES).take_while(|&lost| left(lost) >= Quorum::Change.sizes(arbiters).1).count()
 }
 
@@ -117,7 +117,8 @@ impl Panel {
             (absence, *turns.entry(domain).and_modify(|turn| *turn += 1).or_default())
         });
         let serving = peers.iter().filter(|&&(absence, ..)| absence == SERVING).count();
-        let spared = |size: &usize| spare_domains(peers.iter().take(*size).map(|&(.., domain)| domain));
+        let spared =
+            |size: &usize| spare_domains(*size, peers.iter().take(*size).map(|&(.., domain)| domain));
         let size = (WIDTH..=serving.min(MOST_ARBITERS)).max_by_key(spared).unwrap_or(WIDTH);
         Panel::of(peers.into_iter().take(size).map(|(_, id, address, _)| (id, address.to_owned())))
     }
@@ -189,6 +190,15 @@ impl Panels {
     pub(crate) fn have_quorum(&self, quorum: Quorum, ayes: &Ayes) -> bool {
         self.next.iter().chain([&self.sitting]).all(|panel| panel.has_quorum(quorum, ayes))
     }
+
+    /// Like [`Quorum::Reserve`], but without any four failure domains.
+    pub(crate) fn spare_four_domains(&self, ayes: &Ayes, common: &Common) -> bool {
+        self.next.iter().chain([&self.sitting]).all(|Panel(arbiters)| {
+            let serving = arbiters.iter().filter(|it| ayes.contains_key(&it.id));
+            let domains = serving.filter_map(|it| Some(&*common.peers.get(&it.id)?.domain));
+            spare_domains(arbiters.len(), domains) == LOSSES
+        })
+    }
 }
 
 #[cfg(test)]
@@ -227,6 +237,32 @@ mod tests {
         };
         assert_eq!([(24, 1), (14, 2), (1, 20), (250, 36)].map(|alike| size(&[alike])), [24, 28, 20, 127]);
         assert_eq!([size(&[(14, 1), (4, 4)]), size(&[(13, 1), (1, 30)])], [20, 14]);
+    }
+
+    #[test]
+    fn four_arbiters_to_spare_are_not_four_machines() {
+        let mut common = Common::default();
+        for id in (0..20).map(PeerId) {
+            let (address, domain) = (String::new(), (id.0 % 18).to_string());
+            let (cell, condition) = (crate::CellId(0), crate::Condition::Sound);
+            let peer = crate::PeerInfo {
+                id,
+                address,
+                cell,
+                domain,
+                up: true,
+                draining: false,
+                drained: false,
+                condition,
+            };
+            common.peers.insert(id, peer.into());
+        }
+        let panels = Panels::first(Panel::wanted(&common));
+        let spare = |silent: u32| {
+            let ayes = Ayes::from_iter((0..20).filter(|&id| id != silent).map(|id| (PeerId(id), Process(1))));
+            (panels.have_quorum(Quorum::Reserve, &ayes), panels.spare_four_domains(&ayes, &common))
+        };
+        assert_eq!([20, 5].map(spare), [(true, true), (true, false)]);
     }
 
     #[test]

@@ -45,6 +45,8 @@ pub struct PeerInfo {
     pub up: bool,
     /// Takes no new slot and no vote: it is leaving.
     pub draining: bool,
+    /// Its drain has ended. It gets no seat again, even if appends need one more peer, since it may be switched off at any moment.
+    pub drained: bool,
     pub condition: Condition,
 }
 

@@ -68,7 +68,10 @@ function statesIn({ peers, repairs }) {
 
 function health({ snapshot, cells, peers, stripes, catalog }) {
   const alarm = (name, count, kind) => fact(name, number(count), count > 0 && kind);
-  const quorum = catalog.robust ? ["sound"] : catalog.writable ? ["short of voters", "warning"] : ["no quorum", "alarm"];
+  const quorum = catalog.robust ? ["sound"]
+    : catalog.complete ? ["under 14 machines", "warning"]
+    : catalog.writable ? ["short of voters", "warning"]
+    : ["no quorum", "alarm"];
   return [
     fact("Peers up", `${number(peers.up)} of ${number(peers.total)}`, peers.up < peers.total && "warning"),
     fact("Cells", number(cells)),

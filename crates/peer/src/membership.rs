@@ -1,6 +1,6 @@
 //! Taking a peer out of the cluster. The operator only marks it; its cell's failure detector and members do the moving.
 
-use catalog::{Command, Outcome, Overruled, Refusal};
+use catalog::{Command, Outcome, Overruled, Refusal, View};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,9 @@ pub struct Seats {
     pub stripes: usize,
     /// In the catalog, or as one of its arbiters.
     pub votes: bool,
+    /// It has no seat, but appends need it, since its cell has no 14 others for them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needed: bool,
 }
 
 impl Peer {
@@ -43,12 +46,26 @@ impl Peer {
         let stripes = cell.all_stripes().filter(|stripe| groups.contains(&stripe.group)).count();
         let votes = self.0.catalog.is_seated(peer)
             || draining && groups.is_empty() && self.0.catalog.is_leaving_the_panel(peer, since).await?;
-        let seats = Seats { groups: groups.len(), stripes, votes };
+        let mut seats = Seats { groups: groups.len(), stripes, votes, needed: false };
         // The operator acts on this answer, so the opposite order, if one is still on its way, must not undo it.
         if info.draining == draining && (!draining || seats == Seats::default()) {
             self.change(asked, Command::SetDraining { peer, draining }).await?;
         }
+        if draining && seats == Seats::default() {
+            seats.needed = !self.end_drain(&cell, peer).await?;
+        }
         Ok(seats)
+    }
+
+    /// Returns whether the peer may be switched off. Only the catalog's record of that keeps appends away from it.
+    async fn end_drain(&self, cell: &View, peer: PeerId) -> Result<bool, Error> {
+        // The catalog learns of a death only after some seconds.
+        let has_ended = cell.peer(peer).is_some_and(|it| it.drained);
+        if !has_ended && cell.is_needed(peer, &self.silent_peers(cell.cell()).await?) {
+            return Ok(false);
+        }
+        let (_, outcome) = self.0.catalog.propose(Command::EndDrain { peer }).await?;
+        Ok(outcome == Outcome::Done)
     }
 
     /// Restarts the catalog on this peer, giving up the voters that do not answer and what only they knew.
@@ -65,6 +82,9 @@ impl Peer {
             Outcome::Refused(Refusal::StillVotes) => {
                 Err(Error::BadRequest(format!("{peer} still has a vote in the catalog; drain it first")))
             }
+            Outcome::Refused(Refusal::TooFewPeers) => Err(Error::BadRequest(format!(
+                "{peer}'s cell would have under 14 peers for appends; add one first"
+            ))),
             Outcome::Refused(_) => {
                 Err(Error::BadRequest(format!("{peer} still holds fragments; drain it first")))
             }

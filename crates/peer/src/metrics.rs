@@ -131,7 +131,12 @@ impl Status {
             ("rollups_abandoned", "Rollups that are no longer built", rollups.abandoned.len()),
             ("catalog_reachable", "1 if a majority of the voters answered", catalog.reachable.into()),
             ("catalog_writable", "1 if enough voters answered for a commit", catalog.writable.into()),
-            ("catalog_robust", "1 if the catalog could survive four more losses", catalog.robust.into()),
+            ("catalog_robust", "1 if the catalog could lose four more machines", catalog.robust.into()),
+            (
+                "catalog_complete",
+                "1 if the catalog is as safe as its machines allow",
+                catalog.complete.into(),
+            ),
         ];
         let mut registry = Registry::with_prefix("shardcount_cluster");
         for (name, help, value) in gauges {

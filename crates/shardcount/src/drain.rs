@@ -61,7 +61,10 @@ async fn drain(client: &Client, id: &str) -> anyhow::Result<()> {
         if seats == Seats::default() {
             return Ok(());
         }
-        if std::mem::replace(&mut shown, seats) != seats {
+        let is_news = std::mem::replace(&mut shown, seats) != seats;
+        if is_news && seats.needed {
+            eprintln!("{id} is still needed for appends, until its cell has 14 other peers for them");
+        } else if is_news {
             let vote = if seats.votes { ", and a vote in the catalog" } else { "" };
             eprintln!("{id} still has a seat in {} stripes of {} groups{vote}", seats.stripes, seats.groups);
         }

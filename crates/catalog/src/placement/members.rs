@@ -51,17 +51,27 @@ impl View {
         self.peer(peer).is_some_and(|peer| peer.is_eligible()) || self.is_needed_though_draining(peer)
     }
 
-    /// Whether a peer still takes appends while it is drained, because the cell has no 14 others for them.
-    pub fn is_needed_though_draining(&self, peer: PeerId) -> bool {
-        self.peer(peer).is_some_and(|peer| peer.draining && peer.up && peer.condition == Condition::Sound)
-            && !self.is_drained(peer)
-            && self.peers_of(self.cell).filter(|peer| peer.is_eligible()).count() < WIDTH
+    /// Whether a peer could take appends, and the cell has no 14 others for them. Those who are `silent` count as down.
+    pub fn is_needed(&self, peer: PeerId, silent: &[PeerId]) -> bool {
+        let others = self.peers_of(self.cell).filter(|it| it.id != peer && !silent.contains(&it.id));
+        self.peer(peer).is_some_and(|peer| peer.up && peer.condition == Condition::Sound && !peer.drained)
+            && others.filter(|it| it.is_eligible()).count() < WIDTH
     }
 
-    /// Whether a draining peer has no seat left in this cell. It gets none again, since it may be switched off at any moment.
+    /// Such a peer still takes appends, and its drain waits.
+    pub fn is_needed_though_draining(&self, peer: PeerId) -> bool {
+        self.peer(peer).is_some_and(|peer| peer.draining) && self.is_needed(peer, &[])
+    }
+
+    pub(crate) fn has_seat(&self, peer: PeerId) -> bool {
+        self.groups().any(|group| group.members.contains(&peer))
+    }
+
+    /// Whether a draining peer has no seat left, and is to get none. That holds for good once its drain has ended.
     pub(crate) fn is_drained(&self, peer: PeerId) -> bool {
         self.peer(peer).is_some_and(|peer| peer.draining)
-            && !self.groups().any(|group| group.members.contains(&peer))
+            && !self.has_seat(peer)
+            && !self.is_needed(peer, &[])
     }
 
     /// The members of a new home.

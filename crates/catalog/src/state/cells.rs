@@ -37,7 +37,27 @@ impl State {
                 return Err(Refusal::TooFewPeers);
             }
         }
-        self.update_peer(id, |peer| peer.draining = draining)
+        self.update_peer(id, |peer| (peer.draining, peer.drained) = (draining, peer.drained && draining))
+    }
+
+    pub(super) fn end_drain(&mut self, id: PeerId) -> Decision {
+        let peer = self.common.peers.get(&id).filter(|peer| peer.draining).ok_or(Refusal::Outdated)?;
+        self.check_is_spare(peer)?;
+        if self.common.access.is_revoked(id) {
+            return Ok(Outcome::Done);
+        }
+        self.update_peer(id, |peer| peer.drained = true)
+    }
+
+    fn check_is_spare(&self, peer: &PeerInfo) -> Result<(), Refusal> {
+        let view = self.view(peer.cell);
+        if view.has_seat(peer.id) {
+            Err(Refusal::StillMember)
+        } else if view.is_needed(peer.id, &[]) {
+            Err(Refusal::TooFewPeers)
+        } else {
+            Ok(())
+        }
     }
 
     pub(super) fn update_peer(&mut self, id: PeerId, update: impl FnOnce(&mut PeerInfo)) -> Decision {
@@ -57,9 +77,7 @@ impl State {
 
     pub(super) fn remove_peer(&mut self, id: PeerId) -> Decision {
         if let Some(peer) = self.common.peers.get(&id) {
-            if self.view(peer.cell).groups().any(|group| group.members.contains(&id)) {
-                return Err(Refusal::StillMember);
-            }
+            self.check_is_spare(peer)?;
             if self.seated.contains(&id) {
                 return Err(Refusal::StillVotes);
             }
@@ -71,8 +89,8 @@ impl State {
     pub(super) fn admit(&mut self, peers: Vec<(PeerId, CellId)>) -> Decision {
         for (id, cell) in peers {
             if let Some(Applicant { address, domain, .. }) = self.waiting.remove(&id) {
-                let condition = Condition::Sound;
-                let peer = PeerInfo { id, address, cell, domain, up: true, draining: false, condition };
+                let (draining, drained, condition) = (false, false, Condition::Sound);
+                let peer = PeerInfo { id, address, cell, domain, up: true, draining, drained, condition };
                 self.change_common(CommonChange::Peer(Arc::new(peer)));
             }
         }

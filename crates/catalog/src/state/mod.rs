@@ -178,6 +178,7 @@ impl State {
             Command::Admit(peers) => self.admit(peers),
             Command::SetUp { peer, up } => self.update_peer(peer, |peer| peer.up = up),
             Command::SetDraining { peer, draining } => self.set_draining(peer, draining),
+            Command::EndDrain { peer } => self.end_drain(peer),
             Command::SetFull { peer, full } => self.update_peer(peer, |peer| peer.set(Condition::Full, full)),
             Command::SetSlow { peer, slow } => self.update_peer(peer, |peer| peer.set(Condition::Slow, slow)),
             Command::SetPanels(panels) => self.set_panels(panels),

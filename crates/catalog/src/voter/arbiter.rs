@@ -81,7 +81,10 @@ impl Request for IsLeaving {
 
 /// Asks a voter whether a [`Quorum::Reserve`] answers it.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct HasReserve;
+pub(super) struct HasReserve {
+    /// It must also be able to spare any four failure domains.
+    of_domains: bool,
+}
 
 impl Request for HasReserve {
     type Reply = bool;
@@ -179,22 +182,26 @@ impl Node {
         self.hedged(|| self.voters_by_health(), ASK_LIMIT, IsLeaving(peer, drained)).await
     }
 
-    pub(super) async fn answer_has_reserve(self: Arc<Self>, _: PeerId, _: HasReserve) -> Option<bool> {
+    pub(super) async fn answer_has_reserve(self: Arc<Self>, _: PeerId, asked: HasReserve) -> Option<bool> {
         let voter = self.voter()?;
-        let panels = voter.replica.read(|state| self.panels_in(state));
+        let (panels, common) = voter.replica.read(|state| (self.panels_in(state), state.common.clone()));
         let vouch = Motion::Vouch { log_end: voter.log_end() };
-        let agreed = self.within(RESERVE_LIMIT, self.carry(&vouch, Quorum::Reserve, panels, &[])).await;
+        let suffice = |panels: &Panels, ayes: &Ayes| {
+            panels.have_quorum(Quorum::Reserve, ayes)
+                && (!asked.of_domains || panels.spare_four_domains(ayes, &common))
+        };
+        let agreed = self.within(RESERVE_LIMIT, self.carry_until(&vouch, suffice, panels, &[])).await;
         Some(matches!(agreed, Ok(Some(_))))
     }
 
-    pub async fn has_arbiters_to_spare(&self) -> bool {
+    pub async fn has_arbiters_to_spare(&self, of_domains: bool) -> bool {
         let voters = || {
             let (mut voters, leader) = (self.voters_by_health(), self.leader());
             // It is connected to the arbiters already.
             voters.sort_by_key(|&voter| Some(voter) != leader || !self.is_healthy(voter));
             voters
         };
-        self.hedged(voters, RESERVE_LIMIT, HasReserve).await
+        self.hedged(voters, RESERVE_LIMIT, HasReserve { of_domains }).await
     }
 
     /// Also learns where the arbiters are.
@@ -215,6 +222,16 @@ impl Node {
         &self,
         motion: &Motion,
         quorum: Quorum,
+        panels: Arc<Panels>,
+        others: &[PeerId],
+    ) -> Option<Arc<Panels>> {
+        self.carry_until(motion, |panels, ayes| panels.have_quorum(quorum, ayes), panels, others).await
+    }
+
+    async fn carry_until(
+        &self,
+        motion: &Motion,
+        suffice: impl Fn(&Panels, &Ayes) -> bool,
         mut panels: Arc<Panels>,
         others: &[PeerId],
     ) -> Option<Arc<Panels>> {
@@ -232,7 +249,7 @@ impl Node {
             };
             let (mut rulings, mut ayes) =
                 (FuturesUnordered::from_iter(asked.into_iter().map(put)), Ayes::new());
-            while !panels.have_quorum(quorum, &ayes) {
+            while !suffice(&panels, &ayes) {
                 match rulings.next().await? {
                     (_, Some(Ruling { newer: Some(newer), .. })) => {
                         newer.arbiters().for_each(|arbiter| self.net.learn(arbiter.id, &arbiter.address));

@@ -150,6 +150,7 @@ mod tests {
                 domain,
                 up,
                 draining: false,
+                drained: false,
                 condition: Default::default(),
             };
             change(&mut peer);

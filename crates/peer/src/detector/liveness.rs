@@ -137,7 +137,16 @@ mod tests {
 
     fn cell() -> Vec<PeerInfo> {
         let (address, domain, cell, condition) = Default::default();
-        let first = PeerInfo { id: PeerId(0), address, cell, domain, up: true, draining: false, condition };
+        let first = PeerInfo {
+            id: PeerId(0),
+            address,
+            cell,
+            domain,
+            up: true,
+            draining: false,
+            drained: false,
+            condition,
+        };
         (0..28).map(|id| PeerInfo { id: PeerId(id), ..first.clone() }).collect()
     }
 

@@ -110,7 +110,7 @@ impl Planner {
     }
 }
 
-/// Those of `leaving` that the cell can do without. A drain waits while appends need the peer, since its end is final.
+/// Those of `leaving` that the cell can do without. Nothing is moved off a draining peer while appends need it.
 pub(super) fn spared(view: &View, leaving: &[PeerId]) -> Vec<PeerId> {
     leaving.iter().copied().filter(|&peer| !view.is_needed_though_draining(peer)).collect()
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use catalog::{CellId, Condition, View, seniority};
 use futures::future::join_all;
-use layout::{PARITY, Snapshot};
+use layout::{PARITY, Snapshot, WIDTH};
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -86,8 +86,10 @@ pub struct CatalogStatus {
     pub reachable: bool,
     /// Whether 9 of the 13 answered. If not, no query is answered and nothing can be committed: no append, no statement and no repair.
     pub writable: bool,
-    /// Whether it could survive four more losses.
+    /// Whether it could survive the loss of any four more failure domains. That takes 14 of them.
     pub robust: bool,
+    /// Whether it is as safe as it can be: robust, or with fewer than 14 domains able to lose four more peers.
+    pub complete: bool,
     /// An alarm: commits up to this snapshot were acknowledged and then lost.
     pub lost_snapshot: Option<u64>,
 }
@@ -168,6 +170,11 @@ impl Peer {
         Ok(self.survey(&*self.0.catalog.cell_view(cell, view.snapshot()).await?).await)
     }
 
+    /// Those of a cell that do not answer now, whether or not they are marked as down yet.
+    pub(crate) async fn silent_peers(&self, cell: CellId) -> Result<Vec<PeerId>, Error> {
+        Ok(self.survey_of(&self.0.catalog.view(), cell).await?.silent)
+    }
+
     /// Without the catalog it still answers, from what it last knew, and counts every stripe as degraded.
     pub async fn status(&self) -> Result<Status, Error> {
         Ok(self.survey_all().await?.0)
@@ -182,19 +189,21 @@ impl Peer {
         let lost = timeout(PATIENCE, catalog.survey_lost_snapshot());
         let (robust, writable) =
             (timeout(PATIENCE * 2, catalog.robust()), timeout(PATIENCE * 2, catalog.writable()));
-        let spare = timeout(PATIENCE * 2, catalog.has_arbiters_to_spare());
+        let serving = view.peers().filter(|peer| peer.up && !peer.draining);
+        let has_enough_domains = BTreeSet::from_iter(serving.map(|peer| &peer.domain)).len() >= WIDTH;
+        let spare = timeout(PATIENCE * 2, catalog.has_arbiters_to_spare(has_enough_domains));
         let (surveys, robust, spare, writable, lost) = tokio::join!(surveys, robust, spare, writable, lost);
         let [robust, spare, writable] = [robust, spare, writable].map(|it| fresh.is_some() && it == Ok(true));
         let mut all = Survey::default();
         let surveys = surveys.into_iter().collect::<Result<Vec<_>, _>>()?;
         let up = view.peers().len().saturating_sub(surveys.iter().map(|it| it.silent.len()).sum());
-        let robust = robust && spare;
+        let complete = robust && spare;
         for Survey { silent, groups, stripes, pending_rollups, .. } in &surveys {
             all.pending_rollups += pending_rollups;
             all.silent.extend(silent);
             all.groups += groups;
             all.stripes.total += stripes.total;
-            all.stripes.degraded += if robust { stripes.degraded } else { stripes.total };
+            all.stripes.degraded += if complete { stripes.degraded } else { stripes.total };
             all.stripes.unreadable += stripes.unreadable;
             all.stripes.stranded += stripes.stranded;
             all.stripes.crowded += stripes.crowded;
@@ -234,7 +243,8 @@ impl Peer {
                 voters: catalog.voters().iter().map(PeerId::to_string).collect(),
                 reachable: fresh.is_some(),
                 writable,
-                robust,
+                robust: complete && has_enough_domains,
+                complete,
                 lost_snapshot: lost.unwrap_or_else(|_| catalog.lost_snapshot()).map(|snapshot| snapshot.0),
             },
         };

@@ -58,11 +58,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })
 }
 
-/// Waits until the living peers are up and in groups. The catalog must be robust too, if they are enough for that.
+/// Waits until the living peers are up and in groups. The catalog must be complete too, if they are enough for that.
 /// One peer is asked, since its status is a survey of all the others.
 async fn ready(alive: &[&PeerFile], token: &str, trust: &Trust) {
     let client = Client::trusting(Some(trust.clone()), vec![alive[0].http.to_string()], token).with(ONCE);
-    let sound = if alive.len() < layout::WIDTH { "writable" } else { "robust" };
+    let sound = if alive.len() < layout::WIDTH { "writable" } else { "complete" };
     let formed = |status: Value| {
         status["peers"]["up"].as_u64() >= Some(alive.len() as u64)
             && status["groups"].as_u64() > Some(0)

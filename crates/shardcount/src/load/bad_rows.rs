@@ -13,10 +13,11 @@ use arrow::compute::{filter_record_batch, not};
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use front::body::{self, BodyError, Place};
-use ring::digest::{self, Digest, SHA256};
+use ring::digest::Digest;
 
 use super::check::Rules;
 use super::cut::{Chunk, Record};
+use super::digest;
 
 /// So many rows' flaws are told.
 const EXPLAINED: u64 = 10;
@@ -39,6 +40,7 @@ pub struct Sifted {
     pub body: Bytes,
     /// See [`super::check::Checked::digest`].
     pub digest: Digest,
+    pub unfit: Vec<usize>,
     pub bad_rows: BadRows,
 }
 
@@ -49,21 +51,21 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
     }
     let (header, records) = chunk.records()?;
     let (mut good, mut rows, mut untried) = (header.clone(), Vec::new(), vec![&records[..]]);
-    let mut fitting = digest::Context::new(&SHA256);
-    fitting.update(&header);
+    let (mut fitting, mut unfit) = (header.clone(), Vec::new());
     while let Some(some) = untried.pop() {
         let parts = [&header[..]].into_iter().chain(some.iter().map(|record| &record.bytes[..]));
         let body = Bytes::from(parts.collect::<Vec<_>>().concat());
         match (body::decode(chunk.format, &body, &rules.schema).map(|rows| rules.first_closed(&rows)), some) {
             (Ok(None), _) => {
-                fitting.update(&body[header.len()..]);
+                fitting.extend_from_slice(&body[header.len()..]);
                 good.extend_from_slice(&body[header.len()..]);
             }
             (Ok(Some((_, flaw))), [Record { line, bytes }]) => {
-                fitting.update(bytes);
+                fitting.extend_from_slice(bytes);
                 rows.push((bytes.clone(), format!("{}, line {line}, {flaw}", chunk.file)));
             }
             (Err(BodyError::Value { column, flaw, .. }), [Record { line, bytes }]) => {
+                unfit.push(*line);
                 rows.push((bytes.clone(), format!("{}, line {line}, column {column}: {flaw}", chunk.file)));
             }
             (Err(error), [] | [_]) => return Err(error).context(chunk.start()),
@@ -76,7 +78,12 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
     if let Some((last, _)) = rows.last_mut().filter(|(last, _)| !last.ends_with(b"\n")) {
         last.push(b'\n');
     }
-    Ok(Sifted { body: good.into(), digest: fitting.finish(), bad_rows: BadRows { header, rows } })
+    Ok(Sifted {
+        body: good.into(),
+        digest: digest::of_text(&fitting),
+        unfit,
+        bad_rows: BadRows { header, rows },
+    })
 }
 
 /// The header is a stream's schema, and each bad row is a batch.
@@ -92,8 +99,8 @@ fn sift_arrow(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
         let place = Place::Row(chunk.skipped + row + 1);
         rows.push((std::mem::take(bad.get_mut()), format!("{}, {place}, {flaw}", chunk.file)));
     }
-    let (body, digest) = (good.into_inner()?.into(), digest::digest(&SHA256, &chunk.body));
-    Ok(Sifted { body, digest, bad_rows: BadRows { header, rows } })
+    let (body, digest) = (good.into_inner()?.into(), digest::of_chunk(chunk)?);
+    Ok(Sifted { body, digest, unfit: Vec::new(), bad_rows: BadRows { header, rows } })
 }
 
 /// A file for each header, since a second header in one would be loaded as a row.

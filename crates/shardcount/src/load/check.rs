@@ -9,10 +9,11 @@ use arrow::datatypes::{Field, Schema, SchemaRef, TimestampMicrosecondType};
 use client::{ClosedTimes, TableColumn};
 use front::body::{self, BodyError, Place};
 use layout::Type;
-use ring::digest::{Digest, SHA256, digest};
+use ring::digest::Digest;
 
 use super::bad_rows::{BadRows, Sifted, sift};
 use super::cut::Chunk;
+use super::digest;
 
 /// A chunk whose rows all fit the table.
 pub struct Checked {
@@ -20,6 +21,8 @@ pub struct Checked {
     pub rows: u64,
     /// Of the rows that fit the columns. Closed times can change before a load is resumed, so they have no part in it.
     pub digest: Digest,
+    /// The lines on which the rows begin that do not fit the columns.
+    pub unfit: Vec<usize>,
     pub bad_rows: Option<BadRows>,
     /// The place and flaw of the first row that has a closed time and is not set aside. It ends a load, but for one
     /// that had sent the chunk before it was resumed.
@@ -71,8 +74,8 @@ pub fn check(chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result<Che
                 }
                 Some(_) => sift(&chunk, rules)?.bad_rows.first_flaw(),
             };
-            let (rows, digest) = (rows.num_rows() as u64, digest(&SHA256, &chunk.body));
-            Ok(Checked { chunk, rows, digest, bad_rows: None, closed_row })
+            let (rows, digest) = (rows.num_rows() as u64, digest::of_chunk(&chunk)?);
+            Ok(Checked { chunk, rows, digest, unfit: Vec::new(), bad_rows: None, closed_row })
         }
         // A bad header is not a bad row.
         Err(BodyError::Value { place: Place::Line(line), .. }) if set_aside && line > chunk.header_lines => {
@@ -97,6 +100,6 @@ pub fn check(chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result<Che
 }
 
 fn without_bad_rows(chunk: Chunk, rules: &Rules) -> anyhow::Result<Checked> {
-    let Sifted { body, digest, bad_rows } = sift(&chunk, rules)?;
-    Ok(Checked { digest, bad_rows: Some(bad_rows), ..check(Chunk { body, ..chunk }, rules, false)? })
+    let Sifted { body, digest, unfit, bad_rows } = sift(&chunk, rules)?;
+    Ok(Checked { digest, unfit, bad_rows: Some(bad_rows), ..check(Chunk { body, ..chunk }, rules, false)? })
 }

@@ -8,12 +8,14 @@ use client::ClosedTimes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream, Peekable};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use ring::digest::Digest;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 use super::bad_rows::BadRowsFiles;
 use super::check::{Checked, Rules, check};
 use super::cut::{self, Chunk, Format};
+use super::digest;
 use crate::shell::render::printable;
 
 /// Checking a chunk takes less time than storing it, so a few threads keep all appends busy.
@@ -29,6 +31,8 @@ pub struct Unchecked {
 
 pub struct Chunks {
     checked: BoxStream<'static, anyhow::Result<Ahead>>,
+    /// Of a chunk that has been split. It comes next.
+    rest: Option<Chunk>,
     /// As they were when the load began.
     rules: Rules,
     pub bad_rows: Option<BadRowsFiles>,
@@ -37,6 +41,16 @@ pub struct Chunks {
 
 /// A chunk as it was cut, and what the first rules made of it.
 pub struct Ahead(Chunk, Checked);
+
+impl Ahead {
+    pub fn digest(&self) -> Digest {
+        self.1.digest
+    }
+
+    pub fn digests_after_each_row(&self) -> anyhow::Result<Vec<Digest>> {
+        digest::after_each_row(&self.0, &self.1.unfit)
+    }
+}
 
 impl Unchecked {
     pub fn read(files: Vec<(PathBuf, Format)>, batch_rows: usize) -> anyhow::Result<Self> {
@@ -78,13 +92,28 @@ impl Unchecked {
             async { checking.await? }
         });
         let checked = checks.buffered(CHECKED_AHEAD).filter_map(async |checked| checked.transpose());
-        Chunks { checked: checked.boxed(), rules: first_rules, bad_rows, bar: self.bar }
+        Chunks { checked: checked.boxed(), rest: None, rules: first_rules, bad_rows, bar: self.bar }
     }
 }
 
 impl Chunks {
     pub async fn next(&mut self) -> anyhow::Result<Option<Ahead>> {
-        self.checked.next().await.transpose()
+        match self.rest.take() {
+            Some(rest) => self.check(rest).await.map(Some),
+            None => self.checked.next().await.transpose(),
+        }
+    }
+
+    /// Keeps only the first so many rows in the latest chunk. The others become the next.
+    pub async fn split(&mut self, Ahead(chunk, _): Ahead, rows: usize) -> anyhow::Result<Ahead> {
+        let first;
+        (first, self.rest) = chunk.split(rows)?;
+        self.check(first).await
+    }
+
+    async fn check(&mut self, chunk: Chunk) -> anyhow::Result<Ahead> {
+        let (rules, set_aside) = (self.rules.clone(), self.bad_rows.is_some());
+        spawn_blocking(move || Ok(Ahead(chunk.clone(), check(chunk, &rules, set_aside)?))).await?
     }
 
     /// Checks a chunk again if the table's closed times are no longer the first, and sets its bad rows aside.

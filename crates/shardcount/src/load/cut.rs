@@ -10,6 +10,7 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::kernels::length::length;
 use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Int64Type, Schema};
+use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use arrow::record_batch::{RecordBatch, RecordBatchOptions, RecordBatchReader};
 use bytes::Bytes;
@@ -101,6 +102,40 @@ impl Chunk {
             line += lines;
         }
         Ok((header, records))
+    }
+
+    /// Its first so many rows, and the others if it has any.
+    pub fn split(self, rows: usize) -> Result<(Chunk, Option<Chunk>)> {
+        let (first, rest, skipped) = if self.format == body::Format::Arrow {
+            let reader = StreamReader::try_new(&self.body[..], None)?;
+            let start = || StreamWriter::try_new(Vec::new(), &reader.schema());
+            let (mut first, mut rest, mut seen) = (start()?, start()?, 0);
+            for batch in reader {
+                let batch = batch?;
+                let (all, at) = (batch.num_rows(), rows.saturating_sub(seen).min(batch.num_rows()));
+                for (writer, from, to) in [(&mut first, 0, at), (&mut rest, at, all)] {
+                    if from < to {
+                        writer.write(&batch.slice(from, to - from))?;
+                    }
+                }
+                seen += all;
+            }
+            if seen <= rows {
+                return Ok((self, None));
+            }
+            (first.into_inner()?, rest.into_inner()?, self.skipped + rows)
+        } else {
+            let (header, records) = self.records()?;
+            let Some(next) = records.get(rows) else { return Ok((self, None)) };
+            let at = header.len() + records[..rows].iter().map(|record| record.bytes.len()).sum::<usize>();
+            (
+                self.body[..at].to_vec(),
+                [&header, &self.body[at..]].concat(),
+                next.line - self.header_lines - 1,
+            )
+        };
+        let rest = Chunk { body: rest.into(), skipped, ..self.clone() };
+        Ok((Chunk { body: first.into(), ..self }, Some(rest)))
     }
 
     /// Explains a complaint about the whole of it.

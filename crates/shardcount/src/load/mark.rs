@@ -10,10 +10,10 @@ use ring::digest::{Digest, SHA256, digest};
 
 use super::send::Target;
 
-/// The rest of a sequence counts chunks. A change goes unnoticed once in 2^40.
+/// The rest of a sequence counts chunks. A change goes unnoticed once in 2^40, times the rows of the last chunk.
 const DIGEST_BITS: u32 = 40;
 
-/// A number of chunks, above a digest of all their bytes. So each mark is greater than the last, and none is 0.
+/// A number of chunks, above a digest of all their rows. So each mark is greater than the last, and none is 0.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Mark(u64);
 
@@ -37,28 +37,69 @@ impl Mark {
     }
 
     pub async fn save(self, client: &Client, table: &Target, load: &str) -> Result<(), Failure> {
-        let (producer, body) = (&format!("load-{load}-mark"), Default::default());
-        let batch = Batch {
-            table: &table.name,
-            table_id: None,
-            recovered_at: Some(table.recovered_at),
-            content_type: "application/x-ndjson",
-            body,
-            producer,
-            sequence: self.0,
-        };
-        client.anywhere().append(batch).await.0.map(drop)
+        save(client, table, &format!("load-{load}-mark"), self.0).await
     }
 
-    /// The refusal of a sequence that is lower than any mark names the latest.
     pub async fn fetch(client: &Client, table: &Target, load: &str) -> anyhow::Result<Mark> {
-        let latest = match Mark(0).save(client, table, load).await {
-            Ok(()) => None,
-            Err(Failure::Refused { latest: Some(latest), .. }) => Some(Mark(latest)),
-            Err(failure) => return Err(failure.into()),
-        };
-        latest.with_context(|| {
+        fetch(client, table, &format!("load-{load}-mark")).await?.map(Mark).with_context(|| {
             format!("{} knows of no load {load}; check the name, the table and the cluster", table.name)
         })
+    }
+}
+
+/// Where a file ended before it grew: that chunk has only so many rows. Each is kept by a producer of its own, which is
+/// saved once the mark covers the chunk, and before it covers the next.
+#[derive(Clone, Copy)]
+pub struct FormerEnd {
+    pub chunk: u64,
+    /// At least one.
+    pub rows: u32,
+}
+
+impl FormerEnd {
+    /// `place` is the number of those before it.
+    pub async fn save(
+        self,
+        client: &Client,
+        table: &Target,
+        load: &str,
+        place: usize,
+    ) -> Result<(), Failure> {
+        save(client, table, &format!("load-{load}-end-{place}"), self.chunk << 32 | u64::from(self.rows))
+            .await
+    }
+
+    pub async fn fetch_all(client: &Client, table: &Target, load: &str) -> Result<Vec<FormerEnd>, Failure> {
+        let mut ends = Vec::new();
+        loop {
+            match fetch(client, table, &format!("load-{load}-end-{}", ends.len())).await {
+                Ok(Some(end)) => ends.push(FormerEnd { chunk: end >> 32, rows: end as u32 }),
+                // Only a new producer finds no room.
+                Err(failure) if failure.code() != Some("too_many_producers") => return Err(failure),
+                _ => return Ok(ends),
+            }
+        }
+    }
+}
+
+async fn save(client: &Client, table: &Target, producer: &str, sequence: u64) -> Result<(), Failure> {
+    let batch = Batch {
+        table: &table.name,
+        table_id: None,
+        recovered_at: Some(table.recovered_at),
+        content_type: "application/x-ndjson",
+        body: Default::default(),
+        producer,
+        sequence,
+    };
+    client.anywhere().append(batch).await.0.map(drop)
+}
+
+/// The refusal of a sequence that is lower than any that is saved names the latest.
+async fn fetch(client: &Client, table: &Target, producer: &str) -> Result<Option<u64>, Failure> {
+    match save(client, table, producer, 0).await {
+        Ok(()) => Ok(None),
+        Err(Failure::Refused { latest: Some(latest), .. }) => Ok(Some(latest)),
+        Err(failure) => Err(failure),
     }
 }

@@ -9,6 +9,7 @@ mod bad_rows;
 mod check;
 mod chunks;
 mod cut;
+mod digest;
 mod infer;
 mod mark;
 mod send;

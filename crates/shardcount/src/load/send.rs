@@ -3,9 +3,12 @@
 //! Two rules make it safe to resume, however the load stopped:
 //!
 //! 1. A chunk is sent only once the saved [`Mark`] covers it. So what lies beyond the mark is not stored, and may be
-//!    edited. What it covers must be the same bytes again, and nothing is sent until that is known.
+//!    edited. What it covers must be the same rows again, and nothing is sent until that is known.
 //! 2. A chunk is marked only once the chunk [`PRODUCERS`] before it is acknowledged. So only the last so many may be
 //!    missing. They are sent again under their first producers and sequences, which stores each once.
+//!
+//! If a file has grown, the last chunk under the mark may be cut longer now. It is split where the mark says that it ended,
+//! and that place is saved for later resumptions, as a [`FormerEnd`].
 //!
 //! Its appends name their table's id, so no copy of one can reach a later table of that name. A load also looks, as it goes
 //! and at its end, whether its table is still there.
@@ -25,9 +28,9 @@ use client::{Ack, Batch, Client, ClosedTimes, Failure};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::check::{Checked, Rules, check};
-use super::chunks::Chunks;
+use super::chunks::{Ahead, Chunks};
 use super::cut::Chunk;
-use super::mark::Mark;
+use super::mark::{FormerEnd, Mark};
 use crate::shell::render::printable;
 
 /// Appends in flight. Which producer sends which chunk depends on it, so it is not a setting.
@@ -94,9 +97,17 @@ impl Sender {
             saved.chunks()
         );
         let closed_times = self.table.closed_times(&self.client).await?;
-        let (mut sender, mut unsure) = (self, Vec::new());
+        let ends = FormerEnd::fetch_all(&self.client, &self.table, name).await?;
+        let (mut sender, mut unsure, mut new_end) = (self, Vec::new(), None);
         for number in 0..saved.chunks() {
-            let Some(ahead) = chunks.next().await.context(refusal.clone())? else { break };
+            let Some(mut ahead) = chunks.next().await.context(refusal.clone())? else { break };
+            let known_end = ends.iter().copied().find(|end| end.chunk == number);
+            if known_end.is_none() && number + 1 == saved.chunks() {
+                new_end = sender.former_end(&ahead, saved)?;
+            }
+            if let Some(end) = known_end.or(new_end) {
+                ahead = chunks.split(ahead, end.rows as usize).await?;
+            }
             let checked = chunks.settle(ahead, closed_times.clone()).await?;
             sender.mark = sender.mark.after(checked.digest)?;
             if number + PRODUCERS < saved.chunks() {
@@ -106,9 +117,22 @@ impl Sender {
             }
         }
         ensure!(sender.mark == saved, refusal);
+        if let Some(end) = new_end {
+            end.save(&sender.client, &sender.table, &sender.name, ends.len()).await?;
+        }
         chunks.bad_rows.iter_mut().try_for_each(|file| file.replace_earlier())?;
         unsure.into_iter().for_each(|(number, checked)| sender.send(number, checked));
         Ok(sender)
+    }
+
+    /// Where the next chunk must end to give the `saved` mark, if that is before its last row.
+    fn former_end(&self, next: &Ahead, saved: Mark) -> anyhow::Result<Option<FormerEnd>> {
+        let is_saved = |digest| self.mark.after(digest).is_ok_and(|mark| mark == saved);
+        if is_saved(next.digest()) {
+            return Ok(None);
+        }
+        let found = (1..).zip(next.digests_after_each_row()?).find(|&(_, digest)| is_saved(digest));
+        Ok(found.map(|(rows, _)| FormerEnd { chunk: self.mark.chunks(), rows }))
     }
 
     pub fn new(client: Client, table: Target, name: String) -> Sender {

@@ -161,7 +161,7 @@ impl<'a> Nemesis<'a> {
             let lost = self.losses.borrow().clone();
             if let Some(status) = self.world.status(self.world.any_peer()).await {
                 self.note_voters(&status);
-                if status.stripes.degraded == 0 && status.catalog.robust {
+                if status.stripes.degraded == 0 && status.catalog.complete {
                     let mut losses = self.losses.borrow_mut();
                     let repaired = losses.extract_if(.., |peer, loss| {
                         lost.get(peer) == Some(loss) && !self.rotten.borrow().contains(peer)

@@ -87,6 +87,36 @@ fn no_policy_can_seat_a_drained_peer() {
 }
 
 #[test]
+fn a_drain_ends_only_while_the_cell_has_14_others_and_then_for_good() {
+    let (mut script, peer) = (admitted_by_hand(), PeerId(20));
+    let set_up = |script: &mut Script, up| {
+        for peer in (13..30).map(PeerId).filter(|&it| it != peer) {
+            script.run(Command::SetUp { peer, up });
+        }
+    };
+    let seat = |script: &mut Script| form(script, with(run_of(0), 13, 20), Purpose::Home);
+    let refused = Outcome::Refused;
+    assert_eq!(script.run(Command::EndDrain { peer }), refused(Refusal::Outdated));
+    script.run(Command::SetDraining { peer, draining: true });
+    set_up(&mut script, false);
+    assert_eq!(script.run(Command::EndDrain { peer }), refused(Refusal::TooFewPeers));
+    assert_eq!(script.run(Command::Remove { peer }), refused(Refusal::TooFewPeers));
+
+    set_up(&mut script, true);
+    assert_eq!(script.run(Command::EndDrain { peer }), Outcome::Done);
+    set_up(&mut script, false);
+    script.run(Command::SetDraining { peer, draining: true });
+    assert_eq!(seat(&mut script), refused(Refusal::Outdated));
+    assert_eq!(script.run(Command::EndDrain { peer }), Outcome::Done);
+
+    script.run(Command::SetDraining { peer, draining: false });
+    script.run(Command::SetDraining { peer, draining: true });
+    assert!(matches!(seat(&mut script), Outcome::Group(_)));
+    set_up(&mut script, true);
+    assert_eq!(script.run(Command::EndDrain { peer }), refused(Refusal::StillMember));
+}
+
+#[test]
 fn no_policy_can_seat_a_peer_twice_or_give_it_a_second_slot() {
     let mut script = admitted_by_hand();
     let refused = Outcome::Refused(Refusal::UnsafeMembers);
