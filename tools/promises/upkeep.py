@@ -1,10 +1,7 @@
 """Scenarios of an operator's work among faults, of frayed networks, and of answers that must never change."""
 import itertools
-import json
-import re
 import shutil
 import statistics
-import subprocess
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -14,13 +11,14 @@ import judge
 import tables
 from audit.cluster import poll
 from audit.history import field, outcome, snapshot
-from latecomers import describe, sql
+from latecomers import sql
 from nemesis import both_ways
-from peers import address
-from scenarios import DAY, UNREPEATED, lose_catalogs, scenario, strand
+from peers import address, number
+from scenarios import DAY, UNREPEATED, groups, lose_catalogs, scenario, strand
 from workload import PATIENCE
 
 AGGREGATES, JOINS, ABANDONED, ROOM = "13 exact aggregates", "41 joins", "46 abandoned rollups", "39 room is freed"
+SCRUB, RESTART = "28 the scrub", "29 a short restart"
 
 
 def is_drained(seats):
@@ -198,7 +196,7 @@ def load_across_recover(n):
     n.rest(1, 2)
     lose_catalogs(n, behind, rolled_back=True)
     n.run.require(judge.LOAD, "the load to end", lambda: load.process.poll() is not None, 3 * PATIENCE)
-    n.log("note", status=load.process.returncode, said=(n.cluster.home / "load.log").read_text()[-300:])
+    n.log("note", status=load.process.returncode)
     load.finish()
 
 
@@ -215,8 +213,8 @@ def same_answers(n):
     columns, sequences = ["ts", "k", "g", "v", "one"], itertools.count(1)
     for start in range(0, len(rows), 900):
         at = snapshot(n.settle(f"/v1/tables/ties/rows?producer=p&sequence={next(sequences)}", tables.csv(columns, rows[start:start + 900])))
-    keys, groups, values = ([row[column] for row in rows] for column in (1, 2, 3))
-    counts, by_group = Counter(keys), Counter(groups)
+    keys, kinds, values = ([row[column] for row in rows] for column in (1, 2, 3))
+    counts, by_group = Counter(keys), Counter(kinds)
 
     def ask(text, **more):
         return n.settle("/v1/sql", {"sql": text, "snapshot": at, **more})["body"]
@@ -227,11 +225,11 @@ def same_answers(n):
     truths = {
         (AGGREGATES, "SELECT mode(k), median(v), stddev_pop(v), corr(v, k), arg_max(k, v), bit_or(v), count(DISTINCT (k, g)) FROM ties"): [[
             min(counts, key=lambda key: (-counts[key], key)), float(statistics.median(values)), statistics.pstdev(values),
-            statistics.correlation(values, keys), max(zip(values, keys))[1], 1023, len(set(zip(keys, groups)))]],
+            statistics.correlation(values, keys), max(zip(values, keys))[1], 1023, len(set(zip(keys, kinds)))]],
         (JOINS, "SELECT sites.g, count(v) FROM sites LEFT JOIN ties ON sites.g = ties.g GROUP BY 1 ORDER BY 1"): [[g, by_group[g]] for g, _ in sites],
         (JOINS, "SELECT count(*), count(site), count(v) FROM ties FULL JOIN sites ON sites.g = ties.g"):
-            [[len(rows) + 20, sum(g >= 20 for g in groups) + 20, len(rows)]],
-        (JOINS, "SELECT count(*) FROM ties WHERE NOT EXISTS (SELECT 1 FROM sites WHERE sites.g = ties.g)"): [[sum(g < 20 for g in groups)]],
+            [[len(rows) + 20, sum(g >= 20 for g in kinds) + 20, len(rows)]],
+        (JOINS, "SELECT count(*) FROM ties WHERE NOT EXISTS (SELECT 1 FROM sites WHERE sites.g = ties.g)"): [[sum(g < 20 for g in kinds)]],
     }
     top, page = "SELECT approx_top_k(k, 10) FROM ties", "SELECT k, count(*) FROM ties GROUP BY k ORDER BY 2 DESC LIMIT 240 OFFSET {}"
     first = {text: ask(text).get("rows") for text in (
@@ -240,10 +238,9 @@ def same_answers(n):
         "SELECT g, approx_count_distinct(k), approx_quantile(v, 0.9) FROM ties GROUP BY g", "SELECT * FROM sites LIMIT 7",
         "SELECT table_name, column_name FROM information_schema.columns WHERE table_schema = 'public'")}
     n.expect(judge.UNTESTED, "questions that were refused", [text for text, answer in first.items() if not answer], [])
-    n.log("note", top=first[top])
     changes = ["CREATE ROLLUP IF NOT EXISTS ties_k AS SELECT date_trunc('hour', ts), k, sum(v) FROM ties GROUP BY 1, 2",
                "CREATE ROLLUP IF NOT EXISTS ties_g AS SELECT date_trunc('hour', ts), g, approx_top_k(k, 10), approx_top_k(k, 3, v), "
-               "approx_count_distinct(k), approx_quantile(v, 0.9) FROM ties GROUP BY 1, 2",
+               "approx_quantile(v, 0.9) FROM ties GROUP BY 1, 2",
                "ALTER TABLE ties ADD COLUMN IF NOT EXISTS later INT", "ALTER TABLE sites ADD COLUMN IF NOT EXISTS later INT",
                "CREATE OR REPLACE VIEW busy AS SELECT k, count(v) + 1 AS c FROM ties GROUP BY k", "DROP VIEW IF EXISTS busy"]
     for fault, change in zip(n.rounds(n.kill, n.pause, n.wipe, n.cut_somehow, at_least=6), itertools.cycle(changes)):
@@ -278,7 +275,7 @@ def freed_room(n):
         for table in ("expiring", "doomed"):
             sql(n, f"CREATE TABLE IF NOT EXISTS {table} (ts TIMESTAMP, n BIGINT, noise VARCHAR)")
             for sequence in range(1, 11):
-                rows = [[tables.stamp(time.time() - 10 * DAY), number, n.rng.randbytes(2000).hex()] for number in range(500)]
+                rows = [[tables.stamp(time.time() - 10 * DAY), count, n.rng.randbytes(2000).hex()] for count in range(500)]
                 n.settle(f"/v1/tables/{table}/rows?producer=p&sequence={sequence}", tables.csv(["ts", "n", "noise"], rows))
         sql(n, "CREATE ROLLUP IF NOT EXISTS failing AS SELECT date_trunc('hour', ts), sum(100 / n) FROM doomed GROUP BY 1")
         n.status(lambda status: "failing" in str(status["rollups"]["abandoned"]), ABANDONED, "the rollup to be listed")
@@ -293,3 +290,85 @@ def freed_room(n):
             n.run.require(ROOM, "every peer to free the room", lambda: largest() - before < taken / 4, 3 * PATIENCE)
         finally:
             n.log("note", before=before, taken=taken, now=largest())
+
+
+@scenario(40, "--grace-seconds", 3600)
+def removed_arbiters(n):
+    """Half of the peers are removed at once, each switched off as soon as that is granted. A blackout then takes four more."""
+    def remove(peer):
+        n.order(f"/v1/peers/{peer}/drain", judge.DRAIN, peer=staying[0])
+        n.order(f"/v1/peers/{peer}/remove", judge.DRAIN, peer=staying[1], seconds=180)
+        n.log("removed", peer=peer)
+        n.run.gone |= {peer}
+        n.cluster.kill([peer])
+
+    n.rest(4, 6)
+    members = {peer for group in groups(n, tables.TOTALS, rollups=False) for peer in group}
+    leaving = sorted(n.everyone(), key=lambda peer: (peer in members, n.rng.random()))[:20]
+    staying = n.everyone(leaving)
+    with ThreadPoolExecutor(20) as pool:
+        list(pool.map(remove, leaving))
+    n.must_serve()
+    n.await_repair()
+    n.kill(n.everyone())
+    n.mend(n.rng.sample(n.everyone(), 16))
+    n.read_everything()
+    n.append()
+
+
+def machine_of(peer):
+    return number(peer) if number(peer) < 14 else 14 + number(peer) % 4
+
+
+def mix_machines(cluster):
+    for peer in cluster.peers:
+        cluster.configure(peer, peer=cluster.settings(peer) | {"domain": f"machine{machine_of(peer)}"})
+
+
+@scenario(30, "--grace-seconds", 3600, prepare=mix_machines)
+def large_machines(n):
+    """Fourteen machines run one peer each, and four run four. The large ones are lost, at once and then in a blackout."""
+    large = [peer for peer in n.everyone() if machine_of(peer) >= 14]
+    for blackout in (False, True):
+        n.rest(6, 8)
+        n.await_repair()
+        n.kill(n.everyone() if blackout else [])
+        n.wipe(large)
+        n.mend(n.everyone(large))
+        n.read_everything()
+        n.must_serve()
+        n.mend(repaired=True)
+
+
+def stored_files(n, peer):
+    return {file: (file.stat().st_ino, file.stat().st_size) for file in n.cluster.files(peer) if "catalog" not in file.parts}
+
+
+@scenario(20, "--grace-seconds", 3600, "--scrub-seconds", 10, without=("remake", "retention", "rollup"))
+def unread_rot(n):
+    """Nothing is asked. Short restarts must copy nothing. Bits flip on four peers, and after two periods of the scrub four others are lost."""
+    n.rest(14, 16)
+    with n.run.quiet():
+        n.status(lambda status: not status["stripes"]["unsealed"] and not status["rollups"]["pending"], judge.UNTESTED, "all to be sealed")
+        n.rest(8, 9)
+        members = n.rng.sample(groups(n, tables.TOTALS, rollups=False)[0], 12)
+        before = {peer: stored_files(n, peer) for peer in n.everyone()}
+        n.kill(members[8:])
+        n.rest(3, 8)
+        n.mend(repaired=True)
+        copied = [str(file) for peer in n.everyone() for file, it in stored_files(n, peer).items() if it[1] > 200 and before[peer].get(file) != it]
+        n.expect(RESTART, "files that short restarts made or changed", copied[:5], [])
+        n.impair("rot", members[:4])
+        for file, (_, size) in (it for peer in members[:4] for it in stored_files(n, peer).items()):
+            if size > 200:
+                with open(file, "r+b") as handle:
+                    handle.seek(at := n.rng.randrange(size))
+                    byte, = handle.read(1)
+                    handle.seek(at)
+                    handle.write(bytes([byte ^ 1 << n.rng.randrange(8)]))
+        n.rest(20, 21)
+        n.mend(repaired=True)
+        n.wipe(members[4:8])
+        n.run.require(SCRUB, "every column to be readable", lambda: n.client.answers(tables.EVERY_COLUMN, "logs", timeout=20, route="rebuilt"))
+        n.read_everything()
+        n.mend(repaired=True)
