@@ -24,8 +24,11 @@ All of these runs were on one machine of 32 cores, which was busy with other wor
 | 7b7752d | 2202 | the eight that were then made stricter, or added | 7 of 8 | 8,826 | 5,517 | 91 |
 | 639cd5d | 3101 | all, with the audit | 72 of 76 | 72,545 | 43,894 and the audit's | 813 |
 | ca938a9 | 3201 | all, with the audit | 75 of 76 | 80,053 | 49,045 | 942 |
+| 09696f3 | 4101 | all, with the audit, before any scenario was added | 73 of 76 | 73,769 | 43,305 | 802 |
+| 09696f3 | 4102 | 19 new scenarios, aimed at bugs 230 to 322 | 15 of 19 | 24,313 | 11,771 | 187 |
+| 09696f3 | 4103 | seven of those that had passed | 7 of 7 | 11,656 | 6,657 | 73 |
 
-Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only on f3b1eb3, in the five scenarios for bug 22, but see bug 202 below.
+Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only on f3b1eb3, in the five scenarios for bug 22, and on 09696f3, in three for late requests. But see bug 202 below.
 Four answers up to seed 1113, five on 2101, 27 on 2111 seven on 2201, 36 on 3101 and 46 on 3201 could not be judged, since too many appends were in doubt.
 
 ## What broke on f3b1eb3
@@ -75,6 +78,27 @@ Each was run once, by one who had not written the code, at a load average of 100
 Testers with their own checkers and aimed faults found far more than the check did: bugs 240 to 322, of which it reaches none. They also read every change to an existing test.
 Three had been weakened, and were put right: the stopped clocks needed nine voters too, the kernels' seeds had come to give other cuts, and bug 243's test had come to wait for the death.
 The last changes for bugs 205, 262, 265, 269, 285 and 312 came after ca938a9.
+
+## On 09696f3
+
+Run by one who had not written the code, at a load average of 95 to 420. On 4101 no answer was wrong and no row lost, and 11 answers could not be judged. None of its failures was run again.
+
+- **`stolen-peer`, 4101:** what is left of bug 53.
+- **`listener-and-load`, 4101.** The resumed load did not end within 180 s, while other appends took 0.4 s. It commits a mark before each append, one at a time, and had stored 637 of 1,000, each row once.
+  Resumed on the same disks without the workload, it ended in 7 s with the right rows.
+- **`long-queries`, 4101.** Repair after four emptied disks took over 90 s, beside the long query. It never stalled: the degraded stripes fell steadily from 260 to 76.
+
+The new scenarios broke these promises, on 4102:
+
+- **`late-near-misses`: 1 and 19, which is new.** A `DROP TABLE` with a ticket that was given up still ran after a later `DROP ROLLUP`, `DROP VIEW` or `ADD COLUMN IF NOT EXISTS` of its table, and took a row that was acknowledged since.
+  A late `CREATE OR REPLACE VIEW` brought back a view that `CASCADE` had dropped. Both happen on the way and at a paused peer.
+- **`late-orders`: 5, which is new.** A `forget-producers` whose head was read before a pause, and whose body ended after it, was taken for a new order, so a retry was stored twice. A revocation likewise took the next token of its name.
+- **`late-and-unmarked`: 1 and 19.** What is left of bugs 265 and 285: requests without `table_id` or a ticket that are held up on their way, and a `CREATE` or a column without a ticket at a paused peer.
+- **`drain-after-a-death`: 23.** What is left of bug 243.
+
+Three had slips at first, were mended, and ran again on the same seed; the table has their second runs. `late-near-misses` and `late-and-unmarked` paused three of only 16 peers and then waited for an append.
+`same-answers` declared a rollup with `approx_count_distinct`, which none may have. The new scenarios that passed were not run on an older binary, so they have not been seen to fail.
+None aims at bugs 231, 240, 246, 260 to 264, 266 to 269, 272, 286, 287, 296, 305, 310, 311, 321 or 322, or at what is left of 242 and 244.
 
 ## The other failures
 
@@ -161,4 +185,4 @@ Three more tamperings in the self-test hold the judge to just that much.
 
 ## Not checked
 
-[The check's README](../tools/promises/README.md#beyond-the-frozen-list) says what is checked only in part, and why. Of the bugs that are still open, scenarios aim only at 22, 53 and 203.
+[The check's README](../tools/promises/README.md#beyond-the-frozen-list) says what is checked only in part, and why. Of the bugs that are still open, scenarios aim only at 53, 243, 265 and 285.
