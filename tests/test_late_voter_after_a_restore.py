@@ -1,11 +1,13 @@
 """A cluster is put back to cold copies and works on. A voter that was not put back takes nothing from it when it returns."""
 import os
 import shutil
+import time
 from pathlib import Path
 
 import pytest
 
 from cluster import eventually
+from known_issues import open_bug
 
 LATE, EVERYONE = 5, range(15)
 RESTORED = [peer for peer in EVERYONE if peer != LATE]
@@ -49,4 +51,33 @@ def test_a_voter_from_before_a_restore_takes_back_no_later_append(start_cluster,
         cluster.kill(*RESTORED)
     cluster.restart(*(EVERYONE if blackout else [LATE]))
     assert counts(LATE) == counts(0) == [[[10]], [[30]]]
-    assert cluster.status(peer=LATE)["catalog"]["lost_snapshot"]
+    eventually(lambda: cluster.status(peer=0)["catalog"]["lost_snapshot"], "the alarm")
+
+
+@open_bug(334, every_time=False)
+def test_a_peer_that_knew_later_voters_does_not_stop_the_cluster(start_cluster, tmp_path):
+    cluster = start_cluster(peers=16, flags=["--grace-seconds", 900])
+    directory = lambda peer: Path(cluster.peers[peer]["dir"])
+    cluster.ask("CREATE TABLE t (k VARCHAR, g BIGINT, v BIGINT)")
+    cluster.kill(*range(16))
+    for peer in range(16):
+        shutil.copytree(directory(peer), tmp_path / str(peer))
+    cluster.restart(*range(16))
+    for _ in range(300):
+        cluster.deliver("t", ROWS)
+    voter = cluster.status()["catalog"]["voters"][3]
+    cluster.command("drain", voter)
+    cluster.command("drain", "--cancel", voter)
+    late, = cluster.most_dispensable(1)
+
+    cluster.kill(*range(16))
+    restored = [peer for peer in range(16) if peer != late]
+    for peer in restored:
+        shutil.rmtree(directory(peer))
+        shutil.copytree(tmp_path / str(peer), directory(peer))
+    cluster.restart(*restored)
+    cluster.deliver("t", ROWS)
+    cluster.restart(late, wait=False)
+    for _ in range(20):
+        time.sleep(0.5)
+        assert cluster.ask("SELECT count(*) FROM t", peer=restored[0], timeout_ms=5000)["rows"] == [[10]]

@@ -130,9 +130,9 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [231](231-load-races-a-longer-retention.md) | A load failed with later rows stored, if a retention was lengthened under it | Fixed |
 | [240](240-a-second-founding.md) | Seeds that all came back with empty disks founded a second cluster | Fixed |
 | [241](241-stale-seeds-hide-moved-peers.md) | After peers had moved, a blackout left the cluster down | Fixed |
-| [244](244-directory-changed-under-a-voter.md) | A voter whose directory was emptied or put back while it ran acknowledged into a deleted file | Fixed |
 | [242](242-arbiters-on-large-machines.md) | Losing four large machines stopped the cluster for good | Fixed |
 | [243](243-drains-below-14.md) | Drains left a cell with under 14 peers for appends | Fixed |
+| [244](244-directory-changed-under-a-voter.md) | A voter whose directory was emptied or put back while it ran acknowledged into a deleted file | Fixed |
 | [245](245-recover-run-again.md) | A `recover` that was run again could restart from an ancient log | Fixed |
 | [246](246-replacement-in-another-cell.md) | A dead peer's replacement joined another cell | Fixed |
 | [247](247-removed-arbiters.md) | `remove` was granted while the peer was still an arbiter | Fixed |
@@ -167,3 +167,5 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [330](330-late-drop-after-a-removal.md) | A drop that was given up goes through after a later change of its table | Fixed |
 | [331](331-order-ends-after-a-pause.md) | An order whose body ends after a pause counts as a new one | Fixed |
 | [332](332-arrived-fragments-unused.md) | Repair does not use the fragments that have arrived in a move | Fixed |
+| [333](333-late-voter-after-a-restore.md) | One voter from before a restore overthrows the restored catalog | Fixed |
+| [334](334-later-voters-after-a-restore.md) | A peer that knew later voters stops a restored cluster | **Open** |

@@ -17,6 +17,7 @@ use openraft::raft::AppendEntriesRequest;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use super::rejoin::Barrier;
 use super::{LogId, Types, Voter};
 use crate::node::{Backoff, Node};
 
@@ -100,8 +101,15 @@ impl Node {
         join_all(self.known_roster().await.voters.iter().map(ask)).await.into_iter().flatten().flatten().max()
     }
 
-    pub(super) async fn answer_check(self: Arc<Self>, _: PeerId, check: CheckCommit) -> Option<bool> {
-        let lost = self.voter()?.replica.checkpoint().lacks(check.0)?;
+    pub(super) async fn answer_check(self: Arc<Self>, from: PeerId, check: CheckCommit) -> Option<bool> {
+        let voter = self.voter()?;
+        let lost = match voter.replica.checkpoint().lacks(check.0) {
+            // What a leader commits now comes after all that was ever committed, unless that was lost.
+            None if voter.leads() => {
+                (self.clone().answer_barrier(from, Barrier).await? < check.0).then_some(true)?
+            }
+            lacks => lacks?,
+        };
         if lost {
             self.raise_alarm(check.0);
         }
