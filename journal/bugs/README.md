@@ -169,3 +169,4 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [332](332-arrived-fragments-unused.md) | Repair does not use the fragments that have arrived in a move | Fixed |
 | [333](333-late-voter-after-a-restore.md) | One voter from before a restore overthrows the restored catalog | Fixed |
 | [334](334-later-voters-after-a-restore.md) | A peer that knew later voters stops a restored cluster | **Open** |
+| [335](335-order-of-tests-by-route.md) | A division by zero depends on the route | Fixed |

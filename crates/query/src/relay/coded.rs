@@ -231,7 +231,9 @@ fn group_hours(
         Ok(Selection::from_words(bits, places.len()).ones().collect())
     };
     let mut places: Vec<usize> = (0..hours.len()).collect();
-    for filter in &job.filters {
+    // In a scan's order, so that an error does not depend on the route.
+    let (risky, safe): (Vec<_>, Vec<_>) = job.filters.iter().partition(|filter| filter.can_fail());
+    for filter in safe.into_iter().chain(risky) {
         places = passing(filter, &places)?.into_iter().map(|row| places[row]).collect();
     }
     let mut grouper = Grouper::new(&job.keys, table)?;
