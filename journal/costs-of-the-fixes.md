@@ -83,7 +83,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 
 ## Timings
 
-The code from before the fixes and d83d62e, which has all but the last two small ones, ran in turn, three times each, on a quiet machine of 32 cores:
+The code from before the fixes and d83d62e, which has most of them, ran in turn, three times each, on a quiet machine of 32 cores:
 
     shardcount bench --rows 3M --duration 20 --rate 60000 --append-rate 40k --seed 1 --rough --outage 8
 
