@@ -23,7 +23,7 @@ pub enum Refusal {
     #[error("a rollup takes no WHERE: make the column a key, or give the aggregates a FILTER")]
     Filtered,
     #[error(
-        "a rollup keeps only aggregates that add up: count, sum, avg, variances, standard deviations, corr, covar, regr and approx_quantile"
+        "a rollup keeps only aggregates that add up: count, sum, avg, variances, standard deviations, corr, covar, regr, approx_quantile and approx_top_k"
     )]
     NotLinear,
     #[error(
