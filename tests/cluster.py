@@ -35,7 +35,7 @@ def refused(request, *arguments, **options):
     raise AssertionError(f"expected an error, but got {reply}")
 
 
-def eventually(condition, what):
+def eventually(condition, what, every=0.05):
     """Polls until the condition gives something true, and returns that. Transient errors count as false."""
     deadline, last = time.monotonic() + PATIENCE, None
     while time.monotonic() < deadline:
@@ -48,7 +48,7 @@ def eventually(condition, what):
             last = error
         except ConnectionError as error:
             last = error
-        time.sleep(0.05)
+        time.sleep(every)
     raise AssertionError(f"waited in vain for {what}; last saw {last!r}")
 
 
@@ -120,6 +120,9 @@ class Cluster:
         for peer in peers:
             self.signal(peer, signal.SIGSTOP)
         self.frozen |= set(peers)
+        # Its other threads run on until the first has had its turn on a core, which takes tens of milliseconds on a busy machine.
+        state = lambda peer: Path(f"/proc/{self.peers[peer]['pid']}/stat").read_text().rsplit(") ", 1)[1][0]
+        eventually(lambda: all(state(peer) in "TZ" for peer in peers), "the peers to stop", every=0.001)
 
     def thaw(self, *peers):
         for peer in peers:

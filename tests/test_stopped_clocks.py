@@ -35,7 +35,8 @@ def give_up_with_stopped_clocks(start_cluster, tmp_path, count):
     cluster.freeze(*paused)
     began = time.monotonic()
     recover(cluster, voters[count:])
-    latest = cluster.ask("CREATE TABLE later (a INT, b INT)")["snapshot"]
+    eventually(lambda: cluster.status(peer=voters[count])["catalog"]["writable"], "nine new voters")
+    latest = cluster.ask("CREATE TABLE later (a INT, b INT)", peer=voters[count])["snapshot"]
     cluster.freeze(*cluster.healthy())
     offset.write_text(f"-{time.monotonic() - began:.3f}\n")
     cluster.thaw(*paused)
