@@ -204,7 +204,7 @@ class Cluster:
 
     # Requests
 
-    def request(self, path, body=None, content_type="application/json", peer=None, token=..., patience=PATIENCE, headers=()):
+    def request(self, path, body=None, content_type="application/json", peer=None, token=..., patience=PATIENCE, headers=(), parse=True):
         """The reply's JSON, or its text if it is something else. Raises Refused."""
         if peer is None:
             healthy = self.healthy()
@@ -216,10 +216,9 @@ class Cluster:
             link.request("GET" if body is None else "POST", path, body, headers)
             response = link.getresponse()
             text = response.read().decode()
-        reply = json.loads(text) if response.getheader("Content-Type") == "application/json" else text
         if response.status != 200:
-            raise Refused(response.status, reply["error"])
-        return reply
+            raise Refused(response.status, json.loads(text)["error"])
+        return json.loads(text) if parse and response.getheader("Content-Type") == "application/json" else text
 
     def ask(self, sql, snapshot=None, timeout_ms=PATIENCE * 1000 // 2, **options):
         keys = {"sql": sql, "timeout_ms": timeout_ms} | ({} if snapshot is None else {"snapshot": snapshot})

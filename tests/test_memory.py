@@ -1,5 +1,6 @@
 """Whatever is asked, a peer keeps to 256 MiB of private memory, and what it answers is right."""
 import contextlib
+import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -71,12 +72,13 @@ def reference(cluster):
 ], ids=["groups", "distinct", "sort", "answer"])
 def test_many_large_queries_at_once(reference, sql, one_root):
     cluster = reference.cluster
-    ask = lambda: cluster.rows(sql, peer=0 if one_root else None, timeout_ms=600_000, patience=600)
+    # To parse one long answer stops all of Python's threads, and a peer that is short of memory hangs up on those that do not read.
+    ask = lambda: cluster.ask(sql, peer=0 if one_root else None, timeout_ms=600_000, patience=600, parse=False)
     with within_the_limit(cluster):
         answers = at_once([ask] * 16)
-        alone = eventually(ask, "an answer")
+        alone = json.loads(eventually(ask, "an answer"))["rows"]
         reference.check(sql, ordered=True)
-    assert all(answer == alone for answer in answers)
+    assert all(json.loads(answer)["rows"] == alone for answer in answers)
 
 
 @pytest.mark.parametrize("sql", [

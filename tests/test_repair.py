@@ -46,10 +46,9 @@ def await_settled(cluster, what, also=lambda status: True):
 def test_peers_lost_for_good_are_replaced_while_appends_go_on(start_cluster):
     cluster = start_cluster(peers=20, flags=["--grace-seconds", 3, "--stripe-rows", 600])
     table = Table(cluster).fill(30)
-    homes = cluster.status()["groups"]
     cluster.kill(0, 1, 2, 3)
     table.fill(10).check()
-    await_settled(cluster, "repair, and detours to be folded", lambda status: status["groups"] == homes)
+    await_settled(cluster, "repair, and detours to be folded", lambda status: status["groups"] == 1)
     assert cluster.status()["peers"]["down"] == ["p0", "p1", "p2", "p3"]
     cluster.kill(4, 5, 6, 7)
     table.check()
