@@ -128,14 +128,15 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [207](207-large-appends-and-slow-disks.md) | Large appends that wait for a slow disk get `too_few_peers` | Fixed |
 | [230](230-system-tables-at-old-snapshots.md) | The system tables listed the newest tables at any snapshot | Fixed |
 | [231](231-load-races-a-longer-retention.md) | A load failed with later rows stored, if a retention was lengthened under it | Fixed |
-| [240](240-a-second-founding.md) | Seeds that all came back with empty disks founded a second cluster | **Partly fixed** |
+| [240](240-a-second-founding.md) | Seeds that all came back with empty disks founded a second cluster | Fixed |
 | [241](241-stale-seeds-hide-moved-peers.md) | After peers had moved, a blackout left the cluster down | Fixed |
-| [242](242-arbiters-on-large-machines.md) | Losing four large machines stopped the cluster for good | **Partly fixed** |
-| [243](243-drains-below-14.md) | Drains left a cell with under 14 peers for appends | **Partly fixed** |
-| [244](244-directory-changed-under-a-voter.md) | A voter whose directory was emptied or put back while it ran acknowledged into a deleted file | **Partly fixed** |
+| [242](242-arbiters-on-large-machines.md) | Losing four large machines stopped the cluster for good | Fixed |
+| [243](243-drains-below-14.md) | Drains left a cell with under 14 peers for appends | Fixed |
+| [244](244-directory-changed-under-a-voter.md) | A voter whose directory was emptied or put back while it ran acknowledged into a deleted file | Fixed |
 | [245](245-recover-run-again.md) | A `recover` that was run again could restart from an ancient log | Fixed |
 | [246](246-replacement-in-another-cell.md) | A dead peer's replacement joined another cell | Fixed |
 | [247](247-removed-arbiters.md) | `remove` was granted while the peer was still an arbiter | Fixed |
+| [248](248-one-more-step-after-init.md) | A cluster from `init` needs one more command to form | **Open** |
 | [260](260-top-k-names-that-share-slots.md) | Through a rollup, `approx_top_k` drops the heaviest values | Fixed |
 | [261](261-empty-values-in-ipfix.md) | An empty value in IPFIX loses the rest of its set, uncounted | Fixed |
 | [262](262-offsets-of-drivers.md) | A driver's local time is shifted by its machine's offset | Fixed |
@@ -143,7 +144,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [264](264-commit-delivered-after-a-drop.md) | An append that was seen is refused, or stored again, if its table is dropped meanwhile | Fixed |
 | [265](265-append-outlives-its-table.md) | A paused peer stores an old append in the next table of that name | **Partly fixed** |
 | [266](266-browser-resends-a-drop.md) | The browser sends the console's `DROP TABLE` a second time | Fixed |
-| [267](267-resume-after-a-short-append.md) | `--resume` refuses rows that were added after a short last append | **Open** |
+| [267](267-resume-after-a-short-append.md) | `--resume` refuses rows that were added after a short last append | Fixed |
 | [268](268-another-version-taken-for-damage.md) | A catalog of another version was taken for damage, and a new cluster founded over it | Fixed |
 | [269](269-totals-and-rates-of-flows.md) | Running totals of flows were summed, and rates given to the wrong flows | **Partly fixed** |
 | [270](270-top-k-outside-its-bound.md) | `approx_top_k` breaks its bound among many values of like weight | Fixed |
@@ -165,3 +166,6 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [322](322-null-keys.md) | A `null` key kept a peer from starting | Fixed |
 | [330](330-late-drop-after-a-removal.md) | A drop that was given up goes through after a later change of its table | Fixed |
 | [331](331-order-ends-after-a-pause.md) | An order whose body ends after a pause counts as a new one | Fixed |
+| [332](332-arrived-fragments-unused.md) | Repair does not use the fragments that have arrived in a move | Fixed |
+| [333](333-late-voter-after-a-restore.md) | One voter from before a restore overthrows the restored catalog | Fixed |
+| [334](334-later-voters-after-a-restore.md) | A peer that knew later voters stops a restored cluster | **Open** |
