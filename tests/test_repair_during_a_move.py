@@ -20,9 +20,8 @@ def test_kept_rows_are_readable_after_a_recovery_that_undoes_a_removal(start_clu
     cluster.command("drain", f"p{former}")
     # The stripe loses at most four of its present members with the voters, but five of those that the log knows.
     removed = set()
-    while len(voters() & holders()) > 4 or len(removed | voters() & first) < 5:
-        old = first - removed
-        peer = min(old & voters() if len(voters() & holders()) > 4 and old & voters() else old - voters())
+    while len(both := voters() & holders()) > 4 or len(first & (removed | voters())) < 5:
+        peer = min(both if len(both) > 4 else first - removed - voters())
         cluster.command("remove", f"p{peer}")
         cluster.kill(peer)
         shutil.rmtree(directory(peer))
