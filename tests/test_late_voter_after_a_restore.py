@@ -14,8 +14,9 @@ RESTORED = [peer for peer in EVERYONE if peer != LATE]
 ROWS = "k,g,v\n" + "a,1,1\n" * 10
 
 
-@pytest.mark.parametrize("blackout", [False, True], ids=["to_a_leader", "with_all_others"])
-def test_a_voter_from_before_a_restore_takes_back_no_later_append(start_cluster, tmp_path, blackout):
+@pytest.mark.parametrize("blackout, appends, off", [(False, 3, 0), (True, 3, 0), (True, 3, 4), (True, 400, 0)],
+                         ids=["to_a_leader", "with_all_others", "with_eight_others", "to_a_longer_log"])
+def test_a_voter_from_before_a_restore_takes_back_no_later_append(start_cluster, tmp_path, blackout, appends, off):
     cluster = start_cluster(peers=15, flags=["--grace-seconds", 900])
     directory = lambda peer: Path(cluster.peers[peer]["dir"])
     counts = lambda peer: [eventually(lambda: cluster.rows(f"SELECT count(*) FROM {table}", peer=peer), "an answer") for table in "tu"]
@@ -43,14 +44,15 @@ def test_a_voter_from_before_a_restore_takes_back_no_later_append(start_cluster,
         shutil.rmtree(directory(peer))
         shutil.copytree(tmp_path / str(peer), directory(peer))
     cluster.restart(*RESTORED)
-    for _ in range(3):
+    for _ in range(appends):
         cluster.deliver("u", ROWS)
-    assert counts(0) == [[[10]], [[30]]]
+    assert counts(0) == [[[10]], [[10 * appends]]]
 
     if blackout:
         cluster.kill(*RESTORED)
-    cluster.restart(*(EVERYONE if blackout else [LATE]))
-    assert counts(LATE) == counts(0) == [[[10]], [[30]]]
+    cluster.restart(*(EVERYONE[off:] if blackout else [LATE]))
+    cluster.restart(*EVERYONE[:off])
+    assert counts(LATE) == counts(0) == [[[10]], [[10 * appends]]]
     eventually(lambda: cluster.status(peer=0)["catalog"]["lost_snapshot"], "the alarm")
 
 

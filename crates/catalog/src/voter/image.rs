@@ -157,9 +157,11 @@ impl Image {
         self.entries.last().map_or(self.checkpoint.last, |entry| entry.log_id)
     }
 
-    /// Whether it has another entry in the place of this one. It does not for any from before a `recover`.
+    /// Whether it has another entry in the place of this one, or a later leader's before that place. It does not for any
+    /// from before a `recover`.
     pub fn contradicts(&self, entry: LogId) -> bool {
-        self.checkpoint.term_ends.contradicts(self.checkpoint.last, entry)
+        entry.index > self.last().index && entry < self.last()
+            || self.checkpoint.term_ends.contradicts(self.checkpoint.last, entry)
             || self.entries.iter().any(|it| it.log_id.index == entry.index && it.log_id != entry)
     }
 

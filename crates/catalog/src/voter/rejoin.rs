@@ -23,9 +23,9 @@ use tokio::time::Instant;
 
 use super::fence::{MARGIN, abstention};
 use super::image::{Checkpoint, Image};
-use super::quorum::quorum;
 use super::survey::{Doubt, Heard, holders, surely_best};
 use super::{LogId, Vote};
+use crate::LOSSES;
 use crate::node::Node;
 
 /// The least wait for silent voters. Each that comes in time makes room for one more old disk.
@@ -228,13 +228,13 @@ impl Node {
     }
 }
 
-/// What was heard, less the logs that rank higher than a quorum's though they lack what it has committed. Then the
-/// quorum's disks had gone back, and it has worked on since. `None` if `best` is not such a log.
+/// What was heard, less the logs that rank higher than five others though they lack what those have committed. Then a
+/// quorum's disks had gone back, and it has worked on since: it cannot have left five out. `None` if `best` is not such a log.
 fn without_those_left_behind(heard: &Heard, best: &Image) -> Option<Heard> {
     let ledgers = heard.values().flat_map(|standing| &standing.ledger);
     let others: Vec<_> = ledgers.filter(|ledger| best.contradicts(ledger.committed)).collect();
     let theirs = others.iter().max_by_key(|ledger| ledger.last)?;
-    theirs.voters.iter().all(|voters| others.len() >= quorum(voters.len())).then(|| {
+    (others.len() > LOSSES).then(|| {
         let mut rest = heard.clone();
         for standing in rest.values_mut() {
             if standing.ledger.take_if(|ledger| ledger.last.leader_id > theirs.last.leader_id).is_some() {
