@@ -163,3 +163,10 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [320](320-drained-peers-get-appends.md) | Peers that `drain` had called free to switch off were given appends | Fixed |
 | [321](321-invite-after-the-founders.md) | `invite` failed once every peer in `cluster.json` was retired | Fixed |
 | [322](322-null-keys.md) | A `null` key kept a peer from starting | Fixed |
+| [340](340-names-of-a-kept-statement.md) | A prepared statement gave values under the wrong names | Fixed |
+| [341](341-pretty-sizes.md) | `pg_size_pretty` was NULL for every value | Fixed |
+| [342](342-edges-of-buckets.md) | A decimal on an edge fell in the bucket before | Fixed |
+| [343](343-times-and-counts-of-flows.md) | Some standard times and counts of flows were not read | Fixed |
+| [344](344-hosts-of-syslog.md) | A syslog message got a host that it did not name | Fixed |
+| [345](345-plain-sql-refused.md) | `x>-1` and other plain SQL was refused | Fixed |
+| [346](346-text-as-numeric.md) | Text that was cast to `NUMERIC` lost digits | Fixed |

@@ -150,15 +150,22 @@ impl Exporter {
         let booted_ms = fields.number(&[Field::SystemInitTimeMilliseconds]).or(self.booted_ms);
         let uptime_ms = booted_ms.map(|booted| (u64::from(clock.seconds) * 1000).wrapping_sub(booted) as u32);
         clock.uptime_ms = clock.uptime_ms.or(uptime_ms);
-        let (start, end) = (fields.micros(START, clock), fields.micros(END, clock));
+        let (fixed_start, fixed_end) = (fields.micros(START, clock), fields.micros(END, clock));
+        let before_export =
+            |name| Some(i128::from(clock.seconds) * 1_000_000 - fields.number::<i128>(&[name])?);
+        let start = fixed_start.or_else(|| before_export(Field::FlowStartDeltaMicroseconds));
+        let end = fixed_end
+            .or_else(|| before_export(Field::FlowEndDeltaMicroseconds))
+            .or_else(|| Some(start? + fields.duration_micros()?));
+        let duration = start.zip(end).map(|(start, end)| end - start).or_else(|| fields.duration_micros());
         let time = Time::from_micros(end.unwrap_or(i128::from(clock.seconds) * 1_000_000));
 
         let rate = self.rate(fields, setting).ok_or(Loss::NoRate)?;
-        let mut totals = [Field::OctetTotalCount, Field::PacketTotalCount].map(|name| fields.number(&[name]));
-        let deltas = [Field::OctetDeltaCount, Field::PacketDeltaCount].map(|name| fields.number(&[name]));
+        let counts = [BYTES, PACKETS].map(|names| fields.count(names));
+        let (deltas, mut totals) = (counts.map(|(delta, _)| delta), counts.map(|(_, total)| total));
         // Without its start, nothing tells a flow from an earlier one between the same ports.
         if totals.iter().zip(deltas).any(|(total, delta)| total.is_some() && delta.is_none())
-            && start.is_some()
+            && fixed_start.is_some()
         {
             let goes_on = fields.number(&[Field::FlowEndReason]).map(|reason: u8| reason == ACTIVE_TIMEOUT);
             let flow =
@@ -181,7 +188,7 @@ impl Exporter {
             bytes: count(0)?,
             packets: count(1)?,
             sampling: rate.scale(1)?,
-            duration_ms: start.zip(end).and_then(|(start, end)| ((end - start) / 1000).try_into().ok()),
+            duration_ms: duration.and_then(|micros| (micros / 1000).try_into().ok()),
         };
         Ok((time.ok_or(Loss::Malformed)?, flow))
     }
@@ -204,7 +211,20 @@ const KEY: [Field; 13] = [
     Field::DestinationTransportPort,
 ];
 
-/// The five ways to give a moment.
+/// A delta and its total: of what came in, of what went out, and of what a firewall saw a connection's initiator send.
+type Counters = [(Field, Option<Field>); 3];
+const BYTES: Counters = [
+    (Field::OctetDeltaCount, Some(Field::OctetTotalCount)),
+    (Field::PostOctetDeltaCount, Some(Field::PostOctetTotalCount)),
+    (Field::InitiatorOctets, None),
+];
+const PACKETS: Counters = [
+    (Field::PacketDeltaCount, Some(Field::PacketTotalCount)),
+    (Field::PostPacketDeltaCount, Some(Field::PostPacketTotalCount)),
+    (Field::InitiatorPackets, None),
+];
+
+/// The five ways to give a moment that are the same in each report of a flow.
 const START: [Field; 5] = [
     Field::FlowStartMilliseconds,
     Field::FlowStartSeconds,
@@ -233,6 +253,17 @@ impl Fields<'_> {
         let bytes =
             names.iter().find_map(|&name| self.bytes(name)).filter(|bytes| (1..=8).contains(&bytes.len()))?;
         bytes.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)).try_into().ok()
+    }
+
+    /// The delta and the total of the first of these counters that is there.
+    fn count(&self, names: Counters) -> (Option<u64>, Option<u64>) {
+        let counts = names.map(|(delta, total)| (self.number(&[delta]), self.number(total.as_slice())));
+        counts.into_iter().find(|&count| count != (None, None)).unwrap_or_default()
+    }
+
+    fn duration_micros(&self) -> Option<i128> {
+        let millis = || self.number(&[Field::FlowDurationMilliseconds]).map(|millis: i128| millis * 1000);
+        self.number(&[Field::FlowDurationMicroseconds]).or_else(millis)
     }
 
     /// A template may have both kinds, and zeros in the one that does not apply.

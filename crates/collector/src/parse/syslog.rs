@@ -1,6 +1,8 @@
 //! RFC 5424 and RFC 3164. As the latter asks, anything that starts with a priority is a message: if its header cannot be
 //! read, all of it is the text.
 
+use std::net::Ipv6Addr;
+
 use chrono::Utc;
 use syslog_loose::{Protocol, Variant, decompose_pri, parse_message_with_year_exact_tz};
 
@@ -15,17 +17,55 @@ type Parts<'a> = syslog_loose::Message<&'a str>;
 pub fn parse(bytes: &[u8], arrival: Arrival) -> Option<Record> {
     let text = String::from_utf8_lossy(bytes);
     let text = text.trim_end_matches(['\n', '\r', '\0']);
+    let shorter = without_year(text);
+    let text = shorter.as_deref().unwrap_or(text);
+    from_address_with_last_colon(text, arrival).or_else(|| read(text, arrival))
+}
+
+fn parts(text: &str) -> Option<Parts<'_>> {
+    parse_message_with_year_exact_tz(text, |_| LEAP_YEAR, Some(Utc), Variant::Either).ok()
+}
+
+/// What follows a part of the text.
+fn after<'a>(text: &'a str, part: &str) -> &'a str {
+    &text[part.as_ptr().addr() + part.len() - text.as_ptr().addr()..]
+}
+
+/// The library takes the year of `Jan  6 08:00:00 2027 sw1 app: text` for the host, and the host for the app.
+fn without_year(text: &str) -> Option<String> {
+    let parsed = parts(text).filter(|parsed| parsed.protocol == Protocol::RFC3164)?;
+    let year = parsed.hostname.filter(|host| host.len() == 4 && matches!(host.parse(), Ok(1970..2100)))?;
+    let (rest, host) = (after(text, year), parsed.appname?);
+    let is_host = parsed.procid.is_none() && after(text, host).starts_with(' ');
+    is_host.then(|| [&text[..text.len() - rest.len() - year.len()], rest.trim_start()].concat())
+}
+
+/// The library cannot read the host `2001:db8::`, so it is shown `2001:db8::0`.
+fn from_address_with_last_colon(text: &str, arrival: Arrival) -> Option<Record> {
+    let is_one = |word: &&str| word.ends_with(':') && word.parse::<Ipv6Addr>().is_ok();
+    let address = text.split_whitespace().take(6).find(is_one)?;
+    let (head, rest) = text.split_at(text.len() - after(text, address).len());
+    let mut record = read(&format!("{head}0{rest}"), arrival)?;
+    let Content::Message(Message { host: Some(host), .. }) = &mut record.content else { return None };
+    (host.pop() == Some('0') && host.as_str() == address).then_some(record)
+}
+
+fn read(text: &str, arrival: Arrival) -> Option<Record> {
     let (priority, rest) = text.strip_prefix('<')?.split_once('>')?;
     let (facility, severity) = decompose_pri(priority.parse().ok()?);
     let bare = Message { facility: facility?.as_str(), severity: severity?.as_str(), ..Default::default() };
 
-    let parsed = parse_message_with_year_exact_tz(text, |_| LEAP_YEAR, Some(Utc), Variant::Either);
     // The library takes the minus of `-27.5 dBm` for a header without a time.
-    let Some(parsed) = parsed.ok().filter(|it| it.protocol != Protocol::RFC3164 || it.timestamp.is_some())
+    let Some(mut parsed) =
+        parts(text).filter(|it| it.protocol != Protocol::RFC3164 || it.timestamp.is_some())
     else {
         let content = Content::Message(Message { message: rest.into(), ..bare });
         return Some(Record { time: arrival.time, sender: arrival.sender.ip(), content });
     };
+    // The library takes the tag of `su: text` for a host.
+    if parsed.hostname.is_some_and(|host| after(text, host).starts_with(':')) {
+        parsed.appname = parsed.hostname.take();
+    }
     // `Jan  4 09:15:00` is in a zone that only the sender knows. A time that starts with its year names one.
     let has_zone = parsed.protocol != Protocol::RFC3164 || rest.starts_with(|c: char| c.is_ascii_digit());
     let time = match parsed.timestamp.filter(|_| has_zone) {
@@ -54,9 +94,7 @@ fn pid<'a>(text: &'a str, parsed: &Parts) -> Option<&'a str> {
     if parsed.protocol != Protocol::RFC3164 {
         return after_words(text, 4).split_whitespace().next();
     }
-    let app = parsed.appname?;
-    let end = app.as_ptr().addr() + app.len() - text.as_ptr().addr();
-    Some(text[end..].strip_prefix('[')?.split_once(']')?.0)
+    Some(after(text, parsed.appname?).strip_prefix('[')?.split_once(']')?.0)
 }
 
 /// The library passes over any minus after the header, and over elements that it cannot read. Those belong to the text.

@@ -35,9 +35,9 @@ const OVERHEAD_BYTES: usize = 64;
 struct Prepared {
     text: Arc<str>,
     parameter_types: Vec<u32>,
-    /// The types of its columns, if the client was told them. It will read its rows by those.
-    promised: Option<Arc<[Type]>>,
-    /// A digest of the types that its last portal to be described had. The client may read later portals by those.
+    /// A digest of its columns, if the client was told them. It will read its rows by those.
+    promised: Option<u64>,
+    /// A digest of the columns that its last portal to be described had. The client may read later portals by those.
     announced: Arc<Mutex<Option<u64>>>,
 }
 
@@ -69,8 +69,9 @@ fn no_portal(name: &str) -> Failure {
     refusal(state::INVALID_CURSOR_NAME, format!("there is no portal or cursor \"{name}\""))
 }
 
-fn types_of(columns: &[OutputColumn]) -> Arc<[Type]> {
-    columns.iter().map(|column| postgres_type(&column.ty).clone()).collect()
+fn digest_of(columns: &[OutputColumn]) -> u64 {
+    let told: Vec<_> = columns.iter().map(|column| (&column.name, postgres_type(&column.ty))).collect();
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(told)
 }
 
 impl Prepared {
@@ -86,13 +87,12 @@ impl Prepared {
         script::parameters(&self.text).filter(lacks_type).filter(|&place| !seen.insert(place)).collect()
     }
 
-    /// Whether the client will read a portal's rows by their true types.
+    /// Whether the client will read a portal's rows by their true names and types.
     fn may_send(&self, columns: &[OutputColumn], is_described: bool) -> bool {
-        let types = types_of(columns);
-        if let Some(promised) = &self.promised {
-            return *promised == types;
+        let digest = digest_of(columns);
+        if let Some(promised) = self.promised {
+            return promised == digest;
         }
-        let digest = BuildHasherDefault::<DefaultHasher>::default().hash_one(&types);
         let mut announced = self.announced.lock();
         if is_described {
             *announced = Some(digest);
@@ -101,8 +101,7 @@ impl Prepared {
     }
 
     fn bytes(&self) -> usize {
-        let promised = self.promised.as_deref().map_or(0, size_of_val);
-        OVERHEAD_BYTES + self.text.len() + size_of_val(&self.parameter_types[..]) + promised
+        OVERHEAD_BYTES + self.text.len() + size_of_val(&self.parameter_types[..])
     }
 }
 
@@ -269,7 +268,7 @@ impl Session<'_> {
                 *oid = if *found == Type::VARCHAR_ARRAY { Type::TEXT_ARRAY.oid() } else { found.oid() };
             }
         }
-        statement.promised = description.columns.as_deref().map(types_of);
+        statement.promised = description.columns.as_deref().map(digest_of);
         let parameters = ParameterDescription::new(statement.parameter_types.clone());
         self.kept.prepare(name, statement)?;
         self.wire.put(Backend::ParameterDescription(parameters));

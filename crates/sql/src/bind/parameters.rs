@@ -131,6 +131,9 @@ impl Unbound {
                 "*" if self.type_among(operands, around)? == Some(ValueType::Interval.arrow()) => {
                     all(Some(DataType::Float64))
                 }
+                "width_bucket" if operands.len() == 4 && are_decimals(&operands[..3], around) => {
+                    vec![Some(NUMERIC), Some(NUMERIC), Some(NUMERIC), Some(DataType::Int32)]
+                }
                 name if name.starts_with(char::is_alphabetic) => {
                     let argument = |place| argument_type(name, place, operands.len()).map(|ty| ty.arrow());
                     (0..operands.len()).map(argument).collect()
@@ -185,6 +188,13 @@ impl Unbound {
         let ty = if *ty == HUGEINT || is_fraction { &NUMERIC } else { ty };
         Ok(lit(if ty.is_numeric() { ScalarValue::new_one(ty)? } else { ScalarValue::try_from(ty)? }))
     }
+}
+
+/// Whether one is a decimal, and none a `DOUBLE`.
+fn are_decimals(values: &[&Expr], around: &Surroundings) -> bool {
+    let known = values.iter().filter(|value| !is_parameter(value));
+    let types: Vec<_> = known.filter_map(|value| value.get_type(around.schema).ok()).collect();
+    types.iter().any(|ty| matches!(ty, DataType::Decimal128(..))) && !types.contains(&DataType::Float64)
 }
 
 /// Such a sum is a `bigint` in PostgreSQL, so dividing it drops the fraction.

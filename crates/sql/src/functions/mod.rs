@@ -161,11 +161,20 @@ fn uncast(text: &Expr) -> &Expr {
     }
 }
 
+fn integer(value: &ScalarValue) -> Option<i64> {
+    match *value {
+        ScalarValue::Int16(whole) => whole.map(i64::from),
+        ScalarValue::Int32(whole) => whole.map(i64::from),
+        ScalarValue::Int64(whole) => whole,
+        _ => None,
+    }
+}
+
 fn fraction(value: Option<&ScalarValue>) -> Result<Fraction, SqlError> {
     let wrong = || SqlError::BadSql("a quantile must be a constant from 0 to 1".into());
     let (digits, scale) = match value {
         Some(&ScalarValue::Decimal128(Some(digits), _, scale)) => (digits, scale.unsigned_abs()),
-        Some(&ScalarValue::Int64(Some(whole))) => (whole.into(), 0),
+        Some(value) if let Some(whole) = integer(value) => (whole.into(), 0),
         Some(&ScalarValue::Float64(Some(double))) => return Ok(Fraction::of_double(double)?),
         None => return Err(SqlError::unsupported("a quantile that is not a constant")),
         _ => return Err(wrong()),
@@ -192,7 +201,7 @@ impl Ours {
             Function::QuantileDisc(_) => Function::QuantileDisc(fraction(second)?),
             Function::ApproxQuantile(_) => Function::ApproxQuantile(fraction(second)?),
             Function::ApproxTopK(_) => {
-                let k = if let Some(&ScalarValue::Int64(Some(k))) = second { k } else { 0 };
+                let k = second.and_then(integer).unwrap_or(0);
                 let function = Function::ApproxTopK(k.try_into().unwrap_or(0));
                 function.ty(Some(ValueType::BigInt)).map(|_| function)?
             }

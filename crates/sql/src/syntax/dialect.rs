@@ -97,6 +97,16 @@ fn starts_qualified_interval(parser: &Parser) -> bool {
         && (*second == Token::LParen || is_keyword(second, &[YEAR, MONTH, DAY, HOUR, MINUTE, SECOND]))
 }
 
+/// Takes an `interval` that no amount follows, and so is a name. The parser would take whatever follows for its amount.
+fn name_interval(parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+    let [first, second] = parser.peek_tokens_ref().map(|next| &next.token);
+    let is_amount =
+        matches!(second, Token::SingleQuotedString(_) | Token::Number(..) | Token::Placeholder(_))
+            || is_keyword(second, &[Keyword::CAST, Keyword::NULL]);
+    (is_keyword(first, &[Keyword::INTERVAL]) && !is_amount)
+        .then(|| parser.parse_identifier().map(Expr::Identifier))
+}
+
 /// Stands before an operator that was written `OPERATOR(pg_catalog.*)`, and so ranks with `||`. No text gives this token.
 pub(crate) fn spelled_operator() -> Token {
     Token::CustomBinaryOperator("OPERATOR".into())
@@ -196,6 +206,29 @@ macro_rules! as_postgres {
     };
 }
 
+/// The dialect for cutting a text into tokens.
+#[derive(Debug)]
+pub(super) struct Lexical;
+
+impl Dialect for Lexical {
+    /// A sign or a comment ends an operator, as in `x>-1`. None of our operators goes on with one of these.
+    fn is_custom_operator_part(&self, ch: char) -> bool {
+        !matches!(ch, '+' | '-' | '/') && POSTGRES.is_custom_operator_part(ch)
+    }
+
+    as_postgres! {
+        fn dialect() -> TypeId;
+        fn is_delimited_identifier_start(ch: char) -> bool;
+        fn is_identifier_start(ch: char) -> bool;
+        fn is_identifier_part(ch: char) -> bool;
+        fn supports_geometric_types() -> bool;
+        fn supports_nested_comments() -> bool;
+        fn supports_numeric_literal_underscores() -> bool;
+        fn supports_string_escape_constant() -> bool;
+        fn supports_unicode_string_literal() -> bool;
+    }
+}
+
 impl Dialect for Bounded {
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
         let Some(left) = self.attempts.get().checked_sub(1).filter(|_| host::checkpoint(0).is_ok()) else {
@@ -212,7 +245,8 @@ impl Dialect for Bounded {
         if starts_qualified_interval(parser) {
             return Some(parser.expected("a string after INTERVAL", parser.peek_nth_token(1)));
         }
-        trim_of_one_side(parser)
+        name_interval(parser)
+            .or_else(|| trim_of_one_side(parser))
             .or_else(|| starts_query(parser).then(|| parser.parse_query().map(Expr::Subquery)))
     }
 

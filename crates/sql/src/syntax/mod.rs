@@ -25,7 +25,6 @@ mod view;
 use std::collections::BTreeSet;
 
 use datafusion::sql::sqlparser::ast;
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
@@ -92,7 +91,7 @@ fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>, SqlError> {
     let _room = host::reserve(size::of_tokens(text))?;
     let text = &escapes::settle(text)?;
     let mut tokens =
-        Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().map_err(ParserError::from)?;
+        Tokenizer::new(&dialect::Lexical, text).tokenize_with_location().map_err(ParserError::from)?;
     // Each blank is a token by itself.
     tokens.dedup_by(|a, b| matches!((&a.token, &b.token), (Token::Whitespace(_), Token::Whitespace(_))));
     size::check(&tokens)?;

@@ -24,15 +24,23 @@ const PLAIN: [(&str, &str); 7] = [
     ("pg_table_is_visible pg_type_is_visible", "true"),
     ("pg_encoding_to_char", "'UTF8'"),
     ("pg_is_in_recovery", "false"),
-    // There are no comments, defaults, constraints or locks, and the catalog does not know a table's size.
+    // There are no comments, defaults, constraints or locks.
     (
-        "obj_description col_description shobj_description pg_get_expr pg_get_constraintdef pg_size_pretty \
-         pg_advisory_unlock_all",
+        "obj_description col_description shobj_description pg_get_expr pg_get_constraintdef pg_advisory_unlock_all",
         "NULL::text",
     ),
 ];
 const COMPUTED: &str = "version current_setting current_snapshot format_type quote_ident to_regclass to_regtype regclass regtype \
-    pg_get_viewdef set_config";
+    pg_get_viewdef set_config pg_size_pretty";
+/// The catalog knows none of these sizes.
+const SIZES: [&str; 6] = [
+    "pg_database_size",
+    "pg_indexes_size",
+    "pg_relation_size",
+    "pg_table_size",
+    "pg_tablespace_size",
+    "pg_total_relation_size",
+];
 
 /// The words that cannot name a column without quotes.
 const RESERVED: &str = "all|analyse|analyze|and|any|array|as|asc|asymmetric|authorization|between|bigint|binary|bit|\
@@ -240,6 +248,10 @@ impl Rewriter<'_> {
                     self.tables.all_views().into_iter().map(case).format(" ")
                 )
             }
+            ("pg_size_pretty", _) => match arguments {
+                [size] if name_of(size).is_some_and(|name| SIZES.contains(&&*name)) => "NULL::text".into(),
+                _ => return Err(SqlError::unsupported("the function pg_size_pretty")),
+            },
             ("to_regtype", Some(ty)) => type_oid(&ty),
             ("array_length", _) if let Some(parts) = arguments.first().and_then(|name| parsed_name(name)) => {
                 parts.len().to_string()

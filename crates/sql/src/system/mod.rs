@@ -49,8 +49,10 @@ pub(crate) fn unqualify(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             {
                 kept.pop();
             }
-            [.., word, _, operator]
-                if next.token == Token::RParen && is_keyword(&word.token, &[Keyword::OPERATOR]) =>
+            [.., word, open, operator]
+                if open.token == Token::LParen
+                    && next.token == Token::RParen
+                    && is_keyword(&word.token, &[Keyword::OPERATOR]) =>
             {
                 let mark = TokenWithSpan::new(spelled_operator(), word.span);
                 kept.splice(kept.len() - 3.., [mark, operator.clone()]);

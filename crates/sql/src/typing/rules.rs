@@ -83,6 +83,22 @@ pub(crate) fn read_literal(expr: &mut Expr, beside: &DataType) -> Result<()> {
     Ok(())
 }
 
+/// A decimal's scale must be known before its rows are, and a `DOUBLE` would drop digits. So only a constant can be read.
+fn read_as_numeric(text: &mut Expr) -> Result<()> {
+    match text.as_literal().and_then(ScalarValue::try_as_str) {
+        Some(Some(digits)) if digits.trim().parse::<f64>().is_ok_and(f64::is_finite) => {
+            if !digits.contains(['e', 'E']) {
+                return read_literal(text, &decimal(38, 0));
+            }
+        }
+        // NULL, NaN, or no number at all.
+        Some(_) => return Ok(()),
+        None => {}
+    }
+    let advice = "text cannot be cast to NUMERIC without a precision and a scale; write NUMERIC(38, 6), say, or DOUBLE";
+    Err(SqlError::Unsupported(advice.into()).into())
+}
+
 /// The type that literals in quotes take among values of these types: the widest that is not a string.
 pub(super) fn leading_type(types: &[DataType]) -> Option<&DataType> {
     let known = types.iter().filter(|ty| !ty.is_string() && !ty.is_null());
@@ -325,6 +341,14 @@ impl Typer<'_> {
             ("nullif", [time, _]) if matches!(self.type_of(time)?, DataType::Date32 | TIMESTAMP) => {}
             ("coalesce" | "greatest" | "least" | "nullif" | "nvl", all) => {
                 self.unify(all.iter_mut().collect())?
+            }
+            ("numeric", [text]) if self.type_of(text)?.is_string() => read_as_numeric(text)?,
+            // As a DOUBLE, a bound in quotes would move the edges of a decimal's buckets.
+            ("width_bucket", [numbers @ .., _]) => {
+                let types = numbers.iter().map(|number| self.type_of(number)).collect::<Result<Vec<_>>>()?;
+                if let Some(decimal @ DataType::Decimal128(..)) = leading_type(&types) {
+                    numbers.iter_mut().try_for_each(|number| read_literal(number, decimal))?;
+                }
             }
             ("concat" | "concat_ws", all) => {
                 for part in all {

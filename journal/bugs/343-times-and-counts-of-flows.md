@@ -1,0 +1,13 @@
+# 343. Some standard times and counts of flows were not read
+
+**Fixed.**
+
+**How it showed.** Found by a tester of the clients. A flow timed by microseconds before its export, or by a start and a duration, got the time of its export. One with only outgoing counts, or a firewall's counts of the initiator, had NULL bytes.
+
+**Cause.** The listener did not know these fields.
+
+**Fix.** It reads them where the usual ones are missing (`collector/src/parse/netflow.rs`). A start that is counted back from the export differs in each report, so it does not identify a flow for its [totals](269-totals-and-rates-of-flows.md).
+
+**Cost.** None.
+
+**Tests.** `test_forms_of_flows_and_syslog.py`.

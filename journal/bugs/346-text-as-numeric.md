@@ -1,0 +1,13 @@
+# 346. Text that was cast to `NUMERIC` lost digits
+
+**Fixed.**
+
+**How it showed.** Found by a tester of the clients. With `sim::NUMERIC` on a `VARCHAR`, numbers of 16 digits merged and filters missed them. The sum of 0.10, 0.20 and -0.30 was not 0.
+
+**Cause.** Only a bare literal was read as a decimal. Other text became a `DOUBLE`, and was cut to 15 digits.
+
+**Fix.** Any constant is read as a decimal. Other text is `unsupported`, since a decimal's scale must be known before its rows are. The error says to give a precision and a scale (`sql/src/typing/rules.rs`).
+
+**Cost.** Such a cast is refused also where a double would have been good enough.
+
+**Tests.** `test_plain_sql.py`.

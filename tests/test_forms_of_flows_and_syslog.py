@@ -1,0 +1,47 @@
+"""The less usual ways to give a flow's times and counts, and a message's host."""
+from test_listener_losses import BYTES, PACKETS, SOURCE_PORT, ipfix, record, template
+from test_listeners import Listener
+from test_totals_and_rates_of_flows import END_SECONDS, START_SECONDS, TOTAL_BYTES, at
+
+SENT = 1_700_000_000
+START_DELTA, END_DELTA, DURATION_MS, DURATION_US = 158, 159, 161, 162
+OUT_BYTES, OUT_PACKETS, OUT_TOTAL_BYTES, OUT_TOTAL_PACKETS, INITIATOR_BYTES, INITIATOR_PACKETS = 23, 24, 171, 172, 231, 298
+COUNTS = {BYTES: 1000, PACKETS: 3}
+TIMES = {START_SECONDS: SENT - 90, END_SECONDS: SENT - 60}
+
+
+def stored(cluster, *flows):
+    """Each is sent from a port of its own."""
+    listener = Listener(cluster, "netflow")
+    listener.send(*(at(SENT, ipfix(template(256, SOURCE_PORT, *flow), record(256, port, *flow.values()))) for port, flow in enumerate(flows)))
+    listener.await_stored(len(flows))
+    return listener.rows("SELECT max(extract(epoch FROM ts))::BIGINT, max(duration_ms), sum(bytes), sum(packets) FROM t GROUP BY src_port ORDER BY src_port")
+
+
+def test_each_way_to_give_the_times_of_a_flow(cluster):
+    times = [TIMES, {START_DELTA: 90_000_000, END_DELTA: 60_000_000}, {START_SECONDS: SENT - 90, DURATION_MS: 30_000},
+             {START_DELTA: 90_000_000, DURATION_US: 30_000_000}, {END_SECONDS: SENT - 60, DURATION_MS: 30_000}]
+    assert stored(cluster, *(COUNTS | each for each in times)) == [[SENT - 60, 30_000, 1000, 3]] * len(times)
+
+
+def test_each_way_to_give_the_counts_of_a_flow(cluster):
+    counts = [{OUT_BYTES: 1000, OUT_PACKETS: 3}, {OUT_TOTAL_BYTES: 1000, OUT_TOTAL_PACKETS: 3}, {INITIATOR_BYTES: 1000, INITIATOR_PACKETS: 3},
+              {OUT_BYTES: 7, OUT_PACKETS: 1} | COUNTS, {OUT_BYTES: 7, TOTAL_BYTES: 1000, PACKETS: 3}]
+    assert stored(cluster, *(TIMES | each for each in counts)) == [[SENT - 60, 30_000, 1000, 3]] * len(counts)
+
+
+def test_no_host_is_made_up(cluster):
+    headers = {
+        "Oct 11 22:14:15 su:": [None, "su"],
+        "Jan 06 2027 08:00:00: %ASA-6-302013:": [None, "%ASA-6-302013"],
+        "Jan  6 08:00:00 2027 sw1 %%10IFNET/3/PHY_UPDOWN:": ["sw1", "%%10IFNET/3/PHY_UPDOWN"],
+        "Jan  6 08:00:00 2027 su:": ["2027", "su"],
+        "Jan  6 08:00:00 2001:db8:: su:": ["2001:db8::", "su"],
+        "1 2027-01-06T08:00:00Z 2001:db8:: su - - -": ["2001:db8::", "su"],
+        "Jan  6 08:00:00 sw1 su:": ["sw1", "su"],
+    }
+    listener = Listener(cluster, "syslog_udp")
+    listener.send(*(f"<34>{header} ff02:: {n}".encode() for n, header in enumerate(headers)))
+    listener.await_stored(len(headers))
+    expected = [[f"ff02:: {n}", *names] for n, names in enumerate(headers.values())]
+    assert listener.rows("SELECT message, max(host), max(app) FROM t GROUP BY 1 ORDER BY 1") == expected

@@ -1,0 +1,61 @@
+"""Everyday statements that were misread."""
+import pytest
+
+from cluster import refused
+
+
+@pytest.fixture(scope="module")
+def calls(cluster):
+    cluster.ask("CREATE TABLE calls (ts TIMESTAMP, operator VARCHAR, version INT, dbm INT, interval INT)")
+    cluster.deliver("calls", "operator,version,dbm,interval\nx,4,-90,5\n,5,-60,7\n")
+    return cluster
+
+
+@pytest.mark.parametrize("sql", [
+    "SELECT pg_size_pretty(sum(version)) FROM calls",
+    "SELECT count(DISTINCT pg_size_pretty(version)) FROM calls",
+    "SELECT pg_catalog.pg_size_pretty(20000000::BIGINT)",
+])
+def test_a_size_is_not_printed_as_null(calls, sql):
+    assert refused(calls.ask, sql).code == "unsupported"
+
+
+@pytest.mark.parametrize("sql", ["SELECT count(DISTINCT (version || '0000000000000001')::NUMERIC) FROM calls", "SELECT sum((version || '.1')::DECIMAL) FROM calls"])
+def test_text_does_not_become_a_numeric_by_way_of_a_double(calls, sql):
+    error = refused(calls.ask, sql)
+    assert error.code == "unsupported" and "a precision and a scale" in error.message
+
+
+@pytest.mark.parametrize("text", ["('12345678901234567891')", "'12345678901234567891'::TEXT", "('1234567890' || '1234567891')"])
+def test_constant_text_keeps_its_digits_as_a_numeric(calls, text):
+    assert calls.rows(f"SELECT {text}::NUMERIC::TEXT") == [["12345678901234567891"]]
+
+
+def test_the_size_of_a_table_is_unknown(calls):
+    assert calls.rows("SELECT pg_catalog.pg_size_pretty(pg_catalog.pg_table_size(oid)) FROM pg_class WHERE relname = 'calls'") == [[None]]
+
+
+@pytest.mark.parametrize("condition", [
+    "dbm>-70", "dbm>=-70", "dbm<>-90", "version>+4", "dbm-+10=-70", "dbm>/* it's weak */-70", "dbm>-- it's weak\n-70",
+])
+def test_a_sign_or_a_comment_ends_an_operator(calls, condition):
+    assert calls.rows(f"SELECT sum(dbm) FROM calls WHERE {condition}") == [[-60]]
+
+
+@pytest.mark.parametrize("sql, expected", [
+    ("SELECT coalesce(operator, '?'), max(version) FROM calls GROUP BY 1 ORDER BY 1", [["?", 5], ["x", 4]]),
+    ("SELECT count(DISTINCT (operator, version)) FROM calls", [[2]]),
+    ("SELECT DISTINCT interval FROM calls ORDER BY interval DESC", [[7], [5]]),
+    ("SELECT sum(interval - 1) FROM calls WHERE interval IN (5, 6) AND INTERVAL '1 day' > INTERVAL '2' HOUR", [[4]]),
+])
+def test_a_column_may_be_named_by_a_keyword(calls, sql, expected):
+    assert calls.rows(sql) == expected
+
+
+@pytest.mark.parametrize("call", [
+    "percentile_disc(1::{}) WITHIN GROUP (ORDER BY dbm)", "quantile_disc(dbm, 0::{})", "approx_top_k(dbm, 2::{})",
+])
+@pytest.mark.parametrize("kind", ["SMALLINT", "INT"])
+def test_an_aggregate_takes_a_constant_of_any_width(calls, call, kind):
+    """Drivers send a small number as a small type."""
+    assert calls.rows(f"SELECT {call.format(kind)} FROM calls") == calls.rows(f"SELECT {call.format('BIGINT')} FROM calls")
