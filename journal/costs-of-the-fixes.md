@@ -76,6 +76,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [320](bugs/320-drained-peers-get-appends.md) | The end of a drain is final | Appends are refused while a cell has under 14 peers besides the drained ones. A drain waits while there are no 14 others | | catalog |
 | [340](bugs/340-names-of-a-kept-statement.md), [342](bugs/342-edges-of-buckets.md) | A prepared statement keeps its names, and a decimal its bucket | A statement whose columns were renamed is refused once, which ends a transaction | Beside a decimal, asyncpg's bounds for `width_bucket` must be decimals | |
 | [346](bugs/346-text-as-numeric.md) | A cast to `NUMERIC` drops no digits of a text | | Text that is not a constant needs a precision and a scale, or `DOUBLE` | |
+| [347](bugs/347-arithmetic-on-epochs.md) | Arithmetic on seconds is rounded to microseconds | One rounding for each operation and row | | |
 | [263](bugs/263-files-from-dataframes.md) | `load` reads an Arrow file by its index | | One that is compressed or piped needs room for a temporary copy | |
 | [300](bugs/300-load-across-a-recovery.md) | A load's appends are refused after a `recover` | Any recovery stops a running load, which must be resumed | | `recovered_at` in HTTP |
 | [310](bugs/310-recover-falls-back-to-an-older-state.md) | `recover` keeps every commit that a peer which answers has | It fails, and must be run again, if no such peer can deliver its log | | |

@@ -2,6 +2,7 @@
 import pytest
 
 from cluster import refused
+from known_issues import open_bug
 
 
 @pytest.fixture(scope="module")
@@ -59,3 +60,31 @@ def test_a_column_may_be_named_by_a_keyword(calls, sql, expected):
 def test_an_aggregate_takes_a_constant_of_any_width(calls, call, kind):
     """Drivers send a small number as a small type."""
     assert calls.rows(f"SELECT {call.format(kind)} FROM calls") == calls.rows(f"SELECT {call.format('BIGINT')} FROM calls")
+
+
+@pytest.fixture(scope="module")
+def spans(cluster):
+    """Each lasts n milliseconds."""
+    cluster.ask("CREATE TABLE spans (began TIMESTAMP, ended TIMESTAMP, n INT, other INT)")
+    cluster.deliver("spans", "n,began,ended\n" + "".join(f"{n},2027-01-04 09:00:00,2027-01-04 09:00:{n // 1000:02}.{n % 1000:03}\n" for n in range(3000)))
+    return cluster
+
+
+SECONDS = "(extract(epoch FROM ended) - extract(epoch FROM began))"
+
+
+@pytest.mark.parametrize("truth", [
+    f"{SECONDS} >= n * 0.001",
+    f"round({SECONDS}, 2) = round(n * 0.001, 2)",
+    f"floor({SECONDS} * 1000) = n",
+    "floor(extract(second FROM ended) * 1000) = n",
+    pytest.param("(extract(epoch FROM ended) * 1e9)::BIGINT % 60000000000 = n * 1000000::BIGINT", marks=open_bug(347)),
+])
+def test_arithmetic_on_seconds_is_exact(spans, truth):
+    assert spans.rows(f"SELECT count(*) FROM (SELECT n, began, ended FROM spans GROUP BY 1, 2, 3) AS each WHERE {truth}") == [[3000]]
+    assert spans.rows(f"SELECT count(*) FROM spans WHERE {truth}") == [[3000]]
+
+
+@open_bug(347)
+def test_a_difference_of_aggregated_epochs_is_exact(spans):
+    assert spans.rows("SELECT max(extract(epoch FROM ended)) - min(extract(epoch FROM began)) FROM spans") == [[2.999]]

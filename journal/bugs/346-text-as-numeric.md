@@ -6,7 +6,7 @@
 
 **Cause.** Only a bare literal was read as a decimal. Other text became a `DOUBLE`, and was cut to 15 digits.
 
-**Fix.** Any constant is read as a decimal. Other text is `unsupported`, since a decimal's scale must be known before its rows are. The error says to give a precision and a scale (`sql/src/typing/rules.rs`).
+**Fix.** A constant in plain digits is read as a decimal. Other text is `unsupported`, since a decimal's scale must be known before its rows are. The error says to give a precision and a scale (`sql/src/typing/rules.rs`).
 
 **Cost.** Such a cast is refused also where a double would have been good enough.
 

@@ -85,15 +85,12 @@ pub(crate) fn read_literal(expr: &mut Expr, beside: &DataType) -> Result<()> {
 
 /// A decimal's scale must be known before its rows are, and a `DOUBLE` would drop digits. So only a constant can be read.
 fn read_as_numeric(text: &mut Expr) -> Result<()> {
+    let is_number = |digits: &str| digits.trim().parse::<f64>().is_ok_and(f64::is_finite);
     match text.as_literal().and_then(ScalarValue::try_as_str) {
-        Some(Some(digits)) if digits.trim().parse::<f64>().is_ok_and(f64::is_finite) => {
-            if !digits.contains(['e', 'E']) {
-                return read_literal(text, &decimal(38, 0));
-            }
-        }
         // NULL, NaN, or no number at all.
-        Some(_) => return Ok(()),
-        None => {}
+        Some(constant) if !constant.is_some_and(is_number) => return Ok(()),
+        Some(Some(digits)) if !digits.contains(['e', 'E']) => return read_literal(text, &decimal(38, 0)),
+        _ => {}
     }
     let advice = "text cannot be cast to NUMERIC without a precision and a scale; write NUMERIC(38, 6), say, or DOUBLE";
     Err(SqlError::Unsupported(advice.into()).into())
