@@ -6,7 +6,7 @@
 
 **Cause.** A driver keeps the columns that it was told once. A later answer was checked against their types, and not their names.
 
-**Fix.** It is checked against both (`front/src/postgres/extended.rs`). Drivers know the refusal, and prepare the statement again.
+**Fix.** It is checked against both (`front/src/postgres/extended.rs`). The refusal now names PostgreSQL's routine, by which asyncpg knows to prepare the statement again. Before, one whose types had changed failed for as long as the connection lasted.
 
 **Cost.** As in PostgreSQL, that refusal ends a transaction.
 

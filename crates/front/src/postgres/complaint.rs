@@ -57,6 +57,8 @@ pub struct Complaint {
     detail: Option<String>,
     /// How many characters of the client's text come before the mistake.
     place: Option<usize>,
+    /// The function in which PostgreSQL would have failed.
+    routine: Option<&'static str>,
 }
 
 pub fn refuse<T>(sqlstate: &'static str, message: impl Into<String>) -> Result<T> {
@@ -67,9 +69,15 @@ pub fn refusal(sqlstate: &'static str, message: impl Into<String>) -> Failure {
     Failure::Refused(Complaint::new(sqlstate, message))
 }
 
+/// Drivers know it by its routine, and prepare the statement again.
+pub fn stale_statement() -> Failure {
+    let complaint = Complaint::new(state::FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+    Failure::Refused(Complaint { routine: Some("RevalidateCachedQuery"), ..complaint })
+}
+
 impl Complaint {
     pub fn new(sqlstate: &'static str, message: impl Into<String>) -> Self {
-        Self { sqlstate, message: message.into(), detail: None, place: None }
+        Self { sqlstate, message: message.into(), detail: None, place: None, routine: None }
     }
 
     /// `severity` is `FATAL` if the connection ends, or else `ERROR`.
@@ -89,6 +97,7 @@ impl Complaint {
         let message = self.message.chars().take(MAX_MESSAGE_CHARS).map(harmless).collect();
         let mut info = ErrorInfo::new(severity.into(), self.sqlstate.into(), message);
         (info.detail, info.severity_nonlocalized) = (self.detail, Some(severity.into()));
+        info.routine = self.routine.map(String::from);
         info.position = self.place.map(|place| (place + 1).to_string());
         info
     }

@@ -15,7 +15,7 @@ use pgwire::messages::extendedquery::{BindComplete, CloseComplete, ParseComplete
 use sql::{OutputColumn, Parameter, Value};
 
 use super::command::Command;
-use super::complaint::{Failure, Result, refusal, refuse, state};
+use super::complaint::{Failure, Result, refusal, refuse, stale_statement, state};
 use super::rows::{self, Formats, Rows};
 use super::session::Session;
 use super::statement::Outcome;
@@ -335,8 +335,7 @@ impl Session<'_> {
         if let Outcome::Rows(rows) = &outcome
             && !statement.may_send(&rows.columns, is_described)
         {
-            // Drivers know these words, and prepare the statement again.
-            return refuse(state::FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+            return Err(stale_statement());
         }
         Ok((outcome, portal))
     }
