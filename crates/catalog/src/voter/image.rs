@@ -17,7 +17,7 @@ use super::alarm::TermEnds;
 use super::survey::Ledger;
 use super::{Entry, LogId, Membership, Vote, log, room};
 use crate::command::Receipt;
-use crate::files;
+use crate::files::{self, Written};
 use crate::node::Node;
 use crate::roster::Roster;
 use crate::state::State;
@@ -87,9 +87,8 @@ impl Checkpoint {
         })
     }
 
-    /// Returns the size of the file.
-    pub fn save(&self, disk: &dyn Disk) -> io::Result<u64> {
-        room::lend(disk, |make_room| files::replace_in_chunks(disk, FILE, [self], make_room)?.len())
+    pub fn save(&self, disk: &dyn Disk) -> io::Result<Written> {
+        room::lend(disk, |make_room| Ok(files::replace_in_chunks(disk, FILE, [self], make_room)?.1))
     }
 }
 
@@ -156,6 +155,12 @@ impl Image {
 
     pub fn last(&self) -> LogId {
         self.entries.last().map_or(self.checkpoint.last, |entry| entry.log_id)
+    }
+
+    /// Whether it has another entry in the place of this one. It does not for any from before a `recover`.
+    pub fn contradicts(&self, entry: LogId) -> bool {
+        self.checkpoint.term_ends.contradicts(self.checkpoint.last, entry)
+            || self.entries.iter().any(|it| it.log_id.index == entry.index && it.log_id != entry)
     }
 
     pub fn ledger(&self) -> Ledger {

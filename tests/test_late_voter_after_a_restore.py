@@ -1,0 +1,83 @@
+"""A cluster is put back to cold copies and works on. A voter that was not put back takes nothing from it when it returns."""
+import os
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+
+from cluster import eventually
+from known_issues import open_bug
+
+LATE, EVERYONE = 5, range(15)
+RESTORED = [peer for peer in EVERYONE if peer != LATE]
+ROWS = "k,g,v\n" + "a,1,1\n" * 10
+
+
+@pytest.mark.parametrize("blackout", [False, True], ids=["to_a_leader", "with_all_others"])
+def test_a_voter_from_before_a_restore_takes_back_no_later_append(start_cluster, tmp_path, blackout):
+    cluster = start_cluster(peers=15, flags=["--grace-seconds", 900])
+    directory = lambda peer: Path(cluster.peers[peer]["dir"])
+    counts = lambda peer: [eventually(lambda: cluster.rows(f"SELECT count(*) FROM {table}", peer=peer), "an answer") for table in "tu"]
+    for table in "tu":
+        cluster.ask(f"CREATE TABLE {table} (k VARCHAR, g BIGINT, v BIGINT)")
+    cluster.deliver("t", ROWS)
+    cluster.kill(*EVERYONE)
+    for peer in RESTORED:
+        shutil.copytree(directory(peer), tmp_path / str(peer))
+    cluster.restart(*EVERYONE)
+
+    # Life after the backup: many elections, and enough log for a checkpoint.
+    for _ in range(22):
+        leader = int(eventually(lambda: cluster.status()["catalog"]["leader"], "a leader")[1:])
+        cluster.kill(leader)
+        cluster.restart(leader)
+        cluster.deliver("t", ROWS)
+    checkpoint = directory(LATE) / "catalog/checkpoint"
+    before = checkpoint.read_bytes()
+    grow = lambda: cluster.ask(f"CREATE OR REPLACE VIEW w AS SELECT count(*) FROM t WHERE k = '{os.urandom(20_000).hex()}'")
+    eventually(lambda: grow() and checkpoint.read_bytes() != before, "a new checkpoint")
+
+    cluster.kill(*EVERYONE)
+    for peer in RESTORED:
+        shutil.rmtree(directory(peer))
+        shutil.copytree(tmp_path / str(peer), directory(peer))
+    cluster.restart(*RESTORED)
+    for _ in range(3):
+        cluster.deliver("u", ROWS)
+    assert counts(0) == [[[10]], [[30]]]
+
+    if blackout:
+        cluster.kill(*RESTORED)
+    cluster.restart(*(EVERYONE if blackout else [LATE]))
+    assert counts(LATE) == counts(0) == [[[10]], [[30]]]
+    eventually(lambda: cluster.status(peer=0)["catalog"]["lost_snapshot"], "the alarm")
+
+
+@open_bug(334, every_time=False)
+def test_a_peer_that_knew_later_voters_does_not_stop_the_cluster(start_cluster, tmp_path):
+    cluster = start_cluster(peers=16, flags=["--grace-seconds", 900])
+    directory = lambda peer: Path(cluster.peers[peer]["dir"])
+    cluster.ask("CREATE TABLE t (k VARCHAR, g BIGINT, v BIGINT)")
+    cluster.kill(*range(16))
+    for peer in range(16):
+        shutil.copytree(directory(peer), tmp_path / str(peer))
+    cluster.restart(*range(16))
+    for _ in range(300):
+        cluster.deliver("t", ROWS)
+    voter = cluster.status()["catalog"]["voters"][3]
+    cluster.command("drain", voter)
+    cluster.command("drain", "--cancel", voter)
+    late, = cluster.most_dispensable(1)
+
+    cluster.kill(*range(16))
+    restored = [peer for peer in range(16) if peer != late]
+    for peer in restored:
+        shutil.rmtree(directory(peer))
+        shutil.copytree(tmp_path / str(peer), directory(peer))
+    cluster.restart(*restored)
+    cluster.deliver("t", ROWS)
+    cluster.restart(late, wait=False)
+    for _ in range(20):
+        time.sleep(0.5)
+        assert cluster.ask("SELECT count(*) FROM t", peer=restored[0], timeout_ms=5000)["rows"] == [[10]]
