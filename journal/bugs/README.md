@@ -170,3 +170,11 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [333](333-late-voter-after-a-restore.md) | One voter from before a restore overthrows the restored catalog | Fixed |
 | [334](334-later-voters-after-a-restore.md) | A peer that knew later voters stops a restored cluster | **Open** |
 | [335](335-order-of-tests-by-route.md) | A division by zero depends on the route | Fixed |
+| [340](340-names-of-a-kept-statement.md) | A prepared statement gave values under the wrong names | Fixed |
+| [341](341-pretty-sizes.md) | `pg_size_pretty` was NULL for every value | Fixed |
+| [342](342-edges-of-buckets.md) | A decimal on an edge fell in the bucket before | Fixed |
+| [343](343-times-and-counts-of-flows.md) | Some standard times and counts of flows were not read | Fixed |
+| [344](344-hosts-of-syslog.md) | A syslog message got a host that it did not name | Fixed |
+| [345](345-plain-sql-refused.md) | `x>-1` and other plain SQL was refused | Fixed |
+| [346](346-text-as-numeric.md) | Text that was cast to `NUMERIC` lost digits | Fixed |
+| [347](347-arithmetic-on-epochs.md) | Arithmetic on epochs is slightly off | Partly fixed |
