@@ -68,7 +68,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [202](bugs/202-snapshot-of-a-statement.md) | A second delivery is told the snapshot of the first | | | catalog |
 | [270](bugs/270-top-k-outside-its-bound.md), [271](bugs/271-top-k-depends-on-the-cut.md) | `approx_top_k` lists the truly heaviest values | Where weights are close it scans the rows, even with a rollup, and costs what `mode` does. Its bound is up to 2.3 times as wide | | wire, rollups |
 | [295](bugs/295-ties-change-at-one-snapshot.md) | Groups leave an aggregation sorted, and ties are cut by key | The root sorts the groups that it keeps. A query that keeps a million takes about twice as long | A sort under a `LIMIT` takes 8 more bytes for each row, and two more operators | |
-| [240](bugs/240-a-second-founding.md) | A cluster is founded once | One from `init` waits for `shardcount found`, unless `init` ran on its first machine ([248](bugs/248-one-more-step-after-init.md)) | Files whose directories were all emptied found nothing | an empty file in p0's `dir`, until it has founded |
+| [240](bugs/240-a-second-founding.md) | A cluster is founded once | One from `init` waits for `shardcount found`, unless all its peers are where `init` ran ([248](bugs/248-one-more-step-after-init.md)) | Files whose directories were all emptied found nothing | an empty file in p0's `dir`, until it has founded |
 | [244](bugs/244-directory-changed-under-a-voter.md) | A running peer checks the catalog's files | One `open` for each sync of a voter's log. A voter reads its log and checkpoint back every 1 to 5 s, mostly from the kernel's cache | | |
 | [242](bugs/242-arbiters-on-large-machines.md) | Arbiters are spread over machines | With machines of unequal size, fewer peers are arbiters | `catalog.robust` is false with under 14 machines; wait for `catalog.complete` there | wire |
 | [243](bugs/243-drains-below-14.md), [247](bugs/247-removed-arbiters.md) | Drains and removals leave enough peers | A draining peer takes appends while there are no 14 others. A drain ends only when 14 others answer, with one more commit. `remove` waits for the panel | | wire, catalog |

@@ -6,7 +6,7 @@ import pytest
 
 import test_host
 from cluster import PATIENCE, eventually, program, refused
-from installation import Installation, Tally, install  # noqa: F401
+from installation import Installation, Tally, install, within  # noqa: F401
 from known_issues import open_bug
 from test_host import Fleet
 
@@ -66,7 +66,7 @@ def test_seeds_with_a_file_from_before_the_founding_that_nobody_calls_found_noth
     log.unlink()
     plan.restart(*SEEDS, empty=True, wait=False)
     assert decides_to_wait(log)
-    assert refused(plan.ask, "CREATE TABLE t (a INT, b INT)").code == "no_quorum"
+    assert not within(70, lambda: plan.ask("CREATE TABLE IF NOT EXISTS t (a INT, b INT)"))
 
 
 def test_dev_founds_nothing_when_it_is_run_again_on_empty_disks(start_cluster):
@@ -87,6 +87,7 @@ def test_seeds_that_nobody_calls_found_nothing(start_cluster):
     log = cluster.directory / "again.log"
     with open(log, "w") as file, program(*cluster.peers[0]["argv"], stderr=file):
         assert decides_to_wait(log)
+        assert not within(13, lambda: FOUNDING in log.read_text())
         assert refused(cluster.ask, "CREATE TABLE t (a INT, b INT)", peer=1).code == "no_quorum"
 
 
@@ -107,6 +108,12 @@ def test_found_lets_p0_found_once(plan):
     data = plan.directory / "data/p0"
     eventually(lambda: (data / "catalog/roster").exists() and not any(data.glob("permit*")), "the permit to be used up")
     assert "holds a cluster already" in found(plan).stderr
+
+
+def test_init_leaves_no_permit_for_a_cluster_that_spans_machines(binary, tmp_path):
+    argv = [binary, "init", "--out", tmp_path, "--data", tmp_path / "data", "--machines", "127.0.0.1,192.0.2.1", "--peers-per-machine", "7"]
+    assert "shardcount found" in subprocess.run(argv, capture_output=True, text=True, check=True, timeout=PATIENCE).stdout
+    assert not (tmp_path / "data").exists()
 
 
 @open_bug(248)

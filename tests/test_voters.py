@@ -70,6 +70,6 @@ def test_a_catalog_with_all_its_voters_is_not_robust_on_thirteen_peers(start_clu
     [bystander] = cluster.most_dispensable(1)
     cluster.kill(bystander)
     eventually(lambda: cluster.status()["peers"]["up"] == 13, "the death to show")
-    assert not within(3, lambda: cluster.status()["catalog"]["robust"])
+    assert not within(3, lambda: (catalog := cluster.status()["catalog"])["robust"] or catalog["complete"])
     cluster.restart(bystander)
     eventually(lambda: cluster.status()["catalog"]["robust"], "a robust catalog")

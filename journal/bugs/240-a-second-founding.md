@@ -8,7 +8,7 @@ Found by a tester of the operator's tools.
 **Cause.** p0 founded whenever no seed knew of a cluster. Nothing outside their directories said that there was one.
 
 **Fix.** p0 founds only if its directory holds a permit, an empty file named for the cluster, and deletes it before it joins (`catalog/src/join.rs`). The permit is kept with the data, so whatever empties
-the seeds leaves none behind. `dev` and `host` write it just before they write a new `config/`. For a plan from `init` the operator runs `shardcount found`, which `init` does itself on the first machine.
+the seeds leaves none behind. `dev` and `host` write it just before they write a new `config/`. For a plan from `init` the operator runs `shardcount found`, which `init` does itself if all the peers are on its own machine.
 
 An earlier fix had p0 note `founded` in its file. That failed where the file was read-only, as under systemd, or a copy from before the founding. The key is gone, and so is a wait of 10 s that went with it.
 
@@ -18,4 +18,5 @@ To found again now takes asking again: running `found` on an empty disk, or putt
 
 **Tests.** `test_founded_once.py`.
 
-**Attacked.** Under the earlier fix, fourteen removed seeds came back empty, and founded nothing. The permit has not been attacked, nor tried under systemd itself.
+**Attacked.** Under the earlier fix, fourteen removed seeds came back empty, and founded nothing. At first `init` silently wrote the permit whenever it ran on the first machine. A tester mounted a disk over it, and it founded a second cluster once that disk was gone.
+It also left a directory that only root could write. Now `init` does so only for a cluster on one machine, and says where. Both can still be brought about there. The permit has not been tried under systemd itself.

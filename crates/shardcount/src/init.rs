@@ -52,8 +52,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         files.len(),
         dir.0.display()
     );
-    let is_first_machine = UdpSocket::bind((args.machines[0], 0)).is_ok();
-    if !is_first_machine || files[0].permit_founding().is_err() {
+    // Elsewhere the first peer's disk may not be in place yet, and a permit that it hid could found a second cluster.
+    let is_all_here = args.machines.iter().all(|&machine| UdpSocket::bind((machine, 0)).is_ok());
+    if is_all_here && files[0].permit_founding().is_ok() {
+        println!(
+            "All run on this machine, so {} now holds the permit to found the cluster. Its peer must own that directory.",
+            files[0].dir.display()
+        );
+    } else {
         println!("Then, once only, run `shardcount found --config p0.json` on {}.", args.machines[0]);
     }
     Ok(())
