@@ -2,7 +2,7 @@
 
 **Open.**
 
-**How it showed.** Promise 50 says that `init` makes a cluster that forms once all its peers start. If `init` ran on another machine than the first, the peers now wait for `shardcount found`, as `init` and p0's log say.
+**How it showed.** Promise 50 says that `init` makes a cluster that forms once all its peers start. Unless they are all on the machine where `init` ran, the peers now wait for `shardcount found`, as `init` and p0's log say.
 Found by reading, while fixing [240](240-a-second-founding.md), whose fix brings it about.
 
 **Why both cannot be had.** Take seeds that start with the files from `init` and empty disks, and that nobody calls. Either it is their first start, and the promise wants a founding. Or they have lost their disks while the

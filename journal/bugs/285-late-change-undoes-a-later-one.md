@@ -29,4 +29,4 @@ That tester also found these holes, which were mended afterwards. A retention wi
 or view of its table, a late `CREATE` after `DROP ... IF EXISTS`, and a late column went into the next table of that name.
 
 **Attacked again.** Seven retentions that waited at a paused peer were refused, and scripts on four interfaces never were. But a drop whose ticket named the snapshot that `CREATE TABLE` had answered with was refused wrongly, since the default rollups came after that.
-`CREATE TABLE` now answers with the first snapshot that has them too. The check of promises then found [330](330-late-drop-after-a-removal.md) and [331](331-order-ends-after-a-pause.md).
+They no longer count as later work. The check of promises then found [330](330-late-drop-after-a-removal.md) and [331](331-order-ends-after-a-pause.md).

@@ -56,6 +56,8 @@ pub enum Command {
         table: TableId,
         name: String,
         definition: Vec<u8>,
+        /// It comes with its table, and is no later work that would stop a drop.
+        is_default: bool,
     },
     DropRollup {
         rollup: RollupId,

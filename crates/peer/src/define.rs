@@ -43,16 +43,10 @@ impl Peer {
             (_, Outcome::Refused(refusal)) => Err(Error::BadSql(format!("cannot create {name}: {refusal}"))),
             (snapshot, Outcome::Table(id)) if plain => {
                 let defaults = rollup::defaults(&Table { id, name, schema, labels: Labels::default() });
-                let declared = defaults
-                    .into_iter()
-                    .map(|(name, definition)| self.declare(snapshot, id, name, definition));
-                // The table is there and right without them, so their failure is not the client's. But they are part of
-                // the change: a drop that is asked for at the snapshot in the answer must not find them later work.
-                Ok(join_all(declared)
-                    .await
-                    .into_iter()
-                    .flatten()
-                    .fold(snapshot, |last, (at, _)| last.max(at)))
+                let declare = |(name, definition)| self.declare(snapshot, id, name, definition, true);
+                // The table is there and right without them, so their failure is not the client's.
+                join_all(defaults.into_iter().map(declare)).await;
+                Ok(snapshot)
             }
             (snapshot, _) => Ok(snapshot),
         }
@@ -143,7 +137,7 @@ impl Peer {
         let refuse = |why: &dyn std::fmt::Display| Error::BadSql(format!("cannot create {name}: {why}"));
         let table = view.table_by_id(job.table).ok_or_else(|| refuse(&Refusal::UnknownTable))?;
         let definition = Definition::new(job, table).map_err(|refusal| refuse(&refusal))?;
-        match self.declare(asked, table.id, name.clone(), definition).await? {
+        match self.declare(asked, table.id, name.clone(), definition, false).await? {
             (snapshot, Outcome::Refused(Refusal::RollupExists)) if if_not_exists => Ok(snapshot),
             (_, Outcome::Refused(refusal)) => Err(refuse(&refusal)),
             (snapshot, _) => Ok(snapshot),
@@ -173,7 +167,12 @@ impl Peer {
         table: TableId,
         name: String,
         definition: Definition,
+        is_default: bool,
     ) -> Result<(Snapshot, Outcome), Error> {
-        self.change(asked, Command::CreateRollup { table, name, definition: definition.to_bytes() }).await
+        self.change(
+            asked,
+            Command::CreateRollup { table, name, definition: definition.to_bytes(), is_default },
+        )
+        .await
     }
 }

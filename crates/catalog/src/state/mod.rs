@@ -161,7 +161,9 @@ impl State {
             Command::CreateView { view, or_replace } => self.create_view(*view, or_replace),
             Command::DropView { view, cascade } => self.drop_view(view, cascade),
             Command::AdmitLabels { table, column, labels } => self.admit_labels(table, column, labels),
-            Command::CreateRollup { table, name, definition } => self.create_rollup(table, name, definition),
+            Command::CreateRollup { table, name, definition, .. } => {
+                self.create_rollup(table, name, definition)
+            }
             Command::DropRollup { rollup } => self.drop_rollups(|other| other.id == rollup),
             Command::AbandonRollup { rollup, why } => self.abandon_rollup(rollup, why),
             Command::Rechain(change) => self.rechain(change),

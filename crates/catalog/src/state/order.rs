@@ -100,7 +100,7 @@ impl State {
         match command {
             Command::SetRetention { table, .. }
             | Command::AddColumn { table, .. }
-            | Command::CreateRollup { table, .. } => vec![Subject::Parts(*table)],
+            | Command::CreateRollup { table, is_default: false, .. } => vec![Subject::Parts(*table)],
             Command::DropRollup { rollup } => {
                 Vec::from_iter(rollups.get(rollup).map(|it| Subject::Parts(it.table)))
             }

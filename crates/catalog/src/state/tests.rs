@@ -213,6 +213,7 @@ fn the_definitions_of_rollups_do_not_fill_every_peer() {
     let mut script = Script::small(14);
     let (table, definition) = (script.table, vec![0; 1 << 20]);
     let create = |number: u32| Command::CreateRollup {
+        is_default: false,
         table,
         name: number.to_string(),
         definition: definition.clone(),

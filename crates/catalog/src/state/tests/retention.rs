@@ -90,7 +90,12 @@ fn a_deleted_stripe_takes_its_spent_groups_along_and_an_open_one_is_not_filled_a
 #[test]
 fn a_build_is_replaced_only_in_the_chain_and_under_the_floor_that_its_builder_saw() {
     let mut script = Script::retaining();
-    script.run(Command::CreateRollup { table: script.table, name: "r".into(), definition: Vec::new() });
+    script.run(Command::CreateRollup {
+        table: script.table,
+        name: "r".into(),
+        definition: Vec::new(),
+        is_default: false,
+    });
     let (home, rollup) = (script.home(), script.followed.rollups().next().unwrap().id);
     let rechain = |view: &View, replace, id, stripes: &[StripeId]| {
         let (summary, last, stripes) = (Summary::default(), Snapshot(1), stripes.to_vec());
