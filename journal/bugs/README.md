@@ -165,3 +165,4 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [322](322-null-keys.md) | A `null` key kept a peer from starting | Fixed |
 | [330](330-late-drop-after-a-removal.md) | A drop that was given up goes through after a later change of its table | Fixed |
 | [331](331-order-ends-after-a-pause.md) | An order whose body ends after a pause counts as a new one | Fixed |
+| [360](360-same-log-ids-after-a-restore.md) | A peer that runs through a restore misses the fork if the same voter is elected again | Fixed |

@@ -130,7 +130,7 @@ impl Catalog {
         };
         let latest = self.0.within(READ_LIMIT, read).await?;
         self.0.feed.check_against(latest)?;
-        Ok(Snapshot(latest.index))
+        Ok(Snapshot(latest.index()))
     }
 
     /// Resolves if this peer has followed commits that the voters have lost. It then serves nothing until its process

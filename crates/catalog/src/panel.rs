@@ -22,7 +22,7 @@ use crate::{LOSSES, WIDTH};
 const MOST_ARBITERS: usize = 127;
 
 /// Drawn by a process when it starts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Process(pub u64);
 
 /// Those who have said yes.

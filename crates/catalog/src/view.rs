@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::dates::{Dates, Past};
 use crate::lookups::Contents;
+use crate::panel::Process;
 use crate::rollups::Chain;
 use crate::voter::{LeaderId, TermEnds};
 use crate::{CellId, Group, PeerInfo, Rollup, RollupId, Stripe, seats};
@@ -51,6 +52,8 @@ pub struct View {
     pub(crate) snapshot: Snapshot,
     /// Who wrote the entry at `snapshot`. With it the voters can tell whether they still have that entry.
     pub(crate) leader: Option<LeaderId>,
+    /// See [`crate::voter::EntryId::process`].
+    pub(crate) process: Process,
     /// And who wrote the entries before it.
     pub(crate) term_ends: TermEnds,
     pub(crate) cell: CellId,

@@ -690,12 +690,12 @@ async fn the_log_of_a_recovery_that_was_lost_does_not_outrank_later_ones() {
     assert!(kept >= acknowledged, "{acknowledged} was acknowledged, and {kept} kept");
 }
 
-/// A request for a voter's mark: the cluster, the roster twice, and the term, leader and index of an entry to cover.
+/// A request for a voter's mark: the cluster, the roster twice, and the term, leader, index and process of an entry to cover.
 #[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
-struct Exchange([u64; 3], Option<[u64; 3]>);
+struct Exchange([u64; 3], Option<[u64; 4]>);
 
 impl net::Request for Exchange {
-    type Reply = (Option<()>, Option<[u64; 3]>);
+    type Reply = (Option<()>, Option<[u64; 4]>);
     const NAME: &'static str = "catalog.exchange";
 }
 
@@ -716,7 +716,7 @@ async fn the_new_voters_help_to_acknowledge_no_entry_that_was_given_up() {
     let covers = async |index| {
         reader.count().await.ok()?;
         let (Exchange(head, _), net, to) = ((*seen.lock())?, reader.net.clone(), voter.net.me());
-        let ask = |_| async move { Ok(net.call(to, Exchange(head, Some([1, 0, index]))).await) };
+        let ask = |_| async move { Ok(net.call(to, Exchange(head, Some([1, 0, index, 0]))).await) };
         reader.run(ask).await.unwrap().ok()?.1
     };
     eventually(async || covers(kept).await).await;

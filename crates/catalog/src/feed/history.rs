@@ -7,7 +7,7 @@ use layout::Snapshot;
 use serde::{Deserialize, Serialize};
 
 use crate::change::Change;
-use crate::voter::LogId;
+use crate::voter::EntryId;
 use crate::{CellId, View};
 
 /// Under a flood of commits the history grows to keep some seconds' entries, or followers would need whole views just
@@ -24,8 +24,8 @@ pub(crate) enum Update {
     Changes {
         since: Snapshot,
         to: Snapshot,
-        /// The last entry of each leader from `since` on, up to the sender's last. They show whose history this is.
-        ends: Vec<LogId>,
+        /// The last entry of each writer from `since` on, up to the sender's last. They show whose history this is.
+        ends: Vec<EntryId>,
         changes: Vec<(Snapshot, Change)>,
     },
     Whole(Arc<View>),
@@ -68,7 +68,7 @@ impl History {
     }
 
     /// `None` if the asker has no view yet, or one so old that it needs a whole one.
-    pub fn update(&self, cell: CellId, since: Snapshot, to: Snapshot, ends: Vec<LogId>) -> Option<Update> {
+    pub fn update(&self, cell: CellId, since: Snapshot, to: Snapshot, ends: Vec<EntryId>) -> Option<Update> {
         (since >= self.base && since.0 > 0 && !ends.is_empty()).then(|| {
             let first = self.changes.partition_point(|&(snapshot, _)| snapshot <= since);
             let changes = self.changes.range(first..).filter(|(_, change)| change.concerns(cell));

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout_at};
 use super::{LONG_POLL, Update};
 use crate::latest::Among;
 use crate::node::Node;
-use crate::voter::{LeaderId, LogId};
+use crate::voter::EntryId;
 use crate::{CellId, View};
 
 /// How long a query waits for one peer's changes before it asks another too.
@@ -27,8 +27,8 @@ pub(crate) struct Pull {
     pub cell: CellId,
     /// What the asker has.
     pub since: Snapshot,
-    /// Who wrote that entry.
-    pub leader: Option<LeaderId>,
+    /// The entry at that snapshot.
+    pub last: Option<EntryId>,
     /// What it waits for.
     pub until: Snapshot,
     /// Whether `until` is known to be committed, and somebody needs it.
@@ -38,16 +38,12 @@ pub(crate) struct Pull {
 impl Pull {
     /// Asks for what comes after `view`. Another cell's changes cannot be laid on it, so that takes a whole view.
     pub(super) fn next(view: &View, cell: CellId) -> Pull {
-        let View { snapshot, leader, .. } = *view;
+        let (snapshot, last) = (view.snapshot, view.last());
         match view.cell == cell {
-            true => Pull { cell, since: snapshot, leader, until: Snapshot(snapshot.0 + 1), urgent: false },
-            false => Pull {
-                cell,
-                since: Snapshot(0),
-                leader: None,
-                until: snapshot.max(Snapshot(1)),
-                urgent: false,
-            },
+            true => Pull { cell, since: snapshot, last, until: Snapshot(snapshot.0 + 1), urgent: false },
+            false => {
+                Pull { cell, since: Snapshot(0), last: None, until: snapshot.max(Snapshot(1)), urgent: false }
+            }
         }
     }
 }
@@ -96,7 +92,7 @@ impl Node {
     }
 
     pub async fn fetch_view(&self, cell: CellId, until: Snapshot) -> Option<Arc<View>> {
-        let pull = Pull { cell, since: Snapshot(0), leader: None, until, urgent: true };
+        let pull = Pull { cell, since: Snapshot(0), last: None, until, urgent: true };
         match self.hedged(|| self.voters_by_health(), WHOLE_HEDGE, pull).await {
             Update::Whole(view) => Some(view),
             Update::Changes { .. } => None,
@@ -104,11 +100,11 @@ impl Node {
     }
 
     pub(super) async fn answer_pull(self: Arc<Self>, _: PeerId, pull: Pull) -> Option<Update> {
-        let Pull { cell, since, leader, until, urgent } = pull;
+        let Pull { cell, since, last, until, urgent } = pull;
         self.feed.check_unforked().ok()?;
         let voter = self.voter();
-        if let (Some(voter), Some(leader)) = (&voter, leader) {
-            self.check_view(voter, LogId::new(leader, since.0));
+        if let (Some(voter), Some(last)) = (&voter, last) {
+            self.check_view(voter, last);
         }
         let update = async {
             match &voter {
@@ -120,7 +116,7 @@ impl Node {
             match &voter {
                 Some(voter) if urgent => {
                     sleep(NOTICE_OVERDUE).await;
-                    voter.learn_of_commit(self.unconfirmed_mark(Among::Majority).await).await;
+                    voter.learn_of_commit(self.unconfirmed_mark(Among::Majority).await.log_id).await;
                 }
                 None if urgent && self.feeders().is_empty() => drop(self.catch_up(until, None).await),
                 _ => {}

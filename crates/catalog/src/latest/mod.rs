@@ -29,7 +29,7 @@ use crate::VOTERS;
 use crate::node::{Node, RETRY};
 use crate::panel::Quorum;
 use crate::roster::Roster;
-use crate::voter::{LogId, quorum};
+use crate::voter::{EntryId, quorum};
 
 /// How many voters a read takes.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -54,11 +54,11 @@ impl Among {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Exchange {
     roster: u64,
-    at_least: Option<LogId>,
+    at_least: Option<EntryId>,
 }
 
 impl Request for Exchange {
-    type Reply = LogId;
+    type Reply = EntryId;
     const NAME: &'static str = "catalog.exchange";
 }
 
@@ -67,7 +67,7 @@ impl Request for Exchange {
 pub(crate) struct ReadFor(Among);
 
 impl Request for ReadFor {
-    type Reply = LogId;
+    type Reply = EntryId;
     const NAME: &'static str = "catalog.read_for";
 }
 
@@ -76,7 +76,7 @@ impl Request for ReadFor {
 pub(crate) struct ReadInstead(Among);
 
 impl Request for ReadInstead {
-    type Reply = LogId;
+    type Reply = EntryId;
     const NAME: &'static str = "catalog.read_instead";
 }
 
@@ -122,21 +122,25 @@ impl<M: Copy + Ord> Tally<M> {
 }
 
 impl Node {
-    pub async fn exchange(self: Arc<Self>, _: PeerId, request: Exchange) -> Option<LogId> {
+    pub async fn exchange(self: Arc<Self>, _: PeerId, request: Exchange) -> Option<EntryId> {
         self.roster().filter(|roster| roster.index == request.roster && self.is_at_home_in(roster))?;
         self.voter()?.raise_mark(request.roster, request.at_least)
     }
 
-    pub async fn read_for(self: Arc<Self>, _: PeerId, ReadFor(among): ReadFor) -> Option<LogId> {
+    pub async fn read_for(self: Arc<Self>, _: PeerId, ReadFor(among): ReadFor) -> Option<EntryId> {
         Some(self.read_or_go_round(among).await)
     }
 
-    pub async fn read_instead(self: Arc<Self>, _: PeerId, ReadInstead(among): ReadInstead) -> Option<LogId> {
+    pub async fn read_instead(
+        self: Arc<Self>,
+        _: PeerId,
+        ReadInstead(among): ReadInstead,
+    ) -> Option<EntryId> {
         Some(self.read_mark(among).await)
     }
 
     /// Like [`Node::read_mark`], but through a feeder if there is one: it is connected to the voters already.
-    pub async fn latest(&self, among: Among) -> LogId {
+    pub async fn latest(&self, among: Among) -> EntryId {
         let itself = async {
             while !self.go_betweens().is_empty() {
                 sleep(self.hedge_after(RETRY)).await;
@@ -155,7 +159,7 @@ impl Node {
     }
 
     /// Like [`Node::read_mark`], but also through a voter, if that takes long and some are silent to this peer.
-    async fn read_or_go_round(&self, among: Among) -> LogId {
+    async fn read_or_go_round(&self, among: Among) -> EntryId {
         let others = || Vec::from_iter(self.voters_by_health().into_iter().filter(|&it| it != self.me()));
         let go_round = async {
             self.net.outlast(GO_ROUND).await;
@@ -170,7 +174,7 @@ impl Node {
     }
 
     /// Takes for ever with too few voters or arbiters.
-    pub async fn read_mark(&self, among: Among) -> LogId {
+    pub async fn read_mark(&self, among: Among) -> EntryId {
         let by = if let Among::Fewest = among { Quorum::Half } else { Quorum::Confirm };
         loop {
             if let Some(mark) = self.confirmed(by, self.unconfirmed_mark(among)).await {
@@ -181,16 +185,16 @@ impl Node {
     }
 
     /// The latest by the voters that this peer knows, who may have been given up.
-    pub async fn unconfirmed_mark(&self, among: Among) -> LogId {
+    pub async fn unconfirmed_mark(&self, among: Among) -> EntryId {
         self.settle(among, None).await
     }
 
     /// Returns once every later read will cover this committed entry. `None` if a recovery has come since.
-    pub async fn spread_mark(&self, mark: LogId) -> Option<LogId> {
+    pub async fn spread_mark(&self, mark: EntryId) -> Option<EntryId> {
         self.confirmed(Quorum::Confirm, self.settle(Among::Quorum, Some(mark))).await
     }
 
-    async fn settle(&self, among: Among, at_least: Option<LogId>) -> LogId {
+    async fn settle(&self, among: Among, at_least: Option<EntryId>) -> EntryId {
         let mut rosters = self.roster.subscribe();
         loop {
             let roster = self.known_roster().await;
@@ -202,7 +206,7 @@ impl Node {
         }
     }
 
-    async fn settle_among(&self, roster: &Roster, among: Among, at_least: Option<LogId>) -> LogId {
+    async fn settle_among(&self, roster: &Roster, among: Among, at_least: Option<EntryId>) -> EntryId {
         let mut calls: FuturesUnordered<_> =
             roster.voters.iter().map(|&voter| self.mark_of(voter, roster.index, at_least)).collect();
         let (mut tally, mut written_back) = (Tally::new(among.of(roster.voters.len())), at_least.is_some());
@@ -221,7 +225,7 @@ impl Node {
         }
     }
 
-    async fn mark_of(&self, voter: PeerId, roster: u64, at_least: Option<LogId>) -> (PeerId, LogId) {
+    async fn mark_of(&self, voter: PeerId, roster: u64, at_least: Option<EntryId>) -> (PeerId, EntryId) {
         let mut pause = Duration::from_millis(2);
         // Calls would pile up in front of a frozen voter, and most reads end without it.
         if !self.is_healthy(voter) {

@@ -13,63 +13,132 @@ use std::time::Duration;
 use futures::future::join_all;
 use layout::Snapshot;
 use net::{PeerId, Request};
+use openraft::EntryPayload;
 use openraft::raft::AppendEntriesRequest;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::{LogId, Types, Voter};
+use super::image::{Checkpoint, Image};
+use super::{Entry, LeaderId, LogId, Types, Voter};
 use crate::node::{Backoff, Node};
+use crate::panel::Process;
 
 const ASK_LIMIT: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
-/// How many leaders back a commit can be checked.
-const MOST_LEADERS: usize = 1024;
+/// A commit can be checked half as many leaders back.
+const MOST_ENDS: usize = 2048;
 
-/// The last committed entry of each earlier leader, the oldest first. It outlasts the entries themselves.
+/// Names an entry in any history. Raft's id does so only in one: two starts from the same copy of the disks hold their
+/// elections in the same term, and the same voter may win both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct EntryId {
+    pub log_id: LogId,
+    /// The process that wrote the last batch up to here. Raft's own entries name none.
+    pub process: Process,
+}
+
+impl EntryId {
+    /// `None` for one of Raft's own.
+    pub(super) fn signed(entry: &Entry) -> Option<EntryId> {
+        let EntryPayload::Normal(batch) = &entry.payload else { return None };
+        Some(EntryId { log_id: entry.log_id, process: batch.process })
+    }
+
+    pub(super) fn followed_by(self, next: &Entry) -> EntryId {
+        EntryId::signed(next).unwrap_or(EntryId { log_id: next.log_id, ..self })
+    }
+
+    pub fn index(self) -> u64 {
+        self.log_id.index
+    }
+
+    pub fn writer(self) -> (LeaderId, Process) {
+        (self.log_id.leader_id, self.process)
+    }
+
+    /// Whether any batch among `entries` has the leader of this batch, and another process. No history has both.
+    fn has_rival_in(self, entries: &[Entry]) -> bool {
+        let mut batches = entries.iter().filter_map(EntryId::signed);
+        batches.any(|it| it.log_id.leader_id == self.log_id.leader_id && it.process != self.process)
+    }
+}
+
+/// The last committed entry of each earlier writer, the oldest first. It outlasts the entries themselves.
+///
+/// A leader counts as two writers as a rule: up to its first batch, and from there on.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct TermEnds(imbl::Vector<LogId>);
+pub(crate) struct TermEnds(imbl::Vector<EntryId>);
 
 impl TermEnds {
     /// Notes that `next` was committed right after `last`.
-    pub fn advance(&mut self, last: LogId, next: LogId) {
-        if last.leader_id != next.leader_id {
+    pub fn advance(&mut self, last: EntryId, next: EntryId) {
+        if last.writer() != next.writer() {
             self.0.push_back(last);
         }
-        if self.0.len() > MOST_LEADERS {
+        if self.0.len() > MOST_ENDS {
             self.0.pop_front();
         }
     }
 
-    /// The last entry of each leader from `index` on, in the history that ends in `last`. Empty if that does not go
+    /// The last entry of each writer from `index` on, in the history that ends in `last`. Empty if that does not go
     /// back so far, as after `recover`.
-    pub fn since(&self, last: LogId, index: u64) -> Vec<LogId> {
-        if index < self.0.front().unwrap_or(&last).index {
+    pub fn since(&self, last: EntryId, index: u64) -> Vec<EntryId> {
+        if index < self.0.front().unwrap_or(&last).index() {
             return Vec::new();
         }
-        let mut ends: Vec<_> = self.0.iter().rev().take_while(|end| end.index >= index).copied().collect();
+        let mut ends: Vec<_> = self.0.iter().rev().take_while(|end| end.index() >= index).copied().collect();
         ends.reverse();
         ends.push(last);
         ends
     }
 
-    /// Whether the history that ends in `last` has another entry in the place of `entry`.
-    pub fn contradicts(&self, last: LogId, entry: LogId) -> bool {
-        entry.index <= last.index
-            && self.since(last, entry.index).first().is_some_and(|end| end.leader_id != entry.leader_id)
+    /// Who wrote the entry at `index` in the history that ends in `last`, if that is known.
+    fn writer_at(&self, last: EntryId, index: u64) -> Option<(LeaderId, Process)> {
+        (index <= last.index()).then(|| Some(self.since(last, index).first()?.writer()))?
     }
 
-    /// Whether the history that ends in `last` surely lacks `entry`. `None` if it has not come that far.
-    pub fn lacks(&self, last: LogId, entry: LogId) -> Option<bool> {
-        let remembered = self.0.front().is_some_and(|oldest| oldest.leader_id <= entry.leader_id);
-        let has = |end: &LogId| end.leader_id == entry.leader_id && end.index >= entry.index;
-        let lacks = (entry <= last).then(|| remembered && !self.0.iter().chain([&last]).any(has));
-        if self.contradicts(last, entry) { Some(true) } else { lacks }
+    /// Whether the history that ends in `last` has another entry in the place of `entry`.
+    pub fn contradicts(&self, last: EntryId, entry: EntryId) -> bool {
+        self.writer_at(last, entry.index()).is_some_and(|writer| writer != entry.writer())
+    }
+
+    /// Whether the history that ends in `last` surely has no entry with that id. `None` if it has not come that far.
+    pub fn lacks(&self, last: EntryId, entry: LogId) -> Option<bool> {
+        if self.writer_at(last, entry.index).is_some_and(|(leader, _)| leader != entry.leader_id) {
+            return Some(true);
+        }
+        let remembered = self.0.front().is_some_and(|oldest| oldest.log_id.leader_id <= entry.leader_id);
+        let has = |end: &EntryId| end.log_id.leader_id == entry.leader_id && end.index() >= entry.index;
+        (entry <= last.log_id).then(|| remembered && !self.0.iter().chain([&last]).any(has))
     }
 }
 
-/// Names an entry that was committed.
-#[derive(Serialize, Deserialize)]
-pub(super) struct CheckCommit(LogId);
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct CheckCommit {
+    /// An entry that was committed.
+    pub committed: LogId,
+    /// The asker's committed history, which stops short of that entry if its log does.
+    pub last: EntryId,
+    pub term_ends: TermEnds,
+}
+
+impl CheckCommit {
+    fn of(image: &Image, committed: LogId) -> CheckCommit {
+        let (mut last, mut term_ends) = (image.checkpoint.id(), image.checkpoint.term_ends.clone());
+        for entry in image.committed_entries(&[committed]) {
+            let next = last.followed_by(entry);
+            term_ends.advance(std::mem::replace(&mut last, next), next);
+        }
+        CheckCommit { committed, last, term_ends }
+    }
+
+    /// `None` if `checkpoint` cannot tell yet.
+    fn is_lost_to(&self, checkpoint: &Checkpoint) -> Option<bool> {
+        let forks =
+            checkpoint.contradicts(self.last) || self.term_ends.contradicts(self.last, checkpoint.id());
+        Some(forks || checkpoint.lacks(self.committed)?)
+    }
+}
 
 impl Request for CheckCommit {
     /// Whether it is lost.
@@ -79,12 +148,12 @@ impl Request for CheckCommit {
 
 impl Node {
     /// Asks in the background until a voter can tell.
-    pub(super) fn check_commit(self: &Arc<Self>, committed: LogId) {
-        let node = self.clone();
+    pub(super) fn check_commit(self: &Arc<Self>, image: &Image, committed: LogId) {
+        let (node, question) = (self.clone(), CheckCommit::of(image, committed));
         let check = async move {
             let mut pause = Backoff::up_to(LONGEST_PAUSE);
             loop {
-                match node.ask_if_lost(committed).await {
+                match node.ask_if_lost(&question).await {
                     Some(true) => return node.raise_alarm(committed),
                     Some(false) => return,
                     None => sleep(pause.next()).await,
@@ -95,22 +164,22 @@ impl Node {
     }
 
     /// Each voter that lacks the entry raises the alarm. `None` if none can tell.
-    pub(crate) async fn ask_if_lost(&self, committed: LogId) -> Option<bool> {
-        let ask = |&voter| self.within(ASK_LIMIT, self.call(voter, CheckCommit(committed)));
+    pub(crate) async fn ask_if_lost(&self, check: &CheckCommit) -> Option<bool> {
+        let ask = |&voter| self.within(ASK_LIMIT, self.call(voter, check.clone()));
         join_all(self.known_roster().await.voters.iter().map(ask)).await.into_iter().flatten().flatten().max()
     }
 
     pub(super) async fn answer_check(self: Arc<Self>, _: PeerId, check: CheckCommit) -> Option<bool> {
-        let lost = self.voter()?.replica.checkpoint().lacks(check.0)?;
+        let lost = check.is_lost_to(&self.voter()?.replica.checkpoint())?;
         if lost {
-            self.raise_alarm(check.0);
+            self.raise_alarm(check.committed);
         }
         Some(lost)
     }
 
-    pub(crate) fn check_view(&self, voter: &Voter, last: LogId) {
+    pub(crate) fn check_view(&self, voter: &Voter, last: EntryId) {
         if voter.replica.has_lost(last) {
-            self.raise_alarm(last);
+            self.raise_alarm(last.log_id);
         }
     }
 
@@ -136,11 +205,65 @@ impl Node {
 }
 
 impl Voter {
-    /// Whether a later leader has other entries where this voter has committed ones. openraft assumes that this
-    /// cannot happen, and would go on from a state that no other voter has.
+    /// Whether a later leader has other entries where this voter has committed ones, or a leader has other entries under
+    /// the same ids. openraft assumes that this cannot happen, and would go on from a state that no other voter has.
     pub(super) fn is_contradicted_by(&self, request: &AppendEntriesRequest<Types>) -> bool {
         let committed = self.log.committed();
         let mut ids = request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id));
         ids.any(|id| id.index <= committed.index && id.leader_id > committed.leader_id)
+            || self.log.last_signed().is_some_and(|own| own.has_rival_in(&request.entries))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::entry::RaftEntry;
+
+    use super::*;
+    use crate::Settings;
+    use crate::roster::ClusterId;
+    use crate::state::State;
+    use crate::voter::Batch;
+
+    fn id(term: u64, index: u64) -> LogId {
+        LogId::new(LeaderId { term, node_id: 0 }, index)
+    }
+
+    /// From each entry's term and, if it is a batch, its process.
+    fn entries(writers: &[(u64, Option<u64>)]) -> Vec<Entry> {
+        let entry = |(&(term, process), index): (&(u64, Option<u64>), u64)| match process {
+            Some(process) => Entry::new_normal(id(term, index), Batch::of(Process(process), &[])),
+            None => Entry::new_blank(id(term, index)),
+        };
+        writers.iter().zip(1..).map(entry).collect()
+    }
+
+    /// What voters that have applied `theirs` say to a voter that has committed `own`.
+    fn is_lost(own: &[Entry], theirs: &[Entry]) -> Option<bool> {
+        let state = State::new(ClusterId(0), Settings::default());
+        let mut checkpoint = Checkpoint::first(id(0, 0), [(PeerId(0), String::new())].into(), state);
+        let image = Image::new(None, checkpoint.clone(), own.to_vec());
+        theirs.iter().for_each(|entry| drop(checkpoint.apply(entry.clone()).unwrap()));
+        CheckCommit::of(&image, image.last()).is_lost_to(&checkpoint)
+    }
+
+    #[test]
+    fn no_two_parts_of_one_history_raise_the_alarm() {
+        let log =
+            entries(&[(1, None), (1, Some(7)), (1, None), (2, None), (2, Some(7)), (3, None), (3, Some(8))]);
+        for (own, theirs) in (1..=log.len()).flat_map(|own| (1..=log.len()).map(move |it| (own, it))) {
+            assert_eq!(is_lost(&log[..own], &log[..theirs]), (own <= theirs).then_some(false));
+        }
+        assert!(log.iter().filter_map(EntryId::signed).all(|batch| !batch.has_rival_in(&log)));
+    }
+
+    #[test]
+    fn histories_with_the_same_log_ids_differ_from_the_first_batch_on() {
+        let [old, new] = [7, 8].map(|it| entries(&[(1, None), (1, Some(it)), (1, Some(it)), (2, None)]));
+        for (own, theirs) in (2..=4).flat_map(|own| (2..=4).map(move |it| (own, it))) {
+            assert_eq!(is_lost(&old[..own], &new[..theirs]), Some(true));
+        }
+        assert_eq!(is_lost(&old[..1], &new), Some(false));
+        assert!(EntryId::signed(&old[1]).unwrap().has_rival_in(&new[2..]));
     }
 }

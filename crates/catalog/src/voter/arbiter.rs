@@ -90,7 +90,7 @@ impl Request for HasReserve {
 
 /// What any peer keeps as an arbiter.
 pub(crate) struct Arbitration {
-    process: Process,
+    pub(super) process: Process,
     stored: Arc<Mutex<Option<Arc<Panels>>>>,
     /// Held from agreeing to store until `stored` shows it.
     storing: Arc<tokio::sync::Mutex<()>>,

@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
 use super::arbiter::{ASK_LIMIT, Motion};
-use super::{LogId, Voter};
+use super::{EntryId, Voter};
 use crate::node::{Node, RETRY};
 use crate::panel::Quorum;
 
@@ -49,10 +49,10 @@ impl Node {
 
     /// Gets `mark` and, side by side, the word that its catalog had not been replaced before this call. Takes for ever
     /// without a quorum of the arbiters.
-    pub async fn confirmed(&self, by: Quorum, mark: impl Future<Output = LogId>) -> Option<LogId> {
+    pub async fn confirmed(&self, by: Quorum, mark: impl Future<Output = EntryId>) -> Option<EntryId> {
         let (mark, began) = tokio::join!(biased; mark, self.confirm(by));
         // The marks may be of voters that were given up, and the word of one that took their place.
-        (mark.index >= began.0).then_some(mark)
+        (mark.index() >= began.0).then_some(mark)
     }
 
     async fn confirm(&self, by: Quorum) -> Snapshot {

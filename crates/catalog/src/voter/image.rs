@@ -13,12 +13,13 @@ use openraft::{BasicNode, EntryPayload};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::alarm::TermEnds;
+use super::alarm::{EntryId, TermEnds};
 use super::survey::Ledger;
 use super::{Entry, LogId, Membership, Vote, log, room};
 use crate::command::Receipt;
 use crate::files;
 use crate::node::Node;
+use crate::panel::Process;
 use crate::roster::Roster;
 use crate::state::State;
 
@@ -31,6 +32,8 @@ const MOST_PARCELS: usize = 16;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
     pub last: LogId,
+    /// See [`EntryId::process`].
+    pub process: Process,
     pub membership: Membership,
     pub state: State,
     pub term_ends: TermEnds,
@@ -43,33 +46,43 @@ impl Checkpoint {
         let nodes: BTreeMap<_, _> = voters.into_iter().map(|(id, addr)| (id.0, BasicNode { addr })).collect();
         Checkpoint {
             last,
+            process: Process::default(),
             membership: Membership::new(Some(last), nodes.into()),
             state,
             term_ends: TermEnds::default(),
         }
     }
 
+    pub fn id(&self) -> EntryId {
+        EntryId { log_id: self.last, process: self.process }
+    }
+
     pub fn apply(&mut self, entry: Entry) -> io::Result<Vec<Receipt>> {
         assert_eq!(entry.log_id.index, self.last.index + 1, "entries are applied in order");
-        let mut proposals = Vec::new();
+        let (id, mut proposals) = (self.id().followed_by(&entry), Vec::new());
         match entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Normal(batch) => {
-                proposals = postcard::from_bytes(&batch.0).map_err(io::Error::other)?
+                proposals = postcard::from_bytes(&batch.proposals).map_err(io::Error::other)?
             }
             EntryPayload::Membership(members) => {
                 self.state.seated = members.nodes().map(|(&id, _)| PeerId(id)).collect();
                 self.membership = Membership::new(Some(entry.log_id), members)
             }
         }
-        self.term_ends.advance(self.last, entry.log_id);
-        self.last = entry.log_id;
+        self.term_ends.advance(self.id(), id);
+        (self.last, self.process) = (id.log_id, id.process);
         Ok(self.state.apply(Snapshot(entry.log_id.index), proposals))
     }
 
     /// Whether `entry` is surely not among those that led here. `None` if it may be yet to come.
     pub fn lacks(&self, entry: LogId) -> Option<bool> {
-        self.term_ends.lacks(self.last, entry)
+        self.term_ends.lacks(self.id(), entry)
+    }
+
+    /// Whether another entry than this led here from its place.
+    pub fn contradicts(&self, entry: EntryId) -> bool {
+        self.term_ends.contradicts(self.id(), entry)
     }
 
     pub fn roster(&self) -> Arc<Roster> {
@@ -141,17 +154,25 @@ impl Image {
     /// A later leader may have overwritten the others. It then gave the same appends other snapshots, and their
     /// members have joined them to their stripes under those, for good.
     pub fn committed_state(self, elsewhere: &[LogId]) -> io::Result<State> {
-        let Image { mut checkpoint, entries, committed, .. } = self;
-        // With an entry, all that its leader wrote before are committed, and all that come before those in any log.
-        let is_committed = |Entry { log_id, .. }: &Entry| {
-            elsewhere.iter().chain([&committed]).any(|it| it.leader_id == log_id.leader_id && it >= log_id)
-        };
-        let known = entries.iter().rposition(is_committed).map_or(0, |last| last + 1);
+        let known = self.committed_entries(elsewhere).len();
+        let Image { mut checkpoint, entries, .. } = self;
         for entry in entries.into_iter().take(known) {
             checkpoint.apply(entry)?;
             checkpoint.state.take_changes();
         }
         Ok(checkpoint.state)
+    }
+
+    /// Those that are known to be committed, here or `elsewhere`.
+    pub fn committed_entries(&self, elsewhere: &[LogId]) -> &[Entry] {
+        // With an entry, all that its leader wrote before are committed, and all that come before those in any log.
+        let is_committed = |Entry { log_id, .. }: &Entry| {
+            elsewhere
+                .iter()
+                .chain([&self.committed])
+                .any(|it| it.leader_id == log_id.leader_id && it >= log_id)
+        };
+        &self.entries[..self.entries.iter().rposition(is_committed).map_or(0, |last| last + 1)]
     }
 
     pub fn last(&self) -> LogId {

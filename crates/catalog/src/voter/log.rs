@@ -20,7 +20,7 @@ use tokio::sync::{OwnedMutexGuard, mpsc, oneshot};
 
 use super::image::{self, Image};
 use super::replica::Machine;
-use super::{Entry, LogId, Types, Vote};
+use super::{Entry, EntryId, LogId, Types, Vote};
 use crate::files;
 use crate::node::Node;
 
@@ -81,7 +81,7 @@ pub(super) fn load_committed(disk: &dyn Disk) -> io::Result<Option<LogId>> {
 }
 
 fn bytes_of(entry: &Entry) -> usize {
-    if let EntryPayload::Normal(batch) = &entry.payload { batch.0.len() } else { 0 }
+    if let EntryPayload::Normal(batch) = &entry.payload { batch.proposals.len() } else { 0 }
 }
 
 struct Contents {
@@ -182,6 +182,11 @@ impl Log {
     pub fn has(&self, id: LogId) -> bool {
         let contents = self.contents.lock();
         contents.entries.get(contents.below(id.index)).is_some_and(|entry| entry.log_id == id)
+    }
+
+    /// The last entry that has proposals, even if an empty list of them.
+    pub fn last_signed(&self) -> Option<EntryId> {
+        self.contents.lock().entries.iter().rev().find_map(EntryId::signed)
     }
 
     pub fn last_membership_index(&self) -> Option<u64> {

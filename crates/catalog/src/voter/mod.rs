@@ -43,7 +43,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 
-pub(crate) use self::alarm::TermEnds;
+pub(crate) use self::alarm::{CheckCommit, EntryId, TermEnds};
 pub(crate) use self::arbiter::Arbitration;
 use self::image::Image;
 use self::log::Log;
@@ -56,7 +56,7 @@ use self::transport::Transport;
 use crate::command::{Command, Proposal, Receipt};
 use crate::files;
 use crate::node::Node;
-use crate::panel::Quorum;
+use crate::panel::{Process, Quorum};
 use crate::propose::{Pending, Queue};
 
 openraft::declare_raft_types!(pub(crate) Types: D = Batch, R = Vec<Receipt>, NodeId = u32, Membership = Members);
@@ -79,19 +79,23 @@ const ENTRIES: Batching =
 const SILENCE_MS: u64 = 2000;
 const WRITE_LIMIT: Duration = Duration::from_secs(2);
 
-/// The proposals of one entry, encoded once for the log and all followers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Batch(Bytes);
+pub(crate) struct Batch {
+    /// The leader's.
+    process: Process,
+    /// Those of one entry, encoded once for the log and all followers.
+    proposals: Bytes,
+}
 
 impl Batch {
-    fn of(proposals: &[Proposal]) -> Batch {
-        Batch(files::encode(&proposals).into())
+    fn of(process: Process, proposals: &[Proposal]) -> Batch {
+        Batch { process, proposals: files::encode(&proposals).into() }
     }
 }
 
 impl fmt::Display for Batch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} bytes of proposals", self.0.len())
+        write!(f, "{} bytes of proposals", self.proposals.len())
     }
 }
 
@@ -109,7 +113,7 @@ pub(crate) struct Voter {
     log: Log,
     machine: Machine,
     /// The highest mark that it has been told (see `latest`). `None` until it knows that it has missed none.
-    told: Mutex<Option<LogId>>,
+    told: Mutex<Option<EntryId>>,
     /// Those who wait for its next round of the arbiters, and those for whom half of them will do.
     unconfirmed: [mpsc::Sender<confirm::Waiter>; 2],
     /// A peer has started, and may be an arbiter.
@@ -214,10 +218,10 @@ impl Voter {
     }
 
     /// `None` if this voter's word does not count for that roster.
-    pub fn raise_mark(&self, roster: u64, at_least: Option<LogId>) -> Option<LogId> {
+    pub fn raise_mark(&self, roster: u64, at_least: Option<EntryId>) -> Option<EntryId> {
         // A leader that was given up may follow the news here, with an entry that it would then acknowledge.
-        let is_lost = |mark: LogId| {
-            self.replica.read(|state| state.common.lost.iter().any(|it| it.contains(&Snapshot(mark.index))))
+        let is_lost = |mark: EntryId| {
+            self.replica.read(|state| state.common.lost.iter().any(|it| it.contains(&Snapshot(mark.index()))))
         };
         if at_least.is_some_and(is_lost) {
             return None;
@@ -232,7 +236,7 @@ impl Voter {
     /// Passes on the leader's notice that `mark` is committed, for a leader that froze before it could.
     pub async fn learn_of_commit(&self, mark: LogId) {
         let leader = mark.leader_id;
-        if leader.node_id != self.me.0 && self.replica.progress().0 < mark && self.log.has(mark) {
+        if leader.node_id != self.me.0 && self.replica.progress().0.log_id < mark && self.log.has(mark) {
             let vote = Vote::new_committed(leader.term, leader.node_id);
             let (prev_log_id, leader_commit) = (Some(mark), Some(mark));
             let notice = AppendEntriesRequest { vote, prev_log_id, entries: Vec::new(), leader_commit };
@@ -241,10 +245,14 @@ impl Voter {
     }
 
     /// Commits a new entry, if this is the leader of a quorum.
-    async fn write(&self, node: &Node, proposals: &[Proposal]) -> Option<(LogId, Vec<Receipt>)> {
-        let written =
-            node.within(WRITE_LIMIT, self.raft.client_write(Batch::of(proposals))).await.ok()?.ok()?;
-        Some((written.log_id, written.data))
+    async fn write(&self, node: &Node, proposals: &[Proposal]) -> Option<(EntryId, Vec<Receipt>)> {
+        let process = node.arbitration.process;
+        let written = node
+            .within(WRITE_LIMIT, self.raft.client_write(Batch::of(process, proposals)))
+            .await
+            .ok()?
+            .ok()?;
+        Some((EntryId { log_id: written.log_id, process }, written.data))
     }
 
     async fn batch(self: Arc<Self>, node: Arc<Node>, waiting: mpsc::Receiver<Pending>) {

@@ -204,6 +204,6 @@ impl Node {
         let mark =
             self.within(START_LIMIT, started).await.ok().flatten().ok_or(OverruleError::DidNotStart)?;
         // If this peer stalled for long, the answer may come from the catalog of a later recovery.
-        if mark.index < first + GAP { Ok(()) } else { Err(OverruleError::Overtaken) }
+        if mark.index() < first + GAP { Ok(()) } else { Err(OverruleError::Overtaken) }
     }
 }

@@ -24,7 +24,7 @@ use tokio::time::Instant;
 use super::fence::{MARGIN, abstention};
 use super::image::Image;
 use super::survey::{Doubt, Heard, holders, surely_best};
-use super::{LogId, Vote};
+use super::{EntryId, LogId, Vote};
 use crate::node::Node;
 
 /// The least wait for silent voters. Each that comes in time makes room for one more old disk.
@@ -67,7 +67,7 @@ impl Waiting {
 pub(super) struct Barrier;
 
 impl Request for Barrier {
-    type Reply = LogId;
+    type Reply = EntryId;
     const NAME: &'static str = "catalog.barrier";
 }
 
@@ -75,7 +75,7 @@ impl Request for Barrier {
 pub(super) struct Permit {
     pub image: Image,
     /// An entry committed since this process began, if that is how it got in.
-    pub barrier: Option<LogId>,
+    pub barrier: Option<EntryId>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -93,13 +93,13 @@ pub(super) enum RejoinError {
 }
 
 impl Node {
-    pub(super) async fn answer_barrier(self: Arc<Self>, _: PeerId, _: Barrier) -> Option<LogId> {
+    pub(super) async fn answer_barrier(self: Arc<Self>, _: PeerId, _: Barrier) -> Option<EntryId> {
         let voter = self.voter()?;
         voter.may_decide(&self).await.then_some(())?;
         Some(voter.write(&self, &[]).await?.0)
     }
 
-    pub(super) async fn barrier(&self, leader: PeerId) -> Option<LogId> {
+    pub(super) async fn barrier(&self, leader: PeerId) -> Option<EntryId> {
         tokio::select! {
             committed = self.call(leader, Barrier) => committed,
             () = self.stays_stalled(leader) => None,
@@ -135,7 +135,7 @@ impl Node {
             let mut sources = self.by_health(followers.map(|(&peer, _)| peer));
             sources.insert(0, leader);
             sources.truncate(MOST_SOURCES);
-            let image = self.copy(sources, barrier, None).await?;
+            let image = self.copy(sources, barrier.log_id, None).await?;
             return Ok(Permit { image, barrier: Some(barrier) });
         }
         let (began, heard) = (Instant::now(), so_far.pass_over_failing(heard, Instant::now()));
@@ -200,9 +200,11 @@ impl Node {
     ) -> Result<Image, RejoinError> {
         let failed = || RejoinError::CopyFailed(sources.clone());
         let mut image = self.fetch_any(sources.clone(), at_least).await.ok_or_else(failed)?;
-        // The checkpoint on disk must never go back, or a crash could leave a gap before the log.
+        // The checkpoint on disk must never go back, or a crash could leave a gap before the log. But one of a
+        // history that was lost must not be continued.
         if let Some(own) = self.own_image().await.map_err(|_| RejoinError::CopyFailed(vec![self.me()]))?
             && own.checkpoint.last > image.checkpoint.last
+            && !own.checkpoint.contradicts(image.checkpoint.id())
         {
             image = Image::new(Some(image.vote), own.checkpoint, image.entries);
         }

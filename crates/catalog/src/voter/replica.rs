@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::image::{self, Checkpoint};
-use super::{LogId, Membership, Types};
+use super::{EntryId, LogId, Membership, Types};
 use crate::feed::{History, Update};
 use crate::files;
 use crate::node::Node;
@@ -50,26 +50,27 @@ impl Replica {
     }
 
     pub fn update(&self, cell: CellId, since: Snapshot) -> Update {
-        let (Checkpoint { state, last, term_ends, .. }, history) = &*self.applied.lock();
-        let whole =
-            || View { leader: Some(last.leader_id), term_ends: term_ends.clone(), ..state.view(cell) };
+        let (checkpoint @ Checkpoint { state, last, process, term_ends, .. }, history) =
+            &*self.applied.lock();
+        let (leader, process) = (Some(last.leader_id), *process);
+        let whole = || View { leader, process, term_ends: term_ends.clone(), ..state.view(cell) };
         history
-            .update(cell, since, state.snapshot, term_ends.since(*last, since.0))
+            .update(cell, since, state.snapshot, term_ends.since(checkpoint.id(), since.0))
             .unwrap_or_else(|| Update::Whole(Arc::new(whole())))
     }
 
-    /// The last entry of each leader from `since` on.
-    pub fn ends_since(&self, since: Snapshot) -> Vec<LogId> {
-        let (Checkpoint { last, term_ends, .. }, _) = &*self.applied.lock();
-        term_ends.since(*last, since.0)
+    /// The last entry of each writer from `since` on.
+    pub fn ends_since(&self, since: Snapshot) -> Vec<EntryId> {
+        let (checkpoint, _) = &*self.applied.lock();
+        checkpoint.term_ends.since(checkpoint.id(), since.0)
     }
 
     /// Whether a committed entry is surely not in the log, other than by the choice of whoever ran `recover`.
-    pub(super) fn has_lost(&self, entry: LogId) -> bool {
+    pub(super) fn has_lost(&self, entry: EntryId) -> bool {
         let (checkpoint, _) = &*self.applied.lock();
-        entry.leader_id != checkpoint.last.leader_id
-            && checkpoint.state.common.lost.last().is_none_or(|lost| lost.end.0 <= entry.index)
-            && checkpoint.lacks(entry) == Some(true)
+        entry.writer() != checkpoint.id().writer()
+            && checkpoint.state.common.lost.last().is_none_or(|lost| lost.end.0 <= entry.index())
+            && (checkpoint.contradicts(entry) || checkpoint.lacks(entry.log_id) == Some(true))
     }
 
     /// What a vote in a cluster of many cells costs in memory: the state, its history, and a checkpoint on its way.
@@ -91,10 +92,10 @@ impl Replica {
     }
 
     /// The last entry applied, and the index of the membership unless that is half-way through a change.
-    pub(super) fn progress(&self) -> (LogId, Option<u64>) {
-        let (Checkpoint { last, membership, .. }, _) = &*self.applied.lock();
+    pub(super) fn progress(&self) -> (EntryId, Option<u64>) {
+        let (checkpoint @ Checkpoint { membership, .. }, _) = &*self.applied.lock();
         (
-            *last,
+            checkpoint.id(),
             membership
                 .log_id()
                 .filter(|_| membership.membership().get_joint_config().len() == 1)

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use super::image::{Checkpoint, Image, Parcels};
 use super::rejoin::{Permit, Waiting};
 use super::survey::{Heard, Ledger, Seated, Survey};
-use super::{LogId, Voter, fence, log, room, transport};
+use super::{EntryId, LogId, Voter, fence, log, room, transport};
 use crate::files::Outline;
 use crate::node::{Backoff, Node, RETRY};
 use crate::panel::{Panel, Panels};
@@ -83,7 +83,7 @@ impl Node {
         *self.seat.promised.lock().await = promised;
         if let Some(image) = self.own_image().await? {
             self.hear(image.checkpoint.roster());
-            self.check_commit(committed.into_iter().fold(image.checkpoint.last, LogId::max));
+            self.check_commit(&image, committed.into_iter().fold(image.checkpoint.last, LogId::max));
         }
         let node = self.clone();
         self.net.serve(move |_, Survey| std::future::ready(node.standing()));
@@ -179,7 +179,7 @@ impl Node {
             self.seat.ready.send_replace(false);
             self.host.memory().exempt(0);
             self.seat.voter.send_replace(None);
-            self.check_commit(voter.log.committed());
+            self.check_commit(&voter.image(), voter.log.committed());
             if !self.is_member() {
                 let disk = self.host.disk().clone();
                 self.host.blocking(move || room::give_up(&*disk)).await;
@@ -218,7 +218,7 @@ impl Node {
     }
 
     /// Returns once the seat is lost.
-    async fn sit(&self, voter: &Voter, barrier: Option<LogId>) {
+    async fn sit(&self, voter: &Voter, barrier: Option<EntryId>) {
         let mut rosters = self.roster.subscribe();
         let mut metrics = voter.raft.metrics();
         let get_ready = async {
@@ -243,7 +243,7 @@ impl Node {
         }
     }
 
-    async fn await_barrier(&self, voter: &Voter) -> LogId {
+    async fn await_barrier(&self, voter: &Voter) -> EntryId {
         loop {
             if let Some(leader) = voter.leader()
                 && let Some(barrier) = self.barrier(leader).await

@@ -148,7 +148,7 @@ impl Voter {
             self.log.committed(),
             self.log.last_membership().as_ref().unwrap_or(self.replica.checkpoint().membership.membership()),
         );
-        Ledger { mark: *self.told.lock(), ..ledger }
+        Ledger { mark: self.told.lock().map(|mark| mark.log_id), ..ledger }
     }
 }
 

@@ -67,7 +67,7 @@ pub(super) fn serve(node: &Arc<Node>) {
     node.serve(|node, leader, Install(vote)| async move {
         let voter = node.voter()?;
         let image = node.fetch_image(leader).await.filter(|image| image.vote == vote)?;
-        node.check_commit(voter.log.committed());
+        node.check_commit(&voter.image(), voter.log.committed());
         voter.raft.install_full_snapshot(vote, for_raft(image.checkpoint)).await.ok()
     });
 }
