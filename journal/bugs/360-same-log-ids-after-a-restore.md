@@ -16,8 +16,10 @@ Three more cases were found by reading, while fixing this:
 
 - A peer whose view was ahead of the new history could start afresh before any voter could tell that its entry was lost. It now sends the ends of its terms too, so they can tell at once.
 - A paused voter could take the entries of a leader with the id of its old one for those that it had. It now leaves Raft and copies that leader's log.
-- A returning voter kept its own checkpoint if that was the later one. It no longer does if the two are of different histories.
+- The checks of [333](333-late-voter-after-a-restore.md), for a voter that returns with the lost history, went by Raft's ids too. They now go by the new ones.
+
+Logs are still ranked by Raft's ids. So with no leader, a voter whose lost log ends in exactly the id of the others' may be copied from, and then appends made since the restore are lost. That was not reproduced.
 
 **Cost.** Up to 10 bytes more in each batch, mark and call for changes. A whole view has two ends for each of the last 1,024 leaders, not one. The wire and the catalog's files changed.
 
-**Tests.** `crates/catalog/tests/restores.rs`, which arranges that only one voter can win, and those in `voter/alarm.rs`. The paused voter has a test of its comparison only, and the checkpoint has none.
+**Tests.** `crates/catalog/tests/restores.rs`, which arranges that only one voter can win, and those in `voter/alarm.rs`. The paused voter has a test of its comparison only.

@@ -135,20 +135,38 @@ async fn a_view_that_is_ahead_of_the_new_history_is_given_up() {
     a_peer_runs_through_a_restore(20, 3).await;
 }
 
-#[tokio::test]
-async fn a_voter_that_comes_back_with_the_other_history_raises_the_alarm() {
+/// Returns a log of the lost history, while the cluster runs with the new one.
+async fn restore_twice(lost: u64, made: u64) -> (Backup, [Vec<u8>; 2]) {
     let mut backup = Backup::take().await;
     backup.cluster.kill([backup.onlooker]);
     backup.restore();
-    backup.append("lost", 3).await;
+    backup.append("lost", lost).await;
     backup.cluster.kill(backup.others());
-    let (lost, late) = (backup.log_of(backup.voters[0]), backup.voters[12]);
-
+    let log = backup.log_of(backup.voters[0]);
     backup.restore();
-    backup.append("made", 20).await;
+    backup.append("made", made).await;
     assert!(!backup.has_alarm().await);
+    (backup, log)
+}
+
+#[tokio::test]
+async fn a_voter_that_comes_back_with_the_other_history_raises_the_alarm() {
+    let (mut backup, lost) = restore_twice(3, 20).await;
+    let late = backup.voters[12];
     backup.cluster.kill([late]);
     backup.put_log(late, &lost);
     backup.cluster.launch([late]);
     eventually(async || backup.has_alarm().await.then_some(())).await;
+}
+
+#[tokio::test]
+async fn after_a_blackout_the_longer_log_of_the_other_history_is_passed_over() {
+    let (mut backup, lost) = restore_twice(40, 3).await;
+    backup.cluster.kill(backup.others());
+    // All nine then know of the commits, however far each had come with writing that down.
+    backup.voters[1..9].iter().for_each(|&id| backup.put_log(id, &backup.log_of(backup.voters[0])));
+    backup.put_log(backup.voters[12], &lost);
+    backup.cluster.launch(backup.others());
+    let voter = backup.cluster.peer(backup.voters[0]);
+    assert_eq!(eventually(async || voter.count().await.ok()).await.1, 1 + 3);
 }

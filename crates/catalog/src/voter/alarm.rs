@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::image::{Checkpoint, Image};
+use super::rejoin::Barrier;
 use super::{Entry, LeaderId, LogId, Types, Voter};
 use crate::node::{Backoff, Node};
 use crate::panel::Process;
@@ -125,8 +126,7 @@ pub(crate) struct CheckCommit {
 impl CheckCommit {
     fn of(image: &Image, committed: LogId) -> CheckCommit {
         let (mut last, mut term_ends) = (image.checkpoint.id(), image.checkpoint.term_ends.clone());
-        for entry in image.committed_entries(&[committed]) {
-            let next = last.followed_by(entry);
+        for next in image.ids().take(image.committed_entries(&[committed]).len()) {
             term_ends.advance(std::mem::replace(&mut last, next), next);
         }
         CheckCommit { committed, last, term_ends }
@@ -169,8 +169,15 @@ impl Node {
         join_all(self.known_roster().await.voters.iter().map(ask)).await.into_iter().flatten().flatten().max()
     }
 
-    pub(super) async fn answer_check(self: Arc<Self>, _: PeerId, check: CheckCommit) -> Option<bool> {
-        let lost = check.is_lost_to(&self.voter()?.replica.checkpoint())?;
+    pub(super) async fn answer_check(self: Arc<Self>, from: PeerId, check: CheckCommit) -> Option<bool> {
+        let voter = self.voter()?;
+        let lost = match check.is_lost_to(&voter.replica.checkpoint()) {
+            // What a leader commits now comes after all that was ever committed, unless that was lost.
+            None if voter.leads() => (self.clone().answer_barrier(from, Barrier).await?.log_id
+                < check.committed)
+                .then_some(true)?,
+            lacks => lacks?,
+        };
         if lost {
             self.raise_alarm(check.committed);
         }
@@ -183,7 +190,7 @@ impl Node {
         }
     }
 
-    fn raise_alarm(&self, lost: LogId) {
+    pub(super) fn raise_alarm(&self, lost: LogId) {
         let snapshot = Snapshot(lost.index);
         let mut alarm = self.seat.alarm.lock();
         if *alarm >= Some(snapshot) {

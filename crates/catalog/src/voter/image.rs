@@ -17,7 +17,7 @@ use super::alarm::{EntryId, TermEnds};
 use super::survey::Ledger;
 use super::{Entry, LogId, Membership, Vote, log, room};
 use crate::command::Receipt;
-use crate::files;
+use crate::files::{self, Written};
 use crate::node::Node;
 use crate::panel::Process;
 use crate::roster::Roster;
@@ -100,9 +100,8 @@ impl Checkpoint {
         })
     }
 
-    /// Returns the size of the file.
-    pub fn save(&self, disk: &dyn Disk) -> io::Result<u64> {
-        room::lend(disk, |make_room| files::replace_in_chunks(disk, FILE, [self], make_room)?.len())
+    pub fn save(&self, disk: &dyn Disk) -> io::Result<Written> {
+        room::lend(disk, |make_room| Ok(files::replace_in_chunks(disk, FILE, [self], make_room)?.1))
     }
 }
 
@@ -179,13 +178,31 @@ impl Image {
         self.entries.last().map_or(self.checkpoint.last, |entry| entry.log_id)
     }
 
+    /// Whether it has another entry in the place of this one. It does not for any from before a `recover`.
+    pub fn contradicts(&self, entry: EntryId) -> bool {
+        self.checkpoint.contradicts(entry) || self.ids().any(|id| id.index() == entry.index() && id != entry)
+    }
+
+    /// Those of its entries.
+    pub fn ids(&self) -> impl Iterator<Item = EntryId> {
+        self.entries.iter().scan(self.checkpoint.id(), |id, entry| {
+            *id = id.followed_by(entry);
+            Some(*id)
+        })
+    }
+
     pub fn ledger(&self) -> Ledger {
         let latest = self.entries.iter().rev().find_map(|entry| match &entry.payload {
             EntryPayload::Membership(members) => Some(members),
             _ => None,
         });
         let membership = latest.unwrap_or(self.checkpoint.membership.membership());
-        Ledger { damaged: self.damaged, ..Ledger::new(self.vote, self.last(), self.committed, membership) }
+        let reached =
+            self.ids().take(self.committed_entries(&[]).len()).last().unwrap_or(self.checkpoint.id());
+        Ledger {
+            damaged: self.damaged,
+            ..Ledger::new(self.vote, self.last(), self.committed, reached, membership)
+        }
     }
 }
 
