@@ -210,6 +210,20 @@ impl Log {
         self.contents.lock().committed
     }
 
+    /// The last committed entry, if this log leads there from `applied`, or else that. A voter that has just started has
+    /// applied only its checkpoint.
+    pub fn reached_from(&self, applied: EntryId) -> EntryId {
+        let contents = self.contents.lock();
+        let mut id = applied;
+        for entry in contents.entries.range(contents.below(applied.index() + 1)..) {
+            if entry.log_id.index != id.index() + 1 || entry.log_id.index > contents.committed.index {
+                break;
+            }
+            id = id.followed_by(entry);
+        }
+        if id.log_id == contents.committed { id } else { applied }
+    }
+
     pub fn bytes_written(&self) -> u64 {
         self.contents.lock().written
     }

@@ -154,7 +154,7 @@ impl Voter {
             vote,
             last,
             self.log.committed(),
-            self.replica.progress().0,
+            self.log.reached_from(self.replica.progress().0),
             self.log.last_membership().as_ref().unwrap_or(self.replica.checkpoint().membership.membership()),
         );
         Ledger { mark: self.told.lock().map(|mark| mark.log_id), ..ledger }
