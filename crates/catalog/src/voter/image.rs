@@ -178,9 +178,12 @@ impl Image {
         self.entries.last().map_or(self.checkpoint.last, |entry| entry.log_id)
     }
 
-    /// Whether it has another entry in the place of this one. It does not for any from before a `recover`.
+    /// Whether it has another entry in the place of this one, or a later leader's before that place. It does not for any
+    /// from before a `recover`.
     pub fn contradicts(&self, entry: EntryId) -> bool {
-        self.checkpoint.contradicts(entry) || self.ids().any(|id| id.index() == entry.index() && id != entry)
+        entry.index() > self.last().index && entry.log_id < self.last()
+            || self.checkpoint.contradicts(entry)
+            || self.ids().any(|id| id.index() == entry.index() && id != entry)
     }
 
     /// Those of its entries.
