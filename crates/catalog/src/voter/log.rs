@@ -20,7 +20,7 @@ use tokio::sync::{OwnedMutexGuard, mpsc, oneshot};
 
 use super::image::Image;
 use super::replica::Machine;
-use super::{Entry, LogId, Types, Vote};
+use super::{Entry, EntryId, LogId, Types, Vote};
 use crate::files::{self, Written};
 use crate::node::Node;
 
@@ -81,7 +81,7 @@ pub(super) fn load_committed(disk: &dyn Disk) -> io::Result<Option<LogId>> {
 }
 
 fn bytes_of(entry: &Entry) -> usize {
-    if let EntryPayload::Normal(batch) = &entry.payload { batch.0.len() } else { 0 }
+    if let EntryPayload::Normal(batch) = &entry.payload { batch.proposals.len() } else { 0 }
 }
 
 struct Contents {
@@ -187,6 +187,11 @@ impl Log {
         contents.entries.get(contents.below(id.index)).is_some_and(|entry| entry.log_id == id)
     }
 
+    /// The last entry that has proposals, even if an empty list of them.
+    pub fn last_signed(&self) -> Option<EntryId> {
+        self.contents.lock().entries.iter().rev().find_map(EntryId::signed)
+    }
+
     pub fn last_membership_index(&self) -> Option<u64> {
         self.contents.lock().memberships.last().copied()
     }
@@ -203,6 +208,20 @@ impl Log {
 
     pub fn committed(&self) -> LogId {
         self.contents.lock().committed
+    }
+
+    /// The last committed entry, if this log leads there from `applied`, or else that. A voter that has just started has
+    /// applied only its checkpoint.
+    pub fn reached_from(&self, applied: EntryId) -> EntryId {
+        let contents = self.contents.lock();
+        let mut id = applied;
+        for entry in contents.entries.range(contents.below(applied.index() + 1)..) {
+            if entry.log_id.index != id.index() + 1 || entry.log_id.index > contents.committed.index {
+                break;
+            }
+            id = id.followed_by(entry);
+        }
+        if id.log_id == contents.committed { id } else { applied }
     }
 
     pub fn bytes_written(&self) -> u64 {

@@ -24,7 +24,7 @@ use tokio::time::Instant;
 use super::fence::{MARGIN, abstention};
 use super::image::{Checkpoint, Image};
 use super::survey::{Doubt, Heard, holders, surely_best};
-use super::{LogId, Vote};
+use super::{EntryId, LogId, Vote};
 use crate::LOSSES;
 use crate::node::Node;
 
@@ -68,7 +68,7 @@ impl Waiting {
 pub(super) struct Barrier;
 
 impl Request for Barrier {
-    type Reply = LogId;
+    type Reply = EntryId;
     const NAME: &'static str = "catalog.barrier";
 }
 
@@ -76,7 +76,7 @@ impl Request for Barrier {
 pub(super) struct Permit {
     pub image: Image,
     /// An entry committed since this process began, if that is how it got in.
-    pub barrier: Option<LogId>,
+    pub barrier: Option<EntryId>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -94,13 +94,13 @@ pub(super) enum RejoinError {
 }
 
 impl Node {
-    pub(super) async fn answer_barrier(self: Arc<Self>, _: PeerId, _: Barrier) -> Option<LogId> {
+    pub(super) async fn answer_barrier(self: Arc<Self>, _: PeerId, _: Barrier) -> Option<EntryId> {
         let voter = self.voter()?;
         voter.may_decide(&self).await.then_some(())?;
         Some(voter.write(&self, &[]).await?.0)
     }
 
-    pub(super) async fn barrier(&self, leader: PeerId) -> Option<LogId> {
+    pub(super) async fn barrier(&self, leader: PeerId) -> Option<EntryId> {
         tokio::select! {
             committed = self.call(leader, Barrier) => committed,
             () = self.stays_stalled(leader) => None,
@@ -136,12 +136,10 @@ impl Node {
             let mut sources = self.by_health(followers.map(|(&peer, _)| peer));
             sources.insert(0, leader);
             sources.truncate(MOST_SOURCES);
-            let mut image = self.fetch_from(sources, barrier).await?;
+            let mut image = self.fetch_from(sources, barrier.log_id).await?;
             match self.own_checkpoint_beyond(&image).await? {
                 // The leader has all that was committed before the barrier, unless too many disks have gone back.
-                Some(own) if !image.entries.iter().any(|entry| entry.log_id == own.last) => {
-                    self.raise_alarm(own.last)
-                }
+                Some(own) if !image.ids().any(|id| id == own.id()) => self.raise_alarm(own.last),
                 Some(own) => image = Image::new(Some(image.vote), own, image.entries),
                 None => {}
             }
@@ -202,7 +200,9 @@ impl Node {
             let last = surely_best(&rest)?.1.last;
             self.raise_alarm(ledger.committed);
             image = self.fetch_from(self.by_health(holders(&rest, last)), last).await?;
-        } else if let Some(own) = self.own_checkpoint_beyond(&image).await? {
+        } else if let Some(own) = self.own_checkpoint_beyond(&image).await?
+            && !image.contradicts(own.id())
+        {
             image = Image::new(Some(image.vote), own, image.entries);
         }
         if vote > image.vote {
@@ -232,12 +232,12 @@ impl Node {
 /// quorum's disks had gone back, and it has worked on since: it cannot have left five out. `None` if `best` is not such a log.
 fn without_those_left_behind(heard: &Heard, best: &Image) -> Option<Heard> {
     let ledgers = heard.values().flat_map(|standing| &standing.ledger);
-    let others: Vec<_> = ledgers.filter(|ledger| best.contradicts(ledger.committed)).collect();
+    let others: Vec<_> = ledgers.filter(|ledger| best.contradicts(ledger.reached)).collect();
     let theirs = others.iter().max_by_key(|ledger| ledger.last)?;
     (others.len() > LOSSES).then(|| {
         let mut rest = heard.clone();
         for standing in rest.values_mut() {
-            if standing.ledger.take_if(|ledger| ledger.last.leader_id > theirs.last.leader_id).is_some() {
+            if standing.ledger.take_if(|ledger| ledger.last > theirs.last).is_some() {
                 standing.roster = None;
             }
         }

@@ -13,7 +13,7 @@ use openraft::type_config::alias::MembershipOf;
 use serde::{Deserialize, Serialize};
 
 use super::quorum::{FEWEST_VOTERS, quorum};
-use super::{LogId, Types, Vote, Voter};
+use super::{EntryId, LogId, Types, Vote, Voter};
 use crate::LOSSES;
 use crate::node::Node;
 use crate::roster::Roster;
@@ -61,7 +61,9 @@ pub(crate) struct Ledger {
     pub last: LogId,
     /// The last entry that it knows to be committed.
     pub committed: LogId,
-    /// Another such entry, which its log may lack. An acknowledgement waits for marks, and not for Raft's own notice.
+    /// The same as a rule, but never beyond its log. It shows which history that is of.
+    pub reached: EntryId,
+    /// Another committed entry, which its log may lack. An acknowledgement waits for marks, and not for Raft's own notice.
     pub mark: Option<LogId>,
     /// The voters by the log's last membership, committed or not: two sets during a change.
     pub voters: Vec<BTreeSet<PeerId>>,
@@ -70,10 +72,16 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub(super) fn new(vote: Vote, last: LogId, committed: LogId, membership: &MembershipOf<Types>) -> Ledger {
+    pub(super) fn new(
+        vote: Vote,
+        last: LogId,
+        committed: LogId,
+        reached: EntryId,
+        membership: &MembershipOf<Types>,
+    ) -> Ledger {
         let voters =
             membership.get_joint_config().iter().map(|set| set.iter().copied().map(PeerId).collect());
-        Ledger { vote, last, committed, mark: None, voters: voters.collect(), damaged: false }
+        Ledger { vote, last, committed, reached, mark: None, voters: voters.collect(), damaged: false }
     }
 }
 
@@ -146,9 +154,10 @@ impl Voter {
             vote,
             last,
             self.log.committed(),
+            self.log.reached_from(self.replica.progress().0),
             self.log.last_membership().as_ref().unwrap_or(self.replica.checkpoint().membership.membership()),
         );
-        Ledger { mark: *self.told.lock(), ..ledger }
+        Ledger { mark: self.told.lock().map(|mark| mark.log_id), ..ledger }
     }
 }
 
