@@ -75,7 +75,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [245](bugs/245-recover-run-again.md) | A recovery's roster names the former voters | | | wire, catalog |
 | [320](bugs/320-drained-peers-get-appends.md) | The end of a drain is final | Appends are refused while a cell has under 14 peers besides the drained ones. A drain waits while there are no 14 others | | catalog |
 | [263](bugs/263-files-from-dataframes.md) | `load` reads an Arrow file by its index | | One that is compressed or piped needs room for a temporary copy | |
-| [267](bugs/267-resume-after-a-short-append.md) | A resumed load finds where its file once ended | Arrow and Parquet are digested row by row | A resumed load takes one more producer, and one for each time that its input has grown | A load from before cannot be resumed |
+| [267](bugs/267-resume-after-a-short-append.md) | A resumed load finds where its file once ended | Arrow and Parquet are digested row by row | A load takes two more producers if it is resumed, one for each resumption, and one for each time that its input has grown. None is resumed while there is no room for producers | A load from before cannot be resumed |
 | [300](bugs/300-load-across-a-recovery.md) | A load's appends are refused after a `recover` | Any recovery stops a running load, which must be resumed | | `recovered_at` in HTTP |
 | [310](bugs/310-recover-falls-back-to-an-older-state.md) | `recover` keeps every commit that a peer which answers has | It fails, and must be run again, if no such peer can deliver its log | | |
 | [262](bugs/262-offsets-of-drivers.md) | A parameter that meets a `TIMESTAMP` loses its offset | | An instant that is sent without a type needs `::timestamptz` | |

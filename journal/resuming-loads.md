@@ -15,7 +15,7 @@ stored where 500,000 were. Deleting that line shifted every later chunk by one r
 
 The mark is the sequence of a ninth producer that appends no rows: a count of chunks, and 40 bits of a digest of them all. It is saved before
 the chunk is sent. `crates/shardcount/src/load/send.rs` has the two rules. A resumed load sends at most 8 chunks again, where it used to send all.
-If the file has grown, the last chunk is split where it once ended: see [bug 267](bugs/267-resume-after-a-short-append.md).
+Each run has its own producer for marks, since those of a stopped run may arrive late. If the file has grown, the last chunk is split where it once ended. For both, see [bug 267](bugs/267-resume-after-a-short-append.md).
 
 The price, for 3 million rows of 4 columns on 18 peers of one busy machine, twice each: 255 and 274 ms before, 348 and 337 ms after.
 

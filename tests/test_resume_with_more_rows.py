@@ -1,11 +1,17 @@
 """Rows that a load had not sent may be added before it is resumed."""
+import contextlib
 import json
 import re
+import subprocess
 
 import pyarrow as pa
 import pyarrow.feather
 import pyarrow.parquet
 import pytest
+
+from cluster import PATIENCE, Refused
+from test_horizon import gateway
+from test_load_across_recover import is_mark
 
 
 def test_rows_are_added_after_those_that_were_sent(cluster):
@@ -74,3 +80,45 @@ def test_bad_rows_on_both_sides_of_a_former_end_are_set_aside_once(cluster, tmp_
         assert load.numbers() == [n for n in range(rows) if n not in bad]
         assert aside.read_text().split() == ["n"] + [f"oops{n}" for n in bad if n < rows]
         assert re.findall(r"line (\d+)", report) == [str(n + 2) for n in bad if n < rows]
+
+
+def third_mark(cluster, table, path, *resume):
+    """Runs a load, and returns its name and the request that saves its third mark. A first run is killed before that arrives."""
+    requests = []
+
+    def watch(request):
+        if is_mark(request, 3):
+            requests.append(request)
+            if not resume:
+                loader.kill()
+                raise ConnectionAbortedError
+
+    with gateway(cluster, watch) as address:
+        argv = [cluster.binary, "load", table, path, "--batch-rows", "100", *resume, "--peer", address, "--token", cluster.token]
+        loader = subprocess.Popen(argv, stderr=subprocess.PIPE, text=True)
+        _, report = loader.communicate(timeout=PATIENCE)
+    assert requests and (loader.returncode == 0) == bool(resume), report
+    return re.search(r"--resume (\w+)", report)[1], requests[0]
+
+
+@pytest.mark.parametrize("at_first, then", [(250, 280), (280, 250)])
+def test_the_mark_of_a_killed_run_arrives_after_the_next_run(cluster, tmp_path, at_first, then):
+    path = tmp_path / "rows.csv"
+    write = lambda rows: path.write_text("n\n" + "".join(f"{n}\n" for n in range(rows)))
+    sequence = lambda request: int(re.search(r"sequence=(\d+)", request)[1])
+    # The worst late mark is one with the greater digest, as it has in every other table.
+    for attempt in range(40):
+        load = Load(cluster, f"late_{at_first}_{attempt}", path)
+        write(at_first)
+        name, late = third_mark(cluster, load.table, path)
+        write(then)
+        _, in_time = third_mark(cluster, load.table, path, "--resume", name)
+        if sequence(late) > sequence(in_time):
+            break
+    with contextlib.suppress(Refused):
+        cluster.request(late, b"", "application/x-ndjson")
+    load.arguments += ["--resume", name]
+    for rows in (280, 420):
+        write(rows)
+        load.run()
+        assert load.numbers() == list(range(rows))

@@ -3,6 +3,10 @@
 //! Being in the catalog, it outlives the loader and its machine. It goes when the table goes, and is lost only
 //! together with the appends that came after it. None is saved after a `recover` that the load has not seen, since it
 //! would cover the appends that were given up.
+//!
+//! A mark may arrive long after its run was stopped, when a later run has sent other rows as that chunk. So each run has
+//! a producer of its own, and of two marks with as many chunks the later run's counts. A late mark is at most one chunk
+//! beyond what the next run found, so it counts only if no later run has sent that chunk.
 
 use anyhow::{Context, ensure};
 use client::{Batch, Client, Failure};
@@ -36,14 +40,23 @@ impl Mark {
         Ok(Mark(chunks << DIGEST_BITS | all >> (64 - DIGEST_BITS)))
     }
 
-    pub async fn save(self, client: &Client, table: &Target, load: &str) -> Result<(), Failure> {
-        save(client, table, &format!("load-{load}-mark"), self.0).await
+    /// A run's first must be [`Mark::start`], which says nothing. Until that is saved, a later run may take its number.
+    pub async fn save(self, client: &Client, table: &Target, load: &str, run: usize) -> Result<(), Failure> {
+        save(client, table, &Mark::producer(load, run), self.0).await
     }
 
-    pub async fn fetch(client: &Client, table: &Target, load: &str) -> anyhow::Result<Mark> {
-        fetch(client, table, &format!("load-{load}-mark")).await?.map(Mark).with_context(|| {
+    /// The mark that counts, and the number of runs so far.
+    pub async fn fetch(client: &Client, table: &Target, load: &str) -> anyhow::Result<(Mark, usize)> {
+        let marks = fetch_all(client, table, |run| Mark::producer(load, run)).await?;
+        // Of equals, this is the last.
+        let furthest = marks.iter().copied().map(Mark).max_by_key(|mark| mark.chunks());
+        furthest.map(|mark| (mark, marks.len())).with_context(|| {
             format!("{} knows of no load {load}; check the name, the table and the cluster", table.name)
         })
+    }
+
+    fn producer(load: &str, run: usize) -> String {
+        format!("load-{load}-{run}-mark")
     }
 }
 
@@ -70,15 +83,8 @@ impl FormerEnd {
     }
 
     pub async fn fetch_all(client: &Client, table: &Target, load: &str) -> Result<Vec<FormerEnd>, Failure> {
-        let mut ends = Vec::new();
-        loop {
-            match fetch(client, table, &format!("load-{load}-end-{}", ends.len())).await {
-                Ok(Some(end)) => ends.push(FormerEnd { chunk: end >> 32, rows: end as u32 }),
-                // Only a new producer finds no room.
-                Err(failure) if failure.code() != Some("too_many_producers") => return Err(failure),
-                _ => return Ok(ends),
-            }
-        }
+        let ends = fetch_all(client, table, |place| format!("load-{load}-end-{place}")).await?;
+        Ok(ends.into_iter().map(|end| FormerEnd { chunk: end >> 32, rows: end as u32 }).collect())
     }
 }
 
@@ -95,11 +101,20 @@ async fn save(client: &Client, table: &Target, producer: &str, sequence: u64) ->
     client.anywhere().append(batch).await.0.map(drop)
 }
 
-/// The refusal of a sequence that is lower than any that is saved names the latest.
-async fn fetch(client: &Client, table: &Target, producer: &str) -> Result<Option<u64>, Failure> {
-    match save(client, table, producer, 0).await {
-        Ok(()) => Ok(None),
-        Err(Failure::Refused { latest: Some(latest), .. }) => Ok(Some(latest)),
-        Err(failure) => Err(failure),
+/// The sequences of producers that are numbered from 0, up to the first that has saved none.
+async fn fetch_all(
+    client: &Client,
+    table: &Target,
+    producer: impl Fn(usize) -> String,
+) -> Result<Vec<u64>, Failure> {
+    let mut sequences = Vec::new();
+    loop {
+        // The refusal of a sequence that is lower than any that is saved names the latest.
+        match save(client, table, &producer(sequences.len()), 0).await {
+            Err(Failure::Refused { latest: Some(latest), .. }) => sequences.push(latest),
+            // Only a new producer finds no room.
+            Err(failure) if failure.code() != Some("too_many_producers") => return Err(failure),
+            _ => return Ok(sequences),
+        }
     }
 }

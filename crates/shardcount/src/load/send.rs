@@ -52,6 +52,8 @@ pub struct Sender {
     first_peer: usize,
     table: Target,
     name: String,
+    /// The number of runs of this load before this one.
+    run: usize,
     /// Covers the chunks that have been read, and found fit to send.
     mark: Mark,
     /// Oldest first, each with its number of rows.
@@ -83,14 +85,18 @@ struct Recovered;
 
 impl Sender {
     pub async fn start(self) -> anyhow::Result<Sender> {
-        self.mark.save(&self.client, &self.table, &self.name).await?;
+        self.save(self.mark).await?;
         Ok(self)
+    }
+
+    async fn save(&self, mark: Mark) -> Result<(), Failure> {
+        mark.save(&self.client, &self.table, &self.name, self.run).await
     }
 
     /// Reads as many chunks as the load had got to, and refuses to go on if they have changed.
     pub async fn resume(self, chunks: &mut Chunks) -> anyhow::Result<Sender> {
         let name = &self.name;
-        let saved = Mark::fetch(&self.client, &self.table, name).await?;
+        let (saved, run) = Mark::fetch(&self.client, &self.table, name).await?;
         let refusal = format!(
             "nothing was added, since the input has changed within the {} appends that load {name} has made; \
              give the same files and --batch-rows as then, edited only after those rows, and the same table",
@@ -98,7 +104,7 @@ impl Sender {
         );
         let closed_times = self.table.closed_times(&self.client).await?;
         let ends = FormerEnd::fetch_all(&self.client, &self.table, name).await?;
-        let (mut sender, mut unsure, mut new_end) = (self, Vec::new(), None);
+        let (mut sender, mut unsure, mut new_end) = (Sender { run, ..self }, Vec::new(), None);
         for number in 0..saved.chunks() {
             let Some(mut ahead) = chunks.next().await.context(refusal.clone())? else { break };
             let known_end = ends.iter().copied().find(|end| end.chunk == number);
@@ -117,6 +123,9 @@ impl Sender {
             }
         }
         ensure!(sender.mark == saved, refusal);
+        sender.save(Mark::start(sender.table.id)).await?;
+        // Its last chunk may be sent now for the first time, so no late mark may take its place.
+        sender.save(saved).await?;
         if let Some(end) = new_end {
             end.save(&sender.client, &sender.table, &sender.name, ends.len()).await?;
         }
@@ -143,6 +152,7 @@ impl Sender {
             mark: Mark::start(table.id),
             table,
             name,
+            run: 0,
             in_flight: VecDeque::new(),
             tally: Tally::default(),
         }
@@ -175,7 +185,7 @@ impl Sender {
             }
             let number = self.mark.chunks();
             self.mark = self.mark.after(checked.digest)?;
-            self.mark.save(&self.client, &self.table, &self.name).await?;
+            self.save(self.mark).await?;
             self.send(number, checked);
         }
         Ok(())
