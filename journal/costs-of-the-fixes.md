@@ -71,7 +71,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [240](bugs/240-a-second-founding.md) | A cluster is founded once | One from `init` waits for `shardcount found`, unless `init` ran on its first machine ([248](bugs/248-one-more-step-after-init.md)) | Files whose directories were all emptied found nothing | an empty file in p0's `dir`, until it has founded |
 | [244](bugs/244-directory-changed-under-a-voter.md) | A running peer checks the catalog's files | One `open` for each sync of a voter's log. A voter reads its log and checkpoint back every 1 to 5 s, mostly from the kernel's cache | | |
 | [242](bugs/242-arbiters-on-large-machines.md) | Arbiters are spread over machines | With machines of unequal size, fewer peers are arbiters | `catalog.robust` is false with under 14 machines; wait for `catalog.complete` there | wire |
-| [243](bugs/243-drains-below-14.md), [247](bugs/247-removed-arbiters.md) | Drains and removals leave enough peers | A draining peer takes appends while there are no 14 others. A drain ends only when 14 others answer, with one more commit. `remove` waits for the panel | | wire, catalog |
+| [243](bugs/243-drains-below-14.md), [247](bugs/247-removed-arbiters.md) | Drains and removals leave enough peers | A draining peer takes appends while there are no 14 others. A drain ends only when 14 others answer, with one more commit. `remove` waits for the panel, and for the same answers if no drain has ended | | wire, catalog |
 | [245](bugs/245-recover-run-again.md) | A recovery's roster names the former voters | | | wire, catalog |
 | [320](bugs/320-drained-peers-get-appends.md) | The end of a drain is final | Appends are refused while a cell has under 14 peers besides the drained ones. A drain waits while there are no 14 others | | catalog |
 | [263](bugs/263-files-from-dataframes.md) | `load` reads an Arrow file by its index | | One that is compressed or piped needs room for a temporary copy | |

@@ -81,6 +81,18 @@ def test_the_drain_of_an_idle_spare_waits_while_a_death_leaves_no_14_others(star
     tally.check()
 
 
+def test_an_idle_spare_is_not_removed_just_after_a_death(start_cluster):
+    cluster, spare = start_cluster(peers=15), 14
+    tally = Tally(cluster)
+    tally.add(1000, 3)
+    eventually(lambda: drain(cluster, spare), "a spare without a seat")
+    cluster.command("drain", "--cancel", f"p{spare}")
+    cluster.kill(7)
+    refused(cluster.request, f"/v1/peers/p{spare}/remove", "", peer=0)
+    tally.add(100, 10)
+    tally.check()
+
+
 def test_a_drained_peer_takes_no_appends_until_its_drain_is_cancelled(start_cluster):
     cluster = start_cluster(peers=15)
     tally = Tally(cluster)
