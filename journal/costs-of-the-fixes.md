@@ -78,7 +78,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [346](bugs/346-text-as-numeric.md) | A cast to `NUMERIC` drops no digits of a text | | Text that is not a constant needs a precision and a scale, or `DOUBLE` | |
 | [347](bugs/347-arithmetic-on-epochs.md) | Arithmetic on seconds is rounded to microseconds | One rounding for each operation and row | | |
 | [263](bugs/263-files-from-dataframes.md) | `load` reads an Arrow file by its index | | One that is compressed or piped needs room for a temporary copy | |
-| [267](bugs/267-resume-after-a-short-append.md) | A resumed load finds where its file once ended | Arrow and Parquet are digested row by row | A load takes two more producers if it is resumed, one for each resumption, and one for each time that its input has grown. None is resumed while there is no room for producers | A load from before cannot be resumed |
+| [267](bugs/267-resume-after-a-short-append.md) | A resumed load finds where its file once ended | Arrow and Parquet are digested row by row, and each append of a load takes one more commit | A load takes two more producers if it is resumed, one for each resumption, and one for each time that its input has grown. None is resumed while there is no room for producers | A load from before cannot be resumed |
 | [300](bugs/300-load-across-a-recovery.md) | A load's appends are refused after a `recover` | Any recovery stops a running load, which must be resumed | | `recovered_at` in HTTP |
 | [310](bugs/310-recover-falls-back-to-an-older-state.md) | `recover` keeps every commit that a peer which answers has | It fails, and must be run again, if no such peer can deliver its log | | |
 | [262](bugs/262-offsets-of-drivers.md) | A parameter that meets a `TIMESTAMP` loses its offset | | An instant that is sent without a type needs `::timestamptz` | |

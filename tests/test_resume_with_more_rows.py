@@ -2,6 +2,7 @@
 import contextlib
 import json
 import re
+import signal
 import subprocess
 
 import pyarrow as pa
@@ -9,7 +10,7 @@ import pyarrow.feather
 import pyarrow.parquet
 import pytest
 
-from cluster import PATIENCE, Refused
+from cluster import PATIENCE, Refused, eventually
 from test_horizon import gateway
 from test_load_across_recover import is_mark
 
@@ -122,3 +123,23 @@ def test_the_mark_of_a_killed_run_arrives_after_the_next_run(cluster, tmp_path, 
         write(rows)
         load.run()
         assert load.numbers() == list(range(rows))
+
+
+def test_a_run_that_was_only_paused_stops_once_another_has_begun(cluster):
+    cluster.ask("CREATE TABLE woken (n BIGINT, w VARCHAR)")
+    text, counts = lambda numbers: "".join(f"{n}\n" for n in numbers), lambda: cluster.rows("SELECT count(*), count(DISTINCT n) FROM woken")
+    load = ["load", "woken", "-", "--format", "csv", "--batch-rows", "100"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+    with subprocess.Popen([cluster.binary, *load, "--cluster", cluster.directory], **pipes) as first:
+        try:
+            first.stdin.write("n\n" + text(range(200)))
+            first.stdin.flush()
+            name = re.search(r"--resume (\w+)", first.stdout.readline())[1]
+            eventually(lambda: counts() == [[200, 200]], "200 rows")
+            first.send_signal(signal.SIGSTOP)
+            cluster.command(*load, "--resume", name, input="n\n" + text(range(450)))
+        finally:
+            first.send_signal(signal.SIGCONT)
+        first.communicate(text(range(200, 700)), timeout=PATIENCE)
+    cluster.command(*load, "--resume", name, input="n\n" + text(range(700)))
+    assert (counts(), first.returncode != 0) == ([[700, 700]], True)

@@ -164,3 +164,18 @@ def test_idle_peers_are_switched_off_as_soon_as_they_are_removed(start_cluster):
     cluster.kill(*removed)
     time.sleep(6)  # longer than any word of theirs counts
     tally.check(timeout_ms=3000)
+
+
+def test_of_two_idle_spares_that_are_removed_at_once_just_after_a_death_one_stays(start_cluster):
+    cluster, spares = start_cluster(peers=16), (14, 15)
+    tally = Tally(cluster)
+    tally.add(1000, 3)
+    for spare in spares:
+        eventually(lambda: drain(cluster, spare), "a spare without a seat")
+    for spare in spares:
+        cluster.command("drain", "--cancel", f"p{spare}")
+    cluster.kill(7)
+    with ThreadPoolExecutor(2) as pool:
+        removals = [pool.submit(cluster.request, f"/v1/peers/p{spare}/remove", "", peer=spare - 14) for spare in spares]
+    assert any(removal.exception() for removal in removals)
+    eventually(lambda: cluster.append("numbers", "n,word\n0,late\n", producer="late", sequence=1, peer=0), "an acknowledgement")

@@ -21,3 +21,5 @@ The catalog learns of a death late, so the peer that was asked first sees that 1
 
 A later tester removed an idle spare of 15 peers over HTTP just after another had died. That was granted, and appends stopped. A removal now asks who answers, as the end of a drain does
 (`test_an_idle_spare_is_not_removed_just_after_a_death`).
+
+A second tester removed two spares at once just after a death, and both went. The catalog is now told who was silent, and decides by that.

@@ -18,3 +18,6 @@ A change goes unnoticed once in 2^40 for each row of the last chunk: one in ten 
 all 80 as that chunk. Then the old mark arrived, and replaced the new one if its digest was the greater. The next resumption split the chunk after 50 rows, and sent the other 30 again.
 With a file that shrank and grew again, rows were left out instead. Now each run saves its marks under a producer of its own, beginning with the one that it found, before it sends anything.
 The mark with the most chunks counts, and of equals the later run's. `test_the_mark_of_a_killed_run_arrives_after_the_next_run` has both cases.
+
+A second tester paused a loader, resumed its load, and woke it. With a mark of its own nothing stopped it, so it lost or doubled rows, and ended well. Now a producer counts the runs, and each run checks after
+every mark that it is the last. That costs one more commit for each append of a load. This last form has not been attacked.

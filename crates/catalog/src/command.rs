@@ -109,6 +109,8 @@ pub enum Command {
     /// Refused while the peer has a seat, or its cell has no 14 others for appends.
     EndDrain {
         peer: PeerId,
+        /// These did not answer just now, and count as down.
+        silent: Vec<PeerId>,
     },
     SetFull {
         peer: PeerId,
@@ -117,6 +119,8 @@ pub enum Command {
     /// Forgets a peer that is in no group.
     Remove {
         peer: PeerId,
+        /// As for [`Command::EndDrain`].
+        silent: Vec<PeerId>,
     },
 
     /// Gives [`Outcome::Committed`], or says why this attempt can never commit.

@@ -59,17 +59,20 @@ impl Peer {
 
     /// Returns whether the peer may be switched off. Only the catalog's record of that keeps appends away from it.
     async fn end_drain(&self, cell: &View, peer: PeerId) -> Result<bool, Error> {
-        if self.is_needed_now(cell, peer).await? {
+        let silent = self.silent_beside(cell, peer).await?;
+        if cell.is_needed(peer, &silent) {
             return Ok(false);
         }
-        let (_, outcome) = self.0.catalog.propose(Command::EndDrain { peer }).await?;
+        let (_, outcome) = self.0.catalog.propose(Command::EndDrain { peer, silent }).await?;
         Ok(outcome == Outcome::Done)
     }
 
-    /// Whether appends need a peer, going by who answers. The catalog learns of a death only after some seconds.
-    async fn is_needed_now(&self, cell: &View, peer: PeerId) -> Result<bool, Error> {
-        let has_ended = cell.peer(peer).is_some_and(|it| it.drained);
-        Ok(!has_ended && cell.is_needed(peer, &self.silent_peers(cell.cell()).await?))
+    /// Who does not answer in a peer's cell, if that decides whether it may go. The catalog learns of a death only after some seconds.
+    async fn silent_beside(&self, view: &View, peer: PeerId) -> Result<Vec<PeerId>, Error> {
+        match view.peer(peer).filter(|it| !it.drained) {
+            Some(info) => self.silent_peers(info.cell).await,
+            None => Ok(Vec::new()),
+        }
     }
 
     /// Restarts the catalog on this peer, giving up the voters that do not answer and what only they knew.
@@ -81,24 +84,15 @@ impl Peer {
     /// Forgets a peer that has been drained.
     pub async fn remove(&self, order: Order, peer: PeerId) -> Result<(), Error> {
         let asked = self.begin_change(order).await?;
-        let too_few = || {
-            Error::BadRequest(format!("{peer}'s cell would have under 14 peers for appends; add one first"))
-        };
-        let view = self.0.catalog.view();
-        if let Some(info) = view.peer(peer).filter(|it| !it.drained) {
-            let cell = self.0.catalog.cell_view(info.cell, view.snapshot()).await?;
-            // One that has a seat is refused below, for that reason.
-            let has_seat = cell.groups().any(|group| group.members.contains(&peer));
-            if !has_seat && self.is_needed_now(&cell, peer).await? {
-                return Err(too_few());
-            }
-        }
-        let (removed, outcome) = self.change(asked, Command::Remove { peer }).await?;
+        let silent = self.silent_beside(&self.0.catalog.view(), peer).await?;
+        let (removed, outcome) = self.change(asked, Command::Remove { peer, silent }).await?;
         match outcome {
             Outcome::Refused(Refusal::StillVotes) => {
                 Err(Error::BadRequest(format!("{peer} still has a vote in the catalog; drain it first")))
             }
-            Outcome::Refused(Refusal::TooFewPeers) => Err(too_few()),
+            Outcome::Refused(Refusal::TooFewPeers) => Err(Error::BadRequest(format!(
+                "{peer}'s cell would have under 14 peers for appends; add one first"
+            ))),
             Outcome::Refused(_) => {
                 Err(Error::BadRequest(format!("{peer} still holds fragments; drain it first")))
             }

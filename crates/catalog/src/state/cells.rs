@@ -40,20 +40,20 @@ impl State {
         self.update_peer(id, |peer| (peer.draining, peer.drained) = (draining, peer.drained && draining))
     }
 
-    pub(super) fn end_drain(&mut self, id: PeerId) -> Decision {
+    pub(super) fn end_drain(&mut self, id: PeerId, silent: &[PeerId]) -> Decision {
         let peer = self.common.peers.get(&id).filter(|peer| peer.draining).ok_or(Refusal::Outdated)?;
-        self.check_is_spare(peer)?;
+        self.check_is_spare(peer, silent)?;
         if self.common.access.is_revoked(id) {
             return Ok(Outcome::Done);
         }
         self.update_peer(id, |peer| peer.drained = true)
     }
 
-    fn check_is_spare(&self, peer: &PeerInfo) -> Result<(), Refusal> {
+    fn check_is_spare(&self, peer: &PeerInfo, silent: &[PeerId]) -> Result<(), Refusal> {
         let view = self.view(peer.cell);
         if view.has_seat(peer.id) {
             Err(Refusal::StillMember)
-        } else if view.is_needed(peer.id, &[]) {
+        } else if view.is_needed(peer.id, silent) {
             Err(Refusal::TooFewPeers)
         } else {
             Ok(())
@@ -75,9 +75,9 @@ impl State {
         Ok(Outcome::Done)
     }
 
-    pub(super) fn remove_peer(&mut self, id: PeerId) -> Decision {
+    pub(super) fn remove_peer(&mut self, id: PeerId, silent: &[PeerId]) -> Decision {
         if let Some(peer) = self.common.peers.get(&id) {
-            self.check_is_spare(peer)?;
+            self.check_is_spare(peer, silent)?;
             if self.seated.contains(&id) {
                 return Err(Refusal::StillVotes);
             }

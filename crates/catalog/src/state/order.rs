@@ -144,7 +144,7 @@ impl State {
             Command::Access(AccessChange::Grant { name, .. } | AccessChange::RevokeToken { name }) => {
                 Subject::Token(name.clone())
             }
-            Command::SetDraining { peer, .. } | Command::Remove { peer } => Subject::Peer(*peer),
+            Command::SetDraining { peer, .. } | Command::Remove { peer, .. } => Subject::Peer(*peer),
             _ => return None,
         })
     }

@@ -7,6 +7,9 @@
 //! A mark may arrive long after its run was stopped, when a later run has sent other rows as that chunk. So each run has
 //! a producer of its own, and of two marks with as many chunks the later run's counts. A late mark is at most one chunk
 //! beyond what the next run found, so it counts only if no later run has sent that chunk.
+//!
+//! A run that was only paused must not go on beside the next. So one more producer counts the runs, and each run checks
+//! after every mark that it is still the last.
 
 use anyhow::{Context, ensure};
 use client::{Batch, Client, Failure};
@@ -40,19 +43,28 @@ impl Mark {
         Ok(Mark(chunks << DIGEST_BITS | all >> (64 - DIGEST_BITS)))
     }
 
-    /// A run's first must be [`Mark::start`], which says nothing. Until that is saved, a later run may take its number.
+    /// Fails if a later run has begun, which may not have seen this mark. The chunk must not be sent then.
     pub async fn save(self, client: &Client, table: &Target, load: &str, run: usize) -> Result<(), Failure> {
-        save(client, table, &Mark::producer(load, run), self.0).await
+        save(client, table, &Mark::producer(load, run), self.0).await?;
+        Mark::claim(client, table, load, run).await
     }
 
-    /// The mark that counts, and the number of runs so far.
-    pub async fn fetch(client: &Client, table: &Target, load: &str) -> anyhow::Result<(Mark, usize)> {
-        let marks = fetch_all(client, table, |run| Mark::producer(load, run)).await?;
+    /// Stops all earlier runs. Returns the mark that counts, and this run's number.
+    pub async fn take_over(client: &Client, table: &Target, load: &str) -> anyhow::Result<(Mark, usize)> {
+        let unknown =
+            || format!("{} knows of no load {load}; check the name, the table and the cluster", table.name);
+        let run = fetch(client, table, &format!("load-{load}-runs")).await?.with_context(unknown)? as usize;
+        Mark::claim(client, table, load, run).await?;
+        let mut marks = Vec::new();
+        for earlier in 0..run {
+            marks.extend(fetch(client, table, &Mark::producer(load, earlier)).await?.map(Mark));
+        }
         // Of equals, this is the last.
-        let furthest = marks.iter().copied().map(Mark).max_by_key(|mark| mark.chunks());
-        furthest.map(|mark| (mark, marks.len())).with_context(|| {
-            format!("{} knows of no load {load}; check the name, the table and the cluster", table.name)
-        })
+        Ok((marks.into_iter().max_by_key(|mark| mark.chunks()).with_context(unknown)?, run))
+    }
+
+    async fn claim(client: &Client, table: &Target, load: &str, run: usize) -> Result<(), Failure> {
+        save(client, table, &format!("load-{load}-runs"), run as u64 + 1).await
     }
 
     fn producer(load: &str, run: usize) -> String {
@@ -83,8 +95,11 @@ impl FormerEnd {
     }
 
     pub async fn fetch_all(client: &Client, table: &Target, load: &str) -> Result<Vec<FormerEnd>, Failure> {
-        let ends = fetch_all(client, table, |place| format!("load-{load}-end-{place}")).await?;
-        Ok(ends.into_iter().map(|end| FormerEnd { chunk: end >> 32, rows: end as u32 }).collect())
+        let mut ends = Vec::new();
+        while let Some(end) = fetch(client, table, &format!("load-{load}-end-{}", ends.len())).await? {
+            ends.push(FormerEnd { chunk: end >> 32, rows: end as u32 });
+        }
+        Ok(ends)
     }
 }
 
@@ -101,20 +116,12 @@ async fn save(client: &Client, table: &Target, producer: &str, sequence: u64) ->
     client.anywhere().append(batch).await.0.map(drop)
 }
 
-/// The sequences of producers that are numbered from 0, up to the first that has saved none.
-async fn fetch_all(
-    client: &Client,
-    table: &Target,
-    producer: impl Fn(usize) -> String,
-) -> Result<Vec<u64>, Failure> {
-    let mut sequences = Vec::new();
-    loop {
-        // The refusal of a sequence that is lower than any that is saved names the latest.
-        match save(client, table, &producer(sequences.len()), 0).await {
-            Err(Failure::Refused { latest: Some(latest), .. }) => sequences.push(latest),
-            // Only a new producer finds no room.
-            Err(failure) if failure.code() != Some("too_many_producers") => return Err(failure),
-            _ => return Ok(sequences),
-        }
+/// The refusal of a sequence that is lower than any that is saved names the latest.
+async fn fetch(client: &Client, table: &Target, producer: &str) -> Result<Option<u64>, Failure> {
+    match save(client, table, producer, 0).await {
+        Err(Failure::Refused { latest: Some(latest), .. }) => Ok(Some(latest)),
+        // Only a new producer finds no room.
+        Err(failure) if failure.code() != Some("too_many_producers") => Err(failure),
+        _ => Ok(None),
     }
 }

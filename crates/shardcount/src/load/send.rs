@@ -96,7 +96,7 @@ impl Sender {
     /// Reads as many chunks as the load had got to, and refuses to go on if they have changed.
     pub async fn resume(self, chunks: &mut Chunks) -> anyhow::Result<Sender> {
         let name = &self.name;
-        let (saved, run) = Mark::fetch(&self.client, &self.table, name).await?;
+        let (saved, run) = Mark::take_over(&self.client, &self.table, name).await?;
         let refusal = format!(
             "nothing was added, since the input has changed within the {} appends that load {name} has made; \
              give the same files and --batch-rows as then, edited only after those rows, and the same table",
@@ -123,6 +123,7 @@ impl Sender {
             }
         }
         ensure!(sender.mark == saved, refusal);
+        // Of two runs that took the same number, this stops the slower.
         sender.save(Mark::start(sender.table.id)).await?;
         // Its last chunk may be sent now for the first time, so no late mark may take its place.
         sender.save(saved).await?;

@@ -77,9 +77,9 @@ impl Week {
     }
 
     fn remove(&mut self, peers: std::ops::Range<u32>) {
-        peers
-            .map(PeerId)
-            .for_each(|peer| assert_eq!(self.churn.script.run(Command::Remove { peer }), Outcome::Done));
+        peers.map(PeerId).for_each(|peer| {
+            assert_eq!(self.churn.script.run(Command::Remove { peer, silent: Vec::new() }), Outcome::Done)
+        });
         self.rest();
     }
 

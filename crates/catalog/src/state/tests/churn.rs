@@ -85,7 +85,7 @@ impl Churn {
             }
         }
         for peer in self.dead.clone() {
-            self.script.run(Command::Remove { peer });
+            self.script.run(Command::Remove { peer, silent: Vec::new() });
         }
     }
 

@@ -96,24 +96,24 @@ fn a_drain_ends_only_while_the_cell_has_14_others_and_then_for_good() {
     };
     let seat = |script: &mut Script| form(script, with(run_of(0), 13, 20), Purpose::Home);
     let refused = Outcome::Refused;
-    assert_eq!(script.run(Command::EndDrain { peer }), refused(Refusal::Outdated));
+    assert_eq!(script.run(Command::EndDrain { peer, silent: Vec::new() }), refused(Refusal::Outdated));
     script.run(Command::SetDraining { peer, draining: true });
     set_up(&mut script, false);
-    assert_eq!(script.run(Command::EndDrain { peer }), refused(Refusal::TooFewPeers));
-    assert_eq!(script.run(Command::Remove { peer }), refused(Refusal::TooFewPeers));
+    assert_eq!(script.run(Command::EndDrain { peer, silent: Vec::new() }), refused(Refusal::TooFewPeers));
+    assert_eq!(script.run(Command::Remove { peer, silent: Vec::new() }), refused(Refusal::TooFewPeers));
 
     set_up(&mut script, true);
-    assert_eq!(script.run(Command::EndDrain { peer }), Outcome::Done);
+    assert_eq!(script.run(Command::EndDrain { peer, silent: Vec::new() }), Outcome::Done);
     set_up(&mut script, false);
     script.run(Command::SetDraining { peer, draining: true });
     assert_eq!(seat(&mut script), refused(Refusal::Outdated));
-    assert_eq!(script.run(Command::EndDrain { peer }), Outcome::Done);
+    assert_eq!(script.run(Command::EndDrain { peer, silent: Vec::new() }), Outcome::Done);
 
     script.run(Command::SetDraining { peer, draining: false });
     script.run(Command::SetDraining { peer, draining: true });
     assert!(matches!(seat(&mut script), Outcome::Group(_)));
     set_up(&mut script, true);
-    assert_eq!(script.run(Command::EndDrain { peer }), refused(Refusal::StillMember));
+    assert_eq!(script.run(Command::EndDrain { peer, silent: Vec::new() }), refused(Refusal::StillMember));
 }
 
 #[test]

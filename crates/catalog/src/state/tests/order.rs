@@ -91,7 +91,7 @@ fn a_late_change_is_refused_also_once_the_later_one_has_been_forgotten() {
     let late = script.proposal(keep(script.table, 1));
     script.run(keep(script.table, 90));
     for peer in 0..MOST_SUBJECTS as u32 {
-        script.run(Command::Remove { peer: PeerId(100 + peer) });
+        script.run(Command::Remove { peer: PeerId(100 + peer), silent: Vec::new() });
     }
     assert_eq!(script.deliver(late), OVERTAKEN);
     assert_eq!(script.run(keep(script.table, 1)), Outcome::Done);
