@@ -74,9 +74,8 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [243](bugs/243-drains-below-14.md), [247](bugs/247-removed-arbiters.md) | Drains and removals leave enough peers | A draining peer takes appends while there are no 14 others. A drain ends only when 14 others answer, with one more commit. `remove` waits for the panel | | wire, catalog |
 | [245](bugs/245-recover-run-again.md) | A recovery's roster names the former voters | | | wire, catalog |
 | [320](bugs/320-drained-peers-get-appends.md) | The end of a drain is final | Appends are refused while a cell has under 14 peers besides the drained ones. A drain waits while there are no 14 others | | catalog |
-| [340](bugs/340-names-of-a-kept-statement.md), [342](bugs/342-edges-of-buckets.md) | A prepared statement keeps its names, and a decimal its bucket | A statement whose columns were renamed is refused once, which ends a transaction | Beside a decimal, asyncpg's bounds for `width_bucket` must be decimals | |
-| [346](bugs/346-text-as-numeric.md) | A cast to `NUMERIC` drops no digits of a text | | Text that is not a constant needs a precision and a scale, or `DOUBLE` | |
-| [347](bugs/347-arithmetic-on-epochs.md) | Arithmetic on seconds is rounded to microseconds | One rounding for each operation and row | | |
+| [340](bugs/340-names-of-a-kept-statement.md), [342](bugs/342-edges-of-buckets.md) | A prepared statement keeps its names, and a decimal its bucket | A statement whose columns were renamed is refused once, which ends a transaction | Beside a column of decimals, asyncpg's bounds for `width_bucket` must be decimals | |
+| [346](bugs/346-text-as-numeric.md) | A cast to `NUMERIC` drops no digits of a text | | Text that is not a constant needs a precision and a scale, or `DOUBLE`, also in an older view. asyncpg cannot send the text `NaN` for such a cast | |
 | [263](bugs/263-files-from-dataframes.md) | `load` reads an Arrow file by its index | | One that is compressed or piped needs room for a temporary copy | |
 | [267](bugs/267-resume-after-a-short-append.md) | A resumed load finds where its file once ended | Arrow and Parquet are digested row by row | A resumed load takes one more producer, and one for each time that its input has grown | A load from before cannot be resumed |
 | [300](bugs/300-load-across-a-recovery.md) | A load's appends are refused after a `recover` | Any recovery stops a running load, which must be resumed | | `recovered_at` in HTTP |

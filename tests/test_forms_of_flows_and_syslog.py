@@ -24,6 +24,18 @@ def test_each_way_to_give_the_times_of_a_flow(cluster):
     assert stored(cluster, *(COUNTS | each for each in times)) == [[SENT - 60, 30_000, 1000, 3]] * len(times)
 
 
+def test_a_start_of_zero_does_not_date_a_flow(cluster):
+    assert stored(cluster, COUNTS | {START_SECONDS: 0, DURATION_MS: 30_000}) == [[SENT, 30_000, 1000, 3]]
+
+
+def test_totals_count_once_though_the_duration_does_not_grow(cluster):
+    listener = Listener(cluster, "netflow")
+    fields = template(256, START_SECONDS, DURATION_MS, TOTAL_BYTES)
+    listener.send(*(at(SENT + 60 * n, ipfix(fields, record(256, SENT, 60_000, 1000 * n))) for n in (1, 2, 3)))
+    listener.await_stored(3)
+    assert listener.rows("SELECT sum(bytes) FROM t") == [[3000]]
+
+
 def test_each_way_to_give_the_counts_of_a_flow(cluster):
     counts = [{OUT_BYTES: 1000, OUT_PACKETS: 3}, {OUT_TOTAL_BYTES: 1000, OUT_TOTAL_PACKETS: 3}, {INITIATOR_BYTES: 1000, INITIATOR_PACKETS: 3},
               {OUT_BYTES: 7, OUT_PACKETS: 1} | COUNTS, {OUT_BYTES: 7, TOTAL_BYTES: 1000, PACKETS: 3}]
@@ -44,4 +56,18 @@ def test_no_host_is_made_up(cluster):
     listener.send(*(f"<34>{header} ff02:: {n}".encode() for n, header in enumerate(headers)))
     listener.await_stored(len(headers))
     expected = [[f"ff02:: {n}", *names] for n, names in enumerate(headers.values())]
+    assert listener.rows("SELECT message, max(host), max(app) FROM t GROUP BY 1 ORDER BY 1") == expected
+
+
+def test_no_host_is_lost(cluster):
+    headers = {
+        "Jan  6 08:00:00 10.0.0.1:": ["10.0.0.1", None],
+        "Jan  6 08:00:00 fe80::1:": ["fe80::1", None],
+        "2027-01-06T08:00:00Z 2001 su": ["2001", "su"],
+        "Jan 06 2027 08:00:00 2001 su": ["2001", "su"],
+    }
+    listener = Listener(cluster, "syslog_udp")
+    listener.send(*(f"<34>{header} up {n}".encode() for n, header in enumerate(headers)))
+    listener.await_stored(len(headers))
+    expected = [[f"up {n}", *names] for n, names in enumerate(headers.values())]
     assert listener.rows("SELECT message, max(host), max(app) FROM t GROUP BY 1 ORDER BY 1") == expected

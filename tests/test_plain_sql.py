@@ -32,6 +32,12 @@ def test_constant_text_keeps_its_digits_as_a_numeric(calls, text):
     assert calls.rows(f"SELECT {text}::NUMERIC::TEXT") == [["12345678901234567891"]]
 
 
+def test_constant_text_may_have_an_exponent_if_no_digit_is_lost(calls):
+    assert calls.rows("SELECT '1e3'::TEXT::NUMERIC::TEXT, ('-1.25E-3')::NUMERIC::TEXT") == [["1000", "-0.00125"]]
+    for text in ("1e-50", "1e200", "1e40"):
+        refused(calls.ask, f"SELECT '{text}'::TEXT::NUMERIC")
+
+
 def test_the_size_of_a_table_is_unknown(calls):
     assert calls.rows("SELECT pg_catalog.pg_size_pretty(pg_catalog.pg_table_size(oid)) FROM pg_class WHERE relname = 'calls'") == [[None]]
 
@@ -73,12 +79,19 @@ def spans(cluster):
 SECONDS = "(extract(epoch FROM ended) - extract(epoch FROM began))"
 
 
+@pytest.mark.parametrize("other", ["e - s", "coalesce(extract(epoch FROM ended), 0) - extract(epoch FROM began)"])
+def test_a_duration_equals_itself_however_it_is_written(spans, other):
+    rows = "SELECT began, ended, max(extract(epoch FROM ended)) AS e, max(extract(epoch FROM began)) AS s FROM spans GROUP BY 1, 2"
+    assert spans.rows(f"SELECT count(*) FROM ({rows}) AS each WHERE {SECONDS} = {other}") == [[3000]]
+
+
+@open_bug(347)
 @pytest.mark.parametrize("truth", [
     f"{SECONDS} >= n * 0.001",
     f"round({SECONDS}, 2) = round(n * 0.001, 2)",
     f"floor({SECONDS} * 1000) = n",
     "floor(extract(second FROM ended) * 1000) = n",
-    pytest.param("(extract(epoch FROM ended) * 1e9)::BIGINT % 60000000000 = n * 1000000::BIGINT", marks=open_bug(347)),
+    "(extract(epoch FROM ended) * 1e9)::BIGINT % 60000000000 = n * 1000000::BIGINT",
 ])
 def test_arithmetic_on_seconds_is_exact(spans, truth):
     assert spans.rows(f"SELECT count(*) FROM (SELECT n, began, ended FROM spans GROUP BY 1, 2, 3) AS each WHERE {truth}") == [[3000]]

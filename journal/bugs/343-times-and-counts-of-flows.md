@@ -10,4 +10,7 @@
 
 **Cost.** None.
 
+**Attacked.** An end that was counted from a duration was used to tell flows apart, so running totals were summed if the duration did not grow: 6,000 bytes for 3,000. Now only an end that was sent is used for that.
+And a start of 0 with a duration dated a flow in 1970. Such a flow has the time of its export again.
+
 **Tests.** `test_forms_of_flows_and_syslog.py`.

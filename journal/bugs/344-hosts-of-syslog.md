@@ -6,8 +6,11 @@
 
 **Cause.** The library takes the first word after the time for the host, less a last colon.
 
-**Fix.** A word that ends in a colon is the app, unless it is an IPv6 address. A year between the time and a host is passed over (`collector/src/parse/syslog.rs`).
+**Fix.** A word that ends in a colon is the app, unless it is an IP address. A year between a time that has none and a host is passed over (`collector/src/parse/syslog.rs`).
 
 **Cost.** A header is parsed twice. A sender that writes `host: text` now has its name in `app`.
+
+**Attacked.** `10.0.0.1: text` lost its host to `app`, and a host named `2001` was passed over even after a time that had its year. Both are mended.
+`sw1.example.com: sshd[12]: text` still has the name in `app`: it has the form of `kernel: sshd[12]: segfault`, and apps have dots too.
 
 **Tests.** `test_forms_of_flows_and_syslog.py`.

@@ -153,10 +153,12 @@ impl Exporter {
         let (fixed_start, fixed_end) = (fields.micros(START, clock), fields.micros(END, clock));
         let before_export =
             |name| Some(i128::from(clock.seconds) * 1_000_000 - fields.number::<i128>(&[name])?);
-        let start = fixed_start.or_else(|| before_export(Field::FlowStartDeltaMicroseconds));
-        let end = fixed_end
-            .or_else(|| before_export(Field::FlowEndDeltaMicroseconds))
-            .or_else(|| Some(start? + fields.duration_micros()?));
+        // An exporter that does not know a start sends 0, from which no end can be counted.
+        let is_blank = fixed_end.is_none() && fields.number(&START) == Some(0u64);
+        let start =
+            fixed_start.filter(|_| !is_blank).or_else(|| before_export(Field::FlowStartDeltaMicroseconds));
+        let given_end = fixed_end.or_else(|| before_export(Field::FlowEndDeltaMicroseconds));
+        let end = given_end.or_else(|| Some(start? + fields.duration_micros()?));
         let duration = start.zip(end).map(|(start, end)| end - start).or_else(|| fields.duration_micros());
         let time = Time::from_micros(end.unwrap_or(i128::from(clock.seconds) * 1_000_000));
 
@@ -170,7 +172,9 @@ impl Exporter {
             let goes_on = fields.number(&[Field::FlowEndReason]).map(|reason: u8| reason == ACTIVE_TIMEOUT);
             let flow =
                 (setting.source, START.map(|name| fields.bytes(name)), KEY.map(|name| fields.bytes(name)));
-            totals = setting.totals.increase(flow, Report { totals, end, sent: clock.seconds, goes_on });
+            // A duration may be that of one report, and so does not tell whether this one is later.
+            let report = Report { totals, end: given_end, sent: clock.seconds, goes_on };
+            totals = setting.totals.increase(flow, report);
         }
         let count = |at: usize| deltas[at].or(totals[at]).map(|count| rate.scale(count)).transpose();
         let flow = Flow {

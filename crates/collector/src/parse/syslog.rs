@@ -1,7 +1,7 @@
 //! RFC 5424 and RFC 3164. As the latter asks, anything that starts with a priority is a message: if its header cannot be
 //! read, all of it is the text.
 
-use std::net::Ipv6Addr;
+use std::net::{IpAddr, Ipv6Addr};
 
 use chrono::Utc;
 use syslog_loose::{Protocol, Variant, decompose_pri, parse_message_with_year_exact_tz};
@@ -37,7 +37,10 @@ fn without_year(text: &str) -> Option<String> {
     let year = parsed.hostname.filter(|host| host.len() == 4 && matches!(host.parse(), Ok(1970..2100)))?;
     let (rest, host) = (after(text, year), parsed.appname?);
     let is_host = parsed.procid.is_none() && after(text, host).starts_with(' ');
-    is_host.then(|| [&text[..text.len() - rest.len() - year.len()], rest.trim_start()].concat())
+    let head = &text[..text.len() - rest.len() - year.len()];
+    // A time that has its year is one word, or four.
+    let lacks_year = head.split_once('>')?.1.split_whitespace().count() == 3;
+    (is_host && lacks_year).then(|| [head, rest.trim_start()].concat())
 }
 
 /// The library cannot read the host `2001:db8::`, so it is shown `2001:db8::0`.
@@ -63,7 +66,10 @@ fn read(text: &str, arrival: Arrival) -> Option<Record> {
         return Some(Record { time: arrival.time, sender: arrival.sender.ip(), content });
     };
     // The library takes the tag of `su: text` for a host.
-    if parsed.hostname.is_some_and(|host| after(text, host).starts_with(':')) {
+    if parsed
+        .hostname
+        .is_some_and(|host| after(text, host).starts_with(':') && host.parse::<IpAddr>().is_err())
+    {
         parsed.appname = parsed.hostname.take();
     }
     // `Jan  4 09:15:00` is in a zone that only the sender knows. A time that starts with its year names one.

@@ -190,11 +190,14 @@ impl Unbound {
     }
 }
 
-/// Whether one is a decimal, and none a `DOUBLE`.
+/// Whether one is a decimal from the rows, and none a `DOUBLE`. A bound that is written `0.0` is no reason to refuse floats.
 fn are_decimals(values: &[&Expr], around: &Surroundings) -> bool {
     let known = values.iter().filter(|value| !is_parameter(value));
-    let types: Vec<_> = known.filter_map(|value| value.get_type(around.schema).ok()).collect();
-    types.iter().any(|ty| matches!(ty, DataType::Decimal128(..))) && !types.contains(&DataType::Float64)
+    let mut typed = known.filter_map(|value| Some((value, value.get_type(around.schema).ok()?)));
+    typed.clone().all(|(_, ty)| ty != DataType::Float64)
+        && typed.any(|(value, ty)| {
+            matches!(ty, DataType::Decimal128(..)) && ty != HUGEINT && value.any_column_refs()
+        })
 }
 
 /// Such a sum is a `bigint` in PostgreSQL, so dividing it drops the fraction.

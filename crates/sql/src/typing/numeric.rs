@@ -17,8 +17,6 @@ use super::{Budget, HUGEINT, built_in, decimal};
 
 /// More than any double has.
 const ALL_PLACES: i64 = 400;
-/// No field of a time has more.
-const SECOND_PLACES: i64 = 6;
 
 /// A value's type in PostgreSQL. Where two meet, the later one wins.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -162,43 +160,7 @@ impl Tracer<'_> {
             {
                 built_in("/").call(vec![*left, *right])
             }
-            // An epoch is off by up to 1e-7 as a double, which shows in a difference. The true result has no such digits.
-            Expr::BinaryExpr(BinaryExpr {
-                op: Operator::Plus | Operator::Minus | Operator::Multiply,
-                ..
-            }) if matches!(expr.get_type(self.schema), Ok(DataType::Float64))
-                && let Some(places @ ..=SECOND_PLACES) = self.places(&expr)? =>
-            {
-                built_in("round").call(vec![expr, lit(places)])
-            }
             other => other,
-        })
-    }
-
-    /// The most places that a value can have, if it is made of `extract`'s fields, integers and constants by `+`, `-` and `*`.
-    fn places(self, expr: &Expr) -> Result<Option<i64>> {
-        self.budget.spend(1)?;
-        let is_integer = || expr.get_type(self.schema).is_ok_and(|ty| ty.is_integer());
-        Ok(match expr {
-            Expr::BinaryExpr(BinaryExpr {
-                left,
-                op: op @ (Operator::Plus | Operator::Minus | Operator::Multiply),
-                right,
-            }) => {
-                let Some(right) = self.places(right)? else { return Ok(None) };
-                self.places(left)?
-                    .map(|left| if *op == Operator::Multiply { left + right } else { left.max(right) })
-            }
-            Expr::Literal(ScalarValue::Decimal128(_, _, scale), _) => Some(i64::from(*scale).max(0)),
-            _ if is_integer() => Some(0),
-            Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
-                ("date_part", _) => Some(SECOND_PLACES),
-                ("round", [inner @ Expr::BinaryExpr(_), Expr::Literal(ScalarValue::Int64(Some(_)), _)]) => {
-                    self.places(inner)?
-                }
-                _ => None,
-            },
-            _ => None,
         })
     }
 

@@ -86,10 +86,20 @@ pub(crate) fn read_literal(expr: &mut Expr, beside: &DataType) -> Result<()> {
 /// A decimal's scale must be known before its rows are, and a `DOUBLE` would drop digits. So only a constant can be read.
 fn read_as_numeric(text: &mut Expr) -> Result<()> {
     let is_number = |digits: &str| digits.trim().parse::<f64>().is_ok_and(f64::is_finite);
+    let has_room = |(mantissa, exponent): (&str, &str)| {
+        exponent.parse::<i8>().is_ok_and(|exponent| mantissa.len() as i64 - i64::from(exponent) <= 38)
+    };
     match text.as_literal().and_then(ScalarValue::try_as_str) {
-        // NULL, NaN, or no number at all.
-        Some(constant) if !constant.is_some_and(is_number) => return Ok(()),
-        Some(Some(digits)) if !digits.contains(['e', 'E']) => return read_literal(text, &decimal(38, 0)),
+        // A parameter is NULL until it is bound, and must be described as the decimal that it will be.
+        Some(None) => {
+            *text = lit(ScalarValue::Decimal128(None, 2, 1));
+            return Ok(());
+        }
+        // NaN, or no number at all.
+        Some(Some(other)) if !is_number(other) => return Ok(()),
+        Some(Some(digits)) if digits.trim().split_once(['e', 'E']).is_none_or(has_room) => {
+            return read_literal(text, &decimal(38, 0));
+        }
         _ => {}
     }
     let advice = "text cannot be cast to NUMERIC without a precision and a scale; write NUMERIC(38, 6), say, or DOUBLE";
