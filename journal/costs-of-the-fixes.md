@@ -74,7 +74,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [243](bugs/243-drains-below-14.md), [247](bugs/247-removed-arbiters.md) | Drains and removals leave enough peers | A draining peer takes appends while there are no 14 others. A drain ends only when 14 others answer, with one more commit. `remove` waits for the panel | | wire, catalog |
 | [245](bugs/245-recover-run-again.md) | A recovery's roster names the former voters | | | wire, catalog |
 | [320](bugs/320-drained-peers-get-appends.md) | The end of a drain is final | Appends are refused while a cell has under 14 peers besides the drained ones. A drain waits while there are no 14 others | | catalog |
-| [340](bugs/340-names-of-a-kept-statement.md), [342](bugs/342-edges-of-buckets.md) | A prepared statement keeps its names, and a decimal its bucket | A statement whose columns were renamed is refused once, which ends a transaction | Beside a column of decimals, asyncpg's bounds for `width_bucket` must be decimals | |
+| [340](bugs/340-names-of-a-kept-statement.md), [342](bugs/342-edges-of-buckets.md) | A prepared statement keeps its names, and a decimal its bucket | A statement whose columns were renamed is refused once, which ends a transaction | Beside a decimal, even a bound such as `0.0`, asyncpg's parameters for `width_bucket` must be decimals, or be cast to `FLOAT8` | |
 | [346](bugs/346-text-as-numeric.md) | A cast to `NUMERIC` drops no digits of a text | | Text that is not a constant needs a precision and a scale, or `DOUBLE`, also in an older view. asyncpg cannot send the text `NaN` for such a cast | |
 | [263](bugs/263-files-from-dataframes.md) | `load` reads an Arrow file by its index | | One that is compressed or piped needs room for a temporary copy | |
 | [267](bugs/267-resume-after-a-short-append.md) | A resumed load finds where its file once ended | Arrow and Parquet are digested row by row | A resumed load takes one more producer, and one for each time that its input has grown | A load from before cannot be resumed |
@@ -82,6 +82,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [310](bugs/310-recover-falls-back-to-an-older-state.md) | `recover` keeps every commit that a peer which answers has | It fails, and must be run again, if no such peer can deliver its log | | |
 | [262](bugs/262-offsets-of-drivers.md) | A parameter that meets a `TIMESTAMP` loses its offset | | An instant that is sent without a type needs `::timestamptz` | |
 | [265](bugs/265-append-outlives-its-table.md), [266](bugs/266-browser-resends-a-drop.md) | Late copies of appends and of the console's statements are kept out | An append for a table that was made while its peer was paused gets `timeout` for half a second. A change from the console takes one more read and one more commit | | wire, catalog; `table_id` and `once` in HTTP |
+| [360](bugs/360-same-log-ids-after-a-restore.md) | Entries name the process that wrote them | | | wire, catalog |
 
 ## Timings
 

@@ -10,7 +10,7 @@
 
 **Cost.** There, as in a comparison with a decimal, asyncpg needs a `Decimal`: it sends a float such as 0.1 with more digits than a decimal holds. A bound in quotes must fit a decimal, which `'1e40'` does not.
 
-**Attacked.** A bound that was written `0.0`, or a `HUGEINT` sum, counted as a decimal, so floats were refused in calls that had no column of decimals. Now only a decimal from the rows counts.
-In other calls a parameter is described as a `DOUBLE`, as before the fix, and the edges are those of doubles.
+**Attacked.** The cost is wider than was said: a bound that is written `0.0` and a `HUGEINT` sum are decimals too, so `width_bucket($1, 0.0, 1.0, 10)` refuses the float 0.35, which it took before. `$1::FLOAT8` takes it.
+Counting only columns of decimals was tried, and undone: with 100 buckets it put the decimal 0.29 in the 29th and not the 30th, and a wrong answer is worse than a refusal. Left to try: take a parameter of too many digits as a `DOUBLE` there.
 
 **Tests.** `test_postgres_answers.py`.
