@@ -170,3 +170,17 @@ async fn after_a_blackout_the_longer_log_of_the_other_history_is_passed_over() {
     let voter = backup.cluster.peer(backup.voters[0]);
     assert_eq!(eventually(async || voter.count().await.ok()).await.1, 1 + 3);
 }
+
+#[tokio::test]
+async fn so_is_a_log_of_the_other_history_that_ends_in_the_same_id() {
+    let (mut backup, lost) = restore_twice(3, 2).await;
+    // A retry takes an entry, and adds no row.
+    let (leader, table) = (backup.cluster.peer(backup.voters[0]), backup.cluster.table);
+    eventually(async || leader.append_as(table, Some(("made".into(), 2))).await.ok()).await;
+    backup.cluster.kill(backup.others());
+    backup.voters[1..9].iter().for_each(|&id| backup.put_log(id, &backup.log_of(backup.voters[0])));
+    backup.put_log(backup.voters[12], &lost);
+    backup.cluster.launch(backup.others());
+    let late = backup.cluster.peer(backup.voters[12]);
+    assert_eq!(eventually(async || late.count().await.ok()).await.1, 1 + 2);
+}
