@@ -18,8 +18,9 @@ Three more cases were found by reading, while fixing this:
 - A paused voter could take the entries of a leader with the id of its old one for those that it had. It now leaves Raft and copies that leader's log.
 - The checks of [333](333-late-voter-after-a-restore.md), for a voter that returns with the lost history, went by Raft's ids too. They now go by the new ones.
 
-Logs are still ranked by Raft's ids. So with no leader, a voter whose lost log ends in exactly the id of the others' may be copied from, and then appends made since the restore are lost. That was not reproduced.
-
 **Cost.** Up to 10 bytes more in each batch, mark and call for changes. A whole view has two ends for each of the last 1,024 leaders, not one. The wire and the catalog's files changed.
 
 **Tests.** `crates/catalog/tests/restores.rs`, which arranges that only one voter can win, and those in `voter/alarm.rs`. The paused voter has a test of its comparison only.
+
+**Attacked.** 146 rounds of elections, blackouts and recoveries with at most four bad disks gave no false alarm. But after a blackout, a voter whose lost log ended in exactly the id of the others' kept it, and answered wrongly.
+Such a log is now passed over too, which has a test in `restores.rs` and has not been attacked.

@@ -23,7 +23,7 @@ use tokio::time::Instant;
 
 use super::fence::{MARGIN, abstention};
 use super::image::{Checkpoint, Image};
-use super::survey::{Doubt, Heard, holders, surely_best};
+use super::survey::{Doubt, Heard, Ledger, holders, surely_best};
 use super::{EntryId, LogId, Vote};
 use crate::LOSSES;
 use crate::node::Node;
@@ -236,8 +236,12 @@ fn without_those_left_behind(heard: &Heard, best: &Image) -> Option<Heard> {
     let theirs = others.iter().max_by_key(|ledger| ledger.last)?;
     (others.len() > LOSSES).then(|| {
         let mut rest = heard.clone();
+        // Two histories can end in the same id.
+        let is_left_behind = |ledger: &Ledger| {
+            ledger.last > theirs.last || ledger.last == best.last() && !best.contradicts(ledger.reached)
+        };
         for standing in rest.values_mut() {
-            if standing.ledger.take_if(|ledger| ledger.last > theirs.last).is_some() {
+            if standing.ledger.take_if(|ledger| is_left_behind(ledger)).is_some() {
                 standing.roster = None;
             }
         }
