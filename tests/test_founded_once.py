@@ -110,6 +110,13 @@ def test_found_lets_p0_found_once(plan):
     assert "holds a cluster already" in found(plan).stderr
 
 
+def test_p0_gets_its_directory_after_init_and_leaves_no_permit_outside_it(plan):
+    data = plan.directory / "data"
+    (data / "p0").mkdir()
+    plan.restart(*SEEDS)
+    eventually(lambda: not any(data.rglob("permit*")), "the permit to be used up")
+
+
 def test_init_leaves_no_permit_for_a_cluster_that_spans_machines(binary, tmp_path):
     argv = [binary, "init", "--out", tmp_path, "--data", tmp_path / "data", "--machines", "127.0.0.1,192.0.2.1", "--peers-per-machine", "7"]
     assert "shardcount found" in subprocess.run(argv, capture_output=True, text=True, check=True, timeout=PATIENCE).stdout

@@ -19,4 +19,5 @@ To found again now takes asking again: running `found` on an empty disk, or putt
 **Tests.** `test_founded_once.py`.
 
 **Attacked.** Under the earlier fix, fourteen removed seeds came back empty, and founded nothing. At first `init` silently wrote the permit whenever it ran on the first machine. A tester mounted a disk over it, and it founded a second cluster once that disk was gone.
-It also left a directory that only root could write. Now `init` does so only for a cluster on one machine, and says where. Both can still be brought about there. The permit has not been tried under systemd itself.
+It also left a directory that only root could write. Now `init` does so only for a cluster on one machine, and leaves the permit beside p0's directory, from where p0 takes it.
+The check of promises had shown that a disk mounted there kept the cluster from forming. A disk that is mounted over all of `--data` after `init` can still hide a permit. The permit has not been tried under systemd itself.

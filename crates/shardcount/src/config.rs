@@ -126,6 +126,11 @@ impl PeerFile {
         write().with_context(|| format!("cannot put a permit to found into {}", self.dir.display()))
     }
 
+    /// `init` leaves the permit here, beside the peer's directory, which may yet be made or mounted.
+    pub fn permit_in_waiting(&self) -> PathBuf {
+        self.dir.with_file_name(peer::Founding::permit(self.peer.cluster))
+    }
+
     pub fn is_first_seed(&self) -> bool {
         self.peer.seeds.first().is_some_and(|&(first, _)| first == self.peer.id)
     }

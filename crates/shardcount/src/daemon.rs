@@ -81,6 +81,10 @@ fn live(args: Args) -> anyhow::Result<()> {
     let mut file = PeerFile::read(&args.config)?;
     if file.is_first_seed() {
         file.peer.founding = Founding::WithPermit(file.peer.cluster);
+        // It is of use only once it is gone from there, or it would outlive the peer's disk.
+        if std::fs::remove_file(file.permit_in_waiting()).is_ok() {
+            file.permit_founding()?;
+        }
     }
     ensure!(
         args.drag.is_none() || file.is_on_loopback() || file.may_drag,

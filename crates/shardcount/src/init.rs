@@ -54,10 +54,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
     // Elsewhere the first peer's disk may not be in place yet, and a permit that it hid could found a second cluster.
     let is_all_here = args.machines.iter().all(|&machine| UdpSocket::bind((machine, 0)).is_ok());
-    if is_all_here && files[0].permit_founding().is_ok() {
+    let leave_permit =
+        || fs::create_dir_all(&args.data).and_then(|()| fs::write(files[0].permit_in_waiting(), []));
+    if is_all_here && leave_permit().is_ok() {
         println!(
-            "All run on this machine, so {} now holds the permit to found the cluster. Its peer must own that directory.",
-            files[0].dir.display()
+            "All run on this machine, so {} now holds the permit to found the cluster. The first peer must be able to write there.",
+            args.data.display()
         );
     } else {
         println!("Then, once only, run `shardcount found --config p0.json` on {}.", args.machines[0]);
