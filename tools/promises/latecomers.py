@@ -156,6 +156,12 @@ def look_at(n, table):
             "rows": totals(n, table), "view": field(sql(n, f"SELECT c FROM {table}_v"), "body", "rows")}
 
 
+def view_after(at_first, _, later):
+    """What the view says of one row if the late change has had no effect since the later ones."""
+    *_, last = (text for text in [DROP, *at_first, *later] if "VIEW" in text or text == DROP)
+    return {VIEW: [[101]], OTHER_VIEW: [[201]]}.get(last)
+
+
 def race_changes(n, way, races, with_ticket, meanwhile=lambda: None):
     """What is seen once the later changes are answered, and a row of ten days ago is sent, must still be seen when the first has come."""
     names = {next(NAMES): race for race in races}
@@ -179,8 +185,11 @@ def race_changes(n, way, races, with_ticket, meanwhile=lambda: None):
         if all([outcome(sql(n, text.format(t=table))) == "ok" for text in races[race][2]]):
             n.settle(f"/v1/tables/{table}/rows?producer=sender&sequence=1", row(5, days=10))
             seen[table] = look_at(n, table)
+            n.expect(judge.SCHEMA, f"{table}: {race} ({way}, ticket {with_ticket}), once the later one was answered",
+                     [seen[table]["rows"], seen[table]["view"]], [None if races[race][2] == [DROP] else [[1, 5]], view_after(*races[race])])
     n.mend()
     replies = {table: outcome(request.reply()) for table, request in held.items()}
+    n.expect(judge.UNTESTED, f"later changes that were refused ({way})", [] if runs_out else [names[it] for it in names if it not in seen], [])
     n.log("note", way=way, ticket=with_ticket, replies=sorted(replies.values()), judged=len(seen))
     n.expect(judge.ERRORS, "the late changes' replies", sorted(set(replies.values()) - {"ok", "unknown_table", *judge.TRANSIENT}), [])
     n.rest(4, 5)

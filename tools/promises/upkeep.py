@@ -194,9 +194,12 @@ def load_across_recover(n):
     n.save_disks(behind)
     n.append()
     n.rest(1, 2)
+    n.expect(judge.UNTESTED, "the load's status before the catalog is lost", load.process.poll(), None)
     lose_catalogs(n, behind, rolled_back=True)
     n.run.require(judge.LOAD, "the load to end", lambda: load.process.poll() is not None, 3 * PATIENCE)
     n.log("note", status=load.process.returncode)
+    if load.process.returncode == 0:
+        n.expect(judge.LOAD, "the rows of a load that claimed success", field(sql(n, "SELECT count(*) FROM loaded"), "body", "rows"), [[load.rows]])
     load.finish()
 
 
