@@ -27,8 +27,9 @@ All of these runs were on one machine of 32 cores, which was busy with other wor
 | 09696f3 | 4101 | all, with the audit, before any scenario was added | 73 of 76 | 73,769 | 43,305 | 802 |
 | 09696f3 | 4102 | 19 new scenarios, aimed at bugs 230 to 322 | 15 of 19 | 24,313 | 11,771 | 187 |
 | 09696f3 | 4103 | seven of those that had passed | 7 of 7 | 11,656 | 6,657 | 73 |
+| 93c71fe | 4201 | all, with the audit | 90 of 95 | 84,482 | 51,903 | 942 |
 
-Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only on f3b1eb3, in the five scenarios for bug 22, and on 09696f3, in three for late requests. But see bug 202 below.
+Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only on f3b1eb3, in the five scenarios for bug 22, on 09696f3, in three for late requests, and on 93c71fe, in `late-and-unmarked`. But see bug 202 below.
 Four answers up to seed 1113, five on 2101, 27 on 2111 seven on 2201, 36 on 3101 and 46 on 3201 could not be judged, since too many appends were in doubt.
 
 ## What broke on f3b1eb3
@@ -99,6 +100,27 @@ The new scenarios broke these promises, on 4102:
 Three had slips at first, were mended, and ran again on the same seed; the table has their second runs. `late-near-misses` and `late-and-unmarked` paused three of only 16 peers and then waited for an append.
 `same-answers` declared a rollup with `approx_count_distinct`, which none may have. The new scenarios that passed were not run on an older binary, so they have not been seen to fail.
 None aims at bugs 231, 240, 246, 260 to 264, 266 to 269, 272, 286, 287, 296, 305, 310, 311, 321 or 322, or at what is left of 242 and 244.
+
+## On 93c71fe
+
+Run by one who had not written the code, at a load average of 76 to 690. Every scenario was reached, and 14 answers could not be judged. The last 27 also ran beside it on the same seed, in case time ran out, and passed there too.
+`late-near-misses`, `late-orders` and `drain-after-a-death` now pass. Of the five failures only `power` was run again.
+
+- **`late-and-unmarked`:** what is left of bugs 265 and 285. All 18 violations are of requests without `table_id` or a ticket that were held up on their way. The paused peer refused its two.
+- **`stolen-peer`:** what is left of bug 53.
+- **`listener-and-load`.** The resumed load had stored 217 of 1,000 appends when its time ran out, while other appends took 1 to 2 s. Resumed twice more on the same disks without the workload, it stored 430 in 90 s and the rest in 15 s, each row once.
+- **`drain` tested only its first round.** `invite` got `no_quorum`, which the scenario does not retry. All peers were up, but the catalog had five leaders in 12 s, and queries took 2 s. That was put down to the load, and not confirmed on a quiet machine.
+- **`power` did not start,** since `init` now leaves a permit where it mounts p0's disk. It now runs `found` after mounting, and passed on the same seed.
+
+The 19 scenarios of 4102 were read by one who had not written them. Two gaps were closed, and `late-changes`, `late-near-misses`, `late-across-recover` and `load-across-recover` then passed on 4202:
+
+- A late change was judged only against what was seen after the later one. So one that took effect just before that look passed, and a later change that was refused left its case out. Now the row and the view must be right at that look too.
+- `load-across-recover` did not check that a load which claims success has stored every row, nor that it still ran when the catalog was lost. On 4202 the load failed, as it may.
+
+Two are weaker than they read. `drains-and-deaths` wipes the drained peers only after a repair, and then kills four of 36 at random, so it would rarely notice a fragment left on them. `drained-and-needed` leaves time for such a fragment to move away.
+
+The changes since 09696f3 to `cluster.py`, `installation.py`, `test_memory.py`, `test_repair.py`, `test_stopped_clocks.py`, `test_lesser_and_revoked.py`, `test_founded_once.py`, `test_voters.py` and the catalog's `faults.rs` were read too, and are as strict.
+`test_stopped_clocks.py` now waits for nine voters after `recover`, which is set-up. The crowd in `test_memory.py` reads its answers sooner; slow readers are left to `test_slow_clients.py`.
 
 ## The other failures
 
@@ -185,4 +207,4 @@ Three more tamperings in the self-test hold the judge to just that much.
 
 ## Not checked
 
-[The check's README](../tools/promises/README.md#beyond-the-frozen-list) says what is checked only in part, and why. Of the bugs that are still open, scenarios aim only at 53, 243, 265 and 285.
+[The check's README](../tools/promises/README.md#beyond-the-frozen-list) says what is checked only in part, and why. Of the bugs that are still open, scenarios aim only at 53, 265 and 285.
