@@ -1,7 +1,6 @@
 """Scenarios of whole machines and whole sides: losses of power, machines with several peers, and `recover` beside voters that live."""
 import fcntl
 import os
-import shutil
 import signal
 import struct
 import subprocess
@@ -29,15 +28,12 @@ def mount(cluster, peer):
 
 
 def give_disks(cluster):
-    """The permit that `init` wrote would lie under the first peer's disk, so it is written again."""
-    shutil.rmtree(cluster.directory("p0"))
     for peer in cluster.peers:
         cluster.directory(peer).mkdir(parents=True)
         with open(image := Path(f"/dev/shm/{peer}.ext4"), "wb") as file:
             file.truncate(512 << 20)
         subprocess.run(["mkfs.ext4", "-q", "-b", "4096", "-m", "0", image], check=True)
         mount(cluster, peer)
-    cluster.command("found", "--config", cluster.file("p0"))
 
 
 def cut_power(n, peers):
