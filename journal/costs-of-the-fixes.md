@@ -103,4 +103,15 @@ That is 28 peers, one of them slow and one dead, and 333 queries a run. Each fig
 | rows a second in small appends, while loading | 447,000 (445,000 to 456,000) | 347,000 (344,000 to 372,000) |
 | processor time of the whole run | 211 s (210 to 219) | 257 s (246 to 258) |
 
+The same again with 9af2948, which has all but the last change to `load`. The faults hit the catalog's leader in one of its runs.
+
+| | before | after |
+| --- | --- | --- |
+| a query's median wait | 14.6 ms (14.5 to 15.5) | 18.4 ms (18.2 to 19.5) |
+| its 99th percentile | 71.2 ms (68.6 to 71.9) | 68.8 ms (68.1 to 75.2) |
+| an acknowledgement's median wait | 40.0 ms (39.9 to 40.3) | 41.5 ms (41.1 to 41.8) |
+| its 99th percentile | 159 ms (157 to 160) | 164 ms (164 to 193) |
+| rows a second in small appends, while loading | 414,000 (409,000 to 445,000) | 352,000 (336,000 to 362,000) |
+| processor time of the whole run | 218 s (210 to 227) | 255 s (255 to 263) |
+
 So the fixes cost about 30% in a query's usual wait, and 22% in processor time. Before bugs 150 and 205 were fixed, on a2c5bee, it was 15% and 9%. The run is small and short: it says nothing of large tables, whose queries bug 83's fix slows most, nor of 1,000 peers.

@@ -110,7 +110,7 @@ Run by one who had not written the code, at a load average of 76 to 690. Every s
 - **`stolen-peer`:** what is left of bug 53.
 - **`listener-and-load`.** The resumed load had stored 217 of 1,000 appends when its time ran out, while other appends took 1 to 2 s. Resumed twice more on the same disks without the workload, it stored 430 in 90 s and the rest in 15 s, each row once.
 - **`drain` tested only its first round.** `invite` got `no_quorum`, which the scenario does not retry. All peers were up, but the catalog had five leaders in 12 s, and queries took 2 s. That was put down to the load, and not confirmed on a quiet machine.
-- **`power` did not start,** since `init` now leaves a permit where it mounts p0's disk. It now runs `found` after mounting, and passed on the same seed.
+- **`power` did not start,** since `init` left a permit where it mounts p0's disk. `init` now leaves it beside that directory, and the unchanged scenario passed on 9af2948, on the same seed.
 
 The 19 scenarios of 4102 were read by one who had not written them. Two gaps were closed, and `late-changes`, `late-near-misses`, `late-across-recover` and `load-across-recover` then passed on 4202:
 

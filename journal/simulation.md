@@ -79,6 +79,8 @@ already on its way. Now the leader is cut off from five voters for a moment firs
 | f3b1eb3, mostly with stricter faults and checks, from seeds 2,000,000, 2,010,000 and 2,020,000 | 1,317 | 0 | |
 | 9a63eb1, from seed 2,030,000 | 452 | 2 | a rollup that waited for dead peers ([bug 84](bugs/84-untrue-documents.md)); and 2030367 with `--alter`, not traced: the catalog stopped answering once four peers had been replaced and four more had died |
 | fd18347, from seed 2,040,000 | 289 | 0 | |
+| 09696f3, from seed 5,000,000, some with `--alter` and `--large` | 419 | 0 | |
+| 93c71fe, from seed 6,000,000 | 899 | 0 | |
 
 The first long run had 566,535 acknowledgements, 1,113,764 answers, and 5,014 queries that rightly named lost ranges. It took
 18,700 s of CPU, or five minutes on ten machines of eight cores. `simulate 100000 --count 10000` makes such a run on one. With `--large`, 30 peers behave as they would among thousands.

@@ -143,3 +143,20 @@ def test_a_run_that_was_only_paused_stops_once_another_has_begun(cluster):
         first.communicate(text(range(200, 700)), timeout=PATIENCE)
     cluster.command(*load, "--resume", name, input="n\n" + text(range(700)))
     assert (counts(), first.returncode != 0) == ([[700, 700]], True)
+
+
+def test_two_resumptions_that_start_together_store_each_row_once(cluster, tmp_path):
+    text = lambda rows: "n\n" + "".join(f"{n}\n" for n in range(rows))
+    for rows in 450, 480:
+        (tmp_path / str(rows)).write_text(text(rows))
+    for attempt in range(30):
+        cluster.ask(f"CREATE TABLE twice{attempt} (n BIGINT, w VARCHAR)")
+        load = ["load", f"twice{attempt}", "-", "--format", "csv", "--batch-rows", "100"]
+        first = subprocess.run([cluster.binary, *load, "--cluster", cluster.directory], input=text(200), capture_output=True, text=True, timeout=PATIENCE)
+        load += ["--resume", re.search(r"--resume (\w+)", first.stderr)[1]]
+        with open(tmp_path / "450") as shorter, open(tmp_path / "480") as longer:
+            both = [subprocess.Popen([cluster.binary, *load, "--cluster", cluster.directory], stdin=file) for file in (shorter, longer)]
+        for resumed in both:
+            resumed.wait(PATIENCE)
+        cluster.command(*load, input=text(700))
+        assert cluster.rows(f"SELECT count(*), count(DISTINCT n) FROM twice{attempt}") == [[700, 700]]

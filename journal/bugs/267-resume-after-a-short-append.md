@@ -20,4 +20,5 @@ With a file that shrank and grew again, rows were left out instead. Now each run
 The mark with the most chunks counts, and of equals the later run's. `test_the_mark_of_a_killed_run_arrives_after_the_next_run` has both cases.
 
 A second tester paused a loader, resumed its load, and woke it. With a mark of its own nothing stopped it, so it lost or doubled rows, and ended well. Now a producer counts the runs, and each run checks after
-every mark that it is the last. That costs one more commit for each append of a load. This last form has not been attacked.
+every mark that it is the last. That costs one more commit for each append of a load.
+A third started two resumptions at the same moment, which took the same number and both went on. Each now adds a random lot to its claim, so at most one does. That last change has not been attacked.

@@ -13,3 +13,5 @@
 **Attacked.** asyncpg's `$1::TEXT::NUMERIC` always failed as a stale statement: the parameter is NULL until it is bound, and so was described as a `DOUBLE`. A NULL is now a decimal too. And constants with an exponent were refused, which are now read.
 
 **Tests.** `test_plain_sql.py`.
+
+A NULL text is now a decimal with one place, so `coalesce(NULL::TEXT::NUMERIC, 5)` prints as `5.0`. The value is right.

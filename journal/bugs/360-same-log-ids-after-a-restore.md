@@ -23,4 +23,4 @@ Three more cases were found by reading, while fixing this:
 **Tests.** `crates/catalog/tests/restores.rs`, which arranges that only one voter can win, and those in `voter/alarm.rs`. The paused voter has a test of its comparison only.
 
 **Attacked.** 146 rounds of elections, blackouts and recoveries with at most four bad disks gave no false alarm. But after a blackout, a voter whose lost log ended in exactly the id of the others' kept it, and answered wrongly.
-Such a log is now passed over too, which has a test in `restores.rs` and has not been attacked.
+Such a log is now passed over too, which has a test in `restores.rs`. The tester's script then passed.

@@ -44,31 +44,45 @@ impl Mark {
     }
 
     /// Fails if a later run has begun, which may not have seen this mark. The chunk must not be sent then.
-    pub async fn save(self, client: &Client, table: &Target, load: &str, run: usize) -> Result<(), Failure> {
-        save(client, table, &Mark::producer(load, run), self.0).await?;
-        Mark::claim(client, table, load, run).await
+    pub async fn save(self, client: &Client, table: &Target, load: &str, run: Run) -> Result<(), Failure> {
+        save(client, table, &Mark::producer(load, run.number), self.0).await?;
+        run.claim(client, table, load).await
     }
 
-    /// Stops all earlier runs. Returns the mark that counts, and this run's number.
-    pub async fn take_over(client: &Client, table: &Target, load: &str) -> anyhow::Result<(Mark, usize)> {
+    /// Stops all earlier runs. Returns the mark that counts, and a run whose first mark must be [`Mark::start`].
+    pub async fn take_over(client: &Client, table: &Target, load: &str) -> anyhow::Result<(Mark, Run)> {
         let unknown =
             || format!("{} knows of no load {load}; check the name, the table and the cluster", table.name);
-        let run = fetch(client, table, &format!("load-{load}-runs")).await?.with_context(unknown)? as usize;
-        Mark::claim(client, table, load, run).await?;
+        let claimed = fetch(client, table, &format!("load-{load}-runs")).await?.with_context(unknown)?;
+        let run = Run { number: claimed >> 32, lot: rand::random() };
+        run.claim(client, table, load).await?;
+        // Two may have taken this number. One with a lower lot fails at its next mark, unless it has saved one already.
+        let is_taken = fetch(client, table, &Mark::producer(load, run.number)).await?.is_some();
+        ensure!(!is_taken, "load {load} was resumed twice at once; resume it again");
         let mut marks = Vec::new();
-        for earlier in 0..run {
+        for earlier in 0..run.number {
             marks.extend(fetch(client, table, &Mark::producer(load, earlier)).await?.map(Mark));
         }
         // Of equals, this is the last.
         Ok((marks.into_iter().max_by_key(|mark| mark.chunks()).with_context(unknown)?, run))
     }
 
-    async fn claim(client: &Client, table: &Target, load: &str, run: usize) -> Result<(), Failure> {
-        save(client, table, &format!("load-{load}-runs"), run as u64 + 1).await
-    }
-
-    fn producer(load: &str, run: usize) -> String {
+    fn producer(load: &str, run: u64) -> String {
         format!("load-{load}-{run}-mark")
+    }
+}
+
+/// One start of the loader. The default is a load's first.
+#[derive(Clone, Copy, Default)]
+pub struct Run {
+    number: u64,
+    lot: u32,
+}
+
+impl Run {
+    /// Fails unless this is the last run.
+    async fn claim(self, client: &Client, table: &Target, load: &str) -> Result<(), Failure> {
+        save(client, table, &format!("load-{load}-runs"), (self.number + 1) << 32 | u64::from(self.lot)).await
     }
 }
 

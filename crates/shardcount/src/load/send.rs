@@ -30,7 +30,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use super::check::{Checked, Rules, check};
 use super::chunks::{Ahead, Chunks};
 use super::cut::Chunk;
-use super::mark::{FormerEnd, Mark};
+use super::mark::{FormerEnd, Mark, Run};
 use crate::shell::render::printable;
 
 /// Appends in flight. Which producer sends which chunk depends on it, so it is not a setting.
@@ -52,8 +52,7 @@ pub struct Sender {
     first_peer: usize,
     table: Target,
     name: String,
-    /// The number of runs of this load before this one.
-    run: usize,
+    run: Run,
     /// Covers the chunks that have been read, and found fit to send.
     mark: Mark,
     /// Oldest first, each with its number of rows.
@@ -123,7 +122,7 @@ impl Sender {
             }
         }
         ensure!(sender.mark == saved, refusal);
-        // Of two runs that took the same number, this stops the slower.
+        // Of two runs that took the same number, at most one gets past this.
         sender.save(Mark::start(sender.table.id)).await?;
         // Its last chunk may be sent now for the first time, so no late mark may take its place.
         sender.save(saved).await?;
@@ -153,7 +152,7 @@ impl Sender {
             mark: Mark::start(table.id),
             table,
             name,
-            run: 0,
+            run: Run::default(),
             in_flight: VecDeque::new(),
             tally: Tally::default(),
         }
