@@ -1,12 +1,38 @@
 # 334. A peer that knew later voters stops a restored cluster
 
-**Open.**
+**Partly fixed.**
 
 **How it showed.** Found by a tester of the operator's tools. The voters changed after a cold backup. All peers but one were put back to it, and worked on. When that one started, every request got `no_quorum`, and no alarm showed.
 No row was lost and no answer was wrong. It breaks promises 25 and 54.
 
 **Cause.** Every peer takes any list of voters with a higher index than its own (`catalog/src/roster.rs`), and then refuses a log that is older than that list.
+That refusal keeps former voters from going on with an old log, and has not changed.
 
-**Why it is open.** That refusal is what keeps former voters from going on with an old log, which would lose rows with no bad disk at all. A list does not say which history it is from. No fix was tried.
+**Fix.** Before a peer first tells another of the list that it found on its disk, it asks the other's leader to commit an entry (`voter/outlived.rs`). If the leader does, and still lacks the list, both raise the alarm, and the
+leader's log names the peer. That peer starts afresh without the files in its `catalog/`, and joins. In every other case it tells its list, as before.
 
-**Tests.** The last of `test_late_voter_after_a_restore.py`, which is expected to fail.
+**Why it is safe.** No peer refuses a list, or trades it for an older one while it runs. There are two new things.
+
+- *News can be late,* by one round of calls as a rule and by 8 s at most. Any message may be late, so nothing rested on that.
+- *A peer can forget.* Its list was committed before its process began. The leader's entry is committed later, on nine voters, and the arbiters confirm it. While at most four disks are bad, that leader has therefore applied the list, and nobody forgets.
+  Former voters cannot commit at all, since five of any nine of them have the change. So a peer forgets only when more disks have gone back, and the voters serve without the list already. A late voter does the same with its log ([333](333-late-voter-after-a-restore.md)).
+
+A list from a later `recover` is never held back or forgotten. It overrules voters who can commit, so a commit proves nothing against it.
+
+An entry of the voters' own would not do as proof, whatever its term or index. Voters commit elections and joins without the arbiters. And a list does not say which entries came before it.
+
+**What is left.** The peer still stops the cluster:
+
+- if it starts while the voters have no leader and none runs Raft, as in a blackout, or they get none in 8 s;
+- if `recover` was run between the backup and the restore;
+- if it was only paused, or a peer on an empty disk asks it before any other has called.
+
+The first cannot be mended with what the disks hold. Say that the restored logs end at index 100, and the peer has a list of index 300. The very same disks arise if the cluster had gone on from that entry 100 to 300, and had been put back
+only just now. Then the logs are old, and to stop is right. A peer that never voted keeps no entry by which to tell the two apart.
+
+In that case each voter that it reaches logs `p15 has started with a later list of voters`. The way out is `recover`, which keeps the rows since the restore.
+Found by reading, while fixing this: `recover` took the late peer's log if that ranked higher, and lost those rows. It now passes over a log that contradicts what five voters have committed, as a returning voter does.
+
+**Cost.** Once after each start, the first peers that call with an older list wait for one round of calls to the voters. If some of those run Raft with an older list and have no leader, it is up to 8 s. Two new requests, so the wire's version rose.
+
+**Tests.** `test_later_voters_after_a_restore.py`. Its case of a blackout is expected to fail.

@@ -168,7 +168,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [331](331-order-ends-after-a-pause.md) | An order whose body ends after a pause counts as a new one | Fixed |
 | [332](332-arrived-fragments-unused.md) | Repair does not use the fragments that have arrived in a move | Fixed |
 | [333](333-late-voter-after-a-restore.md) | One voter from before a restore overthrows the restored catalog | Fixed |
-| [334](334-later-voters-after-a-restore.md) | A peer that knew later voters stops a restored cluster | **Open** |
+| [334](334-later-voters-after-a-restore.md) | A peer that knew later voters stops a restored cluster | **Partly fixed** |
 | [335](335-order-of-tests-by-route.md) | A division by zero depends on the route | Fixed |
 | [340](340-names-of-a-kept-statement.md) | A prepared statement gave values under the wrong names | Fixed |
 | [341](341-pretty-sizes.md) | `pg_size_pretty` was NULL for every value | Fixed |

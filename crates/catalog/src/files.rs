@@ -153,6 +153,15 @@ pub(crate) fn mend(disk: &dyn Disk, name: &str, record: &impl Serialize) -> io::
     Ok(())
 }
 
+/// Removes every file, and the one of this name only when the others are gone for good.
+pub(crate) fn remove_all(disk: &dyn Disk, last: &str) -> io::Result<()> {
+    let remove = |name: &str| disk.remove(&format!("{DIRECTORY}/{name}"));
+    disk.list(DIRECTORY)?.iter().filter(|name| *name != last).try_for_each(|name| remove(name))?;
+    disk.sync_dir(DIRECTORY)?;
+    remove(last)?;
+    disk.sync_dir(DIRECTORY)
+}
+
 fn contents<T: Serialize>(name: &str, records: impl IntoIterator<Item = T>) -> Vec<u8> {
     let mut bytes = Vec::new();
     push_record(&mut bytes, &(VERSION, name));

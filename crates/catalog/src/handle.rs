@@ -18,7 +18,7 @@ use crate::panel::Process;
 use crate::propose::Outbox;
 use crate::roster::Roster;
 use crate::tokens::Tokens;
-use crate::voter::{Arbitration, Seat};
+use crate::voter::{Arbitration, Seat, forget_if_outlived};
 use crate::{Access, CellId, Command, Config, Outcome, OverruleError, Overruled, VOTERS, View};
 
 /// A read needs no leader, so it does not wait for an election.
@@ -48,6 +48,7 @@ impl Catalog {
         }
         let (disk, process) = (host.disk().clone(), Process(host.random()));
         let load = move || {
+            forget_if_outlived(&*disk)?;
             io::Result::Ok((
                 Roster::load(&*disk)?,
                 Tokens::load(&*disk)?,

@@ -85,6 +85,7 @@ impl Node {
                 if known.is_none_or(|known| known.cluster != cluster) || node.stop.is_cancelled() {
                     return (None, None);
                 }
+                node.hold_back_news(from, roster).await;
                 let reply = handler(node.clone(), from, request).await;
                 (node.roster().filter(|known| known.index > roster), reply)
             }

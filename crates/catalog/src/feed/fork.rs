@@ -67,6 +67,10 @@ impl Feed {
         self.check_unforked()
     }
 
+    pub fn start_afresh(&self) {
+        self.forked.cancel();
+    }
+
     pub(super) async fn halt_if_forked(&self) {
         if self.forked.is_cancelled() {
             std::future::pending().await

@@ -191,7 +191,11 @@ impl Node {
     }
 
     pub(super) fn raise_alarm(&self, lost: LogId) {
-        let snapshot = Snapshot(lost.index);
+        self.raise_alarm_at(lost.index);
+    }
+
+    pub(super) fn raise_alarm_at(&self, index: u64) {
+        let snapshot = Snapshot(index);
         let mut alarm = self.seat.alarm.lock();
         if *alarm >= Some(snapshot) {
             return;

@@ -12,6 +12,7 @@ mod log;
 #[cfg(test)]
 mod model;
 mod oust;
+mod outlived;
 mod overrule;
 mod quorum;
 mod rejoin;
@@ -47,6 +48,7 @@ pub(crate) use self::alarm::{CheckCommit, EntryId, TermEnds};
 pub(crate) use self::arbiter::Arbitration;
 use self::image::Image;
 use self::log::Log;
+pub(crate) use self::outlived::forget_if_outlived;
 pub use self::overrule::{OverruleError, Overruled};
 pub(crate) use self::quorum::quorum;
 use self::quorum::{FEWEST_VOTERS, Members};

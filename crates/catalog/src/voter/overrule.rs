@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep};
 use super::LogId;
 use super::claim::Claim;
 use super::image::{Checkpoint, Image};
+use super::rejoin::without_those_left_behind;
 use super::survey::{Heard, best, surely_best};
 use crate::Access;
 use crate::latest::Among;
@@ -26,7 +27,7 @@ use crate::roster::Roster;
 use crate::state::State;
 
 /// More entries, terms and ids than a lost end of the log can have had: two months of the busiest log.
-const GAP: u64 = 1 << 30;
+pub(super) const GAP: u64 = 1 << 30;
 /// Long enough for an election.
 const LAST_CHANCE: Duration = Duration::from_secs(5);
 /// Long enough for voters that can come back by themselves to have done so.
@@ -172,26 +173,33 @@ impl Node {
     /// The best log that can be copied, as far as any peer knows it to be committed, and whose it is. A token stays revoked
     /// if this peer knows more than that log.
     async fn best_state(&self, heard: &Heard) -> Result<(PeerId, State), OverruleError> {
-        let (holder, longest, _) = best(heard).ok_or(OverruleError::NoLog)?;
-        let marks = Vec::from_iter(marks(heard));
-        // Nothing beyond the marks is kept, so any log that reaches them is as good as the longest.
-        let needed = marks.iter().copied().fold(longest.committed, LogId::max).min(longest.last);
-        let last = |peer: &PeerId| heard[peer].ledger.as_ref().map(|ledger| ledger.last);
-        let mut sources = self.by_health(heard.keys().copied().filter(|peer| last(peer) >= Some(needed)));
-        sources.sort_by_key(|peer| (Reverse(last(peer)), *peer != self.me()));
-        let mut sources = sources.into_iter();
-        let (source, image) = loop {
-            let source = sources.next().ok_or(OverruleError::CopyFailed(holder))?;
-            if let Some(image) = self.fetch_any([source], needed).await {
-                break (source, image);
-            }
-        };
+        let (mut source, mut image) = self.best_image(heard).await?;
+        let rest = without_those_left_behind(heard, &image);
+        if let Some(rest) = &rest {
+            (source, image) = self.best_image(rest).await?;
+        }
+        let marks = Vec::from_iter(marks(rest.as_ref().unwrap_or(heard)));
         let replayed = self.host.blocking(move || image.committed_state(&marks));
         let mut state = replayed.await.map_err(|_| OverruleError::NoLog)?;
         if let Some(newer) = self.tokens().filter(|tokens| tokens.snapshot > state.snapshot) {
             state.common.access.take_tokens_of(&newer.access);
         }
         Ok((source, state))
+    }
+
+    async fn best_image(&self, heard: &Heard) -> Result<(PeerId, Image), OverruleError> {
+        let (holder, longest, _) = best(heard).ok_or(OverruleError::NoLog)?;
+        // Nothing beyond the marks is kept, so any log that reaches them is as good as the longest.
+        let needed = marks(heard).fold(longest.committed, LogId::max).min(longest.last);
+        let last = |peer: &PeerId| heard[peer].ledger.as_ref().map(|ledger| ledger.last);
+        let mut sources = self.by_health(heard.keys().copied().filter(|peer| last(peer) >= Some(needed)));
+        sources.sort_by_key(|peer| (Reverse(last(peer)), *peer != self.me()));
+        for source in sources {
+            if let Some(image) = self.fetch_any([source], needed).await {
+                return Ok((source, image));
+            }
+        }
+        Err(OverruleError::CopyFailed(holder))
     }
 
     /// Returns once the new catalog answers.

@@ -230,7 +230,7 @@ impl Node {
 
 /// What was heard, less the logs that rank higher than five others though they lack what those have committed. Then a
 /// quorum's disks had gone back, and it has worked on since: it cannot have left five out. `None` if `best` is not such a log.
-fn without_those_left_behind(heard: &Heard, best: &Image) -> Option<Heard> {
+pub(super) fn without_those_left_behind(heard: &Heard, best: &Image) -> Option<Heard> {
     let ledgers = heard.values().flat_map(|standing| &standing.ledger);
     let others: Vec<_> = ledgers.filter(|ledger| best.contradicts(ledger.reached)).collect();
     let theirs = others.iter().max_by_key(|ledger| ledger.last)?;

@@ -15,8 +15,9 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 
 use super::image::{Checkpoint, Image, Parcels};
+use super::outlived::Unchecked;
 use super::rejoin::{Permit, Waiting};
-use super::survey::{Heard, Ledger, Seated, Survey};
+use super::survey::{Heard, Ledger, Seated, Survey, SurveyWith};
 use super::{EntryId, LogId, Voter, fence, log, room, transport};
 use crate::files::Written;
 use crate::node::{Backoff, Node, RETRY};
@@ -49,6 +50,7 @@ pub(crate) struct Seat {
     pub(super) recovering: tokio::sync::Mutex<()>,
     /// The tokens in the best log, and when it was copied.
     pub(super) recent_tokens: tokio::sync::Mutex<Option<(Instant, Access)>>,
+    pub(super) unchecked: Unchecked,
 }
 
 impl Seat {
@@ -69,6 +71,7 @@ impl Seat {
                 alarm,
                 recovering,
                 recent_tokens,
+                unchecked: Unchecked::default(),
             },
             received,
         )
@@ -85,8 +88,18 @@ impl Node {
             self.hear(image.checkpoint.roster());
             self.check_commit(&image, committed.into_iter().fold(image.checkpoint.last, LogId::max));
         }
+        self.doubt_saved_roster();
         let node = self.clone();
         self.net.serve(move |_, Survey| std::future::ready(node.standing()));
+        let node = self.clone();
+        self.net.serve(move |from, SurveyWith { roster }| {
+            let node = node.clone();
+            async move {
+                node.hold_back_news(from, roster).await;
+                node.standing()
+            }
+        });
+        self.serve(Node::answer_has_outlived);
         self.serve(|node, _, Seated| async move { node.voter().map(drop) });
         self.serve(Node::answer_fetch);
         self.serve(Node::answer_barrier);

@@ -22,13 +22,24 @@ const SURVEY_LIMIT: Duration = Duration::from_secs(2);
 /// Longer than a busy machine keeps a peer waiting, as a rule.
 const STALL_GRACE: Duration = Duration::from_millis(250);
 
-/// The one request that is answered outside any cluster.
+/// It is answered outside any cluster.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Survey;
 
 impl Request for Survey {
     type Reply = Standing;
     const NAME: &'static str = "catalog.survey";
+}
+
+/// The same, from a peer that has a roster.
+#[derive(Serialize, Deserialize)]
+pub(super) struct SurveyWith {
+    pub roster: u64,
+}
+
+impl Request for SurveyWith {
+    type Reply = Standing;
+    const NAME: &'static str = "catalog.survey_with";
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -185,8 +196,14 @@ impl Node {
     /// Asks all at once, and takes any newer roster and addresses. Peers of another cluster count as silent.
     pub async fn survey(&self, peers: impl IntoIterator<Item = PeerId>) -> Heard {
         let ask = |peer| async move {
+            let call = async {
+                match self.roster() {
+                    Some(own) => self.net.call(peer, SurveyWith { roster: own.index }).await,
+                    None => self.net.call(peer, Survey).await,
+                }
+            };
             let standing = tokio::select! {
-                reply = self.within(SURVEY_LIMIT, self.net.call(peer, Survey)) => reply.ok()?.ok()?,
+                reply = self.within(SURVEY_LIMIT, call) => reply.ok()?.ok()?,
                 () = self.stays_stalled(peer) => return None,
             };
             standing.roster.iter().for_each(|roster| self.hear(roster.clone()));

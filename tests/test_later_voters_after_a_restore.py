@@ -1,0 +1,101 @@
+"""The voters change after a backup. All peers but one are put back to it and work on, and then that one starts."""
+import shutil
+from pathlib import Path
+
+import pytest
+
+from cluster import eventually
+from installation import within
+from known_issues import open_bug
+from test_late_voter_after_a_restore import ROWS, with_lasting_voters
+
+EVERYONE = range(16)
+
+
+class Restore:
+    """The late peer had no vote at the backup. If `votes`, it got one afterwards."""
+
+    def __init__(self, start_cluster, copies, votes, lost=100, made=1):
+        cluster = self.cluster = with_lasting_voters(start_cluster(peers=16, flags=["--grace-seconds", 900]))
+        voters = lambda: {int(name[1:]) for name in eventually(cluster.status, "the status")["catalog"]["voters"]}
+        eventually(lambda: cluster.ask("CREATE TABLE IF NOT EXISTS t (k VARCHAR, g BIGINT, v BIGINT)"), "the table")
+        self.voters = sorted(voters())
+        cluster.kill(*EVERYONE)
+        for peer in EVERYONE:
+            shutil.copytree(self.directory(peer), copies / str(peer))
+        # Each start takes an election, so the history that is lost has the higher term.
+        for _ in range(2):
+            cluster.restart(*EVERYONE)
+            cluster.kill(*EVERYONE)
+        cluster.restart(*EVERYONE)
+        for _ in range(lost):
+            cluster.deliver("t", ROWS)
+        rosters = {peer: self.roster(peer) for peer in EVERYONE}
+        cluster.command("drain", f"p{self.voters[3]}")
+        cluster.command("drain", "--cancel", f"p{self.voters[3]}")
+        self.late = min((voters() if votes else set(EVERYONE) - voters()) - set(self.voters))
+        eventually(lambda: self.roster(self.late) != rosters[self.late], "the late peer to store later voters")
+
+        cluster.kill(*EVERYONE)
+        self.restored = [peer for peer in EVERYONE if peer != self.late]
+        for peer in self.restored:
+            shutil.rmtree(self.directory(peer))
+            shutil.copytree(copies / str(peer), self.directory(peer))
+        cluster.restart(*self.restored)
+        for _ in range(made):
+            cluster.deliver("t", ROWS)
+
+    def directory(self, peer):
+        return Path(self.cluster.peers[peer]["dir"])
+
+    def roster(self, peer):
+        return (self.directory(peer) / "catalog/roster").read_bytes()
+
+    def counts(self):
+        count = lambda peer: eventually(lambda: self.cluster.rows("SELECT count(*) FROM t", peer=peer, timeout_ms=5000), "an answer")
+        return {count(peer)[0][0] for peer in self.cluster.healthy()}
+
+    def start_late_in_a_blackout(self):
+        """It is heard while the voters are too few for a leader."""
+        first, before = self.voters[:8], self.roster(self.voters[0])
+        self.cluster.kill(*self.restored)
+        self.cluster.restart(*first, wait=False)
+        eventually(lambda: all(map(self.cluster.listens, first)), "eight voters")
+        self.cluster.restart(self.late, wait=False)
+        eventually(lambda: self.roster(self.voters[0]) != before, "the later voters to be known")
+        self.cluster.restart(*set(self.restored) - set(first), wait=False)
+        eventually(lambda: all(map(self.cluster.listens, EVERYONE)), "all peers")
+
+
+@pytest.mark.parametrize("votes, lost, made", [(False, 100, 1), (True, 100, 1), (True, 1, 150)], ids=["no_voter", "a_new_voter", "to_a_longer_log"])
+def test_a_peer_that_knew_later_voters_joins_the_cluster_and_reports_the_loss(start_cluster, tmp_path, capfd, votes, lost, made):
+    restore = Restore(start_cluster, tmp_path, votes, lost, made)
+    cluster = restore.cluster
+    cluster.restart(restore.late)
+    assert restore.counts() == {10 * made}
+    eventually(lambda: cluster.status(peer=restore.restored[0])["catalog"]["lost_snapshot"], "the alarm")
+    assert f"p{restore.late} has started with a list of voters that the catalog has lost" in capfd.readouterr().err
+
+    # Its disk must not bring the list back.
+    cluster.kill(*EVERYONE)
+    cluster.restart(*EVERYONE)
+    cluster.deliver("t", ROWS, peer=restore.late)
+    assert restore.counts() == {10 * made + 10}
+
+
+@open_bug(334)
+def test_it_does_not_stop_the_cluster_in_a_blackout_either(start_cluster, tmp_path):
+    restore = Restore(start_cluster, tmp_path, votes=False)
+    restore.start_late_in_a_blackout()
+    assert within(5, lambda: restore.cluster.rows("SELECT count(*) FROM t", peer=restore.voters[0], timeout_ms=1000) == [[10]])
+
+
+def test_the_voters_then_name_it_and_recover_keeps_the_rows_since_the_restore(start_cluster, tmp_path, capfd):
+    restore = Restore(start_cluster, tmp_path, votes=True)
+    cluster = restore.cluster
+    restore.start_late_in_a_blackout()
+    assert f"p{restore.late} has started with a later list of voters" in capfd.readouterr().err
+    cluster.command("recover", "--accept-loss", "--peer", cluster.peers[restore.voters[0]]["http"])
+    assert restore.counts() == {10}
+    cluster.deliver("t", ROWS, peer=restore.late)
+    assert restore.counts() == {20}
