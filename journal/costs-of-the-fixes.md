@@ -2,7 +2,7 @@
 
 A fix was kept whatever it cost. This table gathers the costs from [the bugs' files](bugs/README.md), and leaves out those that nobody would notice.
 
-Under *formats*, "wire" means the messages between peers, whose version went from 23 to 26, and "catalog" the catalog's files, which went from 16 to 19. So peers from before the
+Under *formats*, "wire" means the messages between peers, whose version went from 23 to 27, and "catalog" the catalog's files, which went from 16 to 19. So peers from before the
 fixes cannot talk to later ones, and **a cluster's older catalog is not read.** Old fragments stay readable.
 
 | bugs | the fix | availability and waits | new limits | formats |
@@ -83,6 +83,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [262](bugs/262-offsets-of-drivers.md) | A parameter that meets a `TIMESTAMP` loses its offset | | An instant that is sent without a type needs `::timestamptz` | |
 | [265](bugs/265-append-outlives-its-table.md), [266](bugs/266-browser-resends-a-drop.md) | Late copies of appends and of the console's statements are kept out | An append for a table that was made while its peer was paused gets `timeout` for half a second. A change from the console takes one more read and one more commit | | wire, catalog; `table_id` and `once` in HTTP |
 | [360](bugs/360-same-log-ids-after-a-restore.md) | Entries name the process that wrote them | | | wire, catalog |
+| [390](bugs/390-drained-with-the-only-copy.md) | A drain waits until the peer has handed its fragments over | It waits for repair if a fragment's new holder dies before it has said that it holds it. That of a silent peer waits while a stripe is unreadable and lacks a slot that the peer once had. `remove` surveys the cell once more | | wire |
 
 ## Timings
 

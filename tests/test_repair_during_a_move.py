@@ -1,12 +1,12 @@
-"""A fragment that has arrived at its new holder counts for repair, though its stripe's move has not ended."""
+"""A fragment that has arrived at its new holder counts for repair, though its stripe's move has not ended. Nor is its holder called spare."""
 import shutil
 from pathlib import Path
 
-from cluster import Refused, eventually
+from cluster import Refused, eventually, refused
 
 
-def test_kept_rows_are_readable_after_a_recovery_that_undoes_a_removal(start_cluster):
-    cluster = start_cluster(peers=40, flags=["--grace-seconds", 5])
+def undo_removals(cluster):
+    """Leaves a stripe with at most nine fragments in its group. Returns the members that were removed, and their successors."""
     directory = lambda peer: Path(cluster.peers[peer]["dir"])
     holders = lambda: {peer for peer in cluster.healthy() if any(directory(peer).glob("fragments/[0-9]*"))}
     voters = lambda: {int(name[1:]) for name in eventually(cluster.status, "status")["catalog"]["voters"]}
@@ -32,14 +32,50 @@ def test_kept_rows_are_readable_after_a_recovery_that_undoes_a_removal(start_clu
     cluster.restart(*lost, empty=True, wait=False)
     assert len(holders()) >= 10
     cluster.command("recover", "--accept-loss", "--peer", cluster.peers[former]["http"])
+    return removed, holders() - first
+
+
+def drain(cluster, peer):
+    return eventually(lambda: cluster.request(f"/v1/peers/p{peer}/drain", ""), "an answer to the drain")
+
+
+def kept_rows(cluster):
+    try:
+        return cluster.rows("SELECT count(*) FROM t")
+    except Refused as error:
+        if error.code != "range_unavailable":
+            raise
+
+
+def test_kept_rows_are_readable_after_a_recovery_that_undoes_a_removal(start_cluster):
+    cluster = start_cluster(peers=40, flags=["--grace-seconds", 5])
+    removed, _ = undo_removals(cluster)
     for peer in removed:
-        eventually(lambda: cluster.request(f"/v1/peers/p{peer}/drain", ""), "the drain, done again")
+        drain(cluster, peer)
+    assert eventually(lambda: kept_rows(cluster), "the kept rows") == [[100]]
 
-    def kept_rows():
-        try:
-            return cluster.rows("SELECT count(*) FROM t")
-        except Refused as error:
-            if error.code != "range_unavailable":
-                raise
 
-    assert eventually(kept_rows, "the kept rows") == [[100]]
+def test_a_drain_waits_until_the_only_copy_of_a_fragment_is_handed_over(start_cluster):
+    cluster = start_cluster(peers=40, flags=["--grace-seconds", 900])
+    removed, successors = undo_removals(cluster)
+    assert successors
+    for peer in successors:
+        seats = eventually(lambda: not (it := drain(cluster, peer))["groups"] and not it["votes"] and it, "its seats to go")
+        assert seats["stripes"] == 1
+    last = max(successors)
+    remove = lambda: cluster.request(f"/v1/peers/p{last}/remove", "")
+    assert "drain it first" in eventually(lambda: (it := refused(remove)).code == "bad_request" and it.message, "a refusal")
+
+    def is_sought_while_silent():
+        with cluster.while_frozen(last):
+            return drain(cluster, last)["stripes"]
+
+    eventually(is_sought_while_silent, "the catalog to know what it has")
+
+    for peer in removed:
+        drain(cluster, peer)
+    for peer in successors:
+        eventually(lambda: not any(drain(cluster, peer).values()), "the drain to end")
+        cluster.kill(peer)
+        shutil.rmtree(cluster.peers[peer]["dir"])
+    assert eventually(lambda: kept_rows(cluster), "the kept rows") == [[100]]

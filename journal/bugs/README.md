@@ -179,3 +179,6 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [346](346-text-as-numeric.md) | Text that was cast to `NUMERIC` lost digits | Fixed |
 | [347](347-arithmetic-on-epochs.md) | Arithmetic on epochs is slightly off | **Open** |
 | [360](360-same-log-ids-after-a-restore.md) | A peer that runs through a restore misses the fork if the same voter is elected again | Fixed |
+| [390](390-drained-with-the-only-copy.md) | `drain` calls a peer spare that has the only copy of a fragment | Fixed |
+| [391](391-token-shown-to-a-revoked-peer.md) | The commands show the token to a revoked peer | Fixed |
+| [392](392-no-machine-can-be-added.md) | No machine can be added without p0's file, or with the operator's certificate | Fixed |

@@ -41,6 +41,9 @@ pub struct Process {
     pub argv: Vec<String>,
     /// The file that says how slow its disk and link are, if `dev` was given `--drag`.
     pub drag: Option<PathBuf>,
+    /// Set by `shardcount revoke`. Whoever answers at its address must not be shown a token.
+    #[serde(default)]
+    pub revoked: bool,
 }
 
 impl Description {

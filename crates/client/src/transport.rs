@@ -112,10 +112,14 @@ impl Transport {
             let cause = causes.last().unwrap_or(error).to_string();
             Failure::Unreachable { address: peer.address.clone(), cause, connected }
         };
-        let request = hyper::Request::builder()
+        let mut head = hyper::Request::builder();
+        // Pings go to many peers, and need no token.
+        if request.path != PING {
+            head = head.header(AUTHORIZATION, &self.authorization);
+        }
+        let request = head
             .method(&request.method)
             .uri(format!("{}://{}{}", self.scheme, peer.address, request.path))
-            .header(AUTHORIZATION, &self.authorization)
             .header(CONTENT_TYPE, request.content_type)
             .body(Full::new(request.body.clone()))
             .map_err(|error| Failure::Unsendable(error.to_string()))?;

@@ -20,7 +20,7 @@ mod statement;
 mod status;
 mod upkeep;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -68,6 +68,8 @@ struct Parts {
     /// The slots that this peer was given in the entries that `recover` gave up. It may have been sent them, whatever
     /// its disk has now.
     forgotten_slots: parking_lot::Mutex<BTreeMap<StripeId, Slot>>,
+    /// The stripes that are gone or handed over, of which it only waits to delete what it has.
+    spare_stripes: parking_lot::Mutex<BTreeSet<StripeId>>,
     metrics: metrics::Metrics,
 }
 
@@ -108,6 +110,7 @@ impl Peer {
             running: Default::default(),
             handing_over: Default::default(),
             forgotten_slots: Default::default(),
+            spare_stripes: Default::default(),
             metrics: metrics::Metrics::default(),
         }));
         peer.start_asking_witnesses();

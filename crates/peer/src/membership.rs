@@ -4,12 +4,14 @@ use catalog::{Command, Outcome, Overruled, Refusal, View};
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
+use crate::status::Survey;
 use crate::{Error, Order, Peer};
 
 /// What a peer still has a seat in. Once that is nothing, it can be switched off at no cost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seats {
     pub groups: usize,
+    /// With no group left, those of which it may still have a fragment that no other peer has.
     pub stripes: usize,
     /// In the catalog, or as one of its arbiters.
     pub votes: bool,
@@ -52,14 +54,15 @@ impl Peer {
             self.change(asked, Command::SetDraining { peer, draining }).await?;
         }
         if draining && seats == Seats::default() {
-            seats.needed = !self.end_drain(&cell, peer).await?;
+            let silent;
+            (seats.stripes, silent) = self.kept_and_silent(&cell, peer).await?;
+            seats.needed = seats.stripes == 0 && !self.end_drain(&cell, peer, silent).await?;
         }
         Ok(seats)
     }
 
     /// Returns whether the peer may be switched off. Only the catalog's record of that keeps appends away from it.
-    async fn end_drain(&self, cell: &View, peer: PeerId) -> Result<bool, Error> {
-        let silent = self.silent_beside(cell, peer).await?;
+    async fn end_drain(&self, cell: &View, peer: PeerId, silent: Vec<PeerId>) -> Result<bool, Error> {
         if cell.is_needed(peer, &silent) {
             return Ok(false);
         }
@@ -67,12 +70,19 @@ impl Peer {
         Ok(outcome == Outcome::Done)
     }
 
-    /// Who does not answer in a peer's cell, if that decides whether it may go. The catalog learns of a death only after some seconds.
-    async fn silent_beside(&self, view: &View, peer: PeerId) -> Result<Vec<PeerId>, Error> {
-        match view.peer(peer).filter(|it| !it.drained) {
-            Some(info) => self.silent_peers(info.cell).await,
-            None => Ok(Vec::new()),
-        }
+    /// What decides whether a peer may go, and the catalog cannot tell.
+    ///
+    /// First, of how many stripes it keeps a fragment. After a `recover` it may have the only copy, though it has no
+    /// seat. If it does not answer, those count that are unreadable and lack a slot that it once had.
+    /// Second, who does not answer in its cell. The catalog learns of a death only after some seconds.
+    async fn kept_and_silent(&self, view: &View, peer: PeerId) -> Result<(usize, Vec<PeerId>), Error> {
+        let Some(info) = view.peer(peer) else { return Ok((0, Vec::new())) };
+        let own = self.0.catalog.view();
+        let (kept, survey) = tokio::join!(self.stripes_kept_by(peer), self.survey_of(&own, info.cell));
+        let Survey { silent, sought, .. } = survey?;
+        // Nothing is ever taken from a revoked peer.
+        let sought = sought.get(&peer).copied().filter(|_| !view.access().is_revoked(peer));
+        Ok((kept.or(sought).unwrap_or(0), silent))
     }
 
     /// Restarts the catalog on this peer, giving up the voters that do not answer and what only they knew.
@@ -84,7 +94,11 @@ impl Peer {
     /// Forgets a peer that has been drained.
     pub async fn remove(&self, order: Order, peer: PeerId) -> Result<(), Error> {
         let asked = self.begin_change(order).await?;
-        let silent = self.silent_beside(&self.0.catalog.view(), peer).await?;
+        let still_holds = || Error::BadRequest(format!("{peer} still holds fragments; drain it first"));
+        let (kept, silent) = self.kept_and_silent(&self.0.catalog.view(), peer).await?;
+        if kept > 0 {
+            return Err(still_holds());
+        }
         let (removed, outcome) = self.change(asked, Command::Remove { peer, silent }).await?;
         match outcome {
             Outcome::Refused(Refusal::StillVotes) => {
@@ -93,9 +107,7 @@ impl Peer {
             Outcome::Refused(Refusal::TooFewPeers) => Err(Error::BadRequest(format!(
                 "{peer}'s cell would have under 14 peers for appends; add one first"
             ))),
-            Outcome::Refused(_) => {
-                Err(Error::BadRequest(format!("{peer} still holds fragments; drain it first")))
-            }
+            Outcome::Refused(_) => Err(still_holds()),
             // It may be switched off as soon as this is answered.
             _ if self.0.catalog.is_leaving_the_panel(peer, removed).await? => Err(Error::NoQuorum),
             _ => Ok(()),

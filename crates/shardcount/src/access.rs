@@ -4,6 +4,7 @@ use clap::{Subcommand, ValueEnum};
 use serde::Serialize;
 use serde_json::json;
 
+use crate::config::mark_revoked;
 use crate::connect::{Connect, block_on};
 
 #[derive(clap::Args)]
@@ -79,10 +80,23 @@ pub fn revoke(args: RevokeArgs) -> anyhow::Result<()> {
     block_on(async {
         // The thief holds that peer's certificate, and must not be handed an administrator's token.
         let client = args.connect.client_without(Some(&args.stolen))?;
+        // Nor by any later command, even if this one fails.
+        if let Some(path) = args.connect.description() {
+            match mark_revoked(&path, &args.stolen) {
+                Ok(true) => {
+                    eprintln!("Commands that are given {} no longer ask {}.", path.display(), args.stolen)
+                }
+                Ok(false) => {}
+                Err(error) => eprintln!("Take {} out of {} by hand: {error:#}.", args.stolen, path.display()),
+            }
+        }
         let action = if args.unlisted { "revoke-unlisted" } else { "revoke" };
         // It may be done twice, so a frozen peer need not be waited for.
         client.post(&format!("/v1/peers/{}/{action}", args.stolen)).await?;
         println!("{} is cut off for good, and its fragments will be rebuilt on other peers.", args.stolen);
+        println!(
+            "Its certificate still passes with clients: take its address out of them all, and out of every copy of cluster.json."
+        );
         Ok(())
     })
 }

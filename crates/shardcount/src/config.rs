@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
+use client::Trust;
 use host::{Disk, LocalDisk, Machine};
 use itertools::Itertools;
 use net::PeerId;
@@ -32,6 +33,8 @@ const JOIN_TOKENS: &str = "join-tokens.json";
 /// Under which directory the peers' own were last put.
 const DATA: &str = "data.json";
 const ADMITTED: &str = "admitted.json";
+/// A peer's file without its key, for making others once no peer's own is left here.
+const TEMPLATE: &str = "template.json";
 const VERSION: u32 = 3;
 /// While one seed keeps its disk, no second cluster can be founded.
 pub const SEEDS: usize = 28;
@@ -170,6 +173,14 @@ impl PeerFile {
     /// In PEM.
     pub fn authority(&self) -> anyhow::Result<&str> {
         Ok(&self.peer.credentials.as_ref().context("the peer's file has no credentials")?.authority)
+    }
+
+    /// What lets a client on their machine reach these peers, whoever has signed the certificates that they show.
+    pub fn trust_in(files: &[Self]) -> anyhow::Result<Trust> {
+        let trust = Trust::try_from(files[0].authority()?.to_owned())?;
+        // A peer that cannot read its certificate does not start, and says why.
+        let shown = files.iter().filter_map(|file| fs::read_to_string(&file.tls.as_ref()?.certificate).ok());
+        Ok(shown.fold(trust, |trust, pem| trust.and_exactly(&pem)))
     }
 
     /// Its entry in `cluster.json`. A peer that is not started here has the pid 0.
@@ -441,6 +452,9 @@ impl ConfigDir {
                 draft.note_admitted(&charter.admitted)?;
             }
             fs::write(draft.0.join("authority.pem"), &charter.authority.certificate)?;
+            let mut template = charter.files[0].clone();
+            template.peer.credentials = None;
+            write_secret(&draft.0.join(TEMPLATE), &template)?;
             let files = charter.files.iter().filter(|file| kept(file));
             draft.tune(stored_under(data, files.cloned().collect()), data, &Tuning::default())
         })
@@ -458,9 +472,10 @@ impl ConfigDir {
         Ok((first..end).map(PeerId).collect())
     }
 
-    /// Makes the files of these peers, and keeps no copy.
+    /// Makes the files of these peers, with the settings of the first peer that is still here. It keeps no copy.
     pub fn issue(&self, ids: &[PeerId], sites: &[Site]) -> anyhow::Result<Vec<PeerFile>> {
-        let (authority, pattern) = (self.secret(AUTHORITY)?, PeerFile::read(&self.path(PeerId(0)))?);
+        let pattern = self.ids()?.first().map_or_else(|| self.0.join(TEMPLATE), |&id| self.path(id));
+        let (authority, pattern) = (self.secret(AUTHORITY)?, PeerFile::read(&pattern)?);
         ids.iter().zip(sites).map(|(&id, site)| pattern.sibling(id, site, &authority)).collect()
     }
 
@@ -551,12 +566,24 @@ impl ConfigDir {
         Ok(files)
     }
 
+    /// There is at least one.
     pub fn read(&self) -> anyhow::Result<Vec<PeerFile>> {
+        let ids = self.ids()?;
+        ensure!(
+            !ids.is_empty(),
+            "{} has no peer left to run; to add machines, use `shardcount invite`",
+            self.0.display()
+        );
+        ids.into_iter().map(|id| PeerFile::read(&self.path(id))).collect()
+    }
+
+    /// The peers whose files are here, in order.
+    fn ids(&self) -> anyhow::Result<Vec<PeerId>> {
         let names: Vec<_> = fs::read_dir(&self.0)?.map_ok(|entry| entry.file_name()).try_collect()?;
         let ids = names
             .iter()
             .filter_map(|name| name.to_str()?.strip_prefix('p')?.strip_suffix(".json")?.parse().ok());
-        ids.sorted().map(|id| PeerFile::read(&self.path(PeerId(id)))).collect()
+        Ok(ids.sorted().map(PeerId).collect())
     }
 
     fn path(&self, id: PeerId) -> PathBuf {
@@ -571,6 +598,26 @@ impl ConfigDir {
 fn stored_under(data: &Path, mut files: Vec<PeerFile>) -> Vec<PeerFile> {
     files.iter_mut().for_each(|file| file.dir = data.join(file.name()));
     files
+}
+
+/// Marks a peer in a `cluster.json`, which keeps its owner and its mode. Returns whether it is listed there.
+pub fn mark_revoked(path: &Path, id: &str) -> anyhow::Result<bool> {
+    let path = path.canonicalize()?;
+    let turn = File::open(path.parent().context("it is no file")?)?;
+    turn.lock()?;
+    let before = path.metadata()?;
+    ensure!(before.is_file(), "it is no plain file");
+    let mut description: Value = serde_json::from_slice(&fs::read(&path)?)?;
+    let mut peers = description["peers"].as_array_mut().into_iter().flatten();
+    let Some(peer) = peers.find(|peer| peer["id"] == id) else { return Ok(false) };
+    peer["revoked"] = true.into();
+    write_secret(&path, &description)?;
+    _ = chown(&path, Some(before.uid()), None);
+    if chown(&path, None, Some(before.gid())).is_ok() {
+        fs::set_permissions(&path, before.permissions())?;
+    }
+    turn.sync_all()?;
+    Ok(true)
 }
 
 pub fn write_secret(path: &Path, content: &impl Serialize) -> anyhow::Result<()> {

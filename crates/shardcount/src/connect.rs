@@ -1,8 +1,8 @@
 //! How the client commands find a cluster.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use bench::cluster::Description;
 use client::{Client, Trust};
 
@@ -28,28 +28,38 @@ pub fn block_on<T>(command: impl Future<Output = anyhow::Result<T>>) -> anyhow::
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }
 
+pub fn read_authority(path: &Path) -> anyhow::Result<Trust> {
+    let trust = || anyhow::Ok(Trust::try_from(std::fs::read_to_string(path)?)?);
+    trust().with_context(|| format!("cannot read {}", path.display()))
+}
+
 impl Connect {
+    /// The `cluster.json` that was given.
+    pub fn description(&self) -> Option<PathBuf> {
+        self.cluster.as_deref().map(Description::file)
+    }
+
     /// A client whose first peer is chosen at random.
     pub fn client(&self) -> anyhow::Result<Client> {
         self.client_without(None)
     }
 
-    /// Leaves out the peer of this id, if `cluster.json` lists it.
+    /// Leaves out the peer of this id, if `cluster.json` lists it. Those that it marks as revoked are asked only if `--peer` names them.
     pub fn client_without(&self, shunned: Option<&str>) -> anyhow::Result<Client> {
         let (mut peers, mut token) = (self.peer.clone(), self.token.clone());
-        let read = |path: &PathBuf| {
-            let trust = || anyhow::Ok(Trust::try_from(std::fs::read_to_string(path)?)?);
-            trust().with_context(|| format!("cannot read {}", path.display()))
-        };
-        let mut authority = self.authority.as_ref().map(read).transpose()?;
-        if let Some(path) = &self.cluster {
-            let description = Description::read(&Description::file(path))?;
+        let mut authority = self.authority.as_deref().map(read_authority).transpose()?;
+        if let Some(path) = self.description() {
+            let description = Description::read(&path)?;
             authority = authority.or(description.authority);
             token.get_or_insert(description.token);
             if peers.is_empty() {
-                let others = description.peers.into_iter().filter(|peer| Some(&*peer.id) != shunned);
-                peers = others.map(|peer| peer.http).collect();
+                let trusted = description.peers.iter().filter(|peer| !peer.revoked);
+                peers = trusted.map(|peer| peer.http.clone()).collect();
             }
+            if let Some(shunned) = description.peers.iter().find(|peer| Some(&*peer.id) == shunned) {
+                peers.retain(|address| *address != shunned.http);
+            }
+            ensure!(!peers.is_empty(), "only revoked peers are left to ask; name another with --peer");
         }
         let (Some(token), false) = (token, peers.is_empty()) else {
             bail!("say where the cluster is: --cluster DIR/cluster.json, or --peer HOST:PORT and --token");

@@ -64,6 +64,11 @@ async fn drain(client: &Client, id: &str) -> anyhow::Result<()> {
         let is_news = std::mem::replace(&mut shown, seats) != seats;
         if is_news && seats.needed {
             eprintln!("{id} is still needed for appends, until its cell has 14 other peers for them");
+        } else if is_news && seats.groups == 0 && seats.stripes > 0 {
+            eprintln!(
+                "{id} may have the only copy of a fragment of {} stripes, and must be running to hand it over",
+                seats.stripes
+            );
         } else if is_news {
             let vote = if seats.votes { ", and a vote in the catalog" } else { "" };
             eprintln!("{id} still has a seat in {} stripes of {} groups{vote}", seats.stripes, seats.groups);

@@ -20,7 +20,7 @@ use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use serde_json::{Value, json};
 
 use crate::config::{ConfigDir, DESCRIPTION, PeerFile, SEEDS, Site, Tuning};
-use crate::connect::block_on;
+use crate::connect::{block_on, read_authority};
 use crate::supervisor::{Supervisor, placed};
 
 const PREFIX: &str = "join1";
@@ -89,15 +89,21 @@ pub struct InviteArgs {
     /// An administrator's token [default: the one in cluster.json]
     #[arg(long, env = "SHARDCOUNT_TOKEN", hide_env_values = true)]
     token: Option<String>,
+    /// Trust this certificate authority, if the peers show certificates of your own [default: the one in cluster.json]
+    #[arg(long, value_name = "PEM", env = "SHARDCOUNT_AUTHORITY")]
+    authority: Option<PathBuf>,
 }
 
 pub fn invite(args: InviteArgs) -> anyhow::Result<()> {
     let mut cluster = bench::cluster::Description::read(&args.dir.join(DESCRIPTION))?;
     cluster.token = args.token.unwrap_or(cluster.token);
+    cluster.authority = args.authority.as_deref().map(read_authority).transpose()?.or(cluster.authority);
+    cluster.peers.retain(|peer| !peer.revoked);
     let domain = args.domain.unwrap_or_else(|| args.machine.to_string());
     let sites = Site::several(args.machine, args.first_port, args.peers, &domain)?;
     let listed = || cluster.peers.iter().map(|peer| peer.http.clone()).collect();
     let asked = if args.peer.is_empty() { listed() } else { args.peer.clone() };
+    ensure!(!asked.is_empty(), "the peers in cluster.json are revoked; name another with --peer");
     let client = || Client::trusting(cluster.authority.clone(), asked.clone(), &cluster.token).anywhere();
     let dir = ConfigDir(args.dir.join("config"));
     let next_peer = || block_on(async { Ok(client().with(BRIEF).next_peer().await?) });

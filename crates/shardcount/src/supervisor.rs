@@ -6,6 +6,7 @@ use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use bench::cluster::Description;
 use client::{Client, Policy};
 use serde_json::Value;
 use tokio::process::{Child, Command};
@@ -65,10 +66,16 @@ impl Supervisor {
         ready: impl AsyncFn(Vec<&PeerFile>),
     ) -> anyhow::Result<()> {
         let (home, fresh) = (self.home.clone(), self.fresh);
+        let earlier = Description::read(&home.join(DESCRIPTION)).ok().filter(|_| !fresh);
+        let revoked = Vec::from_iter(earlier.into_iter().flat_map(|it| it.peers).filter(|peer| peer.revoked));
         _ = fs::remove_file(home.join(DESCRIPTION));
         let mut entries = Vec::new();
         for (index, file) in files.iter().enumerate() {
-            entries.push(self.start(index, file, drag)?);
+            let mut entry = self.start(index, file, drag)?;
+            if revoked.iter().any(|peer| peer.id == file.name()) {
+                entry["revoked"] = true.into();
+            }
+            entries.push(entry);
         }
 
         let mut alive: Vec<&PeerFile> = files.iter().collect();

@@ -98,8 +98,11 @@ pub struct CatalogStatus {
 struct SurveyCell(CellId, Snapshot);
 
 #[derive(Default, Serialize, Deserialize)]
-struct Survey {
-    silent: Vec<PeerId>,
+pub(crate) struct Survey {
+    /// Those that do not answer now, whether or not they are marked as down yet.
+    pub silent: Vec<PeerId>,
+    /// Those that once had a slot which an unreadable stripe lacks, and for how many stripes.
+    pub sought: BTreeMap<PeerId, usize>,
     groups: usize,
     stripes: StripeCounts,
     pending_rollups: usize,
@@ -135,7 +138,7 @@ impl Peer {
         let leaving: Vec<_> = leaving.map(|peer| peer.id).collect();
         let crowded: BTreeSet<_> =
             view.groups().filter(|group| view.shares_domain(group)).map(|group| group.id).collect();
-        let mut stripes = StripeCounts::default();
+        let (mut stripes, mut sought) = (StripeCounts::default(), BTreeMap::new());
         for stripe in view.all_stripes() {
             let lost = holders.unconfirmed(view, stripe).count();
             stripes.total += 1;
@@ -145,12 +148,21 @@ impl Peer {
             stripes.crowded += usize::from(crowded.contains(&stripe.group));
             stripes.unsealed += usize::from(!stripe.is_sealed());
             stripes.moving += usize::from(stripe.moving_to.is_some());
+            if lost > PARITY
+                && let Some(group) = view.group(stripe.group)
+            {
+                let lacking: Vec<_> =
+                    holders.unconfirmed(view, stripe).filter_map(|it| group.slot_of(it)).collect();
+                for &(peer, _) in stripe.past.iter().filter(|(_, slot)| lacking.contains(slot)) {
+                    *sought.entry(peer).or_default() += 1;
+                }
+            }
         }
         let (groups, pending_rollups) = (view.groups().len(), view.pending_rollups());
-        Survey { silent, groups, stripes, pending_rollups, repairs: Repairs::of(view, &holders) }
+        Survey { silent, sought, groups, stripes, pending_rollups, repairs: Repairs::of(view, &holders) }
     }
 
-    async fn survey_of(&self, view: &View, cell: CellId) -> Result<Survey, Error> {
+    pub(crate) async fn survey_of(&self, view: &View, cell: CellId) -> Result<Survey, Error> {
         if cell == view.cell() {
             return Ok(self.survey(view).await);
         }
@@ -168,11 +180,6 @@ impl Peer {
             }
         }
         Ok(self.survey(&*self.0.catalog.cell_view(cell, view.snapshot()).await?).await)
-    }
-
-    /// Those of a cell that do not answer now, whether or not they are marked as down yet.
-    pub(crate) async fn silent_peers(&self, cell: CellId) -> Result<Vec<PeerId>, Error> {
-        Ok(self.survey_of(&self.0.catalog.view(), cell).await?.silent)
     }
 
     /// Without the catalog it still answers, from what it last knew, and counts every stripe as degraded.

@@ -3,6 +3,7 @@
 //! As a rule that member does, since the move waited for it. But `recover` can undo a move after the old members
 //! have deleted their copies, and then this peer's is the only one. So it is sent to a member that lacks it, which
 //! learns nothing that its slot may not see, and publishes it only if it matches the digest from when it was written.
+//! For the same reason a drain does not end before the peer has handed over all that it has.
 
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ use super::perform::ChoreError;
 use crate::Peer;
 
 const LONGEST_HAND_OVER: Duration = Duration::from_secs(60);
+const LONGEST_SILENCE: Duration = Duration::from_secs(1);
+const LONGEST_COUNT: Duration = Duration::from_secs(6);
 
 /// Asks a member whether it holds its fragment. If `whole` comes with it, a member that does not takes that.
 #[derive(Serialize, Deserialize)]
@@ -34,10 +37,34 @@ impl Request for Offer {
     const NAME: &'static str = "offer fragment";
 }
 
+#[derive(Serialize, Deserialize)]
+struct CountKept;
+
+impl Request for CountKept {
+    type Reply = usize;
+    const NAME: &'static str = "count kept stripes";
+}
+
 impl Peer {
     pub(super) fn serve_offers(&self) {
         let peer = self.clone();
         self.0.net.serve(move |from, offer| peer.clone().answer_offer(from, offer));
+        let peer = self.clone();
+        self.0.net.serve(move |_, CountKept| std::future::ready(peer.count_kept()));
+    }
+
+    fn count_kept(&self) -> usize {
+        let spare = self.0.spare_stripes.lock();
+        self.0.store.stripes().iter().filter(|stripe| !spare.contains(stripe)).count()
+    }
+
+    /// Of how many stripes a peer has something that it has not handed over. `None` if it does not answer.
+    pub(crate) async fn stripes_kept_by(&self, peer: PeerId) -> Option<usize> {
+        tokio::select! {
+            biased;
+            reply = timeout(LONGEST_COUNT, self.0.net.call(peer, CountKept)) => reply.ok()?.ok(),
+            () = self.0.net.stays_silent(peer, LONGEST_SILENCE) => None,
+        }
     }
 
     async fn answer_offer(self, from: PeerId, offer: Offer) -> Option<bool> {

@@ -169,6 +169,10 @@ impl Member {
             return;
         }
         self.tasks.remove(&id);
+        match (chore, is_listed) {
+            (Some(Chore::Discard), false) => self.peer.0.spare_stripes.lock().insert(id),
+            _ => self.peer.0.spare_stripes.lock().remove(&id),
+        };
         if let Some(chore) = chore {
             let (due, to_hand_over) = (Instant::now(), chore == Chore::Discard && is_listed);
             self.tasks
@@ -230,6 +234,7 @@ impl Member {
         task.retry = LAST_RETRY.min(task.retry * 2);
         if task.to_hand_over && outcome.is_ok() {
             task.to_hand_over = false;
+            self.peer.0.spare_stripes.lock().insert(id);
             // A query that was planned before a move may still come for the old copy. None comes for a dropped table.
             if self.view.stripe(id).is_some() {
                 self.peer.0.store.was_read(id);

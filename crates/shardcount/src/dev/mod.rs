@@ -53,7 +53,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let claim = Claim::again(files.iter().map(|file| file.http.port()))?;
             (dir.tune(files, home, &args.tuning)?, claim)
         };
-        let (token, trust) = (dir.root_token()?, Trust::try_from(files[0].authority()?.to_owned())?);
+        let (token, trust) = (dir.root_token()?, PeerFile::trust_in(&files)?);
         supervisor.keep(&files, (&token, args.drag), async |alive| ready(&alive, &token, &trust).await).await
     })
 }

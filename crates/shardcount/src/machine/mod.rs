@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use client::{Client, Failure, Trust};
+use client::{Client, Failure};
 
 use self::desk::{Application, Desk, NextPeer};
 use crate::config::{Charter, PeerFile, Site, Tuning};
@@ -142,7 +142,7 @@ impl Args {
 
 /// The founder's directory may have been put back from a backup, which has missed the ids that were given out since.
 fn ask_for_next_peer(files: &[PeerFile], token: &str) -> anyhow::Result<NextPeer> {
-    let trust = Trust::try_from(files[0].authority()?.to_owned())?;
+    let trust = PeerFile::trust_in(files)?;
     let addresses = files.iter().map(|file| file.reached_at(file.http).to_string()).collect();
     let (client, next_peer) =
         (Client::trusting(Some(trust), addresses, token).with(ONCE), NextPeer::default());
