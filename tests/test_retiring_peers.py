@@ -1,6 +1,7 @@
 """A drain is refused if its cell would be left with fewer than 14, and appends go on meanwhile. Peers that are drained or removed are not missed."""
 import contextlib
 import http.client
+import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -179,3 +180,19 @@ def test_of_two_idle_spares_that_are_removed_at_once_just_after_a_death_one_stay
         removals = [pool.submit(cluster.request, f"/v1/peers/p{spare}/remove", "", peer=spare - 14) for spare in spares]
     assert any(removal.exception() for removal in removals)
     eventually(lambda: cluster.append("numbers", "n,word\n0,late\n", producer="late", sequence=1, peer=0), "an acknowledgement")
+
+
+def test_a_drained_peer_is_not_made_an_arbiter_in_place_of_one_that_is_away(install):
+    cluster = install(15)
+    address = lambda peer: json.loads(cluster.file(peer).read_text())["peer"]["listen"].encode()
+    stored = (cluster.directory / "data/p2/catalog/panels").read_bytes
+    cluster.command("drain", "p14")
+    eventually(lambda: address(14) not in stored(), "it to leave the panel")
+    cluster.kill(0)
+    await_death(cluster, 0)
+    # The panel names processes, so a restart has it drawn anew.
+    before = stored()
+    cluster.kill(1)
+    cluster.restart(1)
+    after = eventually(lambda: (now := stored()) != before and now, "a new panel")
+    assert address(0) in after and address(14) not in after

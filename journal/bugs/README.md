@@ -182,3 +182,6 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [390](390-drained-with-the-only-copy.md) | `drain` calls a peer spare that has the only copy of a fragment | Fixed |
 | [391](391-token-shown-to-a-revoked-peer.md) | The commands show the token to a revoked peer | Fixed |
 | [392](392-no-machine-can-be-added.md) | No machine can be added without p0's file, or with the operator's certificate | Fixed |
+| [411](411-recover-passes-over-a-log.md) | `recover` passes over the best log, though its peer answers | Fixed |
+| [412](412-drained-arbiters.md) | Drained peers are made arbiters again | Fixed |
+| [413](413-small-faults-of-the-tools.md) | Five small faults of the operator's tools | Fixed |

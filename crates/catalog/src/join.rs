@@ -178,14 +178,15 @@ impl Node {
     /// Says where this peer is, and that it is up. Returns the snapshot from which that is known.
     pub async fn announce(&self) -> Snapshot {
         let (address, domain) = (self.net.address().to_owned(), self.config.domain.clone());
-        let join = Proposal::new(
-            0,
-            Snapshot(0),
-            Command::Join { peer: self.me(), address, domain, cell: self.config.cell },
-        );
+        self.until_decided(Command::Join { peer: self.me(), address, domain, cell: self.config.cell }).await
+    }
+
+    /// Proposes a command that may be delivered any number of times, and returns the snapshot of one of them.
+    pub async fn until_decided(&self, command: Command) -> Snapshot {
+        let proposal = Proposal::new(0, Snapshot(0), command);
         loop {
-            if let Some(Ok((joined, _))) = OptionFuture::from(self.outbox.send(join.clone()).ok()).await {
-                return joined;
+            if let Some(Ok((at, _))) = OptionFuture::from(self.outbox.send(proposal.clone()).ok()).await {
+                return at;
             }
             sleep(RETRY).await;
         }

@@ -43,9 +43,10 @@ fn lot(peer: PeerId) -> u64 {
     xxh3_64(&peer.0.to_le_bytes())
 }
 
-/// Whether a peer is down, and whether it is draining.
-type Absence = (bool, bool);
-const SERVING: Absence = (false, false);
+/// Whether a peer is drained, whether it is down, and whether it is draining. One that is down may come back, but one that is
+/// drained may be switched off for good at any time.
+type Absence = (bool, bool, bool);
+const SERVING: Absence = (false, false, false);
 
 /// How many of the largest domains, up to four, a panel of so many can lose in a blackout, if those that serve are in these.
 fn spare_domains<'a>(arbiters: usize, domains: impl Iterator<Item = &'a str>) -> usize {
@@ -100,7 +101,7 @@ impl Panel {
     /// since a smaller panel could not spare any four.
     pub fn wanted(common: &Common) -> Panel {
         let peers = common.peers.values().filter(|it| !common.access.is_revoked(it.id));
-        Panel::spread(peers.map(|it| ((!it.up, it.draining), it.id, &*it.address, &*it.domain)))
+        Panel::spread(peers.map(|it| ((it.drained, !it.up, it.draining), it.id, &*it.address, &*it.domain)))
     }
 
     /// Of these ids, with their addresses and domains.

@@ -20,13 +20,16 @@ pub struct Seats {
     pub needed: bool,
 }
 
+fn unknown(peer: PeerId) -> Error {
+    Error::BadRequest(format!("there is no peer {peer}; check the id"))
+}
+
 impl Peer {
     /// Starts or stops moving a peer's fragments to others. Call it again to see how far it has got.
     pub async fn drain(&self, order: Order, peer: PeerId, draining: bool) -> Result<Seats, Error> {
         let asked = self.begin_change(order).await?;
         let view = self.0.catalog.view();
-        let unknown = || Error::BadRequest(format!("there is no peer {peer}; check the id"));
-        let info = view.peer(peer).ok_or_else(unknown)?;
+        let info = view.peer(peer).ok_or_else(|| unknown(peer))?;
         let mut since = view.snapshot();
         if info.draining != draining {
             let outcome;
@@ -95,7 +98,12 @@ impl Peer {
     pub async fn remove(&self, order: Order, peer: PeerId) -> Result<(), Error> {
         let asked = self.begin_change(order).await?;
         let still_holds = || Error::BadRequest(format!("{peer} still holds fragments; drain it first"));
-        let (kept, silent) = self.kept_and_silent(&self.0.catalog.view(), peer).await?;
+        let view = self.0.catalog.view();
+        // The id of a peer that has been removed is below that.
+        if view.peer(peer).is_none() && peer.0 >= view.access().next_peer() {
+            return Err(unknown(peer));
+        }
+        let (kept, silent) = self.kept_and_silent(&view, peer).await?;
         if kept > 0 {
             return Err(still_holds());
         }

@@ -47,9 +47,17 @@ pub fn remove(target: Target) -> anyhow::Result<()> {
     let id = &target.id;
     block_on(async {
         let client = &target.connect.client()?;
-        drain(client, id).await?;
+        let was_listed = match drain(client, id).await {
+            Err(error) if error.to_string().contains(&format!("there is no peer {id};")) => false,
+            drained => drained.map(|()| true)?,
+        };
+        // This refuses an id that no removed peer can have had.
         send(client, id, "remove").await?;
-        println!("{id} is no longer in the cluster; stop its process, and delete its directory");
+        if was_listed {
+            println!("{id} is no longer in the cluster; stop its process, and delete its directory");
+        } else {
+            println!("{id} is not in the cluster: it has been removed already, or has yet to join");
+        }
         Ok(())
     })
 }

@@ -1,6 +1,6 @@
 //! Running the peers of one directory as child processes, for `dev`, `host` and `join`.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
@@ -39,6 +39,11 @@ impl Supervisor {
         daemon::raise_file_limit()?;
         fs::create_dir_all(home.join("logs")).with_context(|| format!("cannot make {}", home.display()))?;
         let home = home.canonicalize()?;
+        // `revoke` locks the directory itself, and `invite` its `config`.
+        let in_use = File::open(home.join("logs"))?;
+        if let Err(TryLockError::WouldBlock) = in_use.try_lock() {
+            bail!("the peers of {} are running already", home.display());
+        }
         // One thread: the kernel ends a peer when the thread that started it ends.
         crate::connect::block_on(async {
             let (dir, stop) = (ConfigDir(home.join("config")), bench::cluster::interruption());

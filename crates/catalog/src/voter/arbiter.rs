@@ -61,7 +61,7 @@ pub(super) struct Ruling {
     pub agrees: bool,
     process: Process,
     stored: Option<Edition>,
-    newer: Option<Arc<Panels>>,
+    pub newer: Option<Arc<Panels>>,
 }
 
 impl Request for Arbitrate {

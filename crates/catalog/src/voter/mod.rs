@@ -18,6 +18,7 @@ mod quorum;
 mod rejoin;
 mod replica;
 mod room;
+mod search;
 mod seat;
 mod steward;
 mod survey;

@@ -20,11 +20,11 @@ use super::claim::Claim;
 use super::image::{Checkpoint, Image};
 use super::rejoin::without_those_left_behind;
 use super::survey::{Heard, best, surely_best};
-use crate::Access;
 use crate::latest::Among;
 use crate::node::{Node, RETRY};
 use crate::roster::Roster;
 use crate::state::State;
+use crate::{Access, Command};
 
 /// More entries, terms and ids than a lost end of the log can have had: two months of the busiest log.
 pub(super) const GAP: u64 = 1 << 30;
@@ -79,14 +79,16 @@ fn marks(heard: &Heard) -> impl Iterator<Item = LogId> {
 impl Node {
     pub async fn overrule(&self) -> Result<Overruled, OverruleError> {
         let _alone = self.seat.recovering.try_lock().map_err(|_| OverruleError::Overtaken)?;
-        let mut heard = self.survey_for_logs().await?;
+        let heard = self.survey_for_logs().await?;
         // Noted before the wait: a catalog that another recovery starts from now on must not be replaced.
         let replaces = self.known_roster().await.index;
         let chance = if surely_best(&heard).is_ok() { LAST_CHANCE_TO_REJOIN } else { LAST_CHANCE };
         if self.within(chance, self.commit_something()).await.is_ok() {
             return Err(OverruleError::NotNeeded);
         }
-        let panels = self.find_arbiters(self.panels_in(&self.best_state(&heard).await?.1), &heard).await?;
+        let (mut heard, found) = self.search_for_logs(heard).await?;
+        let panels = self.find_arbiters(self.panels_in(&found), &heard).await?;
+        drop(found);
         // The claim of an earlier recovery may have come to be known only through the arbiters.
         let former = self.known_roster().await.former.clone().into_keys();
         heard = self
@@ -148,8 +150,8 @@ impl Node {
         tokio::select! {
             biased;
             () = directly => {}
-            // A proposal finds a way round, if only this peer's link to the leader is broken.
-            _ = self.announce() => {}
+            // A proposal finds a way round, if only this peer's link to the leader is broken. This one changes nothing.
+            _ = self.until_decided(Command::Admit(Vec::new())) => {}
         }
     }
 
@@ -159,7 +161,7 @@ impl Node {
         if let Some((_, access)) = recent.as_ref().filter(|(when, _)| when.elapsed() < TOKENS_FRESH) {
             return Ok(access.clone());
         }
-        let access = self.best_state(&self.survey_for_logs().await?).await?.1.common.access;
+        let access = self.search_for_logs(self.survey_for_logs().await?).await?.1.common.access;
         *recent = Some((Instant::now(), access.clone()));
         Ok(access)
     }
@@ -172,7 +174,7 @@ impl Node {
 
     /// The best log that can be copied, as far as any peer knows it to be committed, and whose it is. A token stays revoked
     /// if this peer knows more than that log.
-    async fn best_state(&self, heard: &Heard) -> Result<(PeerId, State), OverruleError> {
+    pub(super) async fn best_state(&self, heard: &Heard) -> Result<(PeerId, State), OverruleError> {
         let (mut source, mut image) = self.best_image(heard).await?;
         let rest = without_those_left_behind(heard, &image);
         if let Some(rest) = &rest {
