@@ -9,27 +9,32 @@ from cluster import eventually
 from installation import Tally, install  # noqa: F401
 
 
+def voters_without(cluster, drained=None):
+    """The 13 voters, once all peers name the same."""
+
+    def agreed():
+        first, *others = ({int(name[1:]) for name in cluster.status(peer=peer)["catalog"]["voters"]} for peer in cluster.healthy())
+        return len(first) == 13 and drained not in first and all(it == first for it in others) and sorted(first)
+
+    return eventually(agreed, "all to know the voters")
+
+
 def drain_voter(cluster, voter):
-    """Returns the peer that has taken over its vote."""
-    before = set(cluster.voters())
+    """Returns the voters that are left, with the one that has taken over."""
     cluster.command("drain", f"p{voter}")
-    [successor] = eventually(lambda: set(cluster.voters()) - before, "a new voter")
-    for peer in cluster.healthy():
-        eventually(lambda: f"p{voter}" not in cluster.status(peer=peer)["catalog"]["voters"], "all to know the voters")
-    return successor
+    return voters_without(cluster, voter)
 
 
 @pytest.mark.parametrize("named_by", ["the view", "an older log"])
 def test_recover_takes_the_log_of_a_drained_peer(install, named_by):
     cluster = install(17)
-    old, gone, *_ = cluster.voters()
-    drain_voter(cluster, old)
-    best = drain_voter(cluster, gone)
+    old, gone, *_ = voters_without(cluster)
+    known_to_old = drain_voter(cluster, old)
+    [best] = set(drain_voter(cluster, gone)) - set(known_to_old)
     cluster.kill(gone)
     tally = Tally(cluster)
     tally.add()
-    drain_voter(cluster, best)
-    lost = cluster.voters()
+    lost = drain_voter(cluster, best)
     [asked] = set(cluster.healthy()) - {old, best, *lost}
 
     # As if it had been invited later. Its only seed has an old log, or will have none.

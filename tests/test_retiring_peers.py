@@ -185,9 +185,10 @@ def test_of_two_idle_spares_that_are_removed_at_once_just_after_a_death_one_stay
 def test_a_drained_peer_is_not_made_an_arbiter_in_place_of_one_that_is_away(install):
     cluster = install(15)
     address = lambda peer: json.loads(cluster.file(peer).read_text())["peer"]["listen"].encode()
-    stored = (cluster.directory / "data/p2/catalog/panels").read_bytes
+    file = cluster.directory / "data/p2/catalog/panels"
+    stored = file.read_bytes
     cluster.command("drain", "p14")
-    eventually(lambda: address(14) not in stored(), "it to leave the panel")
+    eventually(lambda: file.exists() and address(14) not in stored(), "it to leave the panel")
     cluster.kill(0)
     await_death(cluster, 0)
     # The panel names processes, so a restart has it drawn anew.
