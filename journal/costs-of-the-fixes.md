@@ -2,7 +2,7 @@
 
 A fix was kept whatever it cost. This table gathers the costs from [the bugs' files](bugs/README.md), and leaves out those that nobody would notice.
 
-Under *formats*, "wire" means the messages between peers, whose version went from 23 to 26, and "catalog" the catalog's files, which went from 16 to 19. So peers from before the
+Under *formats*, "wire" means the messages between peers, whose version went from 23 to 27, and "catalog" the catalog's files, which went from 16 to 19. So peers from before the
 fixes cannot talk to later ones, and **a cluster's older catalog is not read.** Old fragments stay readable.
 
 | bugs | the fix | availability and waits | new limits | formats |
@@ -82,6 +82,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [310](bugs/310-recover-falls-back-to-an-older-state.md) | `recover` keeps every commit that a peer which answers has | It fails, and must be run again, if no such peer can deliver its log | | |
 | [262](bugs/262-offsets-of-drivers.md) | A parameter that meets a `TIMESTAMP` loses its offset | | An instant that is sent without a type needs `::timestamptz` | |
 | [265](bugs/265-append-outlives-its-table.md), [266](bugs/266-browser-resends-a-drop.md) | Late copies of appends and of the console's statements are kept out | An append for a table that was made while its peer was paused gets `timeout` for half a second. A change from the console takes one more read and one more commit | | wire, catalog; `table_id` and `once` in HTTP |
+| [347](bugs/347-arithmetic-on-epochs.md) | `extract` gives `epoch`, `second` and `millisecond` as decimals | Up to about twice the processor time, in one run on a busy machine. A rollup of such a field must be made again to serve queries | In JSON they are strings, no longer numbers. Arithmetic and comparisons that need over 38 digits are refused, and so is an exact quantile of millions of epochs in milliseconds | wire |
 | [360](bugs/360-same-log-ids-after-a-restore.md) | Entries name the process that wrote them | | | wire, catalog |
 
 ## Timings

@@ -2,7 +2,6 @@
 import pytest
 
 from cluster import refused
-from known_issues import open_bug
 
 
 @pytest.fixture(scope="module")
@@ -85,7 +84,6 @@ def test_a_duration_equals_itself_however_it_is_written(spans, other):
     assert spans.rows(f"SELECT count(*) FROM ({rows}) AS each WHERE {SECONDS} = {other}") == [[3000]]
 
 
-@open_bug(347)
 @pytest.mark.parametrize("truth", [
     f"{SECONDS} >= n * 0.001",
     f"round({SECONDS}, 2) = round(n * 0.001, 2)",
@@ -98,6 +96,5 @@ def test_arithmetic_on_seconds_is_exact(spans, truth):
     assert spans.rows(f"SELECT count(*) FROM spans WHERE {truth}") == [[3000]]
 
 
-@open_bug(347)
 def test_a_difference_of_aggregated_epochs_is_exact(spans):
-    assert spans.rows("SELECT max(extract(epoch FROM ended)) - min(extract(epoch FROM began)) FROM spans") == [[2.999]]
+    assert spans.rows("SELECT max(extract(epoch FROM ended)) - min(extract(epoch FROM began)) FROM spans") == [["2.999000"]]

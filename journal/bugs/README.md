@@ -177,5 +177,5 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [344](344-hosts-of-syslog.md) | A syslog message got a host that it did not name | Fixed |
 | [345](345-plain-sql-refused.md) | `x>-1` and other plain SQL was refused | Fixed |
 | [346](346-text-as-numeric.md) | Text that was cast to `NUMERIC` lost digits | Fixed |
-| [347](347-arithmetic-on-epochs.md) | Arithmetic on epochs is slightly off | **Open** |
+| [347](347-arithmetic-on-epochs.md) | Arithmetic on epochs is slightly off | Fixed |
 | [360](360-same-log-ids-after-a-restore.md) | A peer that runs through a restore misses the fork if the same voter is elected again | Fixed |

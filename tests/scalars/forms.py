@@ -66,9 +66,10 @@ SPELLED = {
 
 
 def signatures():
+    """`extract` has a syntax of its own, and is among the operators."""
     page = (Path(__file__).parents[2] / "docs/functions.md").read_text()
     listed = (entry.strip() for block in page.split("```")[1::2] for entry in re.split("[;\n]", block))
-    return [entry for entry in listed if entry and entry not in UNREPEATABLE]
+    return [entry for entry in listed if entry and entry not in UNREPEATABLE and not entry.startswith("extract(")]
 
 
 def function(signature):

@@ -34,8 +34,8 @@ pub use batch::{Batch, Input, Predicate};
 pub use error::{Error, Result};
 pub use expr::{
     Arithmetic, Clock, Comparison, Expr, Interval, Literal, Map, Node, Op, ValueType, aligned_since,
-    argument_type, check_expressions, checkpoint, comparable, distinguishable, functions, show_addresses,
-    signatures, without_offset,
+    argument_type, check_expressions, checkpoint, comparable, distinguishable, field_has_fraction, functions,
+    show_addresses, signatures, without_offset,
 };
 pub use group::{Grouper, Keys};
 pub use job::{Between, Job, Kind, Measure};

@@ -178,7 +178,12 @@ impl ExprPlanner for Operators {
     }
 
     fn plan_extract(&self, arguments: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {
-        planned("date_part", arguments)
+        // Where the two are alike they have one name, so that a key or a rollup of one serves the other.
+        let field = arguments[0].as_literal().and_then(|field| field.try_as_str()?);
+        planned(
+            if field.is_some_and(aggregate::field_has_fraction) { "extract" } else { "date_part" },
+            arguments,
+        )
     }
 
     fn plan_overlay(&self, arguments: Vec<Expr>) -> Result<PlannerResult<Vec<Expr>>> {

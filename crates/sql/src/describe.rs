@@ -190,6 +190,7 @@ fn sql(expr: &Expr, names: &[String]) -> String {
         }
         (&Op::Floor { width, origin }, _) => floor(width, origin, &parts[0]),
         (Op::Lookup(_), _) => format!("lookup({})", parts.join(", ")),
+        (Op::Call(name), _) if name == "extract" => format!("extract({})", parts.join(" FROM ")),
         (Op::Call(name), _) => format!("{name}({})", parts.join(", ")),
         _ => format!("{}({})", format!("{op:?}").to_lowercase(), parts.join(", ")),
     }

@@ -34,7 +34,7 @@ pub use self::cast::{comparable, distinguishable};
 pub(crate) use self::cast::{conform, logical};
 pub(crate) use self::evaluate::{Frame, Source, holds};
 pub(crate) use self::functions::is_inside;
-pub use self::functions::{argument_type, functions, signatures};
+pub use self::functions::{argument_type, field_has_fraction, functions, signatures};
 pub use self::interval::Interval;
 pub use self::limits::{check_expressions, checkpoint};
 pub use self::map::Map;

@@ -134,6 +134,12 @@ impl ValueType {
         }
     }
 
+    /// For a decimal that fits no word: the widest of its scale that does.
+    pub(crate) fn narrowed(self) -> Option<Self> {
+        let scale = self.scale().filter(|&scale| scale < WORD_DIGITS && !self.fits_word())?;
+        Some(Self::Decimal { precision: WORD_DIGITS, scale })
+    }
+
     /// The least and greatest unscaled value, for integers and decimals.
     pub(crate) fn limits(self) -> Option<(i128, i128)> {
         Some(match self {

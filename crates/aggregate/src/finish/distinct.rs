@@ -3,13 +3,14 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, StringArray, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, Decimal128Array, StringArray, UInt32Array};
+use arrow::datatypes::Decimal128Type;
 use arrow::row::{RowConverter, SortField};
 
 use super::{Page, Recipe, integers, quantile_entries};
 use crate::expr::comparable;
 use crate::rounds::{Locator, Pager};
-use crate::state::{Ordered, Tally};
+use crate::state::{Ordered, State, Tally};
 use crate::{Error, Expr, Fraction, Result};
 
 /// The most that the root holds of them.
@@ -22,7 +23,8 @@ pub(super) fn check_held(bytes: usize) -> Result<()> {
 impl Recipe {
     async fn each_tally(&self, page: Page<'_>, mut visit: impl FnMut(Tally) -> Result<()>) -> Result<()> {
         let mut locator = Locator::new(&page.partial.keys)?;
-        let mut pager = Pager::new(page.scatter, page.job, page.groups, Some(self.measures[0]));
+        // The measure that lists values is a recipe's last.
+        let mut pager = Pager::new(page.scatter, page.job, page.groups, self.measures.last().copied());
         while let Some((values, _)) = pager.next().await? {
             visit(locator.tally(values)?)?;
         }
@@ -102,7 +104,33 @@ impl Recipe {
         Ok(Arc::new(lists.into_iter().map(join).collect::<StringArray>()))
     }
 
-    /// Strings and wide decimals have no words to make histograms of, so each distinct one comes here.
+    /// Of decimals that may not fit a word. In order they are: the large negative ones, those that do fit, and the large positive.
+    pub(super) async fn wide_quantile(&self, page: Page<'_>, q: Fraction) -> Result<ArrayRef> {
+        let State::Counts(small) = &page.partial.states[self.measures[1]] else {
+            return Err(Error::Mismatch);
+        };
+        let large = self.whole_tally(page).await?;
+        let values = large.values.to_arrow(self.ty)?;
+        let digits = values.as_primitive::<Decimal128Type>().values();
+        let mut negative = vec![0; small.len()];
+        for entry in (0..digits.len()).filter(|&entry| digits[entry] < 0) {
+            negative[large.groups[entry] as usize] += large.counts[entry];
+        }
+        let ranks = |(group, count): (usize, u64)| match q.rank(count + small[group]) {
+            Some(rank) if rank <= negative[group] => (None, Some(rank)),
+            Some(rank) if rank <= negative[group] + small[group] => (Some(rank - negative[group]), None),
+            rank => (None, rank.map(|rank| rank - small[group])),
+        };
+        let (among_small, among_large): (Vec<_>, Vec<_>) =
+            large.totals(small.len()).into_iter().enumerate().map(ranks).unzip();
+        let words = self.ranked(page, |group, _| among_small[group]).await?;
+        let found = words.into_iter().zip(large.seek(&among_large, digits));
+        let found = found
+            .map(|(word, entry)| word.map(i128::from).or(entry.map(|(entry, _)| digits[entry as usize])));
+        Ok(Arc::new(found.collect::<Decimal128Array>().with_data_type(self.ty.arrow())))
+    }
+
+    /// Strings, intervals and decimals of many places have no words to make histograms of, so each distinct one comes here.
     pub(super) async fn quantile_of_frequencies(&self, page: Page<'_>, q: Fraction) -> Result<ArrayRef> {
         let tally = self.whole_tally(page).await?;
         let values = tally.values.to_arrow(self.ty)?;

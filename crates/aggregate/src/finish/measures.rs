@@ -2,10 +2,11 @@
 
 use crate::{Aggregate, Error, Expr, Function, Kind, Literal, Measure, Node, Op, Pick, Result, ValueType};
 
+const RANKED: &[Kind] = &[Kind::Ranks, Kind::Count, Kind::Min, Kind::Max];
+
 /// In the order in which the function reads them.
 pub(super) fn measures_of(Aggregate { function, argument, filter }: &Aggregate) -> Result<Vec<Measure>> {
     use Function as F;
-    const RANKED: &[Kind] = &[Kind::Ranks, Kind::Count, Kind::Min, Kind::Max];
     let mut argument = argument.as_ref();
     let pair = argument.and_then(Expr::as_pair).ok_or(Error::Mismatch);
     let kinds: &[Kind] = match *function {
@@ -15,6 +16,12 @@ pub(super) fn measures_of(Aggregate { function, argument, filter }: &Aggregate) 
         F::Min => &[Kind::Min],
         F::Max => &[Kind::Max],
         F::QuantileDisc(_) if argument.is_none_or(|argument| argument.ty.fits_word()) => RANKED,
+        F::QuantileDisc(_)
+            if let Some(wide) = argument
+                && let Some(narrow) = wide.ty.narrowed() =>
+        {
+            return Ok(of_wide_quantile(wide, narrow, filter));
+        }
         F::QuantileDisc(_) | F::Mode { .. } => &[Kind::Frequencies],
         F::CountDistinct | F::BitAnd | F::BitOr => &[Kind::Distinct],
         F::ApproxQuantile(_) => &[Kind::LogBuckets],
@@ -53,6 +60,15 @@ fn before_rounding(number: &Expr) -> &Expr {
 
 fn is_null(value: &Expr) -> Expr {
     Expr::apply(ValueType::Boolean, Op::IsNull, vec![value.clone()])
+}
+
+/// The values that fit a word are ranked where they lie. Only the others are listed.
+fn of_wide_quantile(wide: &Expr, narrow: ValueType, filter: &Option<Expr>) -> Vec<Measure> {
+    let small = Expr::apply(narrow, Op::Cast { or_null: true }, vec![wide.clone()]);
+    let null = Expr::literal(wide.ty, Literal::Null);
+    let large = Expr::apply(wide.ty, Op::Case, vec![is_null(&small), wide.clone(), null]);
+    let all = RANKED.iter().map(|&kind| (kind, small.clone())).chain([(Kind::Frequencies, large)]);
+    all.map(|(kind, argument)| Measure { kind, argument: Some(argument), filter: filter.clone() }).collect()
 }
 
 /// The sums of x, y, xx, yy and xy, which all add up, so that a rollup can keep them.

@@ -96,7 +96,10 @@ impl Recipe {
         match (self.function, state) {
             (Function::CountDistinct, _) => self.count_distinct(page).await,
             (Function::QuantileDisc(q), _) if self.ty.fits_word() => {
-                self.values(self.ranked(page, |count| q.rank(count)).await?)
+                self.values(self.ranked(page, |_, count| q.rank(count)).await?)
+            }
+            (Function::QuantileDisc(q), _) if self.ty.narrowed().is_some() => {
+                self.wide_quantile(page, q).await
             }
             (Function::QuantileDisc(q), _) => self.quantile_of_frequencies(page, q).await,
             (Function::PercentileCont(percentile), _) => self.percentile(page, percentile).await,
@@ -208,15 +211,19 @@ impl Recipe {
         Ok(arrow::compute::cast(&values, &self.ty.arrow())?)
     }
 
-    /// The value of some `rank` in each group, given how many values that has.
-    async fn ranked(&self, page: Page<'_>, rank: impl Fn(u64) -> Option<u64>) -> Result<Vec<Option<i64>>> {
+    /// The value of some `rank` in each group, given the group and how many values it has.
+    async fn ranked(
+        &self,
+        page: Page<'_>,
+        rank: impl Fn(usize, u64) -> Option<u64>,
+    ) -> Result<Vec<Option<i64>>> {
         let states = [1, 2, 3].map(|i| &page.partial.states[self.measures[i]]);
         let [State::Counts(counts), State::Least(least), State::Least(greatest)] = states else {
             return Err(Error::Mismatch);
         };
         let search = |group: usize| {
             let count = counts[group];
-            Some(Search { rank: rank(count)?, count, lo: least[group]?, hi: !greatest[group]? })
+            Some(Search { rank: rank(group, count)?, count, lo: least[group]?, hi: !greatest[group]? })
         };
         let searches = (0..counts.len()).map(search).collect();
         refine(page.scatter, page.job, self.measures[0], &page.partial.keys, searches).await
@@ -226,8 +233,8 @@ impl Recipe {
         let State::Counts(counts) = &page.partial.states[self.measures[1]] else {
             return Err(Error::Mismatch);
         };
-        let first = self.ranked(page, |count| percentile.neighbours(count).map(|[first, _]| first));
-        let other = |count| percentile.neighbours(count).filter(|[a, b]| a != b).map(|[_, second]| second);
+        let first = self.ranked(page, |_, count| percentile.neighbours(count).map(|[first, _]| first));
+        let other = |_, count| percentile.neighbours(count).filter(|[a, b]| a != b).map(|[_, second]| second);
         let (first, second) = futures::try_join!(first, self.ranked(page, other))?;
         let number = |word: i64| match self.argument {
             ValueType::Double => double(flip(word)),

@@ -10,7 +10,7 @@ use aggregate::{ValueType, argument_type};
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, lit, out_ref_col};
 
 use crate::syntax::parameter_place;
 use crate::typing::{Budget, HUGEINT, Numerics, TIMESTAMP, Tracer};
@@ -33,13 +33,26 @@ pub(super) struct Surroundings<'a> {
 }
 
 impl Surroundings<'_> {
+    fn tracer(&self) -> Tracer<'_> {
+        Tracer { schema: self.schema, numerics: self.numerics, budget: self.budget }
+    }
+
     /// Whether it is a `numeric` in PostgreSQL.
     fn is_numeric(&self, value: &Expr) -> Result<bool> {
+        self.tracer().are_numeric([&self.traced(value)?])
+    }
+
+    fn is_seconds(&self, value: &Expr) -> Result<bool> {
+        self.tracer().is_seconds(&self.traced(value)?)
+    }
+
+    /// With the columns that are `numeric` under the names by which they were noted.
+    fn traced(&self, value: &Expr) -> Result<Expr> {
         let traced = self.budget.copy(value)?.transform_up(|node| match node {
             Expr::Column(leaf) => Ok(Transformed::yes(match &self.leaves[&leaf.name].0 {
                 Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => {
                     match self.numerics.has(column) {
-                        true => lit(ScalarValue::new_one(&NUMERIC)?),
+                        true => out_ref_col(NUMERIC, column.clone()),
                         false => Expr::Column(leaf),
                     }
                 }
@@ -47,8 +60,7 @@ impl Surroundings<'_> {
             })),
             other => Ok(Transformed::no(other)),
         })?;
-        Tracer { schema: self.schema, numerics: self.numerics, budget: self.budget }
-            .are_numeric([&traced.data])
+        Ok(traced.data)
     }
 }
 
@@ -131,7 +143,7 @@ impl Unbound {
                 "*" if self.type_among(operands, around)? == Some(ValueType::Interval.arrow()) => {
                     all(Some(DataType::Float64))
                 }
-                "width_bucket" if operands.len() == 4 && are_decimals(&operands[..3], around) => {
+                "width_bucket" if operands.len() == 4 && are_decimals(&operands[..3], around)? => {
                     vec![Some(NUMERIC), Some(NUMERIC), Some(NUMERIC), Some(DataType::Int32)]
                 }
                 name if name.starts_with(char::is_alphabetic) => {
@@ -161,7 +173,7 @@ impl Unbound {
         let mut found = None;
         for value in values.iter().filter(|value| !is_parameter(value)) {
             let Some(ty) = value.get_type(around.schema).ok().filter(|ty| !ty.is_null()) else { continue };
-            if !ty.is_integer() {
+            if !ty.is_integer() && !around.is_seconds(value)? {
                 return Ok(Some(ty));
             }
             // Not a NUMERIC, as which a client would send 0.1 with all the 55 digits of its double.
@@ -190,11 +202,13 @@ impl Unbound {
     }
 }
 
-/// Whether one is a decimal, and none a `DOUBLE`.
-fn are_decimals(values: &[&Expr], around: &Surroundings) -> bool {
+/// Whether one is a decimal, and none a `DOUBLE`. Nor may the first be seconds.
+fn are_decimals(values: &[&Expr], around: &Surroundings) -> Result<bool> {
     let known = values.iter().filter(|value| !is_parameter(value));
     let types: Vec<_> = known.filter_map(|value| value.get_type(around.schema).ok()).collect();
-    types.iter().any(|ty| matches!(ty, DataType::Decimal128(..))) && !types.contains(&DataType::Float64)
+    Ok(types.iter().any(|ty| matches!(ty, DataType::Decimal128(..)))
+        && !types.contains(&DataType::Float64)
+        && !around.is_seconds(values[0])?)
 }
 
 /// Such a sum is a `bigint` in PostgreSQL, so dividing it drops the fraction.

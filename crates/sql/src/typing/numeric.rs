@@ -1,12 +1,12 @@
 //! Values that are `numeric` in PostgreSQL, and a `DOUBLE` or an integer here: means, quotients of decimals, and
-//! the fields that `extract` gives.
+//! the whole fields that `extract` gives. Its fields with a fraction are decimals, and are traced too: see [`Kind::Seconds`].
 //!
 //! Three operations would give another number for that: rounding a half, `/`, and a cast to a decimal. So before an expression is typed,
 //! those of their operands that are `numeric` get the `numeric` operation. Typing folds constants and adds casts, after
 //! which nobody could tell, so each column that is `numeric` is noted under its name as it is made.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -19,14 +19,21 @@ use super::{Budget, HUGEINT, built_in, decimal};
 const ALL_PLACES: i64 = 400;
 
 /// A value's type in PostgreSQL. Where two meet, the later one wins.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
     Other,
     Numeric,
+    /// A `numeric` that is made from an `epoch`, a `second` or a `millisecond`. Nobody chose its many digits, so where they
+    /// would not fit a decimal it gives way to a `DOUBLE`: in a product with another such, and beside a parameter.
+    Seconds,
     Double,
 }
 
 impl Kind {
+    fn is_numeric(self) -> bool {
+        matches!(self, Self::Numeric | Self::Seconds)
+    }
+
     fn of(ty: &DataType) -> Self {
         match ty {
             DataType::Float64 => Self::Double,
@@ -38,33 +45,33 @@ impl Kind {
 
 /// The columns of one statement that are `numeric`.
 #[derive(Debug, Default)]
-pub(crate) struct Numerics(RefCell<BTreeSet<Column>>);
+pub(crate) struct Numerics(RefCell<BTreeMap<Column, Kind>>);
 
 impl Numerics {
     pub fn note(&self, column: Column) {
-        self.0.borrow_mut().insert(column);
+        self.0.borrow_mut().insert(column, Kind::Numeric);
     }
 
     pub fn has(&self, column: &Column) -> bool {
-        self.0.borrow().contains(column)
+        self.0.borrow().contains_key(column)
     }
 
     pub fn has_any_of(&self, plan: &LogicalPlan) -> bool {
-        (0..plan.schema().fields().len()).any(|place| self.of_output(plan, place) == Kind::Numeric)
+        (0..plan.schema().fields().len()).any(|place| self.of_output(plan, place).is_numeric())
     }
 
     /// A union's columns take over the names of its first input's.
     pub(super) fn note_union(&self, inputs: &[&LogicalPlan]) {
         for (place, column) in inputs[0].schema().columns().into_iter().enumerate() {
             match inputs.iter().map(|input| self.of_output(input, place)).max() {
-                Some(Kind::Numeric) => self.note(column),
+                Some(kind) if kind.is_numeric() => _ = self.0.borrow_mut().insert(column, kind),
                 _ => _ = self.0.borrow_mut().remove(&column),
             }
         }
     }
 
     fn of_column(&self, column: &Column, ty: &DataType) -> Kind {
-        if ty.is_numeric() && self.has(column) { Kind::Numeric } else { Kind::of(ty) }
+        self.0.borrow().get(column).copied().filter(|_| ty.is_numeric()).unwrap_or(Kind::of(ty))
     }
 
     fn of_output(&self, plan: &LogicalPlan, place: usize) -> Kind {
@@ -88,7 +95,16 @@ impl Tracer<'_> {
     }
 
     fn is_numeric_double(self, expr: &Expr) -> Result<bool> {
-        Ok(matches!(expr.get_type(self.schema), Ok(DataType::Float64)) && self.are_numeric([expr])?)
+        if matches!(expr.get_type(self.schema), Ok(DataType::Float64)) {
+            return self.are_numeric([expr]);
+        }
+        // Until it is typed, a quotient of decimals passes for a decimal.
+        let divides = |node: &Expr| Ok(matches!(node, Expr::BinaryExpr(both) if both.op == Operator::Divide));
+        Ok(expr.exists(divides)? && self.is_seconds(expr)?)
+    }
+
+    pub fn is_seconds(self, expr: &Expr) -> Result<bool> {
+        Ok(self.kind(expr)? == Kind::Seconds)
     }
 
     /// `round(x::NUMERIC, 2)` is a decimal, which could not be told once the cast has gone.
@@ -108,16 +124,16 @@ impl Tracer<'_> {
     /// Notes the column that the expression defines, if it defines one.
     pub fn note(self, expr: &Expr) -> Result<()> {
         if let Expr::Alias(alias) = expr
-            && self.are_numeric([expr])?
+            && let kind @ (Kind::Numeric | Kind::Seconds) = self.kind(expr)?
         {
-            self.numerics.note(Column::new(alias.relation.clone(), &alias.name));
+            self.numerics.0.borrow_mut().insert(Column::new(alias.relation.clone(), &alias.name), kind);
         }
         Ok(())
     }
 
     /// Whether the type in which these meet is `numeric`.
     pub fn are_numeric<'e>(self, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<bool> {
-        Ok(self.widest(exprs)? == Kind::Numeric)
+        Ok(self.widest(exprs)?.is_numeric())
     }
 
     fn respell(self, expr: Expr) -> Result<Expr> {
@@ -159,6 +175,12 @@ impl Tracer<'_> {
                 if (is_numeric(&left)? || is_numeric(&right)?) && is_integer(&left) && is_integer(&right) =>
             {
                 built_in("/").call(vec![*left, *right])
+            }
+            // A sum of squares of epochs would pass 38 digits. `power` gives a double that is still `numeric`, as a cast would not.
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Multiply, right })
+                if self.is_seconds(&right)? && self.is_seconds(&left)? =>
+            {
+                built_in("power").call(vec![*left, lit(1i64)]) * *right
             }
             other => other,
         })
@@ -202,9 +224,15 @@ impl Tracer<'_> {
 
     /// Unless the function's type here says it.
     fn of_call(self, name: &str, arguments: &[Expr]) -> Result<Option<Kind>> {
+        let as_numeric = || {
+            self.widest(arguments.first())
+                .map(|kind| if kind == Kind::Seconds { kind } else { Kind::Numeric })
+        };
         Ok(Some(match name {
-            "date_part" | "numeric" | "div" => Kind::Numeric,
-            "round" | "trunc" | "log" if arguments.len() == 2 => Kind::Numeric,
+            "extract" => Kind::Seconds,
+            "date_part" | "div" => Kind::Numeric,
+            "numeric" => as_numeric()?,
+            "round" | "trunc" | "log" if arguments.len() == 2 => as_numeric()?,
             "/" | "avg" | "var_pop" | "var_samp" | "variance" | "stddev_pop" | "stddev_samp" | "stddev" => {
                 self.widest(arguments)?.max(Kind::Numeric)
             }
@@ -214,7 +242,7 @@ impl Tracer<'_> {
             | "last_value" | "nth_value" => self.widest(arguments.first())?,
             "ceil" | "floor" | "round" | "trunc" | "sign" | "sqrt" | "exp" | "ln" | "log" | "log10"
             | "power" => {
-                Some(self.widest(arguments)?).filter(|&kind| kind == Kind::Numeric).unwrap_or(Kind::Double)
+                Some(self.widest(arguments)?).filter(|kind| kind.is_numeric()).unwrap_or(Kind::Double)
             }
             _ => return Ok(None),
         }))

@@ -344,6 +344,10 @@ impl Typer<'_> {
             // It is not folded, since `IN` may yet cast its fields.
             (ROW, _) => return Ok(Expr::ScalarFunction(call)),
             ("current_date", []) => return self.cast(now(), &DataType::Date32),
+            // A date's epoch has no places.
+            ("extract", [_, day]) if self.type_of(day)? == DataType::Date32 => {
+                return self.cast(self.coerce(Expr::ScalarFunction(call))?, &decimal(18, 0));
+            }
             // The result is of the first's type, so it gains neither an hour nor a zone.
             ("nullif", [time, _]) if matches!(self.type_of(time)?, DataType::Date32 | TIMESTAMP) => {}
             ("coalesce" | "greatest" | "least" | "nullif" | "nvl", all) => {

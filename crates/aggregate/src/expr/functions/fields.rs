@@ -1,4 +1,4 @@
-//! `extract` (which is `date_part`) and `date_trunc`: the fields of a timestamp, an interval or a time of day.
+//! `extract`, `date_part` and `date_trunc`: the fields of a timestamp, an interval or a time of day.
 
 use std::rc::Rc;
 
@@ -17,11 +17,18 @@ pub(super) const TRUNCATE: &[Overload] = overloads! {
     "date_trunc"(unit: Rc<Unit>, span: Interval) -> Interval = truncate_interval(*unit, span)?;
 };
 
-pub(super) const EXTRACT: &[Overload] = &[
+pub(super) const DATE_PART: &[Overload] = &[
     date_part(&[<&str>::PARAMETER, Timestamp::PARAMETER], |call| extract(call, of_timestamp)),
     date_part(&[<&str>::PARAMETER, Interval::PARAMETER], |call| extract(call, of_interval)),
     date_part(&[<&str>::PARAMETER, Time::PARAMETER], |call| extract(call, of_time)),
 ];
+
+/// The same fields, but those with a fraction are decimals and not doubles.
+pub(super) const EXTRACT: &[Overload] = &[exact(DATE_PART[0]), exact(DATE_PART[1]), exact(DATE_PART[2])];
+
+const fn exact(date_part: Overload) -> Overload {
+    Overload { name: "extract", result: exact_field_type, ..date_part }
+}
 
 const fn date_part(parameters: &'static [Parameter], kernel: fn(&Call) -> Result<ArrayRef>) -> Overload {
     Overload { name: "date_part", parameters, result: field_type, kernel }
@@ -33,6 +40,20 @@ fn scale(unit: Unit) -> i64 {
         Unit::Second | Unit::Epoch => 6,
         Unit::Millisecond => 3,
         _ => 0,
+    }
+}
+
+/// Whether `extract` and `date_part` differ for the field of this name.
+pub fn field_has_fraction(name: &str) -> bool {
+    name.parse().is_ok_and(|unit| scale(unit) > 0)
+}
+
+fn exact_field_type(operands: &[Expr]) -> ValueType {
+    match operands[0].as_text().map(str::parse) {
+        // The longest interval has 16 digits of seconds.
+        Some(Ok(unit @ Unit::Epoch)) => ValueType::Decimal { precision: 22, scale: scale(unit) as u8 },
+        Some(Ok(unit)) if scale(unit) > 0 => ValueType::Decimal { precision: 18, scale: scale(unit) as u8 },
+        _ => field_type(operands),
     }
 }
 
@@ -56,6 +77,7 @@ fn extract<'a, T: Argument<'a>>(
     };
     match call.ty {
         ValueType::Double => f64::collect(call, |row| Ok(of_row(row)?.map(Numeric::to_double))),
+        ValueType::Decimal { .. } => Numeric::collect(call, of_row),
         _ => i64::collect(call, |row| Ok(of_row(row)?.map(|number| number.digits as i64))),
     }
 }

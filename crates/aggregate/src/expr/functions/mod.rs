@@ -24,6 +24,7 @@ use arrow::array::ArrayRef;
 pub(crate) use self::addresses::is_inside;
 pub use self::binder::{functions, signatures};
 pub(super) use self::buckets::BUCKET_ORIGIN;
+pub use self::fields::field_has_fraction;
 pub(super) use self::fields::fixed_width;
 use self::kernel::{Call, Overload, Parameter};
 pub(super) use self::strings::lower_case;
@@ -42,6 +43,7 @@ static OVERLOADS: LazyLock<BTreeMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
         regex::ALL,
         addresses::ALL,
         times::ALL,
+        fields::DATE_PART,
         fields::EXTRACT,
         fields::TRUNCATE,
         buckets::ALL,
