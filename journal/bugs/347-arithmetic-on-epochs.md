@@ -21,7 +21,7 @@ a row was not found by its own maximum, and a `UNION` of 200 durations with them
 
 So those products and parameters, like all quotients and means, still have a double's precision.
 
-**Checked.** 2,965 generated statements ran before and after, beside PostgreSQL. Those whose answers were far from its own fell from 255 to 14. Some of those 14 were the text of a date's epoch, which was then mended too.
+**Checked.** 2,965 generated statements ran before and after, beside PostgreSQL. Those whose answers were far from its own fell from 255 to 8: four of `date_part`, and four slopes of regressions, which take doubles. 34 are newly refused, all of them the comparisons below.
 
 **Cost.**
 
