@@ -28,8 +28,11 @@ All of these runs were on one machine of 32 cores, which was busy with other wor
 | 09696f3 | 4102 | 19 new scenarios, aimed at bugs 230 to 322 | 15 of 19 | 24,313 | 11,771 | 187 |
 | 09696f3 | 4103 | seven of those that had passed | 7 of 7 | 11,656 | 6,657 | 73 |
 | 93c71fe | 4201 | all, with the audit | 90 of 95 | 84,482 | 51,903 | 942 |
+| d2f23f0 | 5101 | all, with the audit, before any scenario was added | 88 of 95 | 96,105 | 50,692 | 910 |
+| d2f23f0 | 5102 | six new scenarios | 6 of 6 | 7,105 | 3,390 | 110 |
+| d2f23f0 | 5103 | three of those, one of them made stricter | 3 of 3 | 3,924 | 1,653 | 57 |
 
-Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only on f3b1eb3, in the five scenarios for bug 22, on 09696f3, in three for late requests, and on 93c71fe, in `late-and-unmarked`. But see bug 202 below.
+Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only on f3b1eb3, in the five scenarios for bug 22, on 09696f3, in three for late requests, and on 93c71fe and d2f23f0, in `late-and-unmarked`. But see bug 202 below.
 Four answers up to seed 1113, five on 2101, 27 on 2111 seven on 2201, 36 on 3101 and 46 on 3201 could not be judged, since too many appends were in doubt.
 
 ## What broke on f3b1eb3
@@ -122,6 +125,32 @@ Two are weaker than they read. `drains-and-deaths` wipes the drained peers only 
 The changes since 09696f3 to `cluster.py`, `installation.py`, `test_memory.py`, `test_repair.py`, `test_stopped_clocks.py`, `test_lesser_and_revoked.py`, `test_founded_once.py`, `test_voters.py` and the catalog's `faults.rs` were read too, and are as strict.
 `test_stopped_clocks.py` now waits for nine voters after `recover`, which is set-up. The crowd in `test_memory.py` reads its answers sooner; slow readers are left to `test_slow_clients.py`.
 
+## On d2f23f0
+
+Run by one who had not written the code, at a load average of 245 to 624. Every scenario ran once, and 47 answers could not be judged. After the first 16 the rest were started one by one, on the same seed.
+
+- **`late-and-unmarked`: 1 and 19.** What is left of bugs 265 and 285. Of 20 violations, 18 are of requests without `table_id` or a ticket that were held up on their way. Two are a `CREATE` and a column without a ticket at a paused peer.
+- **`stolen-peer`: 64.** What is left of bug 53.
+- **`strangers-among-few`: 25.** Bug 73. Five stripes stayed stranded after one of 20 peers was revoked.
+- **`listener-and-load` and `load-across-recover`: 70.** The resumed loads did not end within 180 s. A load reads its table, commits a mark and commits a claim for each append, one after another, and other appends took 0.3 to 0.9 s.
+  The first had stored 180 of 1,000 appends. Resumed on the same disks without the workload, it stored the rest in 51 s. The second ended after 181 s. Both stored each row once.
+- **`long-queries`: 25.** As on 4101, repair after four emptied disks took over 90 s. The degraded stripes fell steadily from 374 to 83.
+- **`splits`: 23, which is new.** From 53 s after the last cut had healed, one peer got `no_quorum` for every append for 64 s, and most appends failed at the others too. The catalog had 40 leaders in three minutes, while five clusters shared 3.4 cores.
+  The likely cause is that the election timeout stays at 550 to 850 ms however often leaders fall. With no cut, 32 peers on a part of one core changed their leader 13 times in two minutes, but kept the promise. So it is not shown that the cuts had no part in it.
+
+**Promise 56 is broken between 09696f3 and d2f23f0,** which no scenario tries. The wire and the catalog's files changed, and kept their versions, 26 and 19. A later peer among earlier ones is listed as up, answers `no_quorum`, and logs no reason.
+Voters refuse the earlier files and leave them alone, so nothing is lost.
+
+The new scenarios are in `rivals.py`. None has been seen to fail, and none was run on an older binary. `rolling-restarts` gained its commit while each peer is off after 5102.
+In `filled-to-the-cap` the files reached 137 of 200 MiB, so it shows that appends stop at the reserve, and not what happens once the reserve is used up. None aims at bugs 333 to 360.
+
+These changes since f3b1eb3 were read by one who had not written them:
+
+- **`latecomers.py` and `upkeep.py` are stricter.** They gained checks and lost none. `same-answers` only left `approx_count_distinct` out of a rollup, which may not have it.
+- **The kernels' `tasks.rs` is as strict.** A query of one job makes the same draws as at f3b1eb3, so its seeds give the same cuts. A second job has cuts of its own.
+- **The tests of the catalog's state are as strict, but for one.** They gained cases and the commands' new fields, and lost no assertion. None names a silent peer, which is left to `test_retiring_peers.py`.
+  But the digest of the encoding was taken anew in 6826b86 without raising the version, which is what that test is there to demand. That let the breach of promise 56 through.
+
 ## The other failures
 
 - **`listener-and-load`, 2101.** As on 1101, the resumed load did not end within 180 s, at a load average of 300 to 600. It had not stalled: the catalog's log shows it going on
@@ -207,4 +236,4 @@ Three more tamperings in the self-test hold the judge to just that much.
 
 ## Not checked
 
-[The check's README](../tools/promises/README.md#beyond-the-frozen-list) says what is checked only in part, and why. Of the bugs that are still open, scenarios aim only at 53, 265 and 285.
+[The check's README](../tools/promises/README.md#beyond-the-frozen-list) says what is checked only in part, and why. Of the bugs that are still open, scenarios aim only at 53, 73, 265 and 285.
