@@ -50,7 +50,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [64](bugs/64-slow-voter-after-a-blackout.md), [65](bugs/65-votes-on-one-machine.md), [66](bugs/66-remove-of-voters.md) | Voters are chosen and removed with more care | Passing over a slow voter after a blackout takes about 20 s. A slow peer keeps its vote where no other machine is free | A voter must be drained before it is removed | catalog |
 | [68](bugs/68-feeders-cut-off.md), [69](bugs/69-link-to-the-leader.md), [71](bugs/71-full-link.md), [75](bugs/75-other-ports.md) | Peers go round broken links | One more hop while a link is broken. Queries wait for a peer with a full link, and may time out | | wire |
 | [70](bugs/70-flapping-holders.md) | A peer that stalls twice stays out for the round | Its columns are rebuilt for the rest of that round, also after false alarms | | |
-| [74](bugs/74-feed-after-a-pause.md) | The history of changes is bounded | A peer that is over 16 MiB behind fetches a whole view | | |
+| [74](bugs/74-feed-after-a-pause.md) | The history of changes is bounded | A peer that is over 16 MiB behind fetches a whole view | 16 MiB of tables' definitions: about 15,000 usual tables, or 340 of the widest | |
 | [78](bugs/78-documented-statements-refused.md), [79](bugs/79-retained-snapshot-refused.md) | Documented statements and retained snapshots are answered | A commit has about 16 more bytes, and up to 512 if its times are scattered | | wire, catalog |
 | [77](bugs/77-restored-plan.md) | The catalog refuses ids that are taken | An `invite` that loses a race takes other ids, which leaves gaps | | wire, catalog |
 | [82](bugs/82-query-statistics.md) | Both ends count a call | A round that used a stand-in or a hedge takes one more round trip, with a call to each member. Every request is 12 bytes longer | | wire |

@@ -65,6 +65,9 @@ def test_no_host_is_lost(cluster):
         "Jan  6 08:00:00 fe80::1:": ["fe80::1", None],
         "2027-01-06T08:00:00Z 2001 su": ["2001", "su"],
         "Jan 06 2027 08:00:00 2001 su": ["2001", "su"],
+        "Jan  6 08:00:00 2027 fe80::1 su:": ["fe80::1", "su"],
+        "Jan  6 08:00:00 2027 2001:db8:: su:": ["2001:db8::", "su"],
+        "Jan  6 08:00:00 2027 10.0.0.1:": ["10.0.0.1", None],
     }
     listener = Listener(cluster, "syslog_udp")
     listener.send(*(f"<34>{header} up {n}".encode() for n, header in enumerate(headers)))

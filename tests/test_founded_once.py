@@ -110,6 +110,19 @@ def test_found_lets_p0_found_once(plan):
     assert "holds a cluster already" in found(plan).stderr
 
 
+def test_a_permit_that_a_disk_hid_founds_nothing_once_that_disk_is_gone(plan):
+    data, hidden, log = plan.directory / "data", plan.directory / "hidden", plan.directory / "logs/p0.log"
+    data.rename(hidden)
+    assert found(plan).returncode == 0
+    plan.restart(*SEEDS)
+    plan.kill(*SEEDS)
+    shutil.rmtree(data)
+    hidden.rename(data)
+    log.unlink()
+    plan.restart(*SEEDS, wait=False)
+    assert decides_to_wait(log)
+
+
 def test_p0_gets_its_directory_after_init_and_leaves_no_permit_outside_it(plan):
     data = plan.directory / "data"
     (data / "p0").mkdir()

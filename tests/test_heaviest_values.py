@@ -69,3 +69,15 @@ def test_close_weights_are_counted_by_group_under_a_filter_and_over_a_join(clust
         for site in range(3):
             weights = Counter(f"a/rather/long/path/{page}" for at, page, w in rows if at == site and w != 2 for _ in range(w))
             check(answer["rows"][site][0], answer["columns"][0]["bound"], weights, 7)
+
+
+def test_the_bound_is_that_of_the_groups_in_the_answer(cluster):
+    """Which other groups the root looks at depends on how the rows are cut into tasks."""
+    cluster.ask("CREATE TABLE ranked (ts TIMESTAMP, g INT, v INT, w INT, score INT)")
+    cluster.deliver("ranked", "g,v,w,score\n" + "".join(f"{g},{v},{1000 * g},{100 - g}\n" for g in range(1, 50) for v in range(5)))
+    select = "SELECT g, approx_top_k(v, 2, w), approx_quantile(v, 0.5), approx_top_k(v, 1) FROM ranked"
+    alone = cluster.ask(f"{select} WHERE g <= 3 GROUP BY g ORDER BY g")
+    assert alone["columns"][1]["bound"]["error"] > alone["columns"][3]["bound"]["error"] > 0
+    for rest in "ORDER BY sum(score) DESC LIMIT 3", "ORDER BY sum(score) + count(*) DESC LIMIT 3", "HAVING max(score) >= 97 ORDER BY g":
+        answer = cluster.ask(f"{select} GROUP BY g {rest}")
+        assert (answer["rows"], answer["columns"]) == (alone["rows"], alone["columns"])

@@ -42,6 +42,28 @@ def test_the_size_of_a_table_is_unknown(calls):
     assert calls.rows("SELECT pg_catalog.pg_size_pretty(pg_catalog.pg_table_size(oid)) FROM pg_class WHERE relname = 'calls'") == [[None]]
 
 
+@pytest.mark.parametrize("sql, expected", [
+    ("SELECT pg_get_userbyid(10), pg_get_userbyid(11), pg_get_userbyid(NULL)", ["admin", "unknown (OID=11)", None]),
+    ("SELECT pg_table_is_visible('calls'::regclass), pg_table_is_visible(999999), pg_table_is_visible(NULL)", [True, None, None]),
+    ("SELECT pg_type_is_visible('int4'::regtype), pg_type_is_visible(999999)", [True, None]),
+    ("SELECT pg_encoding_to_char(6), pg_encoding_to_char(NULL)", ["UTF8", None]),
+    ("SELECT pg_get_userbyid(max(oid) - 12990) FROM pg_namespace", ["admin"]),
+    ("SELECT count(DISTINCT pg_get_userbyid(version)) FROM calls", [2]),
+])
+def test_a_function_of_the_catalog_heeds_its_argument(calls, sql, expected):
+    assert calls.rows(sql) == [expected]
+
+
+@pytest.mark.parametrize("call", ["obj_description(max(oid))", "pg_size_pretty(pg_table_size(max(oid)))", "version(count(*))"])
+def test_a_function_of_the_catalog_drops_no_aggregate(calls, call):
+    assert refused(calls.ask, f"SELECT {call} FROM pg_namespace").code == "unsupported"
+
+
+def test_a_missing_setting_is_null_only_if_that_is_asked_for(calls):
+    assert calls.rows("SELECT current_setting('missing', true)") == [[None]]
+    assert refused(calls.ask, "SELECT current_setting('missing', false)").code == "bad_sql"
+
+
 @pytest.mark.parametrize("condition", [
     "dbm>-70", "dbm>=-70", "dbm<>-90", "version>+4", "dbm-+10=-70", "dbm>/* it's weak */-70", "dbm>-- it's weak\n-70",
 ])

@@ -20,4 +20,9 @@ To found again now takes asking again: running `found` on an empty disk, or putt
 
 **Attacked.** Under the earlier fix, fourteen removed seeds came back empty, and founded nothing. At first `init` silently wrote the permit whenever it ran on the first machine. A tester mounted a disk over it, and it founded a second cluster once that disk was gone.
 It also left a directory that only root could write. Now `init` does so only for a cluster on one machine, and leaves the permit beside p0's directory, from where p0 takes it.
-The check of promises had shown that a disk mounted there kept the cluster from forming. A disk that is mounted over all of `--data` after `init` can still hide a permit. The permit has not been tried under systemd itself.
+The check of promises had shown that a disk mounted there kept the cluster from forming.
+A disk that was mounted over all of `--data` after `init` hid the permit too. The operator then ran `found`, and once that disk was gone, the hidden permit founded a second cluster.
+Now `found` leaves a note beside p0's file, and with that note p0 deletes a permit from `init` without using it. Where the note cannot be written, `found` says so.
+A machine that is put back to before the founding, with the permit and without the note, is the image that is warned of above.
+
+The permit has not been tried under systemd itself.

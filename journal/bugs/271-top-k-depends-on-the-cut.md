@@ -12,7 +12,8 @@ Otherwise the root counts that group's distinct values in a second job, a page a
 
 **Cost.** Where the weights near the end of the list are close, and a task sees over 256 values, the rows are scanned, even with a rollup, and the query costs what `mode` does. The weights are part of the wire format and of a rollup's stored form, where they widen two counters of each name.
 
-**Left.** A column's bound is the loosest of the groups that the root looked at. Under `ORDER BY` another aggregate with a `LIMIT`, which groups those are may still depend on the cut. The rows do not.
+**The bound.** It was the loosest of all the groups that the root had looked at. Under `ORDER BY` another aggregate with a `LIMIT`, which groups those are depends on the cut.
+Now each group carries its own error, and the bound is the loosest of those that are kept (`aggregate/src/run.rs`). That takes 8 bytes for each group at the root.
 
 **Tests.** `test_heaviest_values.py`, and `approx_top_k_lists_the_truly_heaviest_however_the_rows_are_cut` in `aggregate/tests/kernels/rounds.rs`.
 

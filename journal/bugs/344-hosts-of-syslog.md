@@ -12,5 +12,9 @@
 
 **Attacked.** `10.0.0.1: text` lost its host to `app`, and a host named `2001` was passed over even after a time that had its year. Both are mended.
 `sw1.example.com: sshd[12]: text` still has the name in `app`: it has the form of `kernel: sshd[12]: segfault`, and apps have dots too.
+A year was still taken for the host before an IPv6 address, or an IPv4 address with a colon. That is mended too.
+
+**No bugs.** `Jan  6 08:00:00 2027 su: text` and `... 2027 su[12]: text` have the host `2027`. That is what RFC 3164 says they mean, and nothing in them tells a year from a host of that name.
+Nor does it allow a colon after a host's name. docs/listeners.md gives both readings.
 
 **Tests.** `test_forms_of_flows_and_syslog.py`.

@@ -14,4 +14,5 @@
 
 **Tests.** `test_plain_sql.py`.
 
-A NULL text is now a decimal with one place, so `coalesce(NULL::TEXT::NUMERIC, 5)` prints as `5.0`. The value is right.
+A NULL text is now a decimal with one place, so `coalesce(NULL::TEXT::NUMERIC, 5)` prints as `5.0`. That is no bug. The value is right, and docs/sql.md says that a decimal has as many places as its type:
+`coalesce(1, 0.5)` prints as `1.0` too.

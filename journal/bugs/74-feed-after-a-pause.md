@@ -10,8 +10,9 @@
 
 **Cost.** Each change is weighed when it is kept and when it is forgotten.
 
-**Left.** A whole view must fit into a message as well. Views and labels are bounded, but the number of tables is not. That was read, and has not been seen.
+**Too many tables.** A whole view must fit into a message as well. Views and labels were bounded, but tables were not: a peer that was paused while 3,000 tables of 512 columns were made answered no query afterwards.
+Now the tables' definitions may take 16 MiB together (`catalog/src/state/mod.rs`). That is about 340 of the widest, or 15,000 of 20 columns. Beyond it `CREATE TABLE` and `ADD COLUMN` are `too_large`.
 
-**Tests.** `test_feed_after_a_pause.py`.
+**Tests.** `test_feed_after_a_pause.py`, `test_many_tables.py`.
 
 **Attacked.** The paused peer was a voter. It caught up with all 230 changes, and the catalog was robust again.

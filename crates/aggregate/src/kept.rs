@@ -25,13 +25,15 @@ pub(crate) struct Kept {
     wanted: Wanted,
     /// How many of the columns are keys.
     keys: usize,
-    /// With the formulas' columns last.
+    /// How many of the last columns are only carried along, and have no number in `wanted`.
+    carried: usize,
+    /// With the formulas' columns just before those.
     parts: Vec<Rows>,
 }
 
 impl Kept {
-    pub fn new(wanted: Wanted, keys: usize) -> Self {
-        Self { wanted, keys, parts: Vec::new() }
+    pub fn new(wanted: Wanted, keys: usize, carried: usize) -> Self {
+        Self { wanted, keys, carried, parts: Vec::new() }
     }
 
     /// Whether [`Kept::add`] evaluates expressions.
@@ -48,10 +50,11 @@ impl Kept {
         for first in (0..rows.max(1)).step_by(AT_ONCE) {
             let len = AT_ONCE.min(rows - first);
             let some = UInt32Array::from_iter_values(first as u32..(first + len) as u32);
-            let some = take_arrays(&columns, &some, None)?;
+            let mut some = take_arrays(&columns, &some, None)?;
+            let carried = some.split_off(some.len() - self.carried);
             let formulas = self.wanted.formulas.iter().map(|formula| formula.evaluate(&some, len));
             let formulas = formulas.collect::<Result<_>>()?;
-            self.push((len, [some, formulas].concat()))?;
+            self.push((len, [some, formulas, carried].concat()))?;
         }
         Ok(())
     }
@@ -64,7 +67,7 @@ impl Kept {
         self.parts.iter().flat_map(|(_, columns)| columns).map(Array::get_buffer_memory_size).sum()
     }
 
-    /// The keys and the aggregates, in the wanted order and then in that of the keys.
+    /// The keys, the aggregates and the carried columns, in the wanted order and then in that of the keys.
     pub fn finish(mut self) -> Result<Rows> {
         self.prune()?;
         let (rows, mut columns) = join(self.parts)?;
@@ -73,7 +76,8 @@ impl Kept {
             true => Some(lexsort_to_indices(&sort_columns(&columns, order, self.keys)?, None)?),
             false => None,
         };
-        columns.truncate(columns.len().saturating_sub(self.wanted.formulas.len()));
+        let end = columns.len().saturating_sub(self.carried);
+        columns.drain(end.saturating_sub(self.wanted.formulas.len())..end);
         if let Some(sorted) = sorted {
             // One at a time, so that only one is here twice.
             for column in &mut columns {

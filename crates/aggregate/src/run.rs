@@ -1,6 +1,7 @@
 //! Answers an [`Aggregation`] at the root: chooses the rounds, and collects the finished groups.
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::Float64Type;
 use futures::channel::oneshot;
 use futures::future::try_join_all;
 use host::Priority;
@@ -9,7 +10,7 @@ use crate::expr::check_expressions;
 use crate::finish::{Page, Recipe};
 use crate::kept::Kept;
 use crate::rounds::{Groups, Pager, Ranking, leaders};
-use crate::{Aggregation, Ask, Bound, Error, Expr, Finished, Job, Partial, Result, Scatter};
+use crate::{Aggregation, Ask, BoundKind, Error, Expr, Finished, Job, Partial, Result, Scatter};
 
 /// The most that the finished groups may take. Joining their pages doubles it for one column.
 pub(crate) const ANSWER_BYTES: usize = 64 << 20;
@@ -33,12 +34,15 @@ impl Aggregation {
 
     pub async fn run(&self, scatter: &dyn Scatter) -> Result<Finished> {
         let (job, recipes) = self.plan()?;
+        let mut bounds: Vec<_> =
+            job.keys.iter().map(|_| None).chain(recipes.iter().map(Recipe::bound)).collect();
+        let absolute: Vec<_> =
+            bounds.iter_mut().flatten().filter(|bound| bound.kind == BoundKind::Absolute).collect();
         let mut answer = Answer {
             scatter,
             job: &job,
             recipes: &recipes,
-            kept: Kept::new(self.wanted.clone(), job.keys.len()),
-            bounds: vec![None; recipes.len()],
+            kept: Kept::new(self.wanted.clone(), job.keys.len(), absolute.len()),
         };
         if job.keys.is_empty() && job.measures.iter().all(|measure| measure.kind.is_light()) {
             answer.add(scatter.scatter(&job, &Ask::All).await?.into_partial(&job)?, &Groups::ALL).await?;
@@ -50,11 +54,15 @@ impl Aggregation {
         } else {
             answer.add_all().await?;
         }
-        let (rows, columns) = match answer.kept.rows() {
+        let (rows, mut columns) = match answer.kept.rows() {
             ..FEW_GROUPS => answer.kept.finish()?,
             _ => compute(scatter, Priority::Normal, move || answer.kept.finish()).await?,
         };
-        let bounds = job.keys.iter().map(|_| None).chain(answer.bounds).collect();
+        // Only the groups that are kept count. Which others were looked at depends on how the rows are cut into tasks.
+        let errors = columns.split_off(columns.len().saturating_sub(absolute.len()));
+        for (bound, errors) in absolute.into_iter().zip(errors) {
+            bound.error = errors.as_primitive::<Float64Type>().values().iter().copied().fold(0.0, f64::max);
+        }
         Ok(Finished { rows, columns, bounds })
     }
 
@@ -72,8 +80,6 @@ struct Answer<'a> {
     job: &'a Job,
     recipes: &'a [Recipe],
     kept: Kept,
-    /// The loosest of any page.
-    bounds: Vec<Option<Bound>>,
 }
 
 impl Answer<'_> {
@@ -99,12 +105,8 @@ impl Answer<'_> {
         for recipes in self.recipes.chunks(2) {
             columns.extend(try_join_all(recipes.iter().map(|recipe| recipe.finish(page))).await?);
         }
-        for (loosest, recipe) in self.bounds.iter_mut().zip(self.recipes) {
-            *loosest = loosest
-                .iter()
-                .copied()
-                .chain(recipe.bound(&partial))
-                .max_by(|a, b| a.error.total_cmp(&b.error));
+        for errors in self.recipes.iter().filter_map(|recipe| recipe.errors(&partial)) {
+            columns.push(errors?);
         }
         self.keep(partial.len(), columns).await?;
         let bytes = self.kept.bytes();

@@ -102,10 +102,7 @@ impl Former {
     /// About how much memory it takes.
     fn bytes(&self) -> usize {
         match &self.definition {
-            Definition::Table(table) => {
-                let columns = table.schema.columns().iter().map(|it| size_of_val(it) + it.name.len());
-                size_of::<Table>() + table.name.len() + columns.sum::<usize>()
-            }
+            Definition::Table(table) => table.definition_bytes(),
             Definition::View(view) => view.bytes() + view.name.len(),
         }
     }

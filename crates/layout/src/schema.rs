@@ -353,3 +353,11 @@ pub struct Table {
     pub schema: Schema,
     pub labels: Labels,
 }
+
+impl Table {
+    /// About how much memory it takes without its labels.
+    pub fn definition_bytes(&self) -> usize {
+        let columns = self.schema.columns.iter().map(|it| size_of_val(it) + it.name.len());
+        size_of::<Table>() + self.name.len() + columns.sum::<usize>()
+    }
+}

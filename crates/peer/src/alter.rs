@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::{Command, Outcome, View};
+use catalog::{Command, Outcome, Refusal, View};
 use layout::{Family, SchemaError, Snapshot, Table};
 use sql::{Alteration, Mistake, NewColumn};
 
+use crate::define::too_many_columns;
 use crate::{Error, Peer};
 
 impl Peer {
@@ -45,8 +46,10 @@ impl Peer {
             let family = family_for(&table, column)?;
             let command = Command::AddColumn { table: table.id, name: name.clone(), ty: *ty, family };
             let (snapshot, outcome) = self.change(asked, command).await?;
-            if outcome == Outcome::Done {
-                return Ok(snapshot);
+            match outcome {
+                Outcome::Done => return Ok(snapshot),
+                Outcome::Refused(Refusal::TooMany) => return Err(too_many_columns()),
+                _ => {}
             }
             let now = catalog.view_at(snapshot, None).await?.table_by_id(table.id).cloned();
             table = now.ok_or_else(|| Error::UnknownTable(table.name.clone()))?;

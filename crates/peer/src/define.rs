@@ -8,6 +8,10 @@ use rollup::Definition;
 
 use crate::{Error, Peer};
 
+pub(crate) fn too_many_columns() -> Error {
+    Error::TooLarge("the tables would have too many columns together; drop some tables".into())
+}
+
 impl Peer {
     /// Makes an operator's change. `asked` is the latest snapshot, as the voters told it after the request had arrived,
     /// or an earlier one if the request may be older.
@@ -40,6 +44,7 @@ impl Peer {
             (_, Outcome::Refused(refusal @ Refusal::TableExists)) => {
                 Err(Error::Mistaken(sql::Mistake::NameTaken, format!("cannot create {name}: {refusal}")))
             }
+            (_, Outcome::Refused(Refusal::TooMany)) => Err(too_many_columns()),
             (_, Outcome::Refused(refusal)) => Err(Error::BadSql(format!("cannot create {name}: {refusal}"))),
             (snapshot, Outcome::Table(id)) if plain => {
                 let defaults = rollup::defaults(&Table { id, name, schema, labels: Labels::default() });

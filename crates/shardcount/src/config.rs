@@ -131,6 +131,11 @@ impl PeerFile {
         self.dir.with_file_name(peer::Founding::permit(self.peer.cluster))
     }
 
+    /// `found` leaves this beside the peer's file. A permit from `init` that turns up later was hidden, and is void.
+    pub fn note_of_founding(&self, own_path: &Path) -> PathBuf {
+        own_path.with_file_name(format!("found-was-run-{}", self.peer.cluster))
+    }
+
     pub fn is_first_seed(&self) -> bool {
         self.peer.seeds.first().is_some_and(|&(first, _)| first == self.peer.id)
     }

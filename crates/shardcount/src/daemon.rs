@@ -82,7 +82,9 @@ fn live(args: Args) -> anyhow::Result<()> {
     if file.is_first_seed() {
         file.peer.founding = Founding::WithPermit(file.peer.cluster);
         // It is of use only once it is gone from there, or it would outlive the peer's disk.
-        if std::fs::remove_file(file.permit_in_waiting()).is_ok() {
+        if std::fs::remove_file(file.permit_in_waiting()).is_ok()
+            && !file.note_of_founding(&args.config).exists()
+        {
             file.permit_founding()?;
         }
     }

@@ -73,19 +73,26 @@ impl Recipe {
         Some(Ranking { measure: self.measures[0], adds, descending, nulls_first })
     }
 
-    /// The bound of its values in this page.
-    pub fn bound(&self, partial: &Partial) -> Option<Bound> {
-        let (kind, error, confidence) = match (self.function, &partial.states[self.measures[0]]) {
-            (Function::ApproxQuantile(_), _) => (BoundKind::Relative, log_buckets::ERROR, 1.0),
-            (Function::ApproxCountDistinct, _) => {
+    /// The bound of its values. The error of an absolute one is to be raised to the greatest of [`Self::errors`].
+    pub fn bound(&self) -> Option<Bound> {
+        let (kind, error, confidence) = match self.function {
+            Function::ApproxQuantile(_) => (BoundKind::Relative, log_buckets::ERROR, 1.0),
+            Function::ApproxCountDistinct => {
                 (BoundKind::Relative, hyperloglog::ERROR, hyperloglog::CONFIDENCE)
             }
-            (Function::ApproxTopK(k), State::Frequent(sketch)) => {
-                (BoundKind::Absolute, sketch.error(k), frequent::CONFIDENCE)
-            }
+            Function::ApproxTopK(_) => (BoundKind::Absolute, 0.0, frequent::CONFIDENCE),
             _ => return None,
         };
         Some(Bound { kind, error, confidence })
+    }
+
+    /// Each group's own error, if the bound is absolute.
+    pub fn errors(&self, partial: &Partial) -> Option<Result<ArrayRef>> {
+        let Function::ApproxTopK(k) = self.function else { return None };
+        Some(match &partial.states[self.measures[0]] {
+            State::Frequent(sketch) => Ok(Arc::new(Float64Array::from(sketch.errors(k)))),
+            _ => Err(Error::Mismatch),
+        })
     }
 
     pub async fn finish(&self, page: Page<'_>) -> Result<ArrayRef> {

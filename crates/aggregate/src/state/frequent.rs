@@ -194,17 +194,17 @@ impl Frequent {
         rank(listed, &self.estimates(listed), usize::MAX, self.slacks.len()).0
     }
 
-    /// With [`CONFIDENCE`], none of a group's `k` estimates is too high by more than this.
+    /// With [`CONFIDENCE`], none of a group's `k` estimates is too high by more than its error.
     ///
     /// In one row, others add over `times` the mean weight of a cell to a value's with a probability of under `1 / times`.
-    pub fn error(&self, k: u32) -> f64 {
+    pub fn errors(&self, k: u32) -> Vec<f64> {
         let mut totals = vec![0u128; self.slacks.len()];
         for (&group, &weight) in self.cells.groups.iter().zip(&self.cells.counts) {
             totals[group as usize] += u128::from(weight);
         }
-        let mean = totals.into_iter().max().unwrap_or(0) as f64 / f64::from(DEPTH) / WIDTH as f64;
+        let mean = |total: u128| total as f64 / f64::from(DEPTH) / WIDTH as f64;
         let times = (f64::from(k) / (1.0 - CONFIDENCE)).powf(1.0 / f64::from(DEPTH));
-        (times * mean).ceil()
+        totals.into_iter().map(|total| (times * mean(total)).ceil()).collect()
     }
 }
 

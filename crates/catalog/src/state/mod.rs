@@ -36,6 +36,9 @@ use crate::roster::ClusterId;
 use crate::view::{Common, Holdings};
 use crate::{AccessChange, CellId, Command, Condition, Outcome, Panels, Refusal, Settings, View};
 
+/// Every peer holds all the tables' definitions, and gets them in one message. A usual one has 1 KiB.
+const MOST_TABLE_BYTES: usize = 16 << 20;
+
 type Decision = Result<Outcome, Refusal>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -229,10 +232,19 @@ impl State {
             return Err(Refusal::TableExists);
         }
         let id = TableId(self.next_serial());
-        let table = Table { id, name, schema, labels: Labels::default() };
-        self.change_common(CommonChange::Table(Arc::new(table)));
+        self.put_table(Table { id, name, schema, labels: Labels::default() })?;
         self.define_since(id, self.snapshot);
         Ok(Outcome::Table(id))
+    }
+
+    fn put_table(&mut self, table: Table) -> Result<(), Refusal> {
+        let others = self.common.tables.values().filter(|other| other.id != table.id);
+        let others: usize = others.map(|other| other.definition_bytes()).sum();
+        if others + table.definition_bytes() > MOST_TABLE_BYTES {
+            return Err(Refusal::TooMany);
+        }
+        self.change_common(CommonChange::Table(Arc::new(table)));
+        Ok(())
     }
 
     fn define_since(&mut self, id: TableId, since: Snapshot) {
@@ -259,7 +271,7 @@ impl State {
         let known = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
         let schema =
             known.schema.with_column(name, ty, family, self.snapshot).map_err(|_| Refusal::Outdated)?;
-        self.change_common(CommonChange::Table(Arc::new(Table { schema, ..Table::clone(known) })));
+        self.put_table(Table { schema, ..Table::clone(known) })?;
         // If `recover` gives this entry up, no stripe that it keeps may have been sealed with the column. Nobody could
         // rebuild those lanes, and the next column would get their number.
         let open = self.filling.iter().filter(|((_, of, _), _)| *of == table);

@@ -35,8 +35,13 @@ fn after<'a>(text: &'a str, part: &str) -> &'a str {
 fn without_year(text: &str) -> Option<String> {
     let parsed = parts(text).filter(|parsed| parsed.protocol == Protocol::RFC3164)?;
     let year = parsed.hostname.filter(|host| host.len() == 4 && matches!(host.parse(), Ok(1970..2100)))?;
-    let (rest, host) = (after(text, year), parsed.appname?);
-    let is_host = parsed.procid.is_none() && after(text, host).starts_with(' ');
+    let (rest, host) = (after(text, year), parsed.appname);
+    // It ends an app at a colon, also within an address.
+    let word = rest.split_whitespace().next()?;
+    let is_address =
+        [Some(word), word.strip_suffix(':')].iter().flatten().any(|it| it.parse::<IpAddr>().is_ok());
+    let is_host =
+        is_address || parsed.procid.is_none() && host.is_some_and(|host| after(text, host).starts_with(' '));
     let head = &text[..text.len() - rest.len() - year.len()];
     // A time that has its year is one word, or four.
     let lacks_year = head.split_once('>')?.1.split_whitespace().count() == 3;

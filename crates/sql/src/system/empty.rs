@@ -64,6 +64,10 @@ fn always_has_a_row(select: &Select) -> bool {
         && (select.having.is_some() || select.projection.visit(&mut FindAggregate::default()).is_break())
 }
 
+pub(super) fn has_aggregate(expr: &Expr) -> bool {
+    expr.visit(&mut FindAggregate::default()).is_break()
+}
+
 #[derive(Default)]
 struct FindAggregate {
     subqueries: usize,

@@ -20,9 +20,9 @@ use crate::{POSTGRES_VERSION, SqlError};
 const PLAIN: [(&str, &str); 7] = [
     ("current_database current_catalog", "'shardcount'"),
     ("current_schema", "'public'"),
-    ("current_user session_user current_role pg_get_userbyid", "'admin'"),
-    ("pg_table_is_visible pg_type_is_visible", "true"),
-    ("pg_encoding_to_char", "'UTF8'"),
+    ("current_user session_user current_role", "'admin'"),
+    ("pg_get_userbyid", "CASE $1 WHEN 10 THEN 'admin' ELSE 'unknown (OID=' || $1 || ')' END"),
+    ("pg_encoding_to_char", "CASE $1 WHEN 6 THEN 'UTF8' END"),
     ("pg_is_in_recovery", "false"),
     // There are no comments, defaults, constraints or locks.
     (
@@ -31,7 +31,7 @@ const PLAIN: [(&str, &str); 7] = [
     ),
 ];
 const COMPUTED: &str = "version current_setting current_snapshot format_type quote_ident to_regclass to_regtype regclass regtype \
-    pg_get_viewdef set_config pg_size_pretty";
+    pg_get_viewdef set_config pg_size_pretty pg_table_is_visible pg_type_is_visible";
 /// The catalog knows none of these sizes.
 const SIZES: [&str; 6] = [
     "pg_database_size",
@@ -108,6 +108,10 @@ fn constant(expr: &Expr) -> Option<String> {
     }
 }
 
+fn is_false(expr: &Expr) -> bool {
+    matches!(expr, Expr::Value(value) if value.value == Value::Boolean(false))
+}
+
 /// The parts of a name such as `public."My Table"`.
 fn parts(name: &str) -> Vec<String> {
     let mut in_quotes = false;
@@ -134,6 +138,11 @@ fn parsed_name(expr: &Expr) -> Option<Vec<String>> {
 fn type_name() -> String {
     let cases = TYPES.iter().map(|(oid, _, _, name)| format!("WHEN {oid} THEN '{name}'")).join(" ");
     format!("CASE $1 {cases} END")
+}
+
+/// All that exists is visible. Of anything else that is unknown.
+fn is_visible(oids: impl Iterator<Item = u64>) -> String {
+    format!("CASE WHEN $1 IN ({}) THEN true END", oids.format(","))
 }
 
 fn type_oid(name: &str) -> String {
@@ -192,14 +201,21 @@ impl Rewriter<'_> {
 
     fn instantiate(&mut self, sql: &str, operands: &[&Expr]) -> Result<Expr, SqlError> {
         let mut expr = self.parse(sql, |parser| parser.parse_expr())?;
+        let mut unused = operands.iter().copied().map(Some).collect_vec();
         let outcome = visit_expressions_mut(&mut expr, |node| {
             let Expr::Value(value) = node else { return ControlFlow::Continue(()) };
             let Value::Placeholder(name) = &value.value else { return ControlFlow::Continue(()) };
-            let Some(&operand) = parameter_place(name).and_then(|place| operands.get(place)) else {
+            let Some(place) = parameter_place(name).filter(|&place| place < operands.len()) else {
                 return ControlFlow::Break(SqlError::BadSql("a function has too few arguments".into()));
             };
+            let operand = operands[place];
+            unused[place] = None;
             super::flow(self.spend(operand.to_string().len()).map(|()| *node = operand.clone()))
         });
+        // Without it the query might no longer be an aggregation, and would have other rows.
+        if unused.into_iter().flatten().any(empty::has_aggregate) {
+            return Err(SqlError::unsupported("an aggregate as an argument of this function of the catalog"));
+        }
         outcome.break_value().map_or(Ok(expr), Err)
     }
 
@@ -214,7 +230,9 @@ impl Rewriter<'_> {
             },
             ("current_setting", Some(setting)) => match self.session.settings.get(&setting.to_lowercase()) {
                 Some(value) => quoted(value),
-                None if arguments.len() > 1 => "NULL::text".into(),
+                None if arguments.get(1).is_some_and(|missing_ok| !is_false(missing_ok)) => {
+                    "NULL::text".into()
+                }
                 None => return Err(SqlError::BadSql(format!("there is no setting {setting:.60}"))),
             },
             // asyncpg turns off what is off already.
@@ -252,6 +270,11 @@ impl Rewriter<'_> {
                 [size] if name_of(size).is_some_and(|name| SIZES.contains(&&*name)) => "NULL::text".into(),
                 _ => return Err(SqlError::unsupported("the function pg_size_pretty")),
             },
+            // 0 stands for every system table.
+            ("pg_table_is_visible", _) => is_visible(self.relations().map(|(oid, ..)| oid).chain([0])),
+            ("pg_type_is_visible", _) => {
+                is_visible(TYPES.iter().flat_map(|&(oid, array, ..)| [oid, array]).map(u64::from))
+            }
             ("to_regtype", Some(ty)) => type_oid(&ty),
             ("array_length", _) if let Some(parts) = arguments.first().and_then(|name| parsed_name(name)) => {
                 parts.len().to_string()
