@@ -50,7 +50,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [64](bugs/64-slow-voter-after-a-blackout.md), [65](bugs/65-votes-on-one-machine.md), [66](bugs/66-remove-of-voters.md) | Voters are chosen and removed with more care | Passing over a slow voter after a blackout takes about 20 s. A slow peer keeps its vote where no other machine is free | A voter must be drained before it is removed | catalog |
 | [68](bugs/68-feeders-cut-off.md), [69](bugs/69-link-to-the-leader.md), [71](bugs/71-full-link.md), [75](bugs/75-other-ports.md) | Peers go round broken links | One more hop while a link is broken. Queries wait for a peer with a full link, and may time out | | wire |
 | [70](bugs/70-flapping-holders.md) | A peer that stalls twice stays out for the round | Its columns are rebuilt for the rest of that round, also after false alarms | | |
-| [74](bugs/74-feed-after-a-pause.md) | The history of changes is bounded | A peer that is over 16 MiB behind fetches a whole view | | |
+| [74](bugs/74-feed-after-a-pause.md) | The history of changes is bounded | A peer that is over 16 MiB behind fetches a whole view | 16 MiB of tables' definitions: about 15,000 usual tables, or 340 of the widest | |
 | [78](bugs/78-documented-statements-refused.md), [79](bugs/79-retained-snapshot-refused.md) | Documented statements and retained snapshots are answered | A commit has about 16 more bytes, and up to 512 if its times are scattered | | wire, catalog |
 | [77](bugs/77-restored-plan.md) | The catalog refuses ids that are taken | An `invite` that loses a race takes other ids, which leaves gaps | | wire, catalog |
 | [82](bugs/82-query-statistics.md) | Both ends count a call | A round that used a stand-in or a hedge takes one more round trip, with a call to each member. Every request is 12 bytes longer | | wire |
@@ -82,6 +82,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [310](bugs/310-recover-falls-back-to-an-older-state.md) | `recover` keeps every commit that a peer which answers has | It fails, and must be run again, if no such peer can deliver its log | | |
 | [262](bugs/262-offsets-of-drivers.md) | A parameter that meets a `TIMESTAMP` loses its offset | | An instant that is sent without a type needs `::timestamptz` | |
 | [265](bugs/265-append-outlives-its-table.md), [266](bugs/266-browser-resends-a-drop.md) | Late copies of appends and of the console's statements are kept out | An append for a table that was made while its peer was paused gets `timeout` for half a second. A change from the console takes one more read and one more commit | | wire, catalog; `table_id` and `once` in HTTP |
+| [347](bugs/347-arithmetic-on-epochs.md) | `extract` gives `epoch`, `second` and `millisecond` as decimals | Up to about twice the processor time, in one run on a busy machine. A rollup of such a field must be made again to serve queries | In JSON they are strings, no longer numbers. Arithmetic and comparisons that need over 38 digits are refused, and so is an exact quantile of millions of epochs in milliseconds | wire |
 | [360](bugs/360-same-log-ids-after-a-restore.md) | Entries name the process that wrote them | | | wire, catalog |
 | [334](bugs/334-later-voters-after-a-restore.md) | A peer checks the list of voters on its disk before it passes it on | Once after a start, callers with an older list wait for a round of calls to the voters, or up to 8 s if those have no leader | | wire |
 | [390](bugs/390-drained-with-the-only-copy.md) | A drain waits until the peer has handed its fragments over | It waits for repair if a fragment's new holder dies before it has said that it holds it. That of a silent peer waits while a stripe is unreadable and lacks a slot that the peer once had. `remove` surveys the cell once more | | wire |

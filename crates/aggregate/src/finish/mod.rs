@@ -73,19 +73,26 @@ impl Recipe {
         Some(Ranking { measure: self.measures[0], adds, descending, nulls_first })
     }
 
-    /// The bound of its values in this page.
-    pub fn bound(&self, partial: &Partial) -> Option<Bound> {
-        let (kind, error, confidence) = match (self.function, &partial.states[self.measures[0]]) {
-            (Function::ApproxQuantile(_), _) => (BoundKind::Relative, log_buckets::ERROR, 1.0),
-            (Function::ApproxCountDistinct, _) => {
+    /// The bound of its values. The error of an absolute one is to be raised to the greatest of [`Self::errors`].
+    pub fn bound(&self) -> Option<Bound> {
+        let (kind, error, confidence) = match self.function {
+            Function::ApproxQuantile(_) => (BoundKind::Relative, log_buckets::ERROR, 1.0),
+            Function::ApproxCountDistinct => {
                 (BoundKind::Relative, hyperloglog::ERROR, hyperloglog::CONFIDENCE)
             }
-            (Function::ApproxTopK(k), State::Frequent(sketch)) => {
-                (BoundKind::Absolute, sketch.error(k), frequent::CONFIDENCE)
-            }
+            Function::ApproxTopK(_) => (BoundKind::Absolute, 0.0, frequent::CONFIDENCE),
             _ => return None,
         };
         Some(Bound { kind, error, confidence })
+    }
+
+    /// Each group's own error, if the bound is absolute.
+    pub fn errors(&self, partial: &Partial) -> Option<Result<ArrayRef>> {
+        let Function::ApproxTopK(k) = self.function else { return None };
+        Some(match &partial.states[self.measures[0]] {
+            State::Frequent(sketch) => Ok(Arc::new(Float64Array::from(sketch.errors(k)))),
+            _ => Err(Error::Mismatch),
+        })
     }
 
     pub async fn finish(&self, page: Page<'_>) -> Result<ArrayRef> {
@@ -96,7 +103,10 @@ impl Recipe {
         match (self.function, state) {
             (Function::CountDistinct, _) => self.count_distinct(page).await,
             (Function::QuantileDisc(q), _) if self.ty.fits_word() => {
-                self.values(self.ranked(page, |count| q.rank(count)).await?)
+                self.values(self.ranked(page, |_, count| q.rank(count)).await?)
+            }
+            (Function::QuantileDisc(q), _) if self.ty.narrowed().is_some() => {
+                self.wide_quantile(page, q).await
             }
             (Function::QuantileDisc(q), _) => self.quantile_of_frequencies(page, q).await,
             (Function::PercentileCont(percentile), _) => self.percentile(page, percentile).await,
@@ -208,15 +218,19 @@ impl Recipe {
         Ok(arrow::compute::cast(&values, &self.ty.arrow())?)
     }
 
-    /// The value of some `rank` in each group, given how many values that has.
-    async fn ranked(&self, page: Page<'_>, rank: impl Fn(u64) -> Option<u64>) -> Result<Vec<Option<i64>>> {
+    /// The value of some `rank` in each group, given the group and how many values it has.
+    async fn ranked(
+        &self,
+        page: Page<'_>,
+        rank: impl Fn(usize, u64) -> Option<u64>,
+    ) -> Result<Vec<Option<i64>>> {
         let states = [1, 2, 3].map(|i| &page.partial.states[self.measures[i]]);
         let [State::Counts(counts), State::Least(least), State::Least(greatest)] = states else {
             return Err(Error::Mismatch);
         };
         let search = |group: usize| {
             let count = counts[group];
-            Some(Search { rank: rank(count)?, count, lo: least[group]?, hi: !greatest[group]? })
+            Some(Search { rank: rank(group, count)?, count, lo: least[group]?, hi: !greatest[group]? })
         };
         let searches = (0..counts.len()).map(search).collect();
         refine(page.scatter, page.job, self.measures[0], &page.partial.keys, searches).await
@@ -226,8 +240,8 @@ impl Recipe {
         let State::Counts(counts) = &page.partial.states[self.measures[1]] else {
             return Err(Error::Mismatch);
         };
-        let first = self.ranked(page, |count| percentile.neighbours(count).map(|[first, _]| first));
-        let other = |count| percentile.neighbours(count).filter(|[a, b]| a != b).map(|[_, second]| second);
+        let first = self.ranked(page, |_, count| percentile.neighbours(count).map(|[first, _]| first));
+        let other = |_, count| percentile.neighbours(count).filter(|[a, b]| a != b).map(|[_, second]| second);
         let (first, second) = futures::try_join!(first, self.ranked(page, other))?;
         let number = |word: i64| match self.argument {
             ValueType::Double => double(flip(word)),
