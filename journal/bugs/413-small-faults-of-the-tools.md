@@ -6,7 +6,7 @@ Found by a tester of the operator's tools.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
-| Clients that verify refused a peer that was moved to another address | Its certificate names its first address, and the guide did not say so | [The guide](../../docs/operating.md#when-a-peer-runs-twice) gives two ways: a `tls` of the operator's, or `invite` and `remove`. No command issues a new certificate for an old id |
+| Clients that verify refused a peer that was moved to another address | Its certificate names its first address, and the guide did not say so | [The guide](../../docs/operating.md#when-a-peer-runs-twice) gives three ways: the DNS name that the certificate also has (tried by hand with `status` and curl), a `tls` of the operator's, or `invite` and `remove`. No command issues a new certificate for an old id |
 | A refused `recover` at a removed peer made it a member again | It tried whether the voters can commit by proposing a `Join` | It proposes a command that changes nothing |
 | `remove` failed when run again, but over HTTP took an id that never was | The command began with a drain, which needs a listed peer. The request checked nothing | The command goes on, and says that the peer is not in the cluster. Both refuse an unlisted id above all that were invited or removed |
 | A second `join` or `host` on a directory in use replaced its `cluster.json` | Nothing locked the directory | `dev`, `host` and `join` lock its `logs` while they run |
