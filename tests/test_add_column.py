@@ -118,6 +118,8 @@ def test_a_column_that_makes_no_sense_is_refused(cluster):
     cluster.ask("CREATE TABLE few (a INT, b INT)")
     for change, code in [
         ("a INT", "bad_sql"), ("c INT NOT NULL", "bad_sql"), ("c INT FAMILY OF z", "bad_sql"),
+        # A peer that had not heard of it would store its values in `a`.
+        ('"A" INT', "bad_sql"), ('IF NOT EXISTS "A" INT', "bad_sql"),
         ("c INT DEFAULT 1", "unsupported"), ("c JSON", "unsupported"), ("PRIMARY KEY (a)", "unsupported"),
     ]:
         assert refused(cluster.ask, f"ALTER TABLE few ADD {change}").code == code, change

@@ -160,3 +160,34 @@ def test_two_resumptions_that_start_together_store_each_row_once(cluster, tmp_pa
             resumed.wait(PATIENCE)
         cluster.command(*load, input=text(700))
         assert cluster.rows(f"SELECT count(*), count(DISTINCT n) FROM twice{attempt}") == [[700, 700]]
+
+
+@pytest.mark.parametrize("rows", [1000, 1100])
+def test_rows_that_were_set_aside_and_fit_by_now_do_not_pass_for_new_ones(cluster, tmp_path, rows):
+    table, log, aside = f"zoned{rows}", tmp_path / "app.ndjson", tmp_path / "bad.ndjson"
+    cluster.ask(f"CREATE TABLE {table} (n BIGINT, w VARCHAR, v INT)")
+    line = lambda n: json.dumps({"n": n} | ({"zone": "a"} if n >= 800 else {})) + "\n"
+    log.write_text("".join(map(line, range(1000))))
+    name = re.search(r"--resume (\w+)", cluster.command("load", table, log, "--bad-rows", aside))[1]
+    cluster.ask(f"ALTER TABLE {table} ADD COLUMN zone VARCHAR")
+    cluster.command("load", table, aside)
+    log.write_text("".join(map(line, range(rows))))
+    assert "nothing was added" in cluster.command("load", table, log, "--bad-rows", aside, "--resume", name, ok=False)
+    assert cluster.rows(f"SELECT count(*), count(DISTINCT n) FROM {table}") == [[1000, 1000]]
+
+
+@pytest.mark.parametrize("rest", ["200\n", "oops\n"], ids=["good_row", "bad_row"])
+def test_a_run_that_was_taken_over_tells_no_tally(cluster, rest):
+    table = f"taken_over_{rest.strip()}"
+    cluster.ask(f"CREATE TABLE {table} (n BIGINT, w VARCHAR)")
+    text = lambda rows: "n\n" + "".join(f"{n}\n" for n in range(rows))
+    load = ["load", table, "-", "--format", "csv", "--batch-rows", "100"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+    with subprocess.Popen([cluster.binary, *load, "--cluster", cluster.directory], **pipes) as first:
+        first.stdin.write(text(200))
+        first.stdin.flush()
+        name = re.search(r"--resume (\w+)", first.stdout.readline())[1]
+        eventually(lambda: cluster.rows(f"SELECT count(*) FROM {table}") == [[200]], "200 rows")
+        cluster.command(*load, "--resume", name, input=text(700))
+        report, _ = first.communicate(rest, timeout=PATIENCE)
+    assert first.returncode == 1 and "has been resumed" in report and "no others" not in report, report

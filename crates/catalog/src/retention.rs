@@ -24,6 +24,8 @@ const MOST_OUTLIVED: usize = 1500;
 pub struct Retention {
     /// How long rows are kept. With `None` no more expire, but none come back.
     pub period: Option<Duration>,
+    /// No more rows expire until the period is set again, since a recovery may have given up a longer one.
+    pub is_held: bool,
     /// Rows before this time may have been deleted.
     pub floor: i64,
     /// Each with the snapshot from which it holds, oldest first. Those under the floor are forgotten.
@@ -40,6 +42,7 @@ impl Default for Retention {
     fn default() -> Retention {
         Retention {
             period: None,
+            is_held: false,
             floor: i64::MIN,
             horizons: Vec::new(),
             expired_by: Duration::ZERO,

@@ -115,6 +115,8 @@ pub enum SchemaError {
     FamilyCount { least: usize },
     #[error("a family of this table may hold at most {most} columns")]
     FamilyTooLarge { most: usize },
+    #[error("it differs only in case from {0}, which has taken the values that were sent under this name")]
+    AlikeButForCase(String),
     #[error(
         "every family needs a column that is not an index column, as all peers see those columns' bounds"
     )]
@@ -216,8 +218,13 @@ impl Schema {
                 SchemaError::ColumnCount
             });
         }
+        // A peer that has not heard of the new column would store its values in the old one.
+        let alike = self.columns.iter().find(|column| column.name.eq_ignore_ascii_case(&name));
         let mut schema = Schema { altered: at, ..self.clone() };
         schema.push(Column { name, ty, nullable: true, family, added: true })?;
+        if let Some(alike) = alike {
+            return Err(SchemaError::AlikeButForCase(alike.name.clone()));
+        }
         if !self.has_room_in(family) {
             return Err(SchemaError::FamilyTooLarge { most: schema.largest_family() });
         }

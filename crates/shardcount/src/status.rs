@@ -39,6 +39,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         status["catalog"]["writable"] == true,
         "no query is answered and nothing can be committed, since too few of the catalog's voters are within reach"
     );
+    let lost = &status["catalog"]["lost_snapshot"];
+    ensure!(lost.is_null(), "commits up to snapshot {lost} were acknowledged and then lost; send them again");
     Ok(())
 }
 
@@ -66,4 +68,7 @@ fn describe(status: &Value) {
         catalog["voters"].as_array().map_or(0, Vec::len),
         catalog["leader"].as_str().unwrap_or("nobody")
     );
+    for table in status["retentions_held"].as_array().into_iter().flatten().filter_map(Value::as_str) {
+        println!("          nothing in {table} expires since the recovery: set its retention again");
+    }
 }

@@ -12,7 +12,7 @@ use net::PeerId;
 
 use super::{Decision, State};
 use crate::change::CellChange;
-use crate::{CellId, Outcome, Panels, Refusal, Target};
+use crate::{CellId, Outcome, Panels, Refusal, Retention, Target};
 
 /// More moves than one stripe can have had in the lost entries.
 const MOVES_GAP: u32 = 1 << 16;
@@ -28,6 +28,9 @@ impl State {
         // A view that a lost entry made may have been read at the kept snapshots.
         self.freed_names.forget_up_to(resumed);
         self.filling.clear();
+        for (table, before) in self.common.retentions.clone() {
+            self.common.retentions.insert(table, Retention { is_held: before.period.is_some(), ..before });
+        }
         for (cell, before) in self.holdings.clone() {
             let holdings = &mut self.holdings[&cell];
             for id in before.groups.keys() {

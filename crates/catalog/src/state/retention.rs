@@ -25,7 +25,7 @@ impl State {
     }
 
     pub(super) fn set_retention(&mut self, table: TableId, period: Option<Duration>) -> Decision {
-        self.put_retention(table, Retention { period, ..self.retention(table)? })
+        self.put_retention(table, Retention { period, is_held: false, ..self.retention(table)? })
     }
 
     /// Refuses an append unless its writer has found no row in the table's closed times, as they are now.
@@ -42,7 +42,7 @@ impl State {
 
     pub(super) fn expire(&mut self, table: TableId, period: Duration, horizon: i64) -> Decision {
         let mut retention = self.retention(table)?;
-        if retention.period != Some(period) || horizon <= retention.horizon() {
+        if retention.is_held || retention.period != Some(period) || horizon <= retention.horizon() {
             return Err(Refusal::Outdated);
         }
         let passed = self.arrivals.get_mut(&table).and_then(|it| Arc::make_mut(it).expire(horizon));

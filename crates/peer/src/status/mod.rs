@@ -39,6 +39,8 @@ pub struct Status {
     pub stripes: StripeCounts,
     pub rollups: RollupStatus,
     pub catalog: CatalogStatus,
+    /// The tables in which nothing expires until their retention is set again, after a recovery.
+    pub retentions_held: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -238,6 +240,11 @@ impl Peer {
                     .filter_map(|rollup| Some((rollup.name.clone(), rollup.abandoned.clone()?)))
                     .collect(),
             },
+            retentions_held: view
+                .retentions()
+                .filter(|(_, retention)| retention.is_held)
+                .filter_map(|(table, _)| Some(view.table_by_id(table)?.name.clone()))
+                .collect(),
             catalog: CatalogStatus {
                 leader: catalog.leader().map(|id| id.to_string()),
                 voters: catalog.voters().iter().map(PeerId::to_string).collect(),

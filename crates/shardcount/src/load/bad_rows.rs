@@ -80,7 +80,7 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
     }
     Ok(Sifted {
         body: good.into(),
-        digest: digest::of_text(&fitting),
+        digest: digest::of_text(&fitting, unfit.len()),
         unfit,
         bad_rows: BadRows { header, rows },
     })

@@ -19,7 +19,7 @@ use super::digest;
 pub struct Checked {
     pub chunk: Chunk,
     pub rows: u64,
-    /// Of the rows that fit the columns. Closed times can change before a load is resumed, so they have no part in it.
+    /// See [`digest::of_text`]. Closed times can change before a load is resumed, so they have no part in it.
     pub digest: Digest,
     /// The lines on which the rows begin that do not fit the columns.
     pub unfit: Vec<usize>,

@@ -15,16 +15,25 @@ use super::cut::Chunk;
 pub fn of_chunk(chunk: &Chunk) -> Result<Digest> {
     match chunk.format {
         Format::Arrow => Ok(arrow(chunk, |_| {})?.finish()),
-        Format::Csv | Format::Ndjson => Ok(of_text(&chunk.body)),
+        Format::Csv | Format::Ndjson => Ok(of_text(&chunk.body, 0)),
     }
 }
 
-pub fn of_text(text: &[u8]) -> Digest {
-    ring::digest::digest(&SHA256, split_line_end(text).0)
+/// Of the rows that fit the columns, and of how many others were set aside.
+pub fn of_text(fitting: &[u8], unfit: usize) -> Digest {
+    let mut so_far = Context::new(&SHA256);
+    so_far.update(split_line_end(fitting).0);
+    finish_text(so_far, unfit)
+}
+
+/// Without that count, rows that were set aside at a chunk's end and fit by now would pass for new ones.
+fn finish_text(mut fitting: Context, unfit: usize) -> Digest {
+    fitting.update(&(unfit as u64).to_le_bytes());
+    fitting.finish()
 }
 
 /// What it would be if the chunk ended after its first row, after its second, and so on. The rows that begin on the
-/// `unfit` lines, which are in order, have no part in it.
+/// `unfit` lines, which are in order, are only counted.
 pub fn after_each_row(chunk: &Chunk, unfit: &[usize]) -> Result<Vec<Digest>> {
     let mut digests = Vec::new();
     if chunk.format == Format::Arrow {
@@ -40,7 +49,7 @@ pub fn after_each_row(chunk: &Chunk, unfit: &[usize]) -> Result<Vec<Digest>> {
             so_far.update(std::mem::replace(&mut line_end, end));
             so_far.update(row);
         }
-        digests.push(so_far.clone().finish());
+        digests.push(finish_text(so_far.clone(), unfit.partition_point(|&line| line <= record.line)));
     }
     Ok(digests)
 }

@@ -81,7 +81,7 @@ pub struct Run {
 
 impl Run {
     /// Fails unless this is the last run.
-    async fn claim(self, client: &Client, table: &Target, load: &str) -> Result<(), Failure> {
+    pub async fn claim(self, client: &Client, table: &Target, load: &str) -> Result<(), Failure> {
         save(client, table, &format!("load-{load}-runs"), (self.number + 1) << 32 | u64::from(self.lot)).await
     }
 }

@@ -82,6 +82,11 @@ struct Dropped(String);
 )]
 struct Recovered;
 
+/// What this run has stored is no longer all that the load has.
+#[derive(Debug, thiserror::Error)]
+#[error("stale_sequence: the load has been resumed, and only that run can tell how many rows are stored")]
+struct TakenOver;
+
 impl Sender {
     pub async fn start(self) -> anyhow::Result<Sender> {
         self.save(self.mark).await?;
@@ -168,10 +173,18 @@ impl Sender {
         Err(match error.downcast_ref::<Failure>() {
             Some(failure) if is_unknown_table(failure) => Dropped(self.table.name.clone()).into(),
             Some(failure) if failure.code() == Some("unknown_snapshot") => Recovered.into(),
+            Some(failure) if is_stale(failure) => TakenOver.into(),
             Some(_) => error,
             // The input is at fault, and the tally will be told, so it must still hold.
-            None => self.table.closed_times(&self.client).await.err().filter(voids_tally).unwrap_or(error),
+            None => self.check_tally().await.err().filter(voids_tally).unwrap_or(error),
         })
+    }
+
+    async fn check_tally(&self) -> anyhow::Result<()> {
+        self.table.closed_times(&self.client).await?;
+        let claim = self.run.claim(&self.client, &self.table, &self.name).await;
+        ensure!(!claim.is_err_and(|failure| is_stale(&failure)), TakenOver);
+        Ok(())
     }
 
     async fn send_until_failure(&mut self, chunks: &mut Chunks) -> anyhow::Result<()> {
@@ -279,7 +292,11 @@ impl Target {
 }
 
 pub fn voids_tally(error: &anyhow::Error) -> bool {
-    error.is::<Dropped>() || error.is::<Recovered>()
+    error.is::<Dropped>() || error.is::<Recovered>() || error.is::<TakenOver>()
+}
+
+fn is_stale(failure: &Failure) -> bool {
+    failure.code() == Some("stale_sequence")
 }
 
 pub fn is_unknown_table(failure: &Failure) -> bool {
