@@ -2,7 +2,6 @@
 import pytest
 
 from cluster import refused
-from known_issues import open_bug
 
 
 @pytest.fixture(scope="module")
@@ -40,6 +39,28 @@ def test_constant_text_may_have_an_exponent_if_no_digit_is_lost(calls):
 
 def test_the_size_of_a_table_is_unknown(calls):
     assert calls.rows("SELECT pg_catalog.pg_size_pretty(pg_catalog.pg_table_size(oid)) FROM pg_class WHERE relname = 'calls'") == [[None]]
+
+
+@pytest.mark.parametrize("sql, expected", [
+    ("SELECT pg_get_userbyid(10), pg_get_userbyid(11), pg_get_userbyid(NULL)", ["admin", "unknown (OID=11)", None]),
+    ("SELECT pg_table_is_visible('calls'::regclass), pg_table_is_visible(999999), pg_table_is_visible(NULL)", [True, None, None]),
+    ("SELECT pg_type_is_visible('int4'::regtype), pg_type_is_visible(999999)", [True, None]),
+    ("SELECT pg_encoding_to_char(6), pg_encoding_to_char(NULL)", ["UTF8", None]),
+    ("SELECT pg_get_userbyid(max(oid) - 12990) FROM pg_namespace", ["admin"]),
+    ("SELECT count(DISTINCT pg_get_userbyid(version)) FROM calls", [2]),
+])
+def test_a_function_of_the_catalog_heeds_its_argument(calls, sql, expected):
+    assert calls.rows(sql) == [expected]
+
+
+@pytest.mark.parametrize("call", ["obj_description(max(oid))", "pg_size_pretty(pg_table_size(max(oid)))", "version(count(*))"])
+def test_a_function_of_the_catalog_drops_no_aggregate(calls, call):
+    assert refused(calls.ask, f"SELECT {call} FROM pg_namespace").code == "unsupported"
+
+
+def test_a_missing_setting_is_null_only_if_that_is_asked_for(calls):
+    assert calls.rows("SELECT current_setting('missing', true)") == [[None]]
+    assert refused(calls.ask, "SELECT current_setting('missing', false)").code == "bad_sql"
 
 
 @pytest.mark.parametrize("condition", [
@@ -85,7 +106,6 @@ def test_a_duration_equals_itself_however_it_is_written(spans, other):
     assert spans.rows(f"SELECT count(*) FROM ({rows}) AS each WHERE {SECONDS} = {other}") == [[3000]]
 
 
-@open_bug(347)
 @pytest.mark.parametrize("truth", [
     f"{SECONDS} >= n * 0.001",
     f"round({SECONDS}, 2) = round(n * 0.001, 2)",
@@ -98,6 +118,5 @@ def test_arithmetic_on_seconds_is_exact(spans, truth):
     assert spans.rows(f"SELECT count(*) FROM spans WHERE {truth}") == [[3000]]
 
 
-@open_bug(347)
 def test_a_difference_of_aggregated_epochs_is_exact(spans):
-    assert spans.rows("SELECT max(extract(epoch FROM ended)) - min(extract(epoch FROM began)) FROM spans") == [[2.999]]
+    assert spans.rows("SELECT max(extract(epoch FROM ended)) - min(extract(epoch FROM began)) FROM spans") == [["2.999000"]]
