@@ -114,6 +114,27 @@ def test_a_look_up_table_and_a_table_of_two_columns_take_columns_too(cluster):
     assert [column["name"] for column in cluster.request("/v1/tables/pairs")["columns"]] == ["id", "n", "m"]
 
 
+def test_a_look_up_table_gets_no_column_that_would_overfill_it(cluster):
+    cluster.ask("CREATE LOOKUP TABLE notes (id INT, note VARCHAR)")
+    # This leaves room for 17 bytes in each row.
+    rows = 100_000
+    cluster.deliver("notes", "id,note\n" + "".join(f"{n},{n:0145}\n" for n in range(rows)))
+    for name in "ab":
+        cluster.ask(f"ALTER TABLE notes ADD COLUMN {name} DECIMAL(10, 2)")
+    assert refused(cluster.ask, "ALTER TABLE notes ADD COLUMN c SMALLINT").code == "too_large"
+    cluster.ask("ALTER TABLE notes ADD COLUMN c BOOLEAN")
+    assert cluster.rows("SELECT count(*), count(a), count(c) FROM notes") == [[rows, 0, 0]]
+
+
+def test_a_full_look_up_table_of_nulls_can_be_read(start_cluster):
+    """Its rows take four times as much in memory as they count."""
+    cluster = start_cluster(flags=["--memory-mib", 1024])
+    cluster.ask(f"CREATE LOOKUP TABLE names (id INT{''.join(f', c{n} VARCHAR' for n in range(100))})")
+    for first in range(0, 161_000, 23_000):
+        cluster.deliver("names", "id\n" + "".join(f"{n}\n" for n in range(first, first + 23_000)))
+    assert cluster.rows("SELECT count(*) FROM names", timeout_ms=80_000) == [[161_000]]
+
+
 def test_a_column_that_makes_no_sense_is_refused(cluster):
     cluster.ask("CREATE TABLE few (a INT, b INT)")
     for change, code in [

@@ -35,7 +35,9 @@ pub async fn read_lookup(table: &Table, scatter: &dyn Scatter) -> Result<Finishe
         aggregates: vec![Aggregate { function: Function::Count, argument: None, filter: None }],
         wanted: Wanted::default(),
     };
-    let rows = with_duplicates(with_signs(aggregation.run(scatter).await?, signs.len())?, scatter)?;
+    // The catalog has bounded them, though by another count. Only memory may refuse them, which the operator can raise.
+    let groups = aggregation.run_within(usize::MAX, scatter).await?;
+    let rows = with_duplicates(with_signs(groups, signs.len())?, scatter)?;
     scatter.cache_lookup(table, &rows);
     Ok(rows)
 }

@@ -33,6 +33,10 @@ impl Aggregation {
     }
 
     pub async fn run(&self, scatter: &dyn Scatter) -> Result<Finished> {
+        self.run_within(ANSWER_BYTES, scatter).await
+    }
+
+    pub(crate) async fn run_within(&self, most_bytes: usize, scatter: &dyn Scatter) -> Result<Finished> {
         let (job, recipes) = self.plan()?;
         let mut bounds: Vec<_> =
             job.keys.iter().map(|_| None).chain(recipes.iter().map(Recipe::bound)).collect();
@@ -42,6 +46,7 @@ impl Aggregation {
             scatter,
             job: &job,
             recipes: &recipes,
+            most_bytes,
             kept: Kept::new(self.wanted.clone(), job.keys.len(), absolute.len()),
         };
         if job.keys.is_empty() && job.measures.iter().all(|measure| measure.kind.is_light()) {
@@ -79,6 +84,7 @@ struct Answer<'a> {
     scatter: &'a dyn Scatter,
     job: &'a Job,
     recipes: &'a [Recipe],
+    most_bytes: usize,
     kept: Kept,
 }
 
@@ -110,7 +116,7 @@ impl Answer<'_> {
         }
         self.keep(partial.len(), columns).await?;
         let bytes = self.kept.bytes();
-        if bytes > ANSWER_BYTES { Err(Error::TooLarge) } else { self.scatter.make_room(bytes) }
+        if bytes > self.most_bytes { Err(Error::TooLarge) } else { self.scatter.make_room(bytes) }
     }
 
     /// A client's expressions may take any time, so they are evaluated where they can be stopped.

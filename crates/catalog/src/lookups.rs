@@ -2,13 +2,23 @@
 //!
 //! Its rows are in stripes like a log's. Every peer hears of each append, so a root can tell whether its copy is current.
 
-use layout::{Snapshot, TableId};
+use layout::{Snapshot, TableId, Type};
 use serde::{Deserialize, Serialize};
 
 use crate::View;
 
 /// A root holds all of a look-up table's rows while it answers a query.
 pub const MAX_LOOKUP_BYTES: u64 = 16 << 20;
+
+/// What a value counts towards that, NULL or not. A string counts its length too.
+pub fn lookup_width(ty: Type) -> u64 {
+    match ty {
+        Type::Boolean | Type::Varchar => 1,
+        Type::SmallInt => 2,
+        Type::Int | Type::Date => 4,
+        Type::BigInt | Type::Decimal { .. } | Type::Double | Type::Timestamp => 8,
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Contents {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::{Command, Outcome, Refusal, View};
+use catalog::{Command, MAX_LOOKUP_BYTES, Outcome, Refusal, View};
 use layout::{Family, SchemaError, Snapshot, Table};
 use sql::{Alteration, Mistake, NewColumn};
 
@@ -49,6 +49,12 @@ impl Peer {
             match outcome {
                 Outcome::Done => return Ok(snapshot),
                 Outcome::Refused(Refusal::TooMany) => return Err(too_many_columns()),
+                Outcome::Refused(Refusal::LookupFull) => {
+                    let (table, most) = (&table.name, MAX_LOOKUP_BYTES >> 20);
+                    return Err(Error::TooLarge(format!(
+                        "with {name}, the look-up table {table} would be over {most} MiB"
+                    )));
+                }
                 _ => {}
             }
             let now = catalog.view_at(snapshot, None).await?.table_by_id(table.id).cloned();

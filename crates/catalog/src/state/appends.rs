@@ -1,13 +1,13 @@
 //! Commits, producers, and the life of a stripe from its first append until all 14 have sealed it.
 
-use layout::{Entry, GroupId, Snapshot, StripeId, Summary, TableId};
+use layout::{Entry, GroupId, Snapshot, StripeId, Summary, TableId, Type};
 use net::PeerId;
 
 use super::producers::Producer;
 use super::{Decision, State};
 use crate::change::{CellChange, CommonChange};
 use crate::command::Verdict;
-use crate::lookups::{Contents, MAX_LOOKUP_BYTES};
+use crate::lookups::{Contents, MAX_LOOKUP_BYTES, lookup_width};
 use crate::{Author, CellId, Commit, Outcome, Refusal, Role, Stripe};
 
 /// Every peer of a cell keeps an open stripe's entries, so tiny appends close it early.
@@ -167,6 +167,19 @@ impl State {
         }
         self.change_common(CommonChange::Lookup(table, Contents { bytes, last_append: self.snapshot }));
         Ok(())
+    }
+
+    /// A new column takes room in the rows that are there. `None` for a log, and for a look-up table without rows.
+    pub(super) fn lookup_with_column(&self, table: TableId, ty: Type) -> Result<Option<Contents>, Refusal> {
+        let Some(&contents) = self.common.lookups.get(&table) else { return Ok(None) };
+        let stripes = self.holdings.values().flat_map(|holdings| holdings.stripes.values());
+        let rows: u64 = stripes.filter(|it| it.table == table).map(|it| it.summary.rows).sum();
+        let bytes = contents.bytes + rows * lookup_width(ty);
+        if bytes > MAX_LOOKUP_BYTES {
+            Err(Refusal::LookupFull)
+        } else {
+            Ok(Some(Contents { bytes, ..contents }))
+        }
     }
 
     pub(super) fn forget_producers(&mut self, table: TableId, prefix: &str, born: Snapshot) -> Decision {

@@ -90,7 +90,11 @@ impl State {
         let open = self.filling.values().filter_map(|&stripe| self.stripe(stripe).ok());
         let entries: usize = open.map(|stripe| stripe.appends as usize).sum();
         let records = self.common.peers.len() + self.recent.len();
-        stripes * STRIPE + entries * ENTRY + records * RECORD + self.producers.bytes() as usize
+        stripes * STRIPE + entries * ENTRY + records * RECORD + self.producer_bytes()
+    }
+
+    pub fn producer_bytes(&self) -> usize {
+        self.producers.bytes() as usize
     }
 
     /// Applies the proposals of one log entry, which all take effect at `snapshot`.
@@ -271,7 +275,12 @@ impl State {
         let known = self.common.tables.get(&table).ok_or(Refusal::UnknownTable)?;
         let schema =
             known.schema.with_column(name, ty, family, self.snapshot).map_err(|_| Refusal::Outdated)?;
-        self.put_table(Table { schema, ..Table::clone(known) })?;
+        let (altered, contents) =
+            (Table { schema, ..Table::clone(known) }, self.lookup_with_column(table, ty)?);
+        self.put_table(altered)?;
+        if let Some(contents) = contents {
+            self.change_common(CommonChange::Lookup(table, contents));
+        }
         // If `recover` gives this entry up, no stripe that it keeps may have been sealed with the column. Nobody could
         // rebuild those lanes, and the next column would get their number.
         let open = self.filling.iter().filter(|((_, of, _), _)| *of == table);

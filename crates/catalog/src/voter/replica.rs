@@ -74,11 +74,11 @@ impl Replica {
     }
 
     /// What a vote in a cluster of many cells costs in memory: the state, its history, and a checkpoint on its way.
-    /// It cannot make way, and must not take the room of the peer's other work.
+    /// In one cell only the producers can be many. It cannot make way, and must not take the room of the peer's other work.
     pub(super) fn bytes(&self) -> usize {
         let (Checkpoint { state, .. }, history) = &*self.applied.lock();
         match state.common.cells.len() {
-            0 | 1 => 0,
+            0 | 1 => 3 * state.producer_bytes(),
             _ => state.bytes() + history.bytes() + 2 * self.saved_bytes.load(Relaxed) as usize,
         }
     }
