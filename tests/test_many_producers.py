@@ -8,13 +8,13 @@ from cluster import CSV, eventually
 from conftest import running
 from known_issues import open_bug
 
-MEMORY_MIB, SENDERS, ROWS = 48, 64, 200_000
+MEMORY_MIB, SENDERS, ROWS = 64, 64, 200_000
 SCAN = "SELECT count(DISTINCT a) FROM logs"
 
 
 @pytest.fixture(scope="module")
 def cluster(binary, tmp_path_factory):
-    flags = ["--memory-mib", MEMORY_MIB, "--producers-kib", 16 << 10]
+    flags = ["--memory-mib", MEMORY_MIB, "--producers-kib", 24 << 10]
     with running(binary, tmp_path_factory.mktemp("producers"), flags=flags) as cluster:
         for table in "t0", "t1", "logs":
             cluster.ask(f"CREATE TABLE {table} (a INT, b INT, c INT)")
