@@ -85,6 +85,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [347](bugs/347-arithmetic-on-epochs.md) | `extract` gives `epoch`, `second` and `millisecond` as decimals | Up to about twice the processor time, in one run on a busy machine. A rollup of such a field must be made again to serve queries | In JSON they are strings, no longer numbers. Arithmetic and comparisons that need over 38 digits are refused, and so is an exact quantile of millions of epochs in milliseconds | wire |
 | [360](bugs/360-same-log-ids-after-a-restore.md) | Entries name the process that wrote them | | | wire, catalog |
 | [334](bugs/334-later-voters-after-a-restore.md) | A peer checks the list of voters on its disk before it passes it on | Once after a start, callers with an older list wait for a round of calls to the voters, or up to 8 s if those have no leader | | wire |
+| [390](bugs/390-drained-with-the-only-copy.md) | A drain waits until the peer has handed its fragments over | It waits for repair if a fragment's new holder dies before it has said that it holds it. That of a silent peer waits while a stripe is unreadable and lacks a slot that the peer once had. `remove` surveys the cell once more | | wire |
 
 ## Timings
 
