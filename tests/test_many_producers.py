@@ -8,18 +8,18 @@ from cluster import CSV, eventually
 from conftest import running
 from known_issues import open_bug
 
-MEMORY_MIB, SENDERS, ROWS = 64, 64, 200_000
+MEMORY_MIB, SENDERS, ROWS = 64, 64, 1_000_000
 SCAN = "SELECT count(DISTINCT a) FROM logs"
 
 
 @pytest.fixture(scope="module")
 def cluster(binary, tmp_path_factory):
-    flags = ["--memory-mib", MEMORY_MIB, "--producers-kib", 24 << 10]
+    flags = ["--memory-mib", MEMORY_MIB, "--producers-kib", 36 << 10]
     with running(binary, tmp_path_factory.mktemp("producers"), flags=flags) as cluster:
         for table in "t0", "t1", "logs":
             cluster.ask(f"CREATE TABLE {table} (a INT, b INT, c INT)")
-        for first in range(0, ROWS, 20_000):
-            cluster.deliver("logs", "a\n" + "".join(f"{n}\n" for n in range(first, first + 20_000)))
+        for first in range(0, ROWS, 100_000):
+            cluster.deliver("logs", "a\n" + "".join(f"{n}\n" for n in range(first, first + 100_000)))
 
         def fill(sender):
             link = http.client.HTTPConnection(cluster.peers[sender % 2]["http"], timeout=90)
