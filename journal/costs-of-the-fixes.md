@@ -83,6 +83,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [262](bugs/262-offsets-of-drivers.md) | A parameter that meets a `TIMESTAMP` loses its offset | | An instant that is sent without a type needs `::timestamptz` | |
 | [265](bugs/265-append-outlives-its-table.md), [266](bugs/266-browser-resends-a-drop.md) | Late copies of appends and of the console's statements are kept out | An append for a table that was made while its peer was paused gets `timeout` for half a second. A change from the console takes one more read and one more commit | | wire, catalog; `table_id` and `once` in HTTP |
 | [360](bugs/360-same-log-ids-after-a-restore.md) | Entries name the process that wrote them | | | wire, catalog |
+| [405](bugs/405-arithmetic-on-quotients.md) | Arithmetic on means and quotients of decimals is done on their digits | Such arithmetic on raw rows is slower. A rollup that has it must be made again to serve queries | | wire |
 
 ## Timings
 

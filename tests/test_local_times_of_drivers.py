@@ -42,6 +42,8 @@ CASES = {
         "true GROUP BY n HAVING max(ts) >= $1 ORDER BY 1 LIMIT 1", "ts >= $1 AT TIME ZONE 'UTC'",
         "ts >= coalesce($1, now())", "coalesce(ts, now()) >= $1", "greatest(ts, now() - INTERVAL '90 years') >= $1", "now() - (now() - ts) >= $1",
         "$1 BETWEEN ts AND ts + INTERVAL '30 minutes'", "$1 IN (ts)", "$1 - ts <= INTERVAL '0'", "ts >= nullif($1, TIMESTAMP '2020-01-01')",
+        "ts >= nullif($1, '')::timestamp", "ts >= nullif($1, '')::timestamptz", "ts >= coalesce(nullif($1, ''), '2020-01-01')::timestamp",
+        "ts >= (CASE WHEN $1 <> '' THEN $1 END)::timestamp", "ts >= trim($1)::timestamp",
     ]},
 }
 
@@ -72,6 +74,7 @@ def test_a_local_time_means_what_it_does_to_postgres(both, case):
     "SELECT max(date_bin('1 day', ts, $1)) FROM local_times", "SELECT max(date_bin('1 hour', $1, ts)) FROM local_times",
     "SELECT age(max(ts), $1) FROM local_times", "SELECT age($1, min(ts)) FROM local_times", "SELECT min(n) FROM local_times WHERE nullif(ts, $1) IS NULL",
     # As text it stays what it is.
+    "SELECT nullif($1, '')", "SELECT min(t) FROM (SELECT nullif($1, '') UNION ALL SELECT 'z') AS x (t)",
     "SELECT $1", "SELECT $1 || 'x'", "SELECT min(t) FROM (SELECT $1 UNION ALL SELECT 'z') AS x (t)", "SELECT min(t) FROM (VALUES ($1), ('z')) AS x (t)",
     "SELECT t FROM (SELECT $1 AS t, n FROM local_times) AS x GROUP BY t ORDER BY count(*)", "SELECT max($1::text) OVER () FROM generate_series(1, 2)",
 ])

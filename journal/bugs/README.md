@@ -179,3 +179,6 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [346](346-text-as-numeric.md) | Text that was cast to `NUMERIC` lost digits | Fixed |
 | [347](347-arithmetic-on-epochs.md) | Arithmetic on epochs is slightly off | **Open** |
 | [360](360-same-log-ids-after-a-restore.md) | A peer that runs through a restore misses the fork if the same voter is elected again | Fixed |
+| [405](405-arithmetic-on-quotients.md) | Arithmetic on quotients of decimals is slightly off | **Partly fixed** |
+| [406](406-small-wrong-values-of-listeners.md) | Four small wrong values in the listeners | Fixed |
+| [407](407-offset-through-nullif.md) | A parameter's offset counted after `nullif` | Fixed |

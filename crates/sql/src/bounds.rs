@@ -124,6 +124,13 @@ impl Scope<'_> {
                     _ => Some(NO_PROMISE),
                 }
             }
+            Expr::ScalarFunction(call) if matches!(call.name(), "numeric_mul" | "numeric_div") => {
+                match (self.of_expr(&call.args[0]), call.name(), self.of_expr(&call.args[1])) {
+                    (None, _, None) => None,
+                    (Some(bound), _, None) | (None, "numeric_mul", Some(bound)) => Some(scaled(bound)),
+                    _ => Some(NO_PROMISE),
+                }
+            }
             Expr::ScalarFunction(call)
                 if call.name() == "/" && self.is_double(expr) && self.of_expr(&call.args[1]).is_none() =>
             {

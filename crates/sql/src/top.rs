@@ -120,6 +120,8 @@ fn source(expr: &Expr, input: &DFSchema, may_round: bool) -> Option<usize> {
             ("round", [rounded]) => rounded,
             ("round", [rounded, Expr::Literal(places, _)]) if !places.is_null() => rounded,
             ("div" | "/", [dividend, divisor]) if is_number(expr) && is_positive(divisor) => dividend,
+            ("numeric_mul" | "numeric_div", [scaled, factor]) if is_positive(factor) => scaled,
+            ("numeric_mul", [factor, scaled]) if is_positive(factor) => scaled,
             _ => return None,
         },
         _ => return None,

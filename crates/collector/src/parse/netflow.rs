@@ -155,6 +155,7 @@ impl Exporter {
             |name| Some(i128::from(clock.seconds) * 1_000_000 - fields.number::<i128>(&[name])?);
         // An exporter that does not know a start sends 0, from which no end can be counted.
         let is_blank = fixed_end.is_none() && fields.number(&START) == Some(0u64);
+        let has_start = fixed_start.is_some() || fields.number::<u64>(&START[..4]).is_some();
         let start =
             fixed_start.filter(|_| !is_blank).or_else(|| before_export(Field::FlowStartDeltaMicroseconds));
         let given_end = fixed_end.or_else(|| before_export(Field::FlowEndDeltaMicroseconds));
@@ -166,9 +167,7 @@ impl Exporter {
         let counts = [BYTES, PACKETS].map(|names| fields.count(names));
         let (deltas, mut totals) = (counts.map(|(delta, _)| delta), counts.map(|(_, total)| total));
         // Without its start, nothing tells a flow from an earlier one between the same ports.
-        if totals.iter().zip(deltas).any(|(total, delta)| total.is_some() && delta.is_none())
-            && fixed_start.is_some()
-        {
+        if totals.iter().zip(deltas).any(|(total, delta)| total.is_some() && delta.is_none()) && has_start {
             let goes_on = fields.number(&[Field::FlowEndReason]).map(|reason: u8| reason == ACTIVE_TIMEOUT);
             let flow =
                 (setting.source, START.map(|name| fields.bytes(name)), KEY.map(|name| fields.bytes(name)));
@@ -304,7 +303,7 @@ impl Fields<'_> {
             .or_else(probability)
     }
 
-    /// Since 1970.
+    /// Since 1970. A date of 0 stands for one that the exporter does not know.
     fn micros(&self, [millis, seconds, micros, nanos, uptime]: [Field; 5], clock: Clock) -> Option<i128> {
         let from_ntp = |time: u64| {
             let seconds = ((time >> 32) as u32).wrapping_sub(NTP_TO_UNIX_SECONDS);
@@ -315,9 +314,10 @@ impl Fields<'_> {
             let age_ms = clock.uptime_ms?.wrapping_sub(then).cast_signed();
             Some(i128::from(clock.seconds) * 1_000_000 - i128::from(age_ms) * 1000)
         };
-        (self.number(&[millis]).map(|millis: i128| millis * 1000))
-            .or_else(|| self.number(&[micros, nanos]).map(from_ntp))
-            .or_else(|| self.number(&[seconds]).map(|seconds: i128| seconds * 1_000_000))
+        let known = |name| self.number(&[name]).filter(|&time: &u64| time != 0);
+        (known(millis).map(|millis| i128::from(millis) * 1000))
+            .or_else(|| known(micros).or_else(|| known(nanos)).map(from_ntp))
+            .or_else(|| known(seconds).map(|seconds| i128::from(seconds) * 1_000_000))
             .or_else(|| self.number(&[uptime]).and_then(from_uptime))
     }
 }

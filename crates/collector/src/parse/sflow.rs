@@ -3,7 +3,7 @@
 
 use std::net::IpAddr;
 
-use etherparse::{LaxNetSlice, LaxSlicedPacket, TransportSlice};
+use etherparse::{IpNumber, Ipv6ExtensionSlice, LaxNetSlice, LaxSlicedPacket};
 use sflow_parser::models::record_flows::{HeaderProtocol, SampledHeader};
 use sflow_parser::models::{FlowData, FlowRecord, Interface, InterfaceExpanded};
 use sflow_parser::{SampleData, parse_datagram};
@@ -115,13 +115,26 @@ fn read_headers(sampled: &SampledHeader, flow: &mut Flow) {
         _ => None,
     };
     (flow.src_ip, flow.dst_ip) = addresses.unzip();
-    let ports = match &packet.transport {
-        Some(TransportSlice::Udp(udp)) => Some((udp.source_port(), udp.destination_port())),
-        Some(TransportSlice::Tcp(tcp)) => {
-            flow.tcp_flags = Some(tcp.header_slice()[13].into());
-            Some((tcp.source_port(), tcp.destination_port()))
-        }
-        _ => None,
-    };
-    (flow.src_port, flow.dst_port) = ports.unzip();
+    // The library reads no transport header that is cut short, or that is in a fragment.
+    let is_transport = |number| matches!(number, IpNumber::TCP | IpNumber::UDP);
+    let Some(transport) = packet.ip_payload().filter(|it| is_transport(it.ip_number)) else { return };
+    if packet.net.as_ref().is_some_and(is_later_fragment) {
+        return;
+    }
+    let port = |at: usize| Some(u16::from_be_bytes(*transport.payload.get(at..)?.first_chunk()?));
+    (flow.src_port, flow.dst_port) = (port(0), port(2));
+    if let (IpNumber::TCP, Some(&flags)) = (transport.ip_number, transport.payload.get(13)) {
+        flow.tcp_flags = Some(flags.into());
+    }
+}
+
+/// Only the first fragment of a datagram has its ports.
+fn is_later_fragment(packet: &LaxNetSlice) -> bool {
+    match packet {
+        LaxNetSlice::Ipv4(ip) => ip.header().fragments_offset().value() != 0,
+        LaxNetSlice::Ipv6(ip) => ip.extensions().clone().into_iter().any(
+            |header| matches!(header, Ipv6ExtensionSlice::Fragment(it) if it.fragment_offset().value() != 0),
+        ),
+        _ => false,
+    }
 }

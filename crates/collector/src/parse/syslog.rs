@@ -73,15 +73,19 @@ fn read(text: &str, arrival: Arrival) -> Option<Record> {
         parsed.appname = parsed.hostname.take();
     }
     // `Jan  4 09:15:00` is in a zone that only the sender knows. A time that starts with its year names one.
-    let has_zone = parsed.protocol != Protocol::RFC3164 || rest.starts_with(|c: char| c.is_ascii_digit());
+    let has_zone =
+        parsed.protocol != Protocol::RFC3164 || rest.trim_start().starts_with(|c: char| c.is_ascii_digit());
     let time = match parsed.timestamp.filter(|_| has_zone) {
         Some(time) => Time::from_micros(time.timestamp_micros().into())?,
         None => arrival.time,
     };
     // The library forgets the host of `host - text`.
     let is_nameless = parsed.protocol == Protocol::RFC3164 && parsed.hostname.or(parsed.appname).is_none();
-    let (data, message) =
-        if is_nameless { (String::new(), rest) } else { data_and_text(text.trim_end(), &parsed) };
+    let (data, message) = match take_text_from_names(text.trim_end(), &mut parsed) {
+        Some(whole) => (String::new(), whole),
+        None if is_nameless => (String::new(), rest),
+        None => data_and_text(text.trim_end(), &parsed),
+    };
     let message = Message {
         host: parsed.hostname.map(String::from),
         app: parsed.appname.map(String::from),
@@ -92,6 +96,17 @@ fn read(text: &str, arrival: Arrival) -> Option<Record> {
         ..bare
     };
     Some(Record { time, sender: arrival.sender.ip(), content: Content::Message(message) })
+}
+
+/// The library takes any first words for the host and the tag. If one is a piece of JSON, CSV or `key=value`, the text starts there.
+fn take_text_from_names<'a>(text: &'a str, parsed: &mut Parts<'a>) -> Option<&'a str> {
+    let is_text = |word: &mut &str| word.contains(['"', '{', '}', ',', '=']);
+    if parsed.protocol != Protocol::RFC3164 {
+        return None;
+    }
+    let word = parsed.hostname.take_if(is_text).or_else(|| parsed.appname.take_if(is_text))?;
+    parsed.appname = None;
+    Some(&text[text.len() - after(text, word).len() - word.len()..])
 }
 
 /// As it was sent: the library makes 7 of `007`.

@@ -157,9 +157,7 @@ pub(crate) fn constants(
     let tracer = numeric::Tracer { schema, numerics, budget };
     let is_numeric = tracer.are_numeric(&column)?;
     let typer = rules::Typer { schema, now, budget };
-    let typed = |value: Expr| {
-        Ok(tracer.keep_numeric(value)?.transform_up(|node| typer.node(node).map(Transformed::yes))?.data)
-    };
+    let typed = |value| tracer.typed(value, &typer);
     let mut values = column.into_iter().map(typed).collect::<Result<Vec<_>>>()?;
     let types_of = |values: &[Expr]| -> Option<Vec<_>> {
         values.iter().map(|value| Some(value.as_literal()?.data_type())).collect()
@@ -202,12 +200,7 @@ pub(crate) fn type_operator(
     let plan = plan.map_expressions(|expr| {
         let name = names.save(&expr);
         tracer.note(&expr)?;
-        let mut typed = tracer
-            .keep_numeric(expr)?
-            .transform_up(|node| {
-                budget.spend_on(&node).and_then(|()| typer.node(node)).map(Transformed::yes)
-            })?
-            .data;
+        let mut typed = tracer.typed(expr, &typer)?;
         if is_filter {
             typed = typed.cast_to(&DataType::Boolean, &schema)?;
         }

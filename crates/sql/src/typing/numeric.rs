@@ -13,6 +13,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit};
 
+use super::rules::Typer;
 use super::{Budget, HUGEINT, built_in, decimal};
 
 /// More than any double has.
@@ -82,7 +83,7 @@ pub(crate) struct Tracer<'a> {
 }
 
 impl Tracer<'_> {
-    pub fn keep_numeric(self, expr: Expr) -> Result<Expr> {
+    fn keep_numeric(self, expr: Expr) -> Result<Expr> {
         let down = |node| self.rounded_cast(node).map(Transformed::yes);
         Ok(expr.transform_down_up(down, |node| self.respell(node).map(Transformed::yes))?.data)
     }
@@ -162,6 +163,33 @@ impl Tracer<'_> {
             }
             other => other,
         })
+    }
+
+    /// Types the expression. Arithmetic that is `numeric` is told so, since its operands no longer show it once they are typed.
+    pub(super) fn typed(self, expr: Expr, typer: &Typer) -> Result<Expr> {
+        // For each node on the way down: whether it is arithmetic, and its kind if it is that or an operand of it.
+        let path = RefCell::new(Vec::new());
+        let down = |node: Expr| {
+            let is_arithmetic = matches!(&node, Expr::BinaryExpr(both) if both.op.is_numerical_operators());
+            let is_operand = matches!(path.borrow().last(), Some((true, _)));
+            let kind = if is_operand && !is_arithmetic { self.kind(&node)? } else { Kind::Other };
+            path.borrow_mut().push((is_arithmetic, kind));
+            Ok(Transformed::no(node))
+        };
+        let up = |node: Expr| {
+            let (is_arithmetic, kind) = path.borrow_mut().pop().expect("it was passed on the way down");
+            if let Some((true, widest)) = path.borrow_mut().last_mut() {
+                *widest = kind.max(*widest);
+            }
+            self.budget.spend_on(&node)?;
+            Ok(Transformed::yes(match node {
+                Expr::BinaryExpr(both) if is_arithmetic && !matches!(kind, Kind::Other | Kind::Double) => {
+                    typer.numeric_arithmetic(*both.left, both.op, *both.right)?
+                }
+                other => typer.node(other)?,
+            }))
+        };
+        Ok(self.keep_numeric(expr)?.transform_down_up(down, up)?.data)
     }
 
     fn widest<'e>(self, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Kind> {

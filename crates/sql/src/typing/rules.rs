@@ -295,6 +295,22 @@ impl Typer<'_> {
         self.coerce(binary_expr(left, op, right))
     }
 
+    /// Arithmetic that is `numeric` in PostgreSQL. If it is on doubles here, they are taken for the decimals that they stand for.
+    pub fn numeric_arithmetic(&self, mut left: Expr, op: Operator, mut right: Expr) -> Result<Expr> {
+        if common_type(&[self.type_of(&left)?, self.type_of(&right)?]) != Some(DataType::Float64) {
+            return self.arithmetic(left, op, right);
+        }
+        let name = match op {
+            Operator::Plus => "numeric_add",
+            Operator::Minus => "numeric_sub",
+            Operator::Multiply => "numeric_mul",
+            Operator::Divide => "numeric_div",
+            _ => "numeric_mod",
+        };
+        self.unify(vec![&mut left, &mut right])?;
+        self.coerce(built_in(name).call(vec![left, right]))
+    }
+
     fn arithmetic(&self, mut left: Expr, op: Operator, mut right: Expr) -> Result<Expr> {
         let types = [self.type_of(&left)?, self.type_of(&right)?];
         let integers = types.iter().all(|ty| is_integer(ty) || ty.is_null());

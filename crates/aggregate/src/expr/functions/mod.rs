@@ -6,6 +6,7 @@
 mod addresses;
 mod binder;
 mod buckets;
+mod decimals;
 mod fields;
 mod from_char;
 mod kernel;
@@ -36,6 +37,7 @@ use crate::{Error, Result};
 static OVERLOADS: LazyLock<BTreeMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
     let lists = [
         numbers::ALL,
+        decimals::ALL,
         width_bucket::ALL,
         strings::ALL,
         strings::JOINING,

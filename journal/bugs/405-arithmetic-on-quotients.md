@@ -1,0 +1,26 @@
+# 405. Arithmetic on quotients of decimals is slightly off
+
+**Partly fixed.**
+
+**How it showed.** Found by a tester of the clients. `floor(29 / 100.0 * 100)` was 28, `round((1005::NUMERIC / 1000 - 1) * 100)` was 0, and `now::NUMERIC / was - 1 >= threshold` was false at the threshold in a third of the rows. That breaks promise 14.
+
+**Cause.** A mean or a quotient of decimals is a double here, and `numeric` in PostgreSQL. It is the nearest double to the truth, but each further operation added an error, and a subtraction laid that bare.
+
+**Fix.** `+ - * / %` on such values take each operand for the decimal of up to 15 digits to which it is the nearest double, compute exactly, and give the nearest double again (`aggregate/src/expr/functions/decimals.rs`).
+If there is no such decimal, they compute as before. `floor`, `round` and comparisons are unchanged: they now get the right value.
+
+A result depends only on the operands' values and on their types in PostgreSQL, which are traced through aggregates, subqueries and functions. So it does not matter where a quotient has been, as it did in the first fix of
+[347](347-arithmetic-on-epochs.md). For that reason `a / b - 1` is not rewritten as `(a - b) / b`. Nor does `floor` round to 15 digits first, which would put an hour's last microsecond into the next hour.
+
+**Left.**
+
+- `sum` and `avg` of quotients add doubles, so the sum of 0.1 and 0.2 is not 0.3. Their states would have to hold decimals of any scale.
+- Quotients that do not end have a double's error, also where the result would end, as in `301 / 3.0 - 298 / 3.0`. PostgreSQL's own are cut after 16 digits or more, so it misses some such edges too.
+- A parameter that is sent as a `DOUBLE` makes the arithmetic that of doubles, as in PostgreSQL. But beside a mean a driver is asked for one here, and for a `NUMERIC` there. Write `$1::NUMERIC`.
+- `round(100.0 * a / b, 2) || '%'` gives `100.1%` for `100.10%`, since a double has no scale.
+
+Only a type with a scale for each value would mend these.
+
+**Cost.** On raw rows such arithmetic is slower, by COST. `EXPLAIN` shows it as `numeric_mul` and the like. A rollup that was made with it must be made again to serve queries. The peers have five new functions, so the wire's version is 27.
+
+**Tests.** `test_quotients.py`, beside a real PostgreSQL. Three cases are expected to fail.
