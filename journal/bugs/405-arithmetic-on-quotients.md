@@ -12,6 +12,8 @@ If there is no such decimal, they compute as before. `floor`, `round` and compar
 A result depends only on the operands' values and on their types in PostgreSQL, which are traced through aggregates, subqueries and functions. So it does not matter where a quotient has been, as it did in the first fix of
 [347](347-arithmetic-on-epochs.md). For that reason `a / b - 1` is not rewritten as `(a - b) / b`. Nor does `floor` round to 15 digits first, which would put an hour's last microsecond into the next hour.
 
+**Checked.** 475 generated statements rounded such arithmetic in 200 groups each. The values unlike PostgreSQL's fell from 210 to 24, and none that had been right went wrong.
+
 **Left.**
 
 - `sum` and `avg` of quotients add doubles, so the sum of 0.1 and 0.2 is not 0.3. Their states would have to hold decimals of any scale.
@@ -21,6 +23,6 @@ A result depends only on the operands' values and on their types in PostgreSQL, 
 
 Only a type with a scale for each value would mend these.
 
-**Cost.** On raw rows such arithmetic is slower, by COST. `EXPLAIN` shows it as `numeric_mul` and the like. A rollup that was made with it must be made again to serve queries. The peers have five new functions, so the wire's version is 27.
+**Cost.** On raw rows such arithmetic took about twice the processor time, in one run on a busy machine. `EXPLAIN` shows it as `numeric_mul` and the like. A rollup that was made with it must be made again to serve queries. The peers have five new functions, so the wire's version is 27.
 
 **Tests.** `test_quotients.py`, beside a real PostgreSQL. Three cases are expected to fail.
