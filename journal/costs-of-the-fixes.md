@@ -84,6 +84,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [265](bugs/265-append-outlives-its-table.md), [266](bugs/266-browser-resends-a-drop.md) | Late copies of appends and of the console's statements are kept out | An append for a table that was made while its peer was paused gets `timeout` for half a second. A change from the console takes one more read and one more commit | | wire, catalog; `table_id` and `once` in HTTP |
 | [347](bugs/347-arithmetic-on-epochs.md) | `extract` gives `epoch`, `second` and `millisecond` as decimals | Up to about twice the processor time, in one run on a busy machine. A rollup of such a field must be made again to serve queries | In JSON they are strings, no longer numbers. Arithmetic and comparisons that need over 38 digits are refused, and so is an exact quantile of millions of epochs in milliseconds | wire |
 | [360](bugs/360-same-log-ids-after-a-restore.md) | Entries name the process that wrote them | | | wire, catalog |
+| [334](bugs/334-later-voters-after-a-restore.md) | A peer checks the list of voters on its disk before it passes it on | Once after a start, callers with an older list wait for a round of calls to the voters, or up to 8 s if those have no leader | | wire |
 | [405](bugs/405-arithmetic-on-quotients.md) | Arithmetic on means and quotients of decimals is done on their digits | On raw rows it takes about twice the processor time. A rollup that has it must be made again to serve queries | | wire |
 
 ## Timings

@@ -17,7 +17,7 @@ A result depends only on the operands' values and on their types in PostgreSQL, 
 **Left.**
 
 - `sum` and `avg` of quotients add doubles, so the sum of 0.1 and 0.2 is not 0.3. Their states would have to hold decimals of any scale.
-- Quotients that do not end have a double's error, also where the result would end, as in `301 / 3.0 - 298 / 3.0`. PostgreSQL's own are cut after 16 digits or more, so it misses some such edges too.
+- Quotients that do not end have a double's error, also where the result would end, as in `386 / 3.0 - 383 / 3.0`. PostgreSQL's own are cut after 16 digits or more, so it misses some such edges too.
 - A parameter that is sent as a `DOUBLE` makes the arithmetic that of doubles, as in PostgreSQL. But beside a mean a driver is asked for one here, and for a `NUMERIC` there. Write `$1::NUMERIC`.
 - `round(100.0 * a / b, 2) || '%'` gives `100.1%` for `100.10%`, since a double has no scale.
 
