@@ -182,3 +182,6 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [390](390-drained-with-the-only-copy.md) | `drain` calls a peer spare that has the only copy of a fragment | Fixed |
 | [391](391-token-shown-to-a-revoked-peer.md) | The commands show the token to a revoked peer | Fixed |
 | [392](392-no-machine-can-be-added.md) | No machine can be added without p0's file, or with the operator's certificate | Fixed |
+| [405](405-arithmetic-on-quotients.md) | Arithmetic on quotients of decimals is slightly off | **Partly fixed** |
+| [406](406-small-wrong-values-of-listeners.md) | Four small wrong values in the listeners | Fixed |
+| [407](407-offset-through-nullif.md) | A parameter's offset counted after `nullif` | Fixed |
