@@ -86,6 +86,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [360](bugs/360-same-log-ids-after-a-restore.md) | Entries name the process that wrote them | | | wire, catalog |
 | [334](bugs/334-later-voters-after-a-restore.md) | A peer checks the list of voters on its disk before it passes it on | Once after a start, callers with an older list wait for a round of calls to the voters, or up to 8 s if those have no leader | | wire |
 | [390](bugs/390-drained-with-the-only-copy.md) | A drain waits until the peer has handed its fragments over | It waits for repair if a fragment's new holder dies before it has said that it holds it. That of a silent peer waits while a stripe is unreadable and lacks a slot that the peer once had. `remove` surveys the cell once more | | wire |
+| [405](bugs/405-arithmetic-on-quotients.md) | Arithmetic on means and quotients of decimals is done on their digits | On raw rows it takes about twice the processor time. A rollup that has it must be made again to serve queries | | wire |
 
 ## Timings
 
