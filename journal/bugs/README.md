@@ -182,6 +182,14 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [390](390-drained-with-the-only-copy.md) | `drain` calls a peer spare that has the only copy of a fragment | Fixed |
 | [391](391-token-shown-to-a-revoked-peer.md) | The commands show the token to a revoked peer | Fixed |
 | [392](392-no-machine-can-be-added.md) | No machine can be added without p0's file, or with the operator's certificate | Fixed |
+| [400](400-retention-after-recover.md) | `recover` brings back a shorter retention, which deletes kept rows | Fixed |
+| [401](401-status-hides-the-alarm.md) | `shardcount status` hides the alarm for lost commits | Fixed |
+| [402](402-column-alike-but-for-case.md) | A new column's values are stored in an old one whose name differs only in case | Fixed |
+| [403](403-rows-set-aside-come-twice.md) | `--resume` stores rows that had been set aside and loaded | Fixed |
+| [404](404-tally-of-a-run-taken-over.md) | A load that was taken over tells a false count | Fixed |
 | [405](405-arithmetic-on-quotients.md) | Arithmetic on quotients of decimals is slightly off | **Partly fixed** |
 | [406](406-small-wrong-values-of-listeners.md) | Four small wrong values in the listeners | Fixed |
 | [407](407-offset-through-nullif.md) | A parameter's offset counted after `nullif` | Fixed |
+| [408](408-look-up-table-unreadable.md) | A look-up table's rows can become unreadable for good | Fixed |
+| [409](409-producers-fill-a-voter.md) | Producers fill a voter's memory | **Partly fixed** |
+| [410](410-versions-not-raised.md) | Formats changed, and kept their versions | Fixed |

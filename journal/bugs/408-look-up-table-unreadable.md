@@ -1,0 +1,14 @@
+# 408. A look-up table's rows can become unreadable for good
+
+**Fixed.**
+
+**How it showed.** Found by a tester of the core. Three decimals were added to a look-up table of a million rows. Every query of it then got `too_large`, at old snapshots too, with any `memory_mib`.
+So did one of 100 strings that were all NULL, with no `ALTER`. That breaks promises 1, 40 and 47.
+
+**Cause.** Its rows are read as an aggregation's groups, which may take 64 MiB. The catalog's 16 MiB count otherwise: a NULL string is one byte there, and four in memory. And a new column did not count at all.
+
+**Fix.** A new column counts for the rows that are there, and is refused if they would be over 16 MiB. Only the peer's memory now limits the reading of a look-up table.
+
+**Cost.** A nearly full look-up table takes no new column. The fullest may need more than the default `memory_mib`.
+
+**Tests.** `test_a_look_up_table_gets_no_column_that_would_overfill_it` and `test_a_full_look_up_table_of_nulls_can_be_read` in `test_add_column.py`.
