@@ -72,3 +72,13 @@ def test_the_mark_is_made_though_revoke_fails_and_outlasts_a_restart(start_clust
                 return peers[0]["pid"] != cluster.peers[0]["pid"] and peers
 
         assert [peer["id"] for peer in eventually(written_anew, "cluster.json") if peer.get("revoked")] == ["p7"]
+
+
+def test_a_peer_is_marked_and_shunned_however_its_number_is_written(start_cluster):
+    cluster = start_cluster()
+    for name, peer in [("p07", 7), ("p+8", 8)]:
+        assert "only revoked peers are left" in cluster.command("revoke", name, "--peer", cluster.peers[peer]["http"], ok=False)
+        cluster.command("revoke", name, "--token", "wrong", ok=False)
+    assert "such as p7" in cluster.command("revoke", "p%39", ok=False)
+    peers = json.loads((cluster.directory / "cluster.json").read_text())["peers"]
+    assert [peer["id"] for peer in peers if peer.get("revoked")] == ["p7", "p8"]

@@ -1,4 +1,5 @@
 """All the seeds come back with empty disks, to a cluster that has grown beyond them. And a founding that is interrupted."""
+import json
 import shutil
 import subprocess
 
@@ -121,6 +122,32 @@ def test_a_permit_that_a_disk_hid_founds_nothing_once_that_disk_is_gone(plan):
     log.unlink()
     plan.restart(*SEEDS, wait=False)
     assert decides_to_wait(log)
+
+
+def test_found_voids_that_permit_for_a_peer_that_is_given_a_copy_of_its_file(plan, tmp_path):
+    """As the shipped unit gives it."""
+    data, hidden, installed = plan.directory / "data", plan.directory / "hidden", tmp_path / "peer.json"
+    shutil.copy(plan.file(0), installed)
+    installed.chmod(0o640)
+    data.rename(hidden)
+    for _ in range(2):
+        subprocess.run([plan.binary, "found", "--config", installed], check=True, timeout=PATIENCE)
+    assert installed.stat().st_mode & 0o777 == 0o640
+    assert json.loads(plan.file(0).read_text()).items() <= json.loads(installed.read_text()).items()
+    shutil.copy(installed, plan.file(0))
+    shutil.rmtree(data)
+    hidden.rename(data)
+    plan.restart(*SEEDS, wait=False)
+    assert decides_to_wait(plan.directory / "logs/p0.log")
+
+
+def test_found_permits_though_it_cannot_write_to_the_file(plan):
+    """Not even root can mark a pipe."""
+    shutil.rmtree(plan.directory / "data")
+    argv = [plan.binary, "found", "--config", "/dev/fd/0"]
+    said = subprocess.run(argv, input=plan.file(0).read_text(), capture_output=True, text=True, check=True, timeout=PATIENCE)
+    assert "Cannot write /dev/fd/0:" in said.stderr
+    plan.restart(*SEEDS)
 
 
 def test_p0_gets_its_directory_after_init_and_leaves_no_permit_outside_it(plan):

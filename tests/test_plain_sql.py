@@ -58,6 +58,44 @@ def test_a_function_of_the_catalog_drops_no_aggregate(calls, call):
     assert refused(calls.ask, f"SELECT {call} FROM pg_namespace").code == "unsupported"
 
 
+@pytest.mark.parametrize("name", [
+    "quote_ident(tablename)::regclass", "(schemaname || '.' || tablename)::regclass", "to_regclass(tablename)",
+    "upper(tablename)::regclass::oid", "to_regclass('pg_type')", "1259",
+])
+def test_a_table_is_visible_however_it_is_named(calls, name):
+    assert calls.rows(f"SELECT pg_table_is_visible({name}) FROM pg_tables WHERE tablename = 'calls'") == [[True]]
+
+
+@pytest.mark.parametrize("sql, expected", [
+    ("SELECT pg_table_is_visible(oid::regclass) FROM pg_class WHERE relname = 'calls'", [True]),
+    ("SELECT pg_table_is_visible(r) FROM (SELECT oid::regclass AS r FROM pg_class WHERE relname = 'calls') c", [True]),
+    ("SELECT pg_table_is_visible(to_regclass(relname || '_gone')), pg_table_is_visible(to_regclass('gone')) FROM pg_class WHERE relname = 'calls'", [None, None]),
+    ("SELECT DISTINCT pg_type_is_visible(atttypid::regtype) FROM pg_attribute", [True]),
+    ("SELECT pg_type_is_visible('int'::regtype), pg_type_is_visible(to_regtype('inet')), pg_type_is_visible(1184)", [True] * 3),
+    ("SELECT DISTINCT pg_get_userbyid(t.spcowner) FROM pg_class c LEFT JOIN pg_tablespace t ON t.oid = c.reltablespace", [None]),
+    ("SELECT relname, obj_description(max(oid)) FROM pg_class WHERE relname = 'calls' GROUP BY relname", ["calls", None]),
+    ("SELECT obj_description(max(oid) OVER ()) FROM pg_class WHERE relname = 'calls'", [None]),
+    ("SELECT count(*), obj_description(max(oid)) FROM pg_namespace", [3, None]),
+])
+def test_a_function_of_the_catalog_takes_what_it_can_answer(calls, sql, expected):
+    assert calls.rows(sql) == [expected]
+
+
+@pytest.mark.parametrize("sql", [
+    "SELECT max(oid) = ANY(NULL) FROM pg_namespace",
+    "SELECT count(*) OVER (), obj_description(max(oid)) FROM pg_namespace",
+    "SELECT 1 FROM pg_namespace ORDER BY obj_description(max(oid))",
+    "SELECT obj_description(max(oid)) FROM pg_namespace UNION ALL SELECT 'a'",
+])
+def test_no_query_of_the_catalog_loses_its_last_aggregate(calls, sql):
+    assert refused(calls.ask, sql).code == "unsupported"
+
+
+@pytest.mark.parametrize("no", ["'false'", "(false)", "'f'::bool"])
+def test_a_missing_setting_is_refused_however_false_is_written(calls, no):
+    assert refused(calls.ask, f"SELECT current_setting('missing', {no})").code == "bad_sql"
+
+
 def test_a_missing_setting_is_null_only_if_that_is_asked_for(calls):
     assert calls.rows("SELECT current_setting('missing', true)") == [[None]]
     assert refused(calls.ask, "SELECT current_setting('missing', false)").code == "bad_sql"

@@ -25,4 +25,7 @@ A disk that was mounted over all of `--data` after `init` hid the permit too. Th
 Now `found` leaves a note beside p0's file, and with that note p0 deletes a permit from `init` without using it. Where the note cannot be written, `found` says so.
 A machine that is put back to before the founding, with the permit and without the note, is the image that is warned of above.
 
+A tester then showed that p0 never sees the note under the shipped unit, which hands it a copy of its file in another directory. So `found` also sets `found_was_run` in the file itself, in place.
+That key only forbids, so it is safe in any copy. Where the file is read-only, `found` still writes the permit, and says that a hidden one must be deleted by hand. So must it if the file is replaced by one without the key.
+
 The permit has not been tried under systemd itself.

@@ -14,3 +14,6 @@ A client cannot learn of a revocation before it has chosen whom to ask. So other
 **Cost.** A `revoke` that is refused leaves its mark too.
 
 **Tests.** `test_commands_after_revoke.py`.
+
+**Attacked.** A tester ran `revoke p07`. The peers read that as p7, but the command compared the text, so it neither marked nor shunned p7, and did not say so.
+Now it reads the number first, refuses what is no id, and says so if `cluster.json` does not list the peer.

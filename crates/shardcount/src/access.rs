@@ -77,23 +77,28 @@ pub struct RevokeArgs {
 }
 
 pub fn revoke(args: RevokeArgs) -> anyhow::Result<()> {
+    // Peers take p07 for p7, and cluster.json has only the latter.
+    let number = args.stolen.strip_prefix('p').and_then(|number| number.parse().ok());
+    let Some(stolen) = number.map(|number| net::PeerId(number).to_string()) else {
+        anyhow::bail!("name the peer as status does, such as p7");
+    };
     block_on(async {
         // The thief holds that peer's certificate, and must not be handed an administrator's token.
-        let client = args.connect.client_without(Some(&args.stolen))?;
+        let client = args.connect.client_without(Some(&stolen))?;
         // Nor by any later command, even if this one fails.
         if let Some(path) = args.connect.description() {
-            match mark_revoked(&path, &args.stolen) {
+            match mark_revoked(&path, &stolen) {
                 Ok(true) => {
-                    eprintln!("Commands that are given {} no longer ask {}.", path.display(), args.stolen)
+                    eprintln!("Commands that are given {} no longer ask {stolen}.", path.display())
                 }
-                Ok(false) => {}
-                Err(error) => eprintln!("Take {} out of {} by hand: {error:#}.", args.stolen, path.display()),
+                Ok(false) => eprintln!("{} does not list {stolen}, so it is left as it is.", path.display()),
+                Err(error) => eprintln!("Take {stolen} out of {} by hand: {error:#}.", path.display()),
             }
         }
         let action = if args.unlisted { "revoke-unlisted" } else { "revoke" };
         // It may be done twice, so a frozen peer need not be waited for.
-        client.post(&format!("/v1/peers/{}/{action}", args.stolen)).await?;
-        println!("{} is cut off for good, and its fragments will be rebuilt on other peers.", args.stolen);
+        client.post(&format!("/v1/peers/{stolen}/{action}")).await?;
+        println!("{stolen} is cut off for good, and its fragments will be rebuilt on other peers.");
         println!(
             "Its certificate still passes with clients: take its address out of them all, and out of every copy of cluster.json."
         );

@@ -82,6 +82,9 @@ pub struct PeerFile {
     // a second, and an idle peer with four listeners had 6.0 MiB, against 5.5 to 6.2. See journal/listeners.md.
     #[serde(default)]
     pub listeners: Vec<collector::Listener>,
+    /// Says what [`Self::note_of_founding`] does, to a peer that is given a copy of its file, as under systemd.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub found_was_run: bool,
     pub peer: peer::Config,
 }
 
@@ -405,6 +408,7 @@ impl Charter {
             settings,
         };
         let mut pattern = PeerFile {
+            found_was_run: false,
             version: VERSION,
             dir: PathBuf::new(),
             http: sites[0].first,

@@ -83,6 +83,7 @@ fn live(args: Args) -> anyhow::Result<()> {
         file.peer.founding = Founding::WithPermit(file.peer.cluster);
         // It is of use only once it is gone from there, or it would outlive the peer's disk.
         if std::fs::remove_file(file.permit_in_waiting()).is_ok()
+            && !file.found_was_run
             && !file.note_of_founding(&args.config).exists()
         {
             file.permit_founding()?;

@@ -2,10 +2,11 @@
 //!
 //! Seeds with empty disks cannot tell their first start from the loss of all their disks, so no peer's file allows a founding.
 
-use std::fs::File;
-use std::path::PathBuf;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 
 use crate::config::PeerFile;
 
@@ -21,15 +22,39 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     ensure!(!file.dir.join("catalog/roster").exists(), "{} holds a cluster already", file.dir.display());
     file.permit_founding()?;
     let note = file.note_of_founding(&args.config);
-    if let Err(error) = File::create(&note).and_then(|note| note.sync_all()) {
+    let warn = |path: &Path, error: anyhow::Error| {
         eprintln!(
             "Cannot write {}: {error}. If `init` left a permit that a disk now hides, delete that permit.",
-            note.display()
+            path.display()
         );
+    };
+    if let Err(error) = File::create(&note).and_then(|note| note.sync_all()) {
+        warn(&note, error.into());
+    }
+    if !file.found_was_run
+        && let Err(error) = mark(&args.config)
+    {
+        warn(&args.config, error);
     }
     println!(
         "{} founds the cluster once all its peers have started. Never run this again for it.",
         file.name()
     );
     Ok(())
+}
+
+/// Adds a last key to the peer's file. That is done in place, so whoever could read the file still can.
+fn mark(path: &Path) -> anyhow::Result<()> {
+    const ENDING: &[u8] = b",\n  \"found_was_run\": true\n}\n";
+    ensure!(path.is_file(), "it is no plain file");
+    let text = fs::read(path)?;
+    let keys = text.trim_ascii_end().strip_suffix(b"}").context("it has changed")?.trim_ascii_end();
+    let mut ending = ENDING.to_vec();
+    ending.resize(ending.len().max(text.len() - keys.len()), b' ');
+    let file = File::options().write(true).open(path)?;
+    // Blanks take the room first, so that a full disk leaves the file valid.
+    file.write_all_at(&[b' '; ENDING.len()], text.len() as u64)?;
+    file.sync_all()?;
+    file.write_all_at(&ending, keys.len() as u64)?;
+    Ok(file.sync_all()?)
 }

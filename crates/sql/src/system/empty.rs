@@ -6,8 +6,8 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, JoinOperator, Query, Select, SelectItem, SetExpr, TableFactor, TableWithJoins, Value,
-    Visit, Visitor,
+    Expr, GroupByExpr, JoinOperator, OrderBy, Query, Select, SelectItem, SetExpr, TableFactor,
+    TableWithJoins, Value, Visit, Visitor,
 };
 
 use super::functions::{name_of, null};
@@ -64,13 +64,19 @@ fn always_has_a_row(select: &Select) -> bool {
         && (select.having.is_some() || select.projection.visit(&mut FindAggregate::default()).is_break())
 }
 
-pub(super) fn has_aggregate(expr: &Expr) -> bool {
-    expr.visit(&mut FindAggregate::default()).is_break()
+/// Whether only an aggregate in it, or in its order, makes one row of all its input.
+pub(super) fn is_one_group(select: &Select, order: Option<&OrderBy>) -> bool {
+    let mut find = FindAggregate { skips_windows: true, ..FindAggregate::default() };
+    !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if !keys.is_empty())
+        && (select.projection.visit(&mut find).is_break()
+            || select.having.visit(&mut find).is_break()
+            || order.is_some_and(|order| order.visit(&mut find).is_break()))
 }
 
 #[derive(Default)]
 struct FindAggregate {
     subqueries: usize,
+    skips_windows: bool,
 }
 
 impl Visitor for FindAggregate {
@@ -87,6 +93,9 @@ impl Visitor for FindAggregate {
     }
 
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        if self.skips_windows && matches!(expr, Expr::Function(call) if call.over.is_some()) {
+            return ControlFlow::Continue(());
+        }
         let known = crate::Planner::shared().above.state.aggregate_functions();
         let is_aggregate = |name: String| name.ends_with("_agg") || known.contains_key(&name);
         match self.subqueries == 0 && name_of(expr).is_some_and(is_aggregate) {

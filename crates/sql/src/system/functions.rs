@@ -109,7 +109,14 @@ fn constant(expr: &Expr) -> Option<String> {
 }
 
 fn is_false(expr: &Expr) -> bool {
-    matches!(expr, Expr::Value(value) if value.value == Value::Boolean(false))
+    match expr {
+        Expr::Nested(expr) | Expr::Cast { expr, .. } => is_false(expr),
+        Expr::Value(value) if value.value == Value::Boolean(false) => true,
+        _ => constant(expr).is_some_and(|text| {
+            let text = text.trim().to_ascii_lowercase();
+            "false".starts_with(&text) || ["n", "no", "of", "off", "0"].contains(&&*text)
+        }),
+    }
 }
 
 /// The parts of a name such as `public."My Table"`.
@@ -140,9 +147,24 @@ fn type_name() -> String {
     format!("CASE $1 {cases} END")
 }
 
-/// All that exists is visible. Of anything else that is unknown.
+/// All that exists is visible. Names and short numbers, which are those of PostgreSQL's own objects, are taken to exist.
 fn is_visible(oids: impl Iterator<Item = u64>) -> String {
-    format!("CASE WHEN $1 IN ({}) THEN true END", oids.format(","))
+    let oids = oids.map(|oid| format!(",'{oid}'")).join("");
+    format!("CASE WHEN $1::text !~ '^[0-9]{{5,}}$' OR $1::text IN ('0'{oids}) THEN true END")
+}
+
+/// What a cast to `ty`, or a call of `to_<ty>`, is given.
+fn looked_up<'a>(expr: &'a Expr, ty: &str) -> Option<&'a Expr> {
+    match expr {
+        Expr::Nested(inner) => looked_up(inner, ty),
+        Expr::Cast { expr, data_type, .. } => match data_type.to_string().to_ascii_lowercase() {
+            target if target == ty => Some(looked_up(expr, ty).unwrap_or(expr)),
+            target if target == "oid" => looked_up(expr, ty),
+            _ => None,
+        },
+        call if name_of(call)?.strip_prefix("to_")? == ty => arguments(call).first().copied(),
+        _ => None,
+    }
 }
 
 fn type_oid(name: &str) -> String {
@@ -166,6 +188,34 @@ fn with_backslash(pattern: &str, escape: &str) -> String {
 }
 
 impl Rewriter<'_> {
+    /// A cast to `regclass` or `regtype` can rewrite only some names, so visibility is asked of the name itself.
+    /// Its operands have not been rewritten.
+    pub(super) fn visibility_by_name(&mut self, call: &mut Expr) -> Result<(), SqlError> {
+        let (Some(function), &[subject]) = (name_of(call), &arguments(call)[..]) else { return Ok(()) };
+        let (sql, name) = match &*function {
+            "pg_type_is_visible" if let Some(name) = looked_up(subject, "regtype") => {
+                ("pg_type_is_visible($1)".into(), name)
+            }
+            // The cast of a constant fails if there is no such table, as it should.
+            "pg_table_is_visible"
+                if let Some(name) = looked_up(subject, "regclass")
+                    && (constant(name).is_none() || name_of(subject).is_some()) =>
+            {
+                let bare = |name: &str| name.to_lowercase().replace('"', "").replace("public.", "");
+                let known =
+                    self.relations().map(|(oid, name, _)| format!(",'{oid}',{}", bare(&name))).join("");
+                let sql = format!(
+                    r#"CASE WHEN $1::text ~* '^("?pg_|[0-9]{{1,4}}$)'
+                       OR replace(replace(lower($1::text), '"', ''), 'public.', '') IN ('0'{known}) THEN true END"#
+                );
+                (sql, name)
+            }
+            _ => return Ok(()),
+        };
+        *call = self.instantiate(&sql, &[name])?;
+        Ok(())
+    }
+
     /// Its operands have been rewritten.
     pub(super) fn expr(&mut self, expr: &mut Expr) -> Result<(), SqlError> {
         let (sql, operands) = match &mut *expr {
@@ -201,21 +251,14 @@ impl Rewriter<'_> {
 
     fn instantiate(&mut self, sql: &str, operands: &[&Expr]) -> Result<Expr, SqlError> {
         let mut expr = self.parse(sql, |parser| parser.parse_expr())?;
-        let mut unused = operands.iter().copied().map(Some).collect_vec();
         let outcome = visit_expressions_mut(&mut expr, |node| {
             let Expr::Value(value) = node else { return ControlFlow::Continue(()) };
             let Value::Placeholder(name) = &value.value else { return ControlFlow::Continue(()) };
-            let Some(place) = parameter_place(name).filter(|&place| place < operands.len()) else {
+            let Some(&operand) = parameter_place(name).and_then(|place| operands.get(place)) else {
                 return ControlFlow::Break(SqlError::BadSql("a function has too few arguments".into()));
             };
-            let operand = operands[place];
-            unused[place] = None;
             super::flow(self.spend(operand.to_string().len()).map(|()| *node = operand.clone()))
         });
-        // Without it the query might no longer be an aggregation, and would have other rows.
-        if unused.into_iter().flatten().any(empty::has_aggregate) {
-            return Err(SqlError::unsupported("an aggregate as an argument of this function of the catalog"));
-        }
         outcome.break_value().map_or(Ok(expr), Err)
     }
 
@@ -270,11 +313,8 @@ impl Rewriter<'_> {
                 [size] if name_of(size).is_some_and(|name| SIZES.contains(&&*name)) => "NULL::text".into(),
                 _ => return Err(SqlError::unsupported("the function pg_size_pretty")),
             },
-            // 0 stands for every system table.
-            ("pg_table_is_visible", _) => is_visible(self.relations().map(|(oid, ..)| oid).chain([0])),
-            ("pg_type_is_visible", _) => {
-                is_visible(TYPES.iter().flat_map(|&(oid, array, ..)| [oid, array]).map(u64::from))
-            }
+            ("pg_table_is_visible", _) => is_visible(self.relations().map(|(oid, ..)| oid)),
+            ("pg_type_is_visible", _) => is_visible(std::iter::empty()),
             ("to_regtype", Some(ty)) => type_oid(&ty),
             ("array_length", _) if let Some(parts) = arguments.first().and_then(|name| parsed_name(name)) => {
                 parts.len().to_string()

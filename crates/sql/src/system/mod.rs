@@ -64,7 +64,8 @@ pub(crate) fn unqualify(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
 }
 
 pub(crate) fn rewrite(query: &mut Query, tables: &dyn Tables, session: &Session) -> Result<(), SqlError> {
-    let mut rewriter = Rewriter { tables, session, ctes: BTreeSet::new(), written: 0 };
+    let mut rewriter =
+        Rewriter { tables, session, ctes: BTreeSet::new(), written: 0, were_one_group: Vec::new() };
     query.visit(&mut rewriter).break_value().map_or(Ok(()), Err)
 }
 
@@ -74,9 +75,24 @@ struct Rewriter<'a> {
     /// They hide system tables of the same name.
     ctes: BTreeSet<String>,
     written: usize,
+    /// For each query and `SELECT` that is being rewritten, innermost last.
+    were_one_group: Vec<bool>,
+}
+
+fn is_one_group(query: &Query) -> bool {
+    query.body.as_select().is_some_and(|select| empty::is_one_group(select, query.order_by.as_ref()))
 }
 
 impl Rewriter<'_> {
+    /// Some functions drop their arguments. A query that lost its last aggregate so would have other rows.
+    fn check_still_one_group(&mut self, is_one_group: bool) -> ControlFlow<SqlError> {
+        if self.were_one_group.pop() == Some(true) && !is_one_group {
+            let what = "an aggregate as an argument of this function of the catalog";
+            return ControlFlow::Break(SqlError::unsupported(what));
+        }
+        ControlFlow::Continue(())
+    }
+
     fn spend(&mut self, bytes: usize) -> Result<(), SqlError> {
         aggregate::checkpoint(bytes * size_of::<Token>())?;
         self.written += bytes;
@@ -106,12 +122,14 @@ impl VisitorMut for Rewriter<'_> {
     type Break = SqlError;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<SqlError> {
+        self.were_one_group.push(is_one_group(query));
         let ctes = query.with.iter().flat_map(|with| &with.cte_tables);
         self.ctes.extend(ctes.map(|cte| folded(&cte.alias.name)));
         ControlFlow::Continue(())
     }
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<SqlError> {
+        self.check_still_one_group(is_one_group(query))?;
         if empty::is_empty(query) {
             query.order_by = None;
         }
@@ -120,6 +138,7 @@ impl VisitorMut for Rewriter<'_> {
 
     /// A column is named after the function that the client wrote.
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<SqlError> {
+        self.were_one_group.push(empty::is_one_group(select, None));
         for item in &mut select.projection {
             if let SelectItem::UnnamedExpr(expr) = item {
                 let alias = Ident::with_quote('"', default_name(expr));
@@ -131,6 +150,7 @@ impl VisitorMut for Rewriter<'_> {
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<SqlError> {
+        self.check_still_one_group(empty::is_one_group(select, None))?;
         self.search_path(select);
         empty::simplify(select);
         ControlFlow::Continue(())
@@ -138,6 +158,10 @@ impl VisitorMut for Rewriter<'_> {
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<SqlError> {
         flow(self.view(factor))
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<SqlError> {
+        flow(self.visibility_by_name(expr))
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<SqlError> {

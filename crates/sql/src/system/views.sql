@@ -73,24 +73,24 @@ FROM pg_shardcount_columns c JOIN pg_shardcount_tables t ON t.oid = c.oid JOIN p
 CREATE VIEW pg_am AS SELECT 0 AS oid, '' AS amname WHERE false;
 CREATE VIEW pg_attrdef AS SELECT 0 AS oid, 0 AS adrelid, 0 AS adnum, '' AS adbin WHERE false;
 CREATE VIEW pg_auth_members AS SELECT 0 AS roleid, 0 AS member WHERE false;
-CREATE VIEW pg_collation AS SELECT 0 AS oid, '' AS collname, 0 AS collnamespace WHERE false;
+CREATE VIEW pg_collation AS SELECT 0 AS oid, '' AS collname, 0 AS collnamespace, 0 AS collowner WHERE false;
 CREATE VIEW pg_constraint AS
 SELECT 0 AS oid, '' AS conname, '' AS contype, 0 AS conrelid, 0 AS confrelid, 0 AS conindid, 0 AS contypid WHERE false;
 CREATE VIEW pg_description AS SELECT 0 AS objoid, 0 AS classoid, 0 AS objsubid, '' AS description WHERE false;
 CREATE VIEW pg_enum AS SELECT 0 AS oid, 0 AS enumtypid, '' AS enumlabel WHERE false;
-CREATE VIEW pg_extension AS SELECT 0 AS oid, '' AS extname, '' AS extversion WHERE false;
+CREATE VIEW pg_extension AS SELECT 0 AS oid, '' AS extname, '' AS extversion, 0 AS extowner WHERE false;
 CREATE VIEW pg_index AS SELECT 0 AS indexrelid, 0 AS indrelid WHERE false;
 CREATE VIEW pg_inherits AS SELECT 0 AS inhrelid, 0 AS inhparent WHERE false;
 CREATE VIEW pg_matviews AS SELECT '' AS schemaname, '' AS matviewname WHERE false;
-CREATE VIEW pg_opclass AS SELECT 0 AS oid, '' AS opcname WHERE false;
+CREATE VIEW pg_opclass AS SELECT 0 AS oid, '' AS opcname, 0 AS opcowner WHERE false;
 CREATE VIEW pg_policy AS SELECT 0 AS oid, '' AS polname, 0 AS polrelid WHERE false;
-CREATE VIEW pg_publication AS SELECT 0 AS oid, '' AS pubname WHERE false;
+CREATE VIEW pg_publication AS SELECT 0 AS oid, '' AS pubname, 0 AS pubowner WHERE false;
 CREATE VIEW pg_publication_namespace AS SELECT 0 AS oid, 0 AS pnpubid, 0 AS pnnspid WHERE false;
 CREATE VIEW pg_publication_rel AS SELECT 0 AS oid, 0 AS prpubid, 0 AS prrelid WHERE false;
 CREATE VIEW pg_rewrite AS SELECT 0 AS oid, '' AS rulename, 0 AS ev_class WHERE false;
 CREATE VIEW pg_sequence AS SELECT 0 AS seqrelid WHERE false;
-CREATE VIEW pg_statistic_ext AS SELECT 0 AS oid, '' AS stxname, 0 AS stxrelid WHERE false;
-CREATE VIEW pg_tablespace AS SELECT 0 AS oid, '' AS spcname WHERE false;
+CREATE VIEW pg_statistic_ext AS SELECT 0 AS oid, '' AS stxname, 0 AS stxrelid, 0 AS stxowner WHERE false;
+CREATE VIEW pg_tablespace AS SELECT 0 AS oid, '' AS spcname, 0 AS spcowner WHERE false;
 CREATE VIEW pg_trigger AS SELECT 0 AS oid, '' AS tgname, 0 AS tgrelid WHERE false;
 CREATE VIEW information_schema.table_constraints AS
 SELECT '' AS constraint_name, '' AS table_schema, '' AS table_name, '' AS constraint_type WHERE false;
