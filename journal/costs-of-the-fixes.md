@@ -2,7 +2,7 @@
 
 A fix was kept whatever it cost. This table gathers the costs from [the bugs' files](bugs/README.md), and leaves out those that nobody would notice.
 
-Under *formats*, "wire" means the messages between peers, whose version went from 23 to 27, and "catalog" the catalog's files, which went from 16 to 19. So peers from before the
+Under *formats*, "wire" means the messages between peers, whose version went from 23 to 27, and "catalog" the catalog's files, which went from 16 to 20. So peers from before the
 fixes cannot talk to later ones, and **a cluster's older catalog is not read.** Old fragments stay readable.
 
 | bugs | the fix | availability and waits | new limits | formats |

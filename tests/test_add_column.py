@@ -126,6 +126,20 @@ def test_a_look_up_table_gets_no_column_that_would_overfill_it(cluster):
     assert cluster.rows("SELECT count(*), count(a), count(c) FROM notes") == [[rows, 0, 0]]
 
 
+def test_an_append_to_a_look_up_table_is_charged_for_columns_that_come_while_it_is_under_way(cluster):
+    """Its peer has the table as it was when the request began, and a small body is read by that."""
+    cluster.ask("CREATE LOOKUP TABLE ids (id INT)")
+    cluster.rows("SELECT count(*) FROM ids", peer=0)
+
+    def body():
+        yield b"id\n"
+        for n in range(10):
+            cluster.ask(f"ALTER TABLE ids ADD COLUMN c{n} BIGINT")
+        yield b"1\n" * 250_000
+
+    assert refused(cluster.append, "ids", body(), peer=0).code == "too_large"
+
+
 def test_a_full_look_up_table_of_nulls_can_be_read(start_cluster):
     """Its rows take four times as much in memory as they count."""
     cluster = start_cluster(flags=["--memory-mib", 1024])

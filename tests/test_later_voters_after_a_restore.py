@@ -99,3 +99,46 @@ def test_the_voters_then_name_it_and_recover_keeps_the_rows_since_the_restore(st
     assert restore.counts() == {10}
     cluster.deliver("t", ROWS, peer=restore.late)
     assert restore.counts() == {20}
+
+
+def test_recover_keeps_the_history_of_the_living_voters_against_five_late_ones(start_cluster, tmp_path):
+    everyone = range(20)
+    cluster = with_lasting_voters(start_cluster(peers=20, flags=["--grace-seconds", 900]))
+    directory = lambda peer: Path(cluster.peers[peer]["dir"])
+    roster = lambda peer: (directory(peer) / "catalog/roster").read_bytes()
+    voters = lambda: {int(name[1:]) for name in eventually(cluster.status, "the status")["catalog"]["voters"]}
+    eventually(lambda: cluster.ask("CREATE TABLE IF NOT EXISTS t (k VARCHAR, g BIGINT, v BIGINT)"), "the table")
+    first = sorted(voters())
+    cluster.kill(*everyone)
+    for peer in everyone:
+        shutil.copytree(directory(peer), tmp_path / str(peer))
+    cluster.restart(*everyone)
+    for _ in range(100):
+        cluster.deliver("t", ROWS)
+    for peer in first[-5:]:
+        cluster.command("drain", f"p{peer}")
+    late = eventually(lambda: len(new := voters() - set(first)) == 5 and new, "five new voters")
+    eventually(lambda: cluster.status()["catalog"]["complete"], "all voters")
+
+    cluster.kill(*everyone)
+    restored = set(everyone) - late
+    for peer in restored:
+        shutil.rmtree(directory(peer))
+        shutil.copytree(tmp_path / str(peer), directory(peer))
+    # Each start takes an election, so the history that lives has the higher term.
+    for _ in range(3):
+        cluster.restart(*restored)
+        cluster.kill(*restored)
+    cluster.restart(*restored)
+    cluster.deliver("t", ROWS)
+
+    before = roster(first[0])
+    cluster.kill(*restored)
+    cluster.restart(*first[:8], wait=False)
+    eventually(lambda: all(map(cluster.listens, first[:8])), "eight voters")
+    cluster.restart(*late, wait=False)
+    eventually(lambda: roster(first[0]) != before, "the later voters to be known")
+    cluster.restart(*restored - set(first[:8]), wait=False)
+    eventually(lambda: all(map(cluster.listens, everyone)), "all peers")
+    cluster.command("recover", "--accept-loss", "--peer", cluster.peers[first[0]]["http"])
+    assert eventually(lambda: cluster.rows("SELECT count(*) FROM t", timeout_ms=5000), "an answer") == [[10]]

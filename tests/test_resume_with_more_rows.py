@@ -176,7 +176,7 @@ def test_rows_that_were_set_aside_and_fit_by_now_do_not_pass_for_new_ones(cluste
     assert cluster.rows(f"SELECT count(*), count(DISTINCT n) FROM {table}") == [[1000, 1000]]
 
 
-@pytest.mark.parametrize("rest", ["200\n", "oops\n"], ids=["good_row", "bad_row"])
+@pytest.mark.parametrize("rest", ["200\n", "oops\n", ""], ids=["good_row", "bad_row", "no_row"])
 def test_a_run_that_was_taken_over_tells_no_tally(cluster, rest):
     table = f"taken_over_{rest.strip()}"
     cluster.ask(f"CREATE TABLE {table} (n BIGINT, w VARCHAR)")
@@ -191,3 +191,16 @@ def test_a_run_that_was_taken_over_tells_no_tally(cluster, rest):
         cluster.command(*load, "--resume", name, input=text(700))
         report, _ = first.communicate(rest, timeout=PATIENCE)
     assert first.returncode == 1 and "has been resumed" in report and "no others" not in report, report
+
+
+@pytest.mark.parametrize("form", ["ndjson", "csv"])
+def test_a_half_written_last_line_may_be_completed(cluster, tmp_path, form):
+    table, log, aside = f"torn_{form}", tmp_path / f"app.{form}", tmp_path / f"bad.{form}"
+    cluster.ask(f"CREATE TABLE {table} (n BIGINT, w VARCHAR, v INT)")
+    line = lambda n: json.dumps({"n": n, "w": "abc", "v": 1}) + "\n" if form == "ndjson" else f"{n},abc,1\n"
+    text = lambda rows: "n,w,v\n" * (form == "csv") + "".join(map(line, range(rows)))
+    log.write_text(text(1000) + line(1000)[:6])
+    name = re.search(r"--resume (\w+)", cluster.command("load", table, log, "--bad-rows", aside))[1]
+    log.write_text(text(1500))
+    cluster.command("load", table, log, "--bad-rows", aside, "--resume", name)
+    assert cluster.rows(f"SELECT count(*), count(DISTINCT n) FROM {table}") == [[1500, 1500]]

@@ -36,3 +36,5 @@ Found by reading, while fixing this: `recover` took the late peer's log if that 
 **Cost.** Once after each start, the first peers that call with an older list wait for one round of calls to the voters. If some of those run Raft with an older list and have no leader, it is up to 8 s. Two new requests, so the wire's version rose.
 
 **Tests.** `test_later_voters_after_a_restore.py`. Its case of a blackout is expected to fail.
+
+**Attacked.** With five late voters, that change to `recover` passed over the log of the 13 living ones, and lost the rows since the restore. It now passes over logs only if more contradict them. The last test in the file shows it.

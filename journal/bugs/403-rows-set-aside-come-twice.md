@@ -12,3 +12,5 @@ That breaks promise 70.
 **Cost.** A load cannot be resumed once a row that it set aside fits, or has been deleted. That was so before, except at the very end of what it had sent. A load that an earlier build began is refused.
 
 **Tests.** `test_rows_that_were_set_aside_and_fit_by_now_do_not_pass_for_new_ones` in `test_resume_with_more_rows.py`.
+
+**Attacked.** A log that ended within a line could no longer be resumed once that line was whole. Such a line is now left out of the count, unless its flaw is an unknown column (`test_a_half_written_last_line_may_be_completed`).

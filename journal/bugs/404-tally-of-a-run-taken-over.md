@@ -8,6 +8,8 @@
 
 **Fix.** It tells no count then, and says why. A run that stops at a bad row also asks first whether it is still the last.
 
-**Cost.** One more commit when a load stops at a bad row.
+**Cost.** One more commit at the end of a load.
 
 **Tests.** `test_a_run_that_was_taken_over_tells_no_tally` in `test_resume_with_more_rows.py`.
+
+**Attacked.** It still told its count when it was interrupted, or when its input ended. It now asks then too, which costs every load one more commit. After an interruption it waits 3 s at most for that, and with no answer tells its own count.

@@ -236,7 +236,7 @@ pub struct Commit {
     /// The snapshot of the view in which the writer chose the group.
     pub born: Snapshot,
     pub summary: Summary,
-    /// What it adds to the size of a look-up table. For a log it is 0.
+    /// The length of its strings, if they are for a look-up table. The catalog counts the rest, since columns may be added meanwhile.
     pub lookup_bytes: u64,
     /// Whether some of its rows will expire long after those of other appends, or never. Such appends share stripes
     /// only with each other, or one sender's wrong clock would keep a whole cell's rows on its disks.

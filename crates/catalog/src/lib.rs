@@ -40,7 +40,7 @@ pub use access::{Access, AccessChange, Author, Fingerprint, Invitation, ROOT_TOK
 pub use command::{Command, Commit, Outcome, Purpose, Refusal, Target, Ticket};
 pub use feeders::seniority;
 pub use handle::{Catalog, CatalogError};
-pub use lookups::{MAX_LOOKUP_BYTES, lookup_width};
+pub use lookups::MAX_LOOKUP_BYTES;
 pub use panel::Panels;
 pub use placement::Loads;
 pub use records::{CellId, Condition, Group, Members, PeerInfo, Stripe, seats};

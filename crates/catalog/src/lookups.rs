@@ -11,7 +11,7 @@ use crate::View;
 pub const MAX_LOOKUP_BYTES: u64 = 16 << 20;
 
 /// What a value counts towards that, NULL or not. A string counts its length too.
-pub fn lookup_width(ty: Type) -> u64 {
+pub(crate) fn lookup_width(ty: Type) -> u64 {
     match ty {
         Type::Boolean | Type::Varchar => 1,
         Type::SmallInt => 2,

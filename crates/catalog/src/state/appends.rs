@@ -112,9 +112,7 @@ impl State {
                 return Err(Refusal::GroupClosed);
             }
             self.check_times(table, &no_rows_in)?;
-            if lookup_bytes > 0 {
-                self.grow_lookup(table, lookup_bytes)?;
-            }
+            self.grow_lookup(table, rows, lookup_bytes)?;
             if let Some(&filling) = self.filling.get(&(group, table, outlasts))
                 && let before = self.stripe(filling)?.summary
                 && (before.weight + summary.weight > MOST_WEIGHT
@@ -160,7 +158,12 @@ impl State {
         }
     }
 
-    fn grow_lookup(&mut self, table: TableId, added: u64) -> Result<(), Refusal> {
+    fn grow_lookup(&mut self, table: TableId, rows: u64, text_bytes: u64) -> Result<(), Refusal> {
+        let Some(lookup) = self.common.tables.get(&table).filter(|it| it.schema.is_lookup()) else {
+            return Ok(());
+        };
+        let width: u64 = lookup.schema.columns().iter().map(|column| lookup_width(column.ty)).sum();
+        let added = rows * width + text_bytes;
         let bytes = added + self.common.lookups.get(&table).map_or(0, |contents| contents.bytes);
         if bytes > MAX_LOOKUP_BYTES {
             return Err(Refusal::LookupFull);

@@ -176,7 +176,11 @@ impl Node {
     /// if this peer knows more than that log.
     pub(super) async fn best_state(&self, heard: &Heard) -> Result<(PeerId, State), OverruleError> {
         let (mut source, mut image) = self.best_image(heard).await?;
-        let rest = without_those_left_behind(heard, &image);
+        // Former voters are heard too, so each of two histories may have five logs. The one with more has worked on.
+        let logs = |heard: &Heard| heard.values().flat_map(|it| &it.ledger).count();
+        let against =
+            heard.values().flat_map(|it| &it.ledger).filter(|it| image.contradicts(it.reached)).count();
+        let rest = without_those_left_behind(heard, &image).filter(|rest| against > logs(heard) - logs(rest));
         if let Some(rest) = &rest {
             (source, image) = self.best_image(rest).await?;
         }

@@ -1,18 +1,14 @@
 //! The size of a look-up table.
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
-use catalog::{MAX_LOOKUP_BYTES, lookup_width};
-use layout::{Column, Table};
+use arrow::array::{AsArray, RecordBatch};
+use catalog::MAX_LOOKUP_BYTES;
+use layout::Table;
 
 use crate::Error;
 
-/// A string counts its length and one more, and any other value the width of its type. So every row counts.
-pub(super) fn size(table: &Table, rows: &RecordBatch) -> u64 {
-    let of_column = |(column, values): (&Column, &ArrayRef)| {
-        let texts = values.as_string_opt::<i32>().into_iter().flatten().flatten();
-        lookup_width(column.ty) * values.len() as u64 + texts.map(str::len).sum::<usize>() as u64
-    };
-    table.schema.columns().iter().zip(rows.columns()).map(of_column).sum()
+pub(super) fn text_bytes(rows: &RecordBatch) -> u64 {
+    let texts = rows.columns().iter().filter_map(|values| values.as_string_opt::<i32>()).flatten().flatten();
+    texts.map(|text| text.len() as u64).sum()
 }
 
 pub(super) fn full(table: &Table) -> Error {

@@ -160,7 +160,7 @@ impl Peer {
         if rows.num_rows() == 0 {
             return self.commit_nowhere(table, 0, 0, producer, author, last_recovery).await;
         }
-        let lookup_bytes = if table.schema.is_lookup() { lookup::size(table, &rows) } else { 0 };
+        let lookup_bytes = if table.schema.is_lookup() { lookup::text_bytes(&rows) } else { 0 };
         self.room_for_append(rows.get_array_memory_size()).await;
         let recovered_at = self.0.catalog.view().recovered_at();
         let times = Times::of(table, &rows);

@@ -12,7 +12,7 @@ use anyhow::Context;
 use arrow::compute::{filter_record_batch, not};
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
-use front::body::{self, BodyError, Place};
+use front::body::{self, BodyError, Flaw, Place};
 use ring::digest::Digest;
 
 use super::check::Rules;
@@ -52,6 +52,7 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
     let (header, records) = chunk.records()?;
     let (mut good, mut rows, mut untried) = (header.clone(), Vec::new(), vec![&records[..]]);
     let (mut fitting, mut unfit) = (header.clone(), Vec::new());
+    let mut is_torn = false;
     while let Some(some) = untried.pop() {
         let parts = [&header[..]].into_iter().chain(some.iter().map(|record| &record.bytes[..]));
         let body = Bytes::from(parts.collect::<Vec<_>>().concat());
@@ -66,6 +67,8 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
             }
             (Err(BodyError::Value { column, flaw, .. }), [Record { line, bytes }]) => {
                 unfit.push(*line);
+                // A log may end within a line, which is new once it is whole. An unknown column can fit with no edit.
+                is_torn = !bytes.ends_with(b"\n") && flaw != Flaw::Unknown;
                 rows.push((bytes.clone(), format!("{}, line {line}, column {column}: {flaw}", chunk.file)));
             }
             (Err(error), [] | [_]) => return Err(error).context(chunk.start()),
@@ -80,7 +83,7 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
     }
     Ok(Sifted {
         body: good.into(),
-        digest: digest::of_text(&fitting, unfit.len()),
+        digest: digest::of_text(&fitting, unfit.len() - usize::from(is_torn)),
         unfit,
         bad_rows: BadRows { header, rows },
     })

@@ -28,6 +28,9 @@ use chunks::{Chunks, Unchecked};
 use cut::Format;
 use send::{Sender, Tally, Target, is_unknown_table, voids_tally};
 
+/// How long an interrupted load asks whether its tally still holds.
+const LAST_LOOK: std::time::Duration = std::time::Duration::from_secs(3);
+
 #[derive(clap::Args)]
 pub struct Args {
     table: String,
@@ -77,7 +80,17 @@ async fn load(args: &Args) -> anyhow::Result<()> {
     let outcome = interruption.run_until_cancelled(sender.send_all(&mut chunks)).await;
     chunks.bar.finish_and_clear();
 
-    let outcome = outcome.unwrap_or_else(|| Err(anyhow!("interrupted")));
+    let outcome = match outcome {
+        Some(outcome) => outcome,
+        None => {
+            let checked = tokio::time::timeout(LAST_LOOK, sender.check_tally()).await;
+            Err(checked
+                .ok()
+                .and_then(Result::err)
+                .filter(voids_tally)
+                .unwrap_or_else(|| anyhow!("interrupted")))
+        }
+    };
     let Tally { stored, in_doubt, snapshot } = sender.tally;
     let (table, rows) = (&args.table, HumanCount(stored));
     match (&outcome, in_doubt) {

@@ -169,7 +169,7 @@ impl Sender {
         while !self.in_flight.is_empty() {
             outcome = outcome.and(self.await_oldest().await);
         }
-        let Err(error) = outcome else { return self.table.closed_times(&self.client).await.map(drop) };
+        let Err(error) = outcome else { return self.check_tally().await };
         Err(match error.downcast_ref::<Failure>() {
             Some(failure) if is_unknown_table(failure) => Dropped(self.table.name.clone()).into(),
             Some(failure) if failure.code() == Some("unknown_snapshot") => Recovered.into(),
@@ -180,7 +180,7 @@ impl Sender {
         })
     }
 
-    async fn check_tally(&self) -> anyhow::Result<()> {
+    pub async fn check_tally(&self) -> anyhow::Result<()> {
         self.table.closed_times(&self.client).await?;
         let claim = self.run.claim(&self.client, &self.table, &self.name).await;
         ensure!(!claim.is_err_and(|failure| is_stale(&failure)), TakenOver);
