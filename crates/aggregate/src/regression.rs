@@ -3,6 +3,7 @@
 use num_bigint::BigInt;
 use num_traits::{ToPrimitive, Zero};
 
+use crate::quotient::ratio;
 use crate::state::Dyadic;
 use crate::{Error, Result};
 
@@ -104,14 +105,4 @@ impl PairSums {
         };
         if value.is_finite() { Ok(Some(value)) } else { Err(Error::Overflow) }
     }
-}
-
-/// A quotient of two integers, either of which may be far beyond a double's range.
-pub fn ratio(numerator: &BigInt, denominator: &BigInt) -> f64 {
-    let shift = 80 - (numerator.bits() as i64 - denominator.bits() as i64);
-    let quotient =
-        if shift >= 0 { (numerator << shift) / denominator } else { numerator / (denominator << -shift) };
-    // In two steps, since the power of two may itself be out of range.
-    let half = (shift / 2) as i32;
-    quotient.to_f64().unwrap_or(f64::NAN) * 0.5f64.powi(half) * 0.5f64.powi(shift as i32 - half)
 }

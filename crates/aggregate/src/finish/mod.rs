@@ -7,6 +7,7 @@ mod measures;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array};
+use num_bigint::BigInt;
 
 use self::measures::measures_of;
 use crate::group::Column;
@@ -15,7 +16,7 @@ use crate::state::{Dyadic, Ordered, State, Tally, frequent, hyperloglog, log_buc
 use crate::words::{double, flip};
 use crate::{
     Aggregate, Bound, BoundKind, Error, Expr, Fraction, Function, Job, Measure, PairSums, Partial,
-    Percentile, Result, Scatter, Sort, Statistic, ValueType,
+    Percentile, Result, Scatter, Sort, Statistic, ValueType, quotient,
 };
 
 /// One aggregate, and where its measures are in the job.
@@ -151,6 +152,15 @@ impl Recipe {
         column.to_arrow(self.ty)
     }
 
+    fn scale(&self) -> u32 {
+        self.argument.scale().unwrap_or(0).into()
+    }
+
+    /// Of integers or decimals.
+    fn mean(&self, sum: i128, count: u64) -> f64 {
+        quotient::of_decimals((sum, self.scale().into()), (count.into(), 0))
+    }
+
     /// What the argument's unscaled values must be divided by.
     fn unit(&self) -> f64 {
         10f64.powi(self.argument.scale().unwrap_or(0).into())
@@ -177,14 +187,18 @@ impl Recipe {
         let state = &partial.states[self.measures[0]];
         if let (F::Avg, State::Totals(totals)) = (self.function, state) {
             let total = totals[group];
-            return Ok((total.count > 0).then(|| total.to_double() / (total.count as f64 * self.unit())));
+            return Ok((total.count > 0).then(|| self.mean(total.sum(), total.count)));
         }
         let (sum, count) = state.sum(group)?;
         let lost = u64::from(matches!(self.function, F::VarSamp | F::StddevSamp));
         let value = match self.function {
             _ if count <= lost => return Ok(None),
             F::Sum => sum.divided(1.0, false),
-            F::Avg => sum.divided(count as f64 * self.unit(), false),
+            F::Avg if self.argument == ValueType::Double => sum.divided(count as f64, false),
+            F::Avg => Ok(match sum.to_integer() {
+                Some(sum) => self.mean(sum, count),
+                None => quotient::ratio(&sum.in_units(0), &(BigInt::from(10).pow(self.scale()) * count)),
+            }),
             function => {
                 let (squares, _) = partial.states[self.measures[1]].sum(group)?;
                 let divisor = count as f64 * (count - lost) as f64 * self.unit().powi(2);

@@ -202,13 +202,17 @@ impl Unbound {
     }
 }
 
-/// Whether one is a decimal, and none a `DOUBLE`. Nor may the first be seconds.
+/// Whether one is a decimal, and none a `DOUBLE` or seconds.
 fn are_decimals(values: &[&Expr], around: &Surroundings) -> Result<bool> {
-    let known = values.iter().filter(|value| !is_parameter(value));
-    let types: Vec<_> = known.filter_map(|value| value.get_type(around.schema).ok()).collect();
-    Ok(types.iter().any(|ty| matches!(ty, DataType::Decimal128(..)))
-        && !types.contains(&DataType::Float64)
-        && !around.is_seconds(values[0])?)
+    let mut has_decimal = false;
+    for value in values.iter().filter(|value| !is_parameter(value)) {
+        let ty = value.get_type(around.schema);
+        if matches!(ty, Ok(DataType::Float64)) || around.is_seconds(value)? {
+            return Ok(false);
+        }
+        has_decimal |= matches!(ty, Ok(DataType::Decimal128(..)));
+    }
+    Ok(has_decimal)
 }
 
 /// Such a sum is a `bigint` in PostgreSQL, so dividing it drops the fraction.

@@ -17,7 +17,7 @@ use super::{Binder, unsupported, wrong};
 use crate::above::Series;
 use crate::algebra;
 use crate::syntax::folded;
-use crate::typing::TIMESTAMP;
+use crate::typing::{Kind, TIMESTAMP};
 
 const NAME: &str = "generate_series";
 
@@ -89,7 +89,7 @@ impl Binder<'_> {
         let is_numeric = self.names.numerics.has_any_of(&written);
         let values = self.narrow(Series::over(self.project(written, typed)?), 1)?;
         if is_numeric {
-            self.names.numerics.note(values.schema().columns().remove(0));
+            self.names.numerics.note(values.schema().columns().remove(0), Kind::Numeric);
         }
         let column = alias.map_or(NAME.into(), |alias| folded(&alias.name));
         Ok(Relation::new(values, Some(NAME), vec![column]))

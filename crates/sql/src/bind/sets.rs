@@ -11,6 +11,7 @@ use super::scope::Scope;
 use super::{Binder, outputs, unsupported, wrong};
 use crate::algebra;
 use crate::functions::named;
+use crate::typing::Kind;
 
 impl Binder<'_> {
     pub(super) fn set_operation(
@@ -71,11 +72,12 @@ impl Binder<'_> {
             return wrong("all rows of VALUES must have the same length");
         }
         let named = |row: Vec<Expr>| (1..).map(|place| format!("column{place}")).zip(row).collect();
-        if let Some((constants, are_numeric)) = self.constant_rows(&rows)? {
+        if let Some((constants, kinds)) = self.constant_rows(&rows)? {
             let columns = named(algebra::columns(&constants));
             let plan = self.project(constants, columns)?;
-            let numeric = plan.schema().columns().into_iter().zip(are_numeric).filter(|(_, is)| *is);
-            numeric.for_each(|(column, _)| self.names.numerics.note(column));
+            for (column, kind) in plan.schema().columns().into_iter().zip(kinds) {
+                self.names.numerics.note(column, kind);
+            }
             return Ok(plan);
         }
         let select = |row| self.project(LogicalPlanBuilder::empty(true).build()?, named(row));
@@ -86,19 +88,19 @@ impl Binder<'_> {
     }
 
     /// Rows of constants take one operator however many they are, and not one each. It also says which columns are `numeric`.
-    fn constant_rows(&self, rows: &[Vec<Expr>]) -> Result<Option<(LogicalPlan, Vec<bool>)>> {
-        let (mut columns, mut are_numeric) = (Vec::new(), Vec::new());
+    fn constant_rows(&self, rows: &[Vec<Expr>]) -> Result<Option<(LogicalPlan, Vec<Kind>)>> {
+        let (mut columns, mut kinds) = (Vec::new(), Vec::new());
         for place in 0..rows[0].len() {
             let column = rows.iter().map(|row| row[place].clone()).collect();
-            let Some((constants, is_numeric)) =
+            let Some((constants, kind)) =
                 crate::typing::constants(column, self.now, &self.names.numerics, self.budget)?
             else {
                 return Ok(None);
             };
             columns.push(constants);
-            are_numeric.push(is_numeric);
+            kinds.push(kind);
         }
         let row = |place: usize| columns.iter().map(|column| column[place].clone()).collect();
-        Ok(Some((LogicalPlanBuilder::values((0..rows.len()).map(row).collect())?.build()?, are_numeric)))
+        Ok(Some((LogicalPlanBuilder::values((0..rows.len()).map(row).collect())?.build()?, kinds)))
     }
 }

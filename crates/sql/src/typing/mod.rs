@@ -23,7 +23,7 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use crate::SqlError;
 pub(crate) use fold::{fold_all, local_time};
-pub(crate) use numeric::{Numerics, Tracer};
+pub(crate) use numeric::{Kind, Numerics, Tracer};
 pub(crate) use rules::read_literal;
 
 /// An integer of 38 digits. A decimal with no fraction has at most 37, so the type tells the two apart.
@@ -146,16 +146,16 @@ impl Budget {
     }
 }
 
-/// The values of a column of `VALUES`, in one type, if they are all constants. And whether that is [`numeric`].
+/// The values of a column of `VALUES`, in one type, if they are all constants. And what that is in PostgreSQL.
 pub(crate) fn constants(
     column: Vec<Expr>,
     now: i64,
     numerics: &Numerics,
     budget: &Budget,
-) -> Result<Option<(Vec<Expr>, bool)>> {
+) -> Result<Option<(Vec<Expr>, Kind)>> {
     let schema = DFSchema::empty_ref();
     let tracer = numeric::Tracer { schema, numerics, budget };
-    let is_numeric = tracer.are_numeric(&column)?;
+    let kind = tracer.widest(&column)?;
     let typer = rules::Typer { schema, now, budget };
     let typed = |value: Expr| {
         Ok(tracer.keep_numeric(value)?.transform_up(|node| typer.node(node).map(Transformed::yes))?.data)
@@ -174,7 +174,7 @@ pub(crate) fn constants(
     let unmarked =
         |value| if let Expr::Literal(value, _) = value { Expr::Literal(value, None) } else { value };
     let values = values.into_iter().map(|value| fold_all(value.cast_to(&ty, schema)?).map(unmarked));
-    Ok(Some((values.collect::<Result<_>>()?, is_numeric)))
+    Ok(Some((values.collect::<Result<_>>()?, kind)))
 }
 
 /// Types an operator whose inputs and subqueries have been typed. `now` is in microseconds since 1970.

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit};
+use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit};
 
 use super::{Budget, HUGEINT, built_in, decimal};
 
@@ -20,7 +20,7 @@ const ALL_PLACES: i64 = 400;
 
 /// A value's type in PostgreSQL. Where two meet, the later one wins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Kind {
+pub(crate) enum Kind {
     Other,
     Numeric,
     /// A `numeric` that is made from an `epoch`, a `second` or a `millisecond`. Nobody chose its many digits, so where they
@@ -48,8 +48,10 @@ impl Kind {
 pub(crate) struct Numerics(RefCell<BTreeMap<Column, Kind>>);
 
 impl Numerics {
-    pub fn note(&self, column: Column) {
-        self.0.borrow_mut().insert(column, Kind::Numeric);
+    pub fn note(&self, column: Column, kind: Kind) {
+        if kind.is_numeric() {
+            self.0.borrow_mut().insert(column, kind);
+        }
     }
 
     pub fn has(&self, column: &Column) -> bool {
@@ -80,6 +82,10 @@ impl Numerics {
     }
 }
 
+fn results(case: &Case) -> impl Iterator<Item = &Expr> {
+    case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr).map(|result| &**result)
+}
+
 /// For expressions that have not been typed, over columns that have.
 #[derive(Clone, Copy)]
 pub(crate) struct Tracer<'a> {
@@ -98,9 +104,25 @@ impl Tracer<'_> {
         if matches!(expr.get_type(self.schema), Ok(DataType::Float64)) {
             return self.are_numeric([expr]);
         }
-        // Until it is typed, a quotient of decimals passes for a decimal.
-        let divides = |node: &Expr| Ok(matches!(node, Expr::BinaryExpr(both) if both.op == Operator::Divide));
-        Ok(expr.exists(divides)? && self.is_seconds(expr)?)
+        Ok(self.is_seconds(expr)? && self.will_be_double(expr)?)
+    }
+
+    /// Until it is typed, a quotient of decimals passes for a decimal, and so does what takes its type from one.
+    fn will_be_double(self, expr: &Expr) -> Result<bool> {
+        let operands: Vec<&Expr> = match expr {
+            Expr::BinaryExpr(both) if both.op == Operator::Divide => return self.are_numeric([expr]),
+            Expr::BinaryExpr(both) if both.op.is_numerical_operators() => vec![&both.left, &both.right],
+            Expr::Negative(operand) => vec![operand],
+            Expr::Case(case) => results(case).collect(),
+            _ if matches!(expr.get_type(self.schema), Ok(DataType::Float64)) => return Ok(true),
+            Expr::ScalarFunction(call)
+                if !matches!(call.name(), "extract" | "date_part" | "div") && self.are_numeric([expr])? =>
+            {
+                call.args.iter().collect()
+            }
+            _ => Vec::new(),
+        };
+        operands.into_iter().try_fold(false, |found, operand| Ok(found || self.will_be_double(operand)?))
     }
 
     pub fn is_seconds(self, expr: &Expr) -> Result<bool> {
@@ -186,7 +208,7 @@ impl Tracer<'_> {
         })
     }
 
-    fn widest<'e>(self, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Kind> {
+    pub(super) fn widest<'e>(self, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Kind> {
         exprs.into_iter().try_fold(Kind::Other, |so_far, expr| Ok(self.kind(expr)?.max(so_far)))
     }
 
@@ -211,10 +233,7 @@ impl Tracer<'_> {
             Expr::BinaryExpr(both) if both.op.is_numerical_operators() => {
                 self.widest([&*both.left, &both.right])?
             }
-            Expr::Case(case) => {
-                let results = case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr);
-                self.widest(results.map(|result| &**result))?
-            }
+            Expr::Case(case) => self.widest(results(case))?,
             Expr::ScalarFunction(call) => of_call(call.name(), &call.args)?,
             Expr::AggregateFunction(call) => of_call(call.func.name(), &call.params.args)?,
             Expr::WindowFunction(call) => of_call(call.fun.name(), &call.params.args)?,

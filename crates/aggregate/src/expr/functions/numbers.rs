@@ -132,20 +132,7 @@ fn quotient(a: Numeric, b: Numeric) -> Result<f64> {
     if b.digits == 0 {
         return Err(Error::DivisionByZero);
     }
-    let quotient = a.aligned(b).map_or_else(|_| a.to_double() / b.to_double(), |(a, b)| divide(a, b));
-    Ok(quotient + 0.0)
-}
-
-/// Rounded only once, so that a whole quotient is whole even if `a` has more digits than a double, as an epoch in milliseconds has.
-fn divide(a: i128, b: i128) -> f64 {
-    let (top, bottom) = (a.unsigned_abs(), b.unsigned_abs());
-    if top < 1 << f64::MANTISSA_DIGITS || bottom >= 1 << 72 {
-        return a as f64 / b as f64;
-    }
-    // The quotient gets two bits more than a double has, or over. The last says whether anything was left.
-    let shift = top.leading_zeros();
-    let bits = ((top << shift) / bottom) | u128::from(!(top << shift).is_multiple_of(bottom));
-    bits as f64 / (1u128 << shift) as f64 * b.signum() as f64 * a.signum() as f64
+    Ok(crate::quotient::of_decimals((a.digits, a.scale), (b.digits, b.scale)))
 }
 
 fn gcd(a: i64, b: i64) -> i128 {
