@@ -93,6 +93,13 @@ def test_a_text_without_a_tag_is_kept_whole(cluster):
     assert listener.rows("SELECT message, host, max(app), max(pid) FROM t GROUP BY 1, 2 ORDER BY 1, 2") == expected
 
 
+def test_an_odd_host_before_a_plain_tag_is_still_the_host(cluster):
+    listener = Listener(cluster, "syslog_udp")
+    listener.send(b"<34>Jan  6 08:00:00 fw1,east su: up")
+    listener.await_stored(1)
+    assert listener.rows("SELECT max(host), max(app), max(message) FROM t") == [["fw1,east", "su", "up"]]
+
+
 def test_a_time_may_follow_the_priority_after_a_space(cluster):
     listener = Listener(cluster, "syslog_udp")
     listener.send(b"<34> 2026-01-06T08:00:00+02:00 sw1 su: up")

@@ -1,42 +1,22 @@
 """A cluster is put back to cold copies and works on. A voter that was not put back takes nothing from it when it returns."""
-import json
 import os
 import shutil
-import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
-from cluster import PATIENCE, eventually
+from cluster import eventually
 
 LATE, EVERYONE = 5, range(15)
 RESTORED = [peer for peer in EVERYONE if peer != LATE]
 ROWS = "k,g,v\n" + "a,1,1\n" * 10
 
 
-def with_lasting_voters(cluster):
-    """Founds it anew, so that no voter is replaced for its silence, however long a restart takes."""
-    everyone, file = range(len(cluster.peers)), cluster.directory / "config/p0.json"
-    usual = file.read_text()
-    founding = json.loads(usual)
-    founding["peer"]["settings"]["catalog"]["voter_grace_ms"] = 3_600_000
-    cluster.kill(*everyone)
-    for peer in cluster.peers:
-        shutil.rmtree(peer["dir"])
-    file.write_text(json.dumps(founding))
-    subprocess.run([cluster.binary, "found", "--config", file], check=True, capture_output=True, timeout=PATIENCE)
-    cluster.restart(*everyone)
-    # The catalog keeps the founder's figure. That in the file is how long this peer waits for silent voters after a blackout.
-    file.write_text(usual)
-    eventually(lambda: cluster.status()["catalog"]["complete"], "all voters")
-    cluster.await_whole()
-    return cluster
-
-
 @pytest.mark.parametrize("blackout, appends, off", [(False, 3, 0), (True, 3, 0), (True, 3, 4), (True, 400, 0)],
                          ids=["to_a_leader", "with_all_others", "with_eight_others", "to_a_longer_log"])
 def test_a_voter_from_before_a_restore_takes_back_no_later_append(start_cluster, tmp_path, blackout, appends, off):
-    cluster = with_lasting_voters(start_cluster(peers=15, flags=["--grace-seconds", 900]))
+    cluster = start_cluster(peers=15, flags=["--grace-seconds", 900])
     directory = lambda peer: Path(cluster.peers[peer]["dir"])
     counts = lambda peer: [eventually(lambda: cluster.rows(f"SELECT count(*) FROM {table}", peer=peer), "an answer") for table in "tu"]
     for table in "tu":
@@ -73,3 +53,31 @@ def test_a_voter_from_before_a_restore_takes_back_no_later_append(start_cluster,
     cluster.restart(*EVERYONE[:off])
     assert counts(LATE) == counts(0) == [[[10]], [[10 * appends]]]
     eventually(lambda: cluster.status(peer=0)["catalog"]["lost_snapshot"], "the alarm")
+
+
+def test_a_peer_that_knew_later_voters_does_not_stop_the_cluster(start_cluster, tmp_path):
+    cluster = start_cluster(peers=16, flags=["--grace-seconds", 900])
+    directory = lambda peer: Path(cluster.peers[peer]["dir"])
+    cluster.ask("CREATE TABLE t (k VARCHAR, g BIGINT, v BIGINT)")
+    cluster.kill(*range(16))
+    for peer in range(16):
+        shutil.copytree(directory(peer), tmp_path / str(peer))
+    cluster.restart(*range(16))
+    for _ in range(300):
+        cluster.deliver("t", ROWS)
+    voter = cluster.status()["catalog"]["voters"][3]
+    cluster.command("drain", voter)
+    cluster.command("drain", "--cancel", voter)
+    late, = cluster.most_dispensable(1)
+
+    cluster.kill(*range(16))
+    restored = [peer for peer in range(16) if peer != late]
+    for peer in restored:
+        shutil.rmtree(directory(peer))
+        shutil.copytree(tmp_path / str(peer), directory(peer))
+    cluster.restart(*restored)
+    cluster.deliver("t", ROWS)
+    cluster.restart(late, wait=False)
+    for _ in range(20):
+        time.sleep(0.5)
+        assert cluster.ask("SELECT count(*) FROM t", peer=restored[0], timeout_ms=5000)["rows"] == [[10]]

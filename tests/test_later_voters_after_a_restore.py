@@ -1,15 +1,36 @@
 """The voters change after a backup. All peers but one are put back to it and work on, and then that one starts."""
+import json
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
 
-from cluster import eventually
+from cluster import PATIENCE, eventually
 from installation import within
 from known_issues import open_bug
-from test_late_voter_after_a_restore import ROWS, with_lasting_voters
+from test_late_voter_after_a_restore import ROWS
 
 EVERYONE = range(16)
+
+
+def with_lasting_voters(cluster):
+    """Founds it anew, so that no voter is replaced for its silence, however long a restart takes."""
+    everyone, file = range(len(cluster.peers)), cluster.directory / "config/p0.json"
+    usual = file.read_text()
+    founding = json.loads(usual)
+    founding["peer"]["settings"]["catalog"]["voter_grace_ms"] = 3_600_000
+    cluster.kill(*everyone)
+    for peer in cluster.peers:
+        shutil.rmtree(peer["dir"])
+    file.write_text(json.dumps(founding))
+    subprocess.run([cluster.binary, "found", "--config", file], check=True, capture_output=True, timeout=PATIENCE)
+    cluster.restart(*everyone)
+    # The catalog keeps the founder's figure. That in the file is how long this peer waits for silent voters after a blackout.
+    file.write_text(usual)
+    eventually(lambda: cluster.status()["catalog"]["complete"], "all voters")
+    cluster.await_whole()
+    return cluster
 
 
 class Restore:

@@ -48,6 +48,11 @@ def test_a_result_is_the_same_wherever_the_quotient_has_been(twins, divisor, oth
                               UNION SELECT k, (q - 1) * 100 FROM ({others.format(divisor)}) AS others (k, q)) AS both_ways""") == [[1000]]
 
 
+@pytest.mark.parametrize("value", ["floor((1 - {} / 1048576.0) * 1048576)", "floor({} / 1048576.0 % 0.25 * 1048576)"])
+def test_arithmetic_on_mebibytes_is_exact(twins, value):
+    twins.check(f"SELECT k, {value.format('(k * 997)')} AS value FROM growth GROUP BY k")
+
+
 def test_a_double_is_still_computed_as_one(twins):
     assert twins.cluster.rows("SELECT 1005 / 1000.0 - 1, (1005 / 1000.0)::FLOAT8 - 1, 1005 / 1000.0 - 1::FLOAT8") == [[0.005, 1.005 - 1, 1.005 - 1]]
 
@@ -71,6 +76,7 @@ def test_scaling_a_quotient_keeps_its_bound(twins):
 @pytest.mark.parametrize("sql", [
     "SELECT k, floor((k + 300) / 3.0 - (k + 297) / 3.0) AS value FROM growth WHERE k < 900 GROUP BY k",
     "SELECT k, sum(k / 10.0) OVER (ORDER BY k ROWS 1 PRECEDING) = (2 * k - 1) * 0.1 AS value FROM growth GROUP BY k",
+    "SELECT k, power(k / 10.0, 2) = k / 10.0 * (k / 10.0) AS value FROM growth GROUP BY k",
     f"SELECT k, round(100 * {RATIO}, 2) || '%' AS value FROM growth GROUP BY k",
 ])
 def test_so_is_all_else_that_is_made_of_quotients(twins, sql):

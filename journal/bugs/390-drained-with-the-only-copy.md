@@ -16,3 +16,6 @@ Of a peer that has been silent ever since the recovery, nobody can know what it 
 can be removed only once that table is dropped, as was already so for the stripe's members. `remove` surveys the cell once more.
 
 **Tests.** `test_repair_during_a_move.py`.
+
+**Attacked.** A peer whose disk hung could hand nothing over, so its drain did not end. It now waits only while some stripe of the cell is degraded (`test_a_peer_whose_disk_hangs_is_drained`).
+Drains ended with disks that failed, were full, or were wiped.

@@ -9,6 +9,8 @@ of the kept snapshots before the operator could set it again. That breaks promis
 
 **Fix.** A recovery holds every retention: no horizon moves until the table's retention is set again (`State::skip`). `recover` says so, and status names the tables.
 
-**Cost.** After a recovery, rows stay beyond their period, and take room, until an operator acts. The catalog's and the wire's formats changed.
+**Cost.** After a recovery, rows stay beyond their period, and take room, until an operator acts. Rows that had expired in the lost end may be gone, and queries that reach them get `range_unavailable` until then. The catalog's and the wire's formats changed.
 
 **Tests.** `test_a_retention_that_comes_back_expires_nothing_until_it_is_set_again` in `test_after_recover_numbers_reused.py`.
+
+**Attacked.** A tester found no loss, but the failing queries above.

@@ -25,4 +25,9 @@ Only a type with a scale for each value would mend these.
 
 **Cost.** On raw rows such arithmetic took about twice the processor time, in one run on a busy machine. `EXPLAIN` shows it as `numeric_mul` and the like. A rollup that was made with it must be made again to serve queries. The peers have five new functions, so the wire's version is 27.
 
-**Tests.** `test_quotients.py`, beside a real PostgreSQL. Three cases are expected to fail.
+**Tests.** `test_quotients.py`, beside a real PostgreSQL. Four cases are expected to fail.
+
+**Attacked.** Numbers of MiB had been exact, and some were now taken for decimals of 15 digits. The shorter reading is now believed, which has a test.
+In 1,511 statements that aimed at exact edges, 6,231 values became PostgreSQL's and 1,433 ceased to be, mostly by chance. Since the operators are now exact and `sum`, `avg`, `power` and `sqrt` are not,
+`power(q, 2)` and `q * q` can differ in the last digit, where both used to be equally wrong. So can `avg(q)` and `sum(q) / count(*)`. Arithmetic on `date_part` is also exact now, and that of doubles in PostgreSQL.
+The fix was kept, since it mends more, and plainer, statements than it breaks.

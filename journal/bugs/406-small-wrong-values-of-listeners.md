@@ -16,3 +16,5 @@
 **Cost.** A real tag with one of those characters is now in `message`, and its `app` is NULL. A plain first word of a text without a tag is still taken for the tag, as RFC 3164 has it.
 
 **Tests.** `test_forms_of_flows_and_syslog.py`.
+
+**Attacked.** An odd host such as `fw1,east` also lost a plain tag after it. It is the host again there, which has a test.

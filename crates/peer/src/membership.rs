@@ -82,7 +82,9 @@ impl Peer {
         let Some(info) = view.peer(peer) else { return Ok((0, Vec::new())) };
         let own = self.0.catalog.view();
         let (kept, survey) = tokio::join!(self.stripes_kept_by(peer), self.survey_of(&own, info.cell));
-        let Survey { silent, sought, .. } = survey?;
+        let Survey { silent, sought, stripes, .. } = survey?;
+        // A peer whose disk hangs hands nothing over. It need not while the members have everything.
+        let kept = kept.map(|kept| kept.min(stripes.degraded));
         // Nothing is ever taken from a revoked peer.
         let sought = sought.get(&peer).copied().filter(|_| !view.access().is_revoked(peer));
         Ok((kept.or(sought).unwrap_or(0), silent))

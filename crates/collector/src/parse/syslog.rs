@@ -106,7 +106,9 @@ fn read(text: &str, arrival: Arrival) -> Option<Record> {
 /// The library takes any first words for the host and the tag. If one is a piece of JSON, CSV or `key=value`, the text starts there.
 fn take_text_from_names<'a>(text: &'a str, parsed: &mut Parts<'a>) -> Option<&'a str> {
     let is_text = |word: &mut &str| word.contains(['"', '{', '}', ',', '=']);
-    if parsed.protocol != Protocol::RFC3164 {
+    let is_tag =
+        |mut app| !is_text(&mut app) && (parsed.procid.is_some() || after(text, app).starts_with(": "));
+    if parsed.protocol != Protocol::RFC3164 || parsed.appname.is_some_and(is_tag) {
         return None;
     }
     let word = parsed.hostname.take_if(is_text).or_else(|| parsed.appname.take_if(is_text))?;

@@ -106,7 +106,7 @@ pub(crate) struct Survey {
     /// Those that once had a slot which an unreadable stripe lacks, and for how many stripes.
     pub sought: BTreeMap<PeerId, usize>,
     groups: usize,
-    stripes: StripeCounts,
+    pub stripes: StripeCounts,
     pending_rollups: usize,
     repairs: Repairs,
 }

@@ -41,6 +41,11 @@ fn decimal(x: f64) -> Option<Numeric> {
     while places > 0 && digits % 10 == 0 {
         (digits, places) = (digits / 10, places - 1);
     }
+    // A number of MiB is exact as it is, and only by chance the nearest to a decimal. The shorter reading is believed.
+    let bits = f64::MANTISSA_DIGITS.saturating_sub(x.to_bits().trailing_zeros());
+    if digits % 5i64.pow(places) != 0 && digits.unsigned_abs() >> bits > 0 {
+        return None;
+    }
     Some(Numeric { digits: digits.into(), scale: places.into() })
 }
 
