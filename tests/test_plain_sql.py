@@ -158,3 +158,7 @@ def test_arithmetic_on_seconds_is_exact(spans, truth):
 
 def test_a_difference_of_aggregated_epochs_is_exact(spans):
     assert spans.rows("SELECT max(extract(epoch FROM ended)) - min(extract(epoch FROM began)) FROM spans") == [["2.999000"]]
+
+
+def test_nullif_of_networks_is_an_address(calls):
+    assert calls.rows("SELECT nullif(cidr '10.1.2.3', NULL::CIDR), nullif(cidr '10/8', cidr '10/8'), nullif(cidr '10/8', '11.0.0.0/8')") == [["10.1.2.3", None, "10.0.0.0/8"]]

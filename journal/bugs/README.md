@@ -196,3 +196,4 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [411](411-recover-passes-over-a-log.md) | `recover` passes over the best log, though its peer answers | Fixed |
 | [412](412-drained-arbiters.md) | Drained peers are made arbiters again | Fixed |
 | [413](413-small-faults-of-the-tools.md) | Five small faults of the operator's tools | Fixed |
+| [414](414-nullif-of-networks.md) | `nullif` of two networks was a network | Fixed |

@@ -100,7 +100,7 @@ def operators():
     forms |= {f"({{0}} {op} {{1}})": [text, ["like"]] for op in ["LIKE", "NOT LIKE", "ILIKE", "NOT ILIKE", "~~", "!~~*"]}
     forms |= {f"({{0}} {op} {{1}})": [text, ["pattern"]] for op in ["!~", "!~*"]}
     forms |= {f"trim({side} {{1}} FROM {{0}})": [text] * 2 for side in ["BOTH", "LEADING", "TRAILING"]}
-    forms |= {f"extract({unit} FROM {{0}})": [["timestamp", "interval", "date"]] for unit in UNITS[:-2]}
+    forms |= {f"extract({unit} FROM {{0}})": [["timestamp", "interval", "date", "time"]] for unit in UNITS[:-2]}
     forms |= {"(NOT {0})": [truth], "({0} IS NULL)": [PLAIN], "({0} IS NOT NULL)": [PLAIN],
               "({0} || {1})": [text, PLAIN], "({1} || {0})": [text, PLAIN], "position({0} IN {1})": [text] * 2,
               "substring({0} FROM {1} FOR {2})": [text, ["few"], ["few"]], "substring({0} FOR {1})": [text, ["few"]],

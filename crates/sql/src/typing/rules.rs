@@ -366,6 +366,11 @@ impl Typer<'_> {
             }
             // The result is of the first's type, so it gains neither an hour nor a zone.
             ("nullif", [time, _]) if matches!(self.type_of(time)?, DataType::Date32 | TIMESTAMP) => {}
+            // Networks are compared as addresses, and the result is the first as it was compared.
+            ("nullif", [network, other]) if self.type_of(network)? == ValueType::Cidr.arrow() => {
+                *network = self.cast(take(network), &ValueType::Inet.arrow())?;
+                self.unify(vec![network, other])?
+            }
             ("coalesce" | "greatest" | "least" | "nullif" | "nvl", all) => {
                 self.unify(all.iter_mut().collect())?
             }
