@@ -7,10 +7,12 @@ of the kept snapshots before the operator could set it again. That breaks promis
 
 **Cause.** A recovery kept each retention as the old log had it, though it cannot know what became of it in the lost end.
 
-**Fix.** A recovery holds every retention: no horizon moves until the table's retention is set again (`State::skip`). `recover` says so, and status names the tables.
+**Fix.** Every peer notes the tables' periods on its disk (`catalog/src/periods.rs`), and a recovery asks the voters and arbiters for them. If one knows of a longer period after the kept snapshot, that retention is held:
+no horizon moves until it is set again, and status names the table. A change that no answering peer had heard of cannot be known, and is forgotten like any other.
 
-**Cost.** After a recovery, rows stay beyond their period, and take room, until an operator acts. Rows that had expired in the lost end may be gone, and queries that reach them get `range_unavailable` until then. The catalog's and the wire's formats changed.
+**Cost.** Rows of such a table stay until an operator acts. Those that had expired in the lost end, before the change, may be gone, and queries that reach them get `range_unavailable` until they expire again.
+Every peer writes a small file when a retention changes. The catalog's and the wire's formats changed.
 
 **Tests.** `test_a_retention_that_comes_back_expires_nothing_until_it_is_set_again` in `test_after_recover_numbers_reused.py`.
 
-**Attacked.** A tester found no loss, but the failing queries above.
+**Attacked.** The first fix held every retention. A tester and four seeds of the simulation found that rows which had expired in the lost end then made queries fail, in tables whose retention had never changed.

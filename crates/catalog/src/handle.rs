@@ -84,6 +84,8 @@ impl Catalog {
         node.serve(Node::read_instead);
         node.spawn(node.clone().keep_roster());
         node.spawn(node.clone().keep_tokens());
+        node.spawn(node.clone().keep_periods());
+        node.serve(Node::answer_tell_periods);
         Ok(Catalog(node))
     }
 

@@ -24,6 +24,7 @@ mod latest;
 mod lookups;
 mod node;
 mod panel;
+mod periods;
 mod placement;
 mod propose;
 mod records;

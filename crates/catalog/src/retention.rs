@@ -24,7 +24,7 @@ const MOST_OUTLIVED: usize = 1500;
 pub struct Retention {
     /// How long rows are kept. With `None` no more expire, but none come back.
     pub period: Option<Duration>,
-    /// No more rows expire until the period is set again, since a recovery may have given up a longer one.
+    /// No more rows expire until the period is set again, since a recovery has given up a longer one.
     pub is_held: bool,
     /// Rows before this time may have been deleted.
     pub floor: i64,
@@ -53,6 +53,11 @@ impl Default for Retention {
 }
 
 impl Retention {
+    /// The period after which rows expire now.
+    pub fn in_force(&self) -> Option<Duration> {
+        self.period.filter(|_| !self.is_held)
+    }
+
     /// The latest, or `i64::MIN` if nothing has expired.
     pub fn horizon(&self) -> i64 {
         self.horizons.last().map_or(self.floor, |&(_, time)| time)

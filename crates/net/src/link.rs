@@ -110,7 +110,7 @@ impl Net {
     }
 
     /// All who are connected now, and where they say that they are.
-    pub(crate) fn connected(&self) -> Vec<(PeerId, String)> {
+    pub fn connected(&self) -> Vec<(PeerId, String)> {
         let peers = Vec::from_iter(self.0.links.read().keys().copied());
         peers.into_iter().filter_map(|peer| Some((peer, self.connected_at(peer)?))).collect()
     }

@@ -32,7 +32,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             reply["given_up"].as_array().into_iter().flatten().filter_map(Value::as_str).join(", ");
         println!("The catalog goes on from snapshot {}. Any later append is lost.", reply["kept"]);
         println!("Never start these with their old disks: {given_up}");
-        println!("No rows of a table expire until you set its retention again. `status` names those tables.");
+        println!(
+            "Set again any retention that was changed since. `status` names those that were made longer."
+        );
         Ok(())
     })
 }

@@ -7,12 +7,12 @@
 
 use std::sync::Arc;
 
-use layout::{Slot, SlotSet, Snapshot, StripeId};
+use layout::{Slot, SlotSet, Snapshot, StripeId, TableId};
 use net::PeerId;
 
 use super::{Decision, State};
 use crate::change::CellChange;
-use crate::{CellId, Outcome, Panels, Refusal, Retention, Target};
+use crate::{CellId, Outcome, Panels, Refusal, Target};
 
 /// More moves than one stripe can have had in the lost entries.
 const MOVES_GAP: u32 = 1 << 16;
@@ -28,9 +28,6 @@ impl State {
         // A view that a lost entry made may have been read at the kept snapshots.
         self.freed_names.forget_up_to(resumed);
         self.filling.clear();
-        for (table, before) in self.common.retentions.clone() {
-            self.common.retentions.insert(table, Retention { is_held: before.period.is_some(), ..before });
-        }
         for (cell, before) in self.holdings.clone() {
             let holdings = &mut self.holdings[&cell];
             for id in before.groups.keys() {
@@ -46,6 +43,11 @@ impl State {
                 stripe.moves += MOVES_GAP;
             }
         }
+    }
+
+    /// Goes with [`Self::skip`], for a table that has a retention.
+    pub fn hold_retention(&mut self, table: TableId) {
+        self.common.retentions[&table].is_held = true;
     }
 
     pub(super) fn set_panels(&mut self, panels: Arc<Panels>) -> Decision {

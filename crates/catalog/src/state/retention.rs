@@ -42,7 +42,7 @@ impl State {
 
     pub(super) fn expire(&mut self, table: TableId, period: Duration, horizon: i64) -> Decision {
         let mut retention = self.retention(table)?;
-        if retention.is_held || retention.period != Some(period) || horizon <= retention.horizon() {
+        if retention.in_force() != Some(period) || horizon <= retention.horizon() {
             return Err(Refusal::Outdated);
         }
         let passed = self.arrivals.get_mut(&table).and_then(|it| Arc::make_mut(it).expire(horizon));

@@ -123,7 +123,7 @@ impl Node {
             }
             break later;
         };
-        let kept = state.snapshot;
+        let (kept, lengthened) = (state.snapshot, self.lengthened_since(&state, later.keys().copied()).await);
         if kept.0 >= index || self.known_roster().await.index != index {
             return Err(OverruleError::Overtaken);
         }
@@ -131,6 +131,7 @@ impl Node {
         let silent = ledger.silent(&later).into_iter().collect();
         tracing::warn!(%source, %kept, ?silent, "restarting the catalog on the operator's word");
         state.skip(index - kept.0);
+        lengthened.into_iter().for_each(|table| state.hold_retention(table));
         state.panels = Arc::new(panels.recovered_at(index));
         // Logs rank by their terms, and that of a lost recovery may turn up again. So terms leap as far as the index.
         let term = (vote.leader_id.term + GAP).max(index);

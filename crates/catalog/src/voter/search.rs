@@ -30,7 +30,8 @@ impl Node {
     /// Adds to `heard` those that have a log or the newest panels, and returns it with the state of the best log.
     pub(super) async fn search_for_logs(&self, heard: Heard) -> Result<(Heard, State), OverruleError> {
         let mut peers = self.listed_in(&self.feed.view().common);
-        peers.extend(heard.keys().copied());
+        // One that nothing names still calls the voters that it knew.
+        peers.extend(heard.keys().copied().chain(self.net.connected().into_iter().map(|(peer, _)| peer)));
         let mut search = Search { heard, asked: BTreeSet::new(), edition: Edition::default() };
         self.widen(&mut search, peers).await;
         let end = |search: &Search| best(&search.heard).map(|(_, ledger, _)| ledger.last);

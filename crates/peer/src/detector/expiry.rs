@@ -100,7 +100,7 @@ impl Expiry {
 
 /// A horizon moves only to pass some rows, so a table with none so old costs the log nothing.
 fn expire(view: &View, table: TableId, retention: &Retention, time: i64) -> Option<Command> {
-    let period = retention.period.filter(|_| !retention.is_held)?;
+    let period = retention.in_force()?;
     let horizon = due_horizon(period, time);
     let passes_rows = view.stripes(table).any(|stripe| stripe.has_rows_between(retention.horizon(), horizon));
     passes_rows.then_some(Command::Expire { table, period, horizon })
