@@ -77,6 +77,10 @@ def test_recover_takes_the_log_of_a_drained_peer_that_joined_after_the_other_log
     names = lambda file, peer: f"{cluster.machines[peer]}:".encode() in (catalog(asked) / file).read_bytes()
     eventually(lambda: all(names(file, lost[0]) and not names(file, best) for file in ["panels", "roster"]), "it to be forgotten")
 
+    # As if it had been invited first, since a newcomer's seeds include those before it.
+    file = json.loads(cluster.file(asked).read_text())
+    file["peer"]["seeds"] = [seed for seed in file["peer"]["seeds"] if seed[0] != best]
+    cluster.file(asked).write_text(json.dumps(file))
     cluster.kill(*lost, *[asked] * restarted)
     for voter in lost:
         shutil.rmtree(catalog(voter))

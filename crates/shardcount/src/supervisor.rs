@@ -41,8 +41,11 @@ impl Supervisor {
         let home = home.canonicalize()?;
         // `revoke` locks the directory itself, and `invite` its `config`.
         let in_use = File::open(home.join("logs"))?;
-        if let Err(TryLockError::WouldBlock) = in_use.try_lock() {
-            bail!("the peers of {} are running already", home.display());
+        // One that was killed a moment ago may still have it.
+        let mut tries = 0..20;
+        while let Err(TryLockError::WouldBlock) = in_use.try_lock() {
+            ensure!(tries.next().is_some(), "the peers of {} are running already", home.display());
+            std::thread::sleep(Duration::from_millis(100));
         }
         // One thread: the kernel ends a peer when the thread that started it ends.
         crate::connect::block_on(async {

@@ -323,10 +323,11 @@ impl Voter {
             }
         };
         let rulings = join_all(wanted.0.iter().map(|arbiter| poll(arbiter.id))).await;
-        let answered: Ayes = rulings.into_iter().flatten().map(|(peer, ruling)| (peer, ruling.process)).collect();
+        let answered: Ayes =
+            rulings.into_iter().flatten().map(|(peer, ruling)| (peer, ruling.process)).collect();
         let next = wanted.clone().naming(&answered, &panels.sitting);
         // After a recovery the catalog may list peers as up that are long gone. A larger panel with them could spare nobody.
-        if next.0.len() > panels.sitting.0.len() && next.0.len() - answered.len() > layout::PARITY {
+        if next.0.len() > panels.sitting.0.len() && next.0.len() - answered.len() > crate::LOSSES {
             return None;
         }
         // From the first commit on, every confirmation needs the new panel too.
