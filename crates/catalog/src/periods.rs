@@ -45,6 +45,8 @@ impl Request for TellPeriods {
 impl Node {
     pub async fn keep_periods(self: Arc<Self>) {
         let (mut views, mut saved) = (self.feed.watch(), self.saved_periods().await);
+        // A period may have changed and changed back while this peer was away, so the first view is noted anew.
+        saved.by_table.clear();
         loop {
             let is_news = |view: &Arc<View>| {
                 view.snapshot > saved.snapshot && Periods::of(view).by_table != saved.by_table
