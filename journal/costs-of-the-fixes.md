@@ -91,6 +91,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [402](bugs/402-column-alike-but-for-case.md), [408](bugs/408-look-up-table-unreadable.md) | `ADD COLUMN` checks more | | No new column that differs only in case from another, or that would overfill a look-up table | |
 | [403](bugs/403-rows-set-aside-come-twice.md) | A load's mark counts the rows that were set aside | | No resumption once such a row fits or has gone | a load's marks |
 | [409](bugs/409-producers-fill-a-voter.md) | Producers do not take the room of queries | | A voter with very many passes its memory sooner | |
+| [415](bugs/415-panel-of-the-retired.md) | A panel does not grow by silent peers | It waits until they answer or are marked as down | | |
 | [411](bugs/411-recover-passes-over-a-log.md) | `recover` looks for logs at every peer | It calls every peer in two rounds, 256 at a time | | |
 
 ## Timings
@@ -123,4 +124,15 @@ The same again with 9af2948, which has all but the last change to `load`. The fa
 | rows a second in small appends, while loading | 414,000 (409,000 to 445,000) | 352,000 (336,000 to 362,000) |
 | processor time of the whole run | 218 s (210 to 227) | 255 s (255 to 263) |
 
-So the fixes cost about 30% in a query's usual wait, and 22% in processor time. Before bugs 150 and 205 were fixed, on a2c5bee, it was 15% and 9%. The run is small and short: it says nothing of large tables, whose queries bug 83's fix slows most, nor of 1,000 peers.
+And with 5b2ed22, after which only two small changes to the panel and to the notes of retentions came. The faults hit the leader in one run of the earlier code.
+
+| | before | after |
+| --- | --- | --- |
+| a query's median wait | 14.5 ms (14.4 to 14.8) | 17.5 ms (17.2 to 17.8) |
+| its 99th percentile | 72.6 ms (68.6 to 74.2) | 67.4 ms (61.7 to 70.3) |
+| an acknowledgement's median wait | 39.8 ms (39.8 to 39.9) | 40.6 ms (40.5 to 40.8) |
+| its 99th percentile | 154 ms (153 to 158) | 162 ms (159 to 164) |
+| rows a second in small appends, while loading | 436,000 (430,000 to 440,000) | 354,000 (353,000 to 378,000) |
+| processor time of the whole run | 213 s (210 to 221) | 244 s (237 to 249) |
+
+So the fixes cost 20 to 30% in a query's usual wait, and 15 to 22% in processor time. Before bugs 150 and 205 were fixed, on a2c5bee, it was 15% and 9%. The run is small and short: it says nothing of large tables, whose queries bug 83's fix slows most, nor of 1,000 peers.

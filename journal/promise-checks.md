@@ -151,6 +151,11 @@ These changes since f3b1eb3 were read by one who had not written them:
 - **The tests of the catalog's state are as strict, but for one.** They gained cases and the commands' new fields, and lost no assertion. None names a silent peer, which is left to `test_retiring_peers.py`.
   But the digest of the encoding was taken anew in 6826b86 without raising the version, which is what that test is there to demand. That let the breach of promise 56 through.
 
+## 1,000 peers
+
+On 823ee44, on one quiet machine: `shardcount bench --peers 1000 --rows 2M --duration 40 --rate 10000 --append-rate 5k --producers 1000 --seed 7 --rough`.
+With 22 freezes, 7 slow disks, 7 slow links and one death, all 111 queries were answered rightly, and none of 16,036 appends was refused.
+
 ## The other failures
 
 - **`listener-and-load`, 2101.** As on 1101, the resumed load did not end within 180 s, at a load average of 300 to 600. It had not stalled: the catalog's log shows it going on

@@ -77,7 +77,7 @@ already on its way. Now the leader is cut off from five voters for a moment firs
 | with sync markers, and in part with the relay's hedging, from seeds 700,000, 710,000 and 720,000 | 1,587 | 2 | voters that had been frozen gave up a live one ([voters.md](voters.md)) |
 | with that mended, from seed 730,000 | 170 | 0 | |
 | f3b1eb3, mostly with stricter faults and checks, from seeds 2,000,000, 2,010,000 and 2,020,000 | 1,317 | 0 | |
-| 9a63eb1, from seed 2,030,000 | 452 | 2 | a rollup that waited for dead peers ([bug 84](bugs/84-untrue-documents.md)); and 2030367 with `--alter`, not traced: the catalog stopped answering once four peers had been replaced and four more had died |
+| 9a63eb1, from seed 2,030,000 | 452 | 2 | a rollup that waited for dead peers ([bug 84](bugs/84-untrue-documents.md)); and 2030367 with `--alter`, not traced: reads stopped, with a leader and nine voters alive, once four peers had been replaced, four more had died and three were removed. That code still had the timed lease |
 | fd18347, from seed 2,040,000 | 289 | 0 | |
 | 09696f3, from seed 5,000,000, some with `--alter` and `--large` | 419 | 0 | |
 | 93c71fe, from seed 6,000,000 | 899 | 0 | |

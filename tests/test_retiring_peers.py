@@ -197,3 +197,17 @@ def test_a_drained_peer_is_not_made_an_arbiter_in_place_of_one_that_is_away(inst
     cluster.restart(1)
     after = eventually(lambda: (now := stored()) != before and now, "a new panel")
     assert address(0) in after and address(14) not in after
+
+
+def test_a_drain_ends_while_another_cell_is_dead_and_the_cluster_grows(install):
+    """A cell that has lost most of its peers marks none of them as down, so they stay on the panel."""
+    cluster = install(45, flags=["--cell-size", 15])
+    cells, voters = {}, set(eventually(lambda: len(it := cluster.voters()) == 13 and it, "13 voters"))
+    for peer in range(45):
+        cells.setdefault(eventually(lambda: cluster.status(peer=peer), "a status")["cell"], []).append(peer)
+    cell = min(cells.values(), key=lambda it: len(voters & set(it)))
+    cluster.kill(*set(cell) - voters)
+    for peer in [cluster.add_machine(wait=False)[0] for _ in range(2)]:
+        eventually(lambda: cluster.listens(peer) and cluster.status(peer=peer), "the newcomer")
+    leaver = next(peer for peer in range(45) if peer not in cell and peer not in voters)
+    assert "can be switched off" in cluster.command("drain", f"p{leaver}")

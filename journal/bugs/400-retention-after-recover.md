@@ -16,3 +16,4 @@ Every peer writes a small file when a retention changes. The catalog's and the w
 **Tests.** `test_a_retention_that_comes_back_expires_nothing_until_it_is_set_again` in `test_after_recover_numbers_reused.py`.
 
 **Attacked.** The first fix held every retention. A tester and four seeds of the simulation found that rows which had expired in the lost end then made queries fail, in tables whose retention had never changed.
+A second found that a peer which had missed a period that came and went kept a note that was too old to count. It now writes one after each start, which has a test. One that was only cut off meanwhile, and then restarts before the recovery, still has the old note.

@@ -15,3 +15,5 @@ Found by a tester of the operator's tools.
 **Cost.** None.
 
 **Tests.** `test_repeated_commands.py`.
+
+**Attacked.** Once in 31 times, `dev` said "running already" when it was started at once after a `kill -9`. It now waits up to 2 s for the lock. That has no test of its own.

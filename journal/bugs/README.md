@@ -197,3 +197,6 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [412](412-drained-arbiters.md) | Drained peers are made arbiters again | Fixed |
 | [413](413-small-faults-of-the-tools.md) | Five small faults of the operator's tools | Fixed |
 | [414](414-nullif-of-networks.md) | `nullif` of two networks was a network | Fixed |
+| [415](415-panel-of-the-retired.md) | Two restarts soon after a recovery stop the cluster | Fixed |
+| [416](416-rebuilt-query-waits-for-the-slow.md) | A rebuilt query waits for four slow machines | **Open** |
+| [417](417-slow-load.md) | A load is very slow when requests are | **Open** |

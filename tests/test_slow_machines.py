@@ -1,0 +1,30 @@
+"""What slow machines still hold up."""
+import subprocess
+import time
+
+from cluster import PATIENCE
+from known_issues import open_bug
+from test_horizon import gateway
+
+
+@open_bug(416, every_time=False)
+def test_a_rebuilt_query_does_not_wait_for_four_slow_machines(binary):
+    """Any change to what peers do may give this seed other faults."""
+    done = subprocess.run([binary.with_name("simulate"), "8100035", "--alter"], capture_output=True, text=True, timeout=4 * PATIENCE)
+    assert done.returncode == 0, done.stdout
+
+
+@open_bug(417, every_time=False)
+def test_a_load_has_several_appends_under_way_when_each_request_is_slow(cluster):
+    cluster.ask("CREATE TABLE t (n BIGINT, w VARCHAR)")
+    starts, delay = [], 0.1
+
+    def hold(path):
+        if "sequence=" in path and "-mark&" not in path and "-runs&" not in path:
+            starts.append(time.monotonic())
+        time.sleep(delay)
+
+    with gateway(cluster, hold) as address:
+        cluster.command("load", "t", "-", "--format", "csv", "--batch-rows", 1, "--peer", address, input="n\n" + "1\n" * 12)
+    assert len(starts) == 12
+    assert min(later - earlier for earlier, later in zip(starts, starts[1:])) < delay
