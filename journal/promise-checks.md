@@ -31,9 +31,9 @@ All of these runs were on one machine of 32 cores, which was busy with other wor
 | d2f23f0 | 5101 | all, with the audit, before any scenario was added | 88 of 95 | 96,105 | 50,692 | 910 |
 | d2f23f0 | 5102 | six new scenarios | 6 of 6 | 7,105 | 3,390 | 110 |
 | d2f23f0 | 5103 | three of those, one of them made stricter | 3 of 3 | 3,924 | 1,653 | 57 |
-| 98cc96e | 6101 | all, with the audit | 96 of 101 | 92,265 | 60,421 | 1,080 |
+| 823ee44 | 6101 | all, with the audit | 96 of 101 | 92,265 | 60,421 | 1,080 |
 
-Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only on f3b1eb3, in the five scenarios for bug 22, on 09696f3, in three for late requests, and on 93c71fe, d2f23f0 and 98cc96e, in `late-and-unmarked`. But see bug 202 below.
+Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only on f3b1eb3, in the five scenarios for bug 22, on 09696f3, in three for late requests, and on 93c71fe, d2f23f0 and 823ee44, in `late-and-unmarked`. But see bug 202 below.
 Four answers up to seed 1113, five on 2101, 27 on 2111 seven on 2201, 36 on 3101 and 46 on 3201 could not be judged, since too many appends were in doubt.
 
 ## What broke on f3b1eb3
@@ -157,14 +157,14 @@ These changes since f3b1eb3 were read by one who had not written them:
 On 823ee44, on one quiet machine: `shardcount bench --peers 1000 --rows 2M --duration 40 --rate 10000 --append-rate 5k --producers 1000 --seed 7 --rough`.
 With 22 freezes, 7 slow disks, 7 slow links and one death, all 111 queries were answered rightly, and none of 16,036 appends was refused.
 
-## On 98cc96e
+## On 823ee44
 Run by one who had not written the code, at a load average of 120 to 401. Every scenario ran once and finished, and 26 answers could not be judged. `splits` and `strangers-among-few` passed this time.
 - **`late-and-unmarked`: 1 and 19.** What is left of bugs 265 and 285. Of 20 violations, 18 are of requests without `table_id` or a ticket that were held up on their way. Two are a `CREATE` and a column without a ticket at a paused peer.
 - **`stolen-peer`: 64.** What is left of bug 53.
 - **`listener-and-load` and `load-across-recover`: 70.** As on 5101, the resumed loads did not end within 180 s. A load still goes to the catalog for each append, one after another. They had stored 391 of 1,000 appends, and 188 of 200.
   Resumed on the same disks without the workload, they stored the rest in 30 s and in half a second, each row once.
 - **`long-queries`: 25.** As on 4101 and 5101, repair after four emptied disks took over 90 s. The degraded stripes fell steadily from 412 to 13.
-Reading d65df89 found two more faults, which no scenario reaches. Each was shown twice on real peers, and not without its trigger:
+The slow loads are [bug 417](bugs/417-slow-load.md). Reading d65df89 found two more faults, which no scenario reaches. They were mended afterwards ([415](bugs/415-panel-of-the-retired.md), [400](bugs/400-retention-after-recover.md)), and the check was not run again. Each was shown twice on real peers, and not without its trigger:
 - **The panel stood still while most of a cell was dead and the cluster had grown.** Such a cell marks nobody as down, and no larger panel is taken with over four silent peers. So the drain of a healthy peer in another cell did not end.
 - **A retention was not held after `recover`** if the only peer that knew of the longer period had been down while it was shorter, and had restarted since. Its note looked unchanged, and so kept a snapshot from before the kept one. A row expired early. That breaks promise 52.
 ## The other failures

@@ -25,6 +25,7 @@ def test_a_load_has_several_appends_under_way_when_each_request_is_slow(cluster)
         time.sleep(delay)
 
     with gateway(cluster, hold) as address:
-        cluster.command("load", "t", "-", "--format", "csv", "--batch-rows", 1, "--peer", address, input="n\n" + "1\n" * 12)
+        argv = [cluster.binary, "load", "t", "-", "--format", "csv", "--batch-rows", "1", "--peer", address, "--token", cluster.token]
+        subprocess.run(argv, input="n\n" + "1\n" * 12, text=True, capture_output=True, check=True, timeout=PATIENCE)
     assert len(starts) == 12
     assert min(later - earlier for earlier, later in zip(starts, starts[1:])) < delay

@@ -182,7 +182,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [390](390-drained-with-the-only-copy.md) | `drain` calls a peer spare that has the only copy of a fragment | Fixed |
 | [391](391-token-shown-to-a-revoked-peer.md) | The commands show the token to a revoked peer | Fixed |
 | [392](392-no-machine-can-be-added.md) | No machine can be added without p0's file, or with the operator's certificate | Fixed |
-| [400](400-retention-after-recover.md) | `recover` brings back a shorter retention, which deletes kept rows | Fixed |
+| [400](400-retention-after-recover.md) | `recover` brings back a shorter retention, which deletes kept rows | **Partly fixed** |
 | [401](401-status-hides-the-alarm.md) | `shardcount status` hides the alarm for lost commits | Fixed |
 | [402](402-column-alike-but-for-case.md) | A new column's values are stored in an old one whose name differs only in case | Fixed |
 | [403](403-rows-set-aside-come-twice.md) | `--resume` stores rows that had been set aside and loaded | Fixed |
