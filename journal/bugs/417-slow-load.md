@@ -8,4 +8,4 @@
 
 **Why it is open.** One mark could cover several appends. But resuming is exact only because a late mark is at most one append ahead, and three changes to that have lost or doubled rows ([267](267-resume-after-a-short-append.md)). No fix was tried.
 
-**Tests.** The second of `test_slow_machines.py`, which is expected to fail.
+**Tests.** `test_slow_load.py`, which is expected to fail.

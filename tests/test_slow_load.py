@@ -1,17 +1,10 @@
-"""What slow machines still hold up."""
+"""A load whose requests are all slow."""
 import subprocess
 import time
 
 from cluster import PATIENCE
 from known_issues import open_bug
 from test_horizon import gateway
-
-
-@open_bug(416, every_time=False)
-def test_a_rebuilt_query_does_not_wait_for_four_slow_machines(binary):
-    """Any change to what peers do may give this seed other faults."""
-    done = subprocess.run([binary.with_name("simulate"), "8100035", "--alter"], capture_output=True, text=True, timeout=4 * PATIENCE)
-    assert done.returncode == 0, done.stdout
 
 
 @open_bug(417, every_time=False)
