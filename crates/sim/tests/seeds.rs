@@ -24,7 +24,8 @@ fn simulate(first: usize, count: usize, flags: &[&str]) -> Vec<String> {
     assert!(
         others.is_empty()
             && kept.len() + expected.len() == count
-            && output.status.success() == expected.is_empty(),
+            && output.status.success() == expected.is_empty()
+            && rest.contains(&format!("{} of {count} seeds failed", expected.len())),
         "{rest:#?}\nto see one again: simulate SEED --log info,openraft=off"
     );
     kept.sort();
