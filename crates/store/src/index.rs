@@ -48,6 +48,8 @@ pub struct Index {
     /// Those that have been entered in `stripes` since upkeep last asked.
     pub newcomers: BTreeSet<StripeId>,
     pub damaged: watch::Sender<u64>,
+    /// How many staged pieces were found to have left the disk.
+    pub missed: watch::Sender<u64>,
     /// Whether the log may hold records that have died since it was last tidied.
     pub untidy: bool,
     /// Whether a part of the log could not be read at the start, and is still kept.
@@ -88,7 +90,11 @@ impl Index {
             let record =
                 self.staged.remove(&entry.append).or_else(|| open.waiting.lock().remove(&entry.append));
             let Some(record) = record.filter(|record| record.slot == open.slot) else { break };
+            let missed = record.missed.get().copied();
             open.push(entry, record);
+            if let Some(why) = missed {
+                self.condemn(stripe, open.generation, why);
+            }
         }
     }
 

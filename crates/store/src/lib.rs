@@ -258,6 +258,11 @@ impl Store {
         self.0.index.lock().damaged.subscribe()
     }
 
+    /// How many pieces were found to have left the disk before they were in a stripe. Each condemns the one that it joins.
+    pub fn missed(&self) -> tokio::sync::watch::Receiver<u64> {
+        self.0.index.lock().missed.subscribe()
+    }
+
     pub fn shed_caches(&self) {
         self.0.caches.clear();
     }

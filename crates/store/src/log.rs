@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use host::{File, Host};
 use layout::{AppendId, Directory, GroupId, Slot, SlotSet, Snapshot};
@@ -33,6 +33,8 @@ pub struct Record {
     /// A restart may find several copies, and cannot tell which was synced: one whose sync failed, or was cut short by
     /// a kill, reads just as well from the kernel's cache. So all are kept until the record is written again.
     places: Mutex<Vec<Place>>,
+    /// Why it was not found on the disk, if that happened before it was in a stripe.
+    pub missed: OnceLock<FragmentError>,
 }
 
 impl Record {
@@ -45,7 +47,8 @@ impl Record {
         directory: &Directory,
     ) -> Arc<Record> {
         let (lines, zones) = (directory.lines(), directory.len());
-        Arc::new(Record { append, group, born, slot, lines, zones, places: Mutex::default() })
+        let (places, missed) = Default::default();
+        Arc::new(Record { append, group, born, slot, lines, zones, places, missed })
     }
 
     pub fn add_copy(&self, copy: &Record) {

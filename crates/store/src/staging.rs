@@ -72,8 +72,6 @@ pub struct Queue {
     waiters: Vec<oneshot::Sender<Result<(), StoreError>>>,
     bytes: usize,
     writing: bool,
-    /// Whether a staged piece has left the disk. It leaves a gap only once it is in a stripe.
-    misses_staged: bool,
     timetable: Timetable,
     /// Why a use of the disk failed, until it has been tried again and works.
     pub trouble: Option<StoreError>,
@@ -82,15 +80,7 @@ pub struct Queue {
 impl Queue {
     pub fn new(host: &Host) -> Queue {
         let timetable = host.timetable(SYNC_PERIOD);
-        Queue {
-            records: Vec::new(),
-            waiters: Vec::new(),
-            bytes: 0,
-            writing: false,
-            misses_staged: false,
-            timetable,
-            trouble: None,
-        }
+        Queue { records: Vec::new(), waiters: Vec::new(), bytes: 0, writing: false, timetable, trouble: None }
     }
 }
 
@@ -226,12 +216,10 @@ impl Shared {
         }
         // The head is given up if it is gone. These pieces must then not be taken to continue what was in it, or in
         // an older segment that is gone.
-        let is_in_doubt =
-            log.next_number() != number || log.misses_a_segment() || self.queue.lock().misses_staged;
+        let is_in_doubt = log.next_number() != number || log.misses_a_segment();
         drop(log);
         if is_in_doubt {
-            let misses_staged = self.notice_missing_pieces();
-            self.queue.lock().misses_staged = misses_staged;
+            self.notice_missing_pieces();
         }
         let puts = waiters.len();
         waiters.into_iter().for_each(|waiter| drop(waiter.send(outcome.clone())));

@@ -109,19 +109,24 @@ impl Shared {
         Lengths(&**self.host.disk(), BTreeMap::new())
     }
 
-    /// Condemns the open stripes whose pieces have left the disk. Says whether any has that is in no stripe yet.
-    pub(crate) fn notice_missing_pieces(&self) -> bool {
-        let (staged, open) = {
-            let index = self.index.lock();
-            (Vec::from_iter(index.staged.values().cloned()), Vec::from_iter(index.open().cloned()))
-        };
+    /// Marks the staged pieces that have left the disk, and condemns the open stripes whose pieces have.
+    pub(crate) fn notice_missing_pieces(&self) {
         let mut lengths = self.lengths();
+        let staged = Vec::from_iter(self.index.lock().staged.values().cloned());
+        for record in staged {
+            if let Err(why @ (FragmentError::Corrupt | FragmentError::Unreadable)) = lengths.check(&record)
+                && record.missed.set(why).is_ok()
+            {
+                self.index.lock().missed.send_modify(|count| *count += 1);
+            }
+        }
+        // Only now, since a piece may have been joined before it was marked.
+        let open = Vec::from_iter(self.index.lock().open().cloned());
         for open in open {
             if let Err(why) = lengths.check_all(&open) {
                 self.condemn(open.id, open.generation, why);
             }
         }
-        staged.iter().any(|record| lengths.check(record).is_err())
     }
 
     fn verify_file(&self, sealed: &Sealed) -> Result {

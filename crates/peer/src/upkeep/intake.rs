@@ -4,7 +4,8 @@
 //! would have 13 fragments. Such a stripe is closed first, and the piece then begins the next.
 //!
 //! A peer that starts cannot tell whether its disk is old. So it first has the catalog refuse whatever it may have
-//! acknowledged before and is not committed yet. A view from after that shows all that it can ever lack of those.
+//! acknowledged before and is not committed yet. A view from after that shows all that it can ever lack of those. It
+//! does the same when it finds that a piece has left its disk before it has heard of that piece's commit.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -28,6 +29,8 @@ pub(super) struct Known {
     pub gaps: Gaps,
     /// How many of the fragments that the store has found damaged were looked at for that.
     pub damaged: u64,
+    /// How many of the staged pieces that the store has missed are either in their stripes, or can never be.
+    pub missed: u64,
 }
 
 /// `None` until the peer knows.
@@ -42,9 +45,12 @@ impl Intake {
 
 impl Peer {
     pub(crate) async fn can_use_piece(&self, group: GroupId, table: TableId) -> bool {
-        let (known, damaged) = (&self.0.intake.0, *self.0.store.damaged().borrow());
+        let (known, store) = (&self.0.intake.0, &self.0.store);
+        let (damaged, missed) = (*store.damaged().borrow(), *store.missed().borrow());
         let fits = |known: &Option<Known>| {
-            known.as_ref().is_some_and(|it| it.damaged >= damaged && !it.gaps.contains(&(group, table)))
+            known.as_ref().is_some_and(|it| {
+                it.damaged >= damaged && it.missed >= missed && !it.gaps.contains(&(group, table))
+            })
         };
         if fits(&known.borrow()) {
             return true;
@@ -52,7 +58,7 @@ impl Peer {
         timeout(LONGEST_WAIT, known.subscribe().wait_for(fits)).await.is_ok()
     }
 
-    /// Returns once the peer's view has every commit of a piece that it acknowledged before it started.
+    /// Returns once the peer's view has every commit of a piece that it acknowledged before the call.
     pub(super) async fn settle_earlier_pieces(self) {
         self.0.catalog.placed().await;
         while self.try_to_settle().await.is_none() {

@@ -66,7 +66,8 @@ impl Member {
     pub async fn run(mut self) {
         let store = self.peer.0.store.clone();
         let (mut views, mut damage) = (self.peer.0.catalog.watch(), store.damaged());
-        let mut damaged = *damage.borrow();
+        let mut misses = store.missed();
+        let (mut damaged, mut missed) = (*damage.borrow(), *misses.borrow());
         let (mut tidying, mut warming) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut looking = FuturesUnordered::new();
         let mut settling = std::pin::pin!(self.peer.clone().settle_earlier_pieces());
@@ -94,13 +95,18 @@ impl Member {
                     self.follow();
                     is_settled = true;
                 }
+                Ok(()) = misses.changed() => {
+                    missed = *misses.borrow_and_update();
+                    settling.set(self.peer.clone().settle_earlier_pieces());
+                    is_settled = false;
+                }
                 Some(()) = tidying.next() => {}
                 Some(()) = looking.next() => {}
                 Some(()) = warming.next() => {}
                 Some((stripe, outcome)) = self.running.next() => self.finished(stripe, outcome),
                 Ok(()) = damage.changed() => {
                     damaged = *damage.borrow_and_update();
-                    self.review_store();
+                    self.review_damage();
                     // It may be the whole disk.
                     if looking.is_empty() {
                         looking.push(store.notice_missing());
@@ -115,7 +121,7 @@ impl Member {
                 }
             }
             if is_settled {
-                self.peer.0.intake.set(Known { gaps: self.gaps(), damaged });
+                self.peer.0.intake.set(Known { gaps: self.gaps(), damaged, missed });
             }
             self.start_due();
         }
@@ -129,7 +135,7 @@ impl Member {
         self.tasks.iter().all(|(&id, task)| task.chore == Chore::Acquire && is_newcomer(id))
     }
 
-    fn gaps(&self) -> Gaps {
+    pub fn gaps(&self) -> Gaps {
         let to_close = self.tasks.iter().filter(|(_, task)| task.chore == Chore::Close);
         to_close
             .filter_map(|(&id, _)| self.view.stripe(id))
@@ -154,6 +160,12 @@ impl Member {
         if self.view.snapshot().0 > 0 {
             self.peer.0.store.take_newcomers().into_iter().for_each(|stripe| self.review(stripe));
         }
+    }
+
+    /// A reader may have joined pieces by a newer view, to a stripe that this loop's view does not have yet.
+    pub fn review_damage(&mut self) {
+        self.follow();
+        self.review_store();
     }
 
     fn review_store(&mut self) {

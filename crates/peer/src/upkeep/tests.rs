@@ -83,3 +83,23 @@ async fn a_peer_does_not_lack_a_fragment_that_is_only_moving_to_it() {
     member.follow();
     assert_eq!((outsider.chore(&view, stripe.id), member.has_all()), (Some(Chore::Acquire), true));
 }
+
+#[tokio::test]
+async fn damage_to_a_stripe_that_only_a_reader_has_heard_of_leaves_a_gap() {
+    let cluster = Cluster::start(14).await;
+    let holder = &cluster.peers[13];
+    holder.fresh_view().await.unwrap();
+    let mut member = Member::new(holder.clone());
+    member.follow();
+    cluster.append(0, 1, 30).await.unwrap();
+    let view = holder.fresh_view().await.unwrap();
+    let stripe = view.all_stripes().next().unwrap();
+    assert!(holder.holds(stripe, holder.slot_in(&view, stripe.group).unwrap()));
+
+    cluster.delete_log(holder.id());
+    holder.0.store.notice_missing().await;
+    member.review_damage();
+    // The peer's own upkeep runs too, and may have had the stripe closed already.
+    let is_closed = holder.0.catalog.view().stripe(stripe.id).unwrap().closed;
+    assert!(is_closed || member.gaps().contains(&(stripe.group, stripe.table)));
+}

@@ -153,6 +153,10 @@ impl Cluster {
         self.peers[at].append(&self.table, batch, Some((name, sequence))).await
     }
 
+    pub fn delete_log(&self, peer: PeerId) {
+        std::fs::remove_dir_all(self.dir.path().join(peer.to_string()).join("log")).unwrap();
+    }
+
     /// A small cluster has only one.
     async fn home(&self) -> Group {
         self.peers[0].fresh_view().await.unwrap().homes().next().unwrap().clone()
