@@ -202,3 +202,4 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [417](417-slow-load.md) | A load is very slow when requests are | **Open** |
 | [418](418-blackout-just-after-a-loss.md) | Four losses and a blackout, a second after another loss, stop a cluster that called itself robust | **Open** |
 | [420](420-piece-behind-an-unnoticed-gap.md) | A member whose log had just been replaced acknowledged a piece behind the gap | Fixed |
+| [421](421-held-retention-swallows-rows.md) | While `recover` held a retention, old rows were acknowledged and never seen | Fixed |

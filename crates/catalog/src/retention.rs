@@ -66,7 +66,7 @@ impl Retention {
     /// The times that no query sees any more, though the present period may keep them, because it was shorter once.
     /// A row among them must be refused: it would be acknowledged and then deleted before its time.
     pub fn closed_times(&self) -> Range<i64> {
-        let longer_by = self.period.map(|period| period.saturating_sub(self.expired_by).as_micros());
+        let longer_by = self.in_force().map(|period| period.saturating_sub(self.expired_by).as_micros());
         let from = longer_by.and_then(|micros| self.horizon().checked_sub(micros.try_into().ok()?));
         from.unwrap_or(i64::MIN)..self.horizon()
     }
