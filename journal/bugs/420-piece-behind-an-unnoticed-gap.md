@@ -16,3 +16,6 @@ The member then acknowledges nothing until it has done what it does at a start: 
 
 **Tests.** `damage_to_a_stripe_that_only_a_reader_has_heard_of_leaves_a_gap` in `peer/src/upkeep/tests.rs`, and `test_and_one_that_follows_a_piece_which_was_deleted_before_its_commit` in `test_appends_beside_an_emptied_disk.py`.
 The test that failed in CI is unchanged.
+
+**Attacked.** A tester found a third way, which was older than this fix. If tidying was the first to write after the log had been put back, it began the new segment, and no append looked for missing pieces.
+The log now remembers that a segment was begun, whoever began it. `test_and_one_after_a_log_that_was_put_back_has_been_tidied` fails without that.

@@ -93,6 +93,8 @@ pub struct Log {
     /// The segments that could not be read to the end, each with the pieces that have been found in it.
     unread: BTreeMap<Segment, BTreeSet<AppendId>>,
     next: u64,
+    /// Whether a segment has been begun since [`Log::take_doubt`], be it for new records or for tidying.
+    has_begun: bool,
     head: Option<(Segment, Arc<dyn File>)>,
 }
 
@@ -124,6 +126,7 @@ impl Log {
             segments: listed.iter().map(|&segment| (segment, Contents::default())).collect(),
             unread: listed.iter().map(|&segment| (segment, BTreeSet::new())).collect(),
             next: listed.last().map_or(0, |last| last.number + 1),
+            has_begun: false,
             head: None,
         };
         log.read_on(found)?;
@@ -159,13 +162,13 @@ impl Log {
         Ok(())
     }
 
-    /// It rises with each new segment.
-    pub fn next_number(&self) -> u64 {
-        self.next
+    /// Whether records may have left the disk since this was last asked. A head that is gone is just given up.
+    pub fn take_doubt(&mut self) -> bool {
+        std::mem::take(&mut self.has_begun) || self.misses_a_segment()
     }
 
     /// Whether one has been deleted from outside. The head is looked up at each write, so alone it needs no listing.
-    pub fn misses_a_segment(&self) -> bool {
+    fn misses_a_segment(&self) -> bool {
         let lacks_one =
             |listed: Vec<Segment>| self.segments.keys().any(|it| listed.binary_search(it).is_err());
         self.segments.len() > 1 && Segment::list(&**self.host.disk()).is_ok_and(lacks_one)
@@ -224,6 +227,7 @@ impl Log {
         let disk = self.host.disk();
         let segment = Segment { number: self.next, marker: self.host.random().to_le_bytes() };
         self.next += 1;
+        self.has_begun = true;
         let file = disk.create(&segment.path()).inspect_err(|_| _ = disk.remove(&segment.path()))?;
         self.segments.insert(segment, Contents::default());
         disk.sync_dir(DIR)?;

@@ -206,7 +206,6 @@ impl Shared {
             queue.bytes = 0;
             (std::mem::take(&mut queue.records), std::mem::take(&mut queue.waiters))
         };
-        let number = log.next_number();
         let outcome = log.append(&records);
         if let Err(error) = &outcome {
             self.queue.lock().trouble = Some(error.clone());
@@ -214,9 +213,8 @@ impl Shared {
             let mut index = self.index.lock();
             records.into_iter().for_each(|(record, _)| index.stage_synced(record));
         }
-        // The head is given up if it is gone. These pieces must then not be taken to continue what was in it, or in
-        // an older segment that is gone.
-        let is_in_doubt = log.next_number() != number || log.misses_a_segment();
+        // These pieces must not be taken to continue ones that are gone.
+        let is_in_doubt = log.take_doubt();
         drop(log);
         if is_in_doubt {
             self.notice_missing_pieces();
