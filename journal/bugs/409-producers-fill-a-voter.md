@@ -10,6 +10,6 @@ With the default of 256, voters reached 300 MiB while emptied ones fetched the c
 **Fix.** The producers are on top of that budget, as the whole catalog is with several cells (`Replica::bytes`). So queries go on.
 
 **What is left.** The voter passes its limit, and now sooner, since queries no longer make up for the producers. A smaller room was not made the default: it is fixed at founding, while each peer's memory can change,
-and 9,000 switches need 1.3 MB of it for each table. Fetching the catalog in pieces, which would end the copies, was not tried.
+and 9,000 switches need 1.3 MB of it for each table. The catalog is fetched in pieces, but encoded whole for each fetcher. Encoding it in pieces was not tried.
 
 **Tests.** `test_many_producers.py`, whose second is expected to fail.

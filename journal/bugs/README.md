@@ -203,3 +203,5 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [418](418-blackout-just-after-a-loss.md) | Four losses and a blackout, a second after another loss, stop a cluster that called itself robust | **Open** |
 | [420](420-piece-behind-an-unnoticed-gap.md) | A member whose log had just been replaced acknowledged a piece behind the gap | Fixed |
 | [421](421-held-retention-swallows-rows.md) | While `recover` held a retention, old rows were acknowledged and never seen | Fixed |
+| [422](422-remove-of-a-forgotten-newcomer.md) | After `recover`, `remove` vouched for a running peer that had the only copy of a fragment | Fixed |
+| [423](423-open-files.md) | Under a low limit on open files, all peers stopped taking clients | Fixed |

@@ -142,6 +142,10 @@ impl Host {
         self.machine.cores()
     }
 
+    pub fn most_files(&self) -> u64 {
+        self.machine.most_files()
+    }
+
     /// Runs `work`, which waits for the disk, off the I/O thread. It starts now, and runs to its end even if
     /// the future is dropped.
     pub fn blocking<T, F>(&self, work: F) -> impl Future<Output = T> + Send + use<T, F>

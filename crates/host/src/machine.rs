@@ -21,6 +21,11 @@ pub trait Machine: Send + Sync + 'static {
     fn queue_wait(&self, _: Tier) -> Duration {
         Duration::ZERO
     }
+
+    /// How many files and sockets the process may have open at once.
+    fn most_files(&self) -> u64 {
+        u64::MAX
+    }
 }
 
 pub struct LocalMachine {
@@ -68,5 +73,9 @@ impl Machine for LocalMachine {
 
     fn queue_wait(&self, tier: Tier) -> Duration {
         self.pool.wait(tier)
+    }
+
+    fn most_files(&self) -> u64 {
+        rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX)
     }
 }

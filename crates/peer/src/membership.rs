@@ -105,6 +105,15 @@ impl Peer {
         if view.peer(peer).is_none() && peer.0 >= view.access().next_peer() {
             return Err(unknown(peer));
         }
+        // A recovery may have given up its joining, and the moves that left it with the only copy of a fragment.
+        if view.peer(peer).is_none()
+            && self.stripes_kept_by(peer).await.is_some_and(|kept| kept > 0)
+            && self.status().await?.stripes.degraded > 0
+        {
+            return Err(Error::BadRequest(format!(
+                "{peer} is not listed, but holds fragments that may be needed; restart it, and then remove it"
+            )));
+        }
         let (kept, silent) = self.kept_and_silent(&view, peer).await?;
         if kept > 0 {
             return Err(still_holds());

@@ -48,7 +48,7 @@ pub fn remove(target: Target) -> anyhow::Result<()> {
     block_on(async {
         let client = &target.connect.client()?;
         let was_listed = match drain(client, id).await {
-            Err(error) if error.to_string().contains(&format!("there is no peer {id};")) => false,
+            Err(error) if error.to_string().contains("there is no peer ") => false,
             drained => drained.map(|()| true)?,
         };
         // This refuses an id that no removed peer can have had.
@@ -57,6 +57,9 @@ pub fn remove(target: Target) -> anyhow::Result<()> {
             println!("{id} is no longer in the cluster; stop its process, and delete its directory");
         } else {
             println!("{id} is not in the cluster: it has been removed already, or has yet to join");
+            println!(
+                "If it had joined before a `recover`, start it and remove it again before you delete its directory"
+            );
         }
         Ok(())
     })

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use foldhash::fast::FixedState;
-use host::Memory;
+use host::{Host, Memory};
 use layout::{Directory, Lane};
 use pack::Presence;
 use parking_lot::Mutex;
@@ -15,7 +15,7 @@ use crate::index::Generation;
 use crate::open::Joined;
 use crate::sealed::SealedFile;
 
-/// Half the least usual hard limit on descriptors, which a peer raises its own to, and which sockets share.
+/// Or half of the process's descriptors, if that is less: sockets need them too.
 const FILES: u64 = 2048;
 /// A long query visits every directory, so once they do not all fit, most are read and unpacked anew each time.
 const DIRECTORY_BYTES: u64 = 128 << 20;
@@ -86,9 +86,10 @@ pub struct Caches {
 }
 
 impl Caches {
-    pub fn new(memory: &Memory) -> Caches {
+    pub fn new(host: &Host) -> Caches {
+        let memory = host.memory();
         Caches {
-            files: Bounded::new(FILES),
+            files: Bounded::new(FILES.min(host.most_files() / 2)),
             directories: Bounded::within(memory, DIRECTORY_BYTES),
             joined: Bounded::within(memory, JOINED_BYTES),
             presences: Bounded::within(memory, PRESENCE_BYTES),

@@ -142,7 +142,7 @@ impl Store {
                 index.has_unread = log.has_unread();
                 queue.lock().trouble = room::check_room(&**host.disk()).err();
                 Ok(Store(Arc::new(Shared {
-                    caches: Caches::new(host.memory()),
+                    caches: Caches::new(&host),
                     host,
                     publishing: Mutex::default(),
                     log: Mutex::new(log),
