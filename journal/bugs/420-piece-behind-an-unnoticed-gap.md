@@ -15,7 +15,8 @@ The member then acknowledges nothing until it has done what it does at a start: 
 **Cost.** Only when a staged piece is missed: one entry in the catalog for each of the member's open groups, and one further attempt for the appends under way there.
 
 **Tests.** `damage_to_a_stripe_that_only_a_reader_has_heard_of_leaves_a_gap` in `peer/src/upkeep/tests.rs`, and `test_and_one_that_follows_a_piece_which_was_deleted_before_its_commit` in `test_appends_beside_an_emptied_disk.py`.
-The test that failed in CI is unchanged.
+The test that failed in CI is unchanged. It passed 150 times here without the fix. In a trial build that looks at views only every 900 ms, it failed 12 times of 12 without `review_damage`, and passed 12 of 12 with it.
 
 **Attacked.** A tester found a third way, which was older than this fix. If tidying was the first to write after the log had been put back, it began the new segment, and no append looked for missing pieces.
 The log now remembers that a segment was begun, whoever began it. `test_and_one_after_a_log_that_was_put_back_has_been_tidied` fails without that.
+By reading only: a look for missing pieces that itself runs out of descriptors finds nothing, and is not repeated until the next segment. Status and the scrub then find the gap.
