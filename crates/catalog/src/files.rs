@@ -5,6 +5,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::time::Duration;
 
 use host::{Disk, File};
 use serde::Serialize;
@@ -17,6 +18,8 @@ pub(crate) const VERSION: u32 = 20;
 /// Far above the state of 9,000 peers and 300,000 stripes.
 pub(crate) const MOST_BYTES: u64 = 1 << 31;
 pub(crate) const CHUNK_BYTES: usize = 256 << 10;
+/// The pause after a failed write that nobody waits for.
+pub(crate) const WRITE_AGAIN: Duration = Duration::from_secs(2);
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("the catalog's types can all be encoded")

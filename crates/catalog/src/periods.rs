@@ -11,6 +11,7 @@ use futures::future::join_all;
 use layout::{Snapshot, TableId};
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use crate::node::Node;
 use crate::state::State;
@@ -45,17 +46,22 @@ impl Request for TellPeriods {
 impl Node {
     pub async fn keep_periods(self: Arc<Self>) {
         let (mut views, mut saved) = (self.feed.watch(), self.saved_periods().await);
-        // A period may have changed and changed back while this peer was away, so the first view is noted anew.
-        saved.by_table.clear();
         loop {
+            // A period that has changed and changed back is news too: a recovery may keep only the first change.
             let is_news = |view: &Arc<View>| {
-                view.snapshot > saved.snapshot && Periods::of(view).by_table != saved.by_table
+                let by_table = Periods::of(view).by_table;
+                let may_have_changed = !by_table.is_empty() && self.feed.periods_since() > saved.snapshot;
+                view.snapshot > saved.snapshot && (by_table != saved.by_table || may_have_changed)
             };
             let Ok(periods) = views.wait_for(is_news).await.map(|view| Periods::of(&view)) else { return };
-            saved = periods.clone();
             let disk = self.host.disk().clone();
-            if let Err(error) = self.host.blocking(move || files::replace(&*disk, FILE, [periods])).await {
-                tracing::warn!(%error, "cannot save the tables' retentions");
+            match self.host.blocking(move || files::replace(&*disk, FILE, [&periods]).map(|_| periods)).await
+            {
+                Ok(periods) => saved = periods,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot save the tables' retentions");
+                    sleep(files::WRITE_AGAIN).await;
+                }
             }
         }
     }

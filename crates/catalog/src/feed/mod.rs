@@ -48,6 +48,8 @@ pub(crate) struct Feed {
     view: watch::Sender<Arc<View>>,
     /// Locked while the view changes, so that the two agree.
     history: Mutex<History>,
+    /// No table's period has changed after this snapshot. It is set before the view is shown.
+    periods_since: Mutex<Snapshot>,
     /// When the upstream last vouched that the view is current.
     confirmed: Mutex<Option<Instant>>,
     /// Whether that was a voter, because every feeder had failed.
@@ -71,6 +73,10 @@ impl Feed {
 
     pub fn watch(&self) -> watch::Receiver<Arc<View>> {
         self.view.subscribe()
+    }
+
+    pub fn periods_since(&self) -> Snapshot {
+        *self.periods_since.lock()
     }
 
     pub async fn reaches(&self, snapshot: Snapshot) -> Arc<View> {
@@ -99,12 +105,14 @@ impl Feed {
             Update::Whole(view) if old.cell != cell && view.snapshot >= old.snapshot => {
                 view.peers().for_each(|peer| net.learn(peer.id, &peer.address));
                 *history = History::after(view.snapshot);
+                *self.periods_since.lock() = view.snapshot;
                 view
             }
             _ if old.cell != cell => return,
             Update::Whole(view) if view.snapshot > old.snapshot => {
                 view.peers().for_each(|peer| net.learn(peer.id, &peer.address));
                 *history = History::after(view.snapshot);
+                *self.periods_since.lock() = view.snapshot;
                 view
             }
             Update::Changes { since, to, ends, changes } if since <= old.snapshot && old.snapshot < to => {
@@ -113,6 +121,11 @@ impl Feed {
                 {
                     if let Change::Common(CommonChange::Peer(peer)) = &change {
                         net.learn(peer.id, &peer.address);
+                    }
+                    if let Change::Common(CommonChange::Retention(table, new)) = &change
+                        && view.retention(*table).is_none_or(|old| old.in_force() != new.in_force())
+                    {
+                        *self.periods_since.lock() = snapshot;
                     }
                     view.apply(&change);
                     history.push(snapshot, change, HISTORY);
