@@ -3,12 +3,13 @@
 //! There is no orderly shutdown. Whatever was acknowledged is on disk already, so every stop is a crash,
 //! and recovery is exercised by every start.
 
-use std::fs::Permissions;
+use std::fs::{File, Permissions, TryLockError};
 use std::io::IsTerminal;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use host::{CappedDisk, Disk, Host, LocalDisk, LocalMachine, Tcp};
@@ -104,10 +105,11 @@ fn live(args: Args) -> anyhow::Result<()> {
 }
 
 async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
-    // The ports come first: while they are held, no second process can be writing to this peer's files.
     let bind = |address| front::bind(address).with_context(|| format!("cannot listen on {address}"));
     let (http, postgres) = (bind(file.http)?, bind(file.postgres)?);
     let door = file.door()?;
+    // Held until the process ends, since the disk's threads may write after this function has returned.
+    std::mem::forget(lock(&file.dir).await?);
     let machine = file.threads.map_or_else(LocalMachine::default, LocalMachine::with_cores);
     let machine = Arc::new(file.cpu_percent.into_iter().fold(machine, LocalMachine::throttled));
     let disk: Arc<dyn Disk> = match file.disk_mib {
@@ -142,6 +144,34 @@ async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Two processes in one directory would delete and overwrite each other's files. The ports do not rule that out: the
+/// other may have other addresses, or a network of its own.
+async fn lock(dir: &Path) -> anyhow::Result<Option<File>> {
+    let try_lock = || {
+        // This makes the directory durably.
+        let made = if dir.exists() { Ok(()) } else { LocalDisk::new(dir).sync_dir("") };
+        let open = made.and_then(|()| File::open(dir));
+        let dir = open.map_err(TryLockError::Error)?;
+        dir.try_lock().map(|()| dir)
+    };
+    // One that was killed a moment ago may still have it.
+    for _ in 0..50 {
+        match try_lock() {
+            Ok(held) => return Ok(Some(held)),
+            Err(TryLockError::WouldBlock) => tokio::time::sleep(Duration::from_millis(100)).await,
+            // Some file systems have no locks, and a peer whose disk fails is still of use.
+            Err(TryLockError::Error(error)) => {
+                tracing::warn!(%error, "cannot lock `dir`, so nothing keeps a second process out of it");
+                return Ok(None);
+            }
+        }
+    }
+    anyhow::bail!(
+        "another process is using {}; stop it first, or give this peer another `dir`",
+        dir.display()
+    )
 }
 
 /// In the same process, so that it takes no supervisor.
