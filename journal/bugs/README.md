@@ -202,3 +202,4 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [417](417-slow-load.md) | A load is very slow when requests are | **Open** |
 | [418](418-blackout-just-after-a-loss.md) | Four losses and a blackout, a second after another loss, stop a cluster that called itself robust | **Open** |
 | [435](435-two-processes-in-one-directory.md) | A second process can be started on a running peer's directory | Fixed |
+| [436](436-tokens-not-saved-again.md) | A failed write of the list of tokens is not tried again | Fixed |

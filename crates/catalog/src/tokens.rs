@@ -10,6 +10,7 @@ use std::sync::Arc;
 use host::Disk;
 use layout::Snapshot;
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use crate::node::Node;
 use crate::{Access, files};
@@ -52,6 +53,8 @@ impl Node {
             let (disk, tokens) = (self.host.disk().clone(), Tokens { snapshot: view.snapshot, access });
             if let Err(error) = self.host.blocking(move || files::replace(&*disk, FILE, [tokens])).await {
                 tracing::warn!(%error, "cannot save the list of tokens");
+                saved = None;
+                sleep(files::WRITE_AGAIN).await;
             }
         }
     }
