@@ -97,6 +97,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [420](bugs/420-piece-behind-an-unnoticed-gap.md) | A member that misses a staged piece settles as after a start | The appends under way in its groups are sent again | | |
 | [421](bugs/421-held-retention-swallows-rows.md) | A held retention counts as none | | No row from before the horizon is taken meanwhile | wire, catalog |
 | [423](bugs/423-open-files.md) | Open fragments take half of the descriptors at most | Under a limit below 4,096, queries open files more often | | |
+| [426](bugs/426-expired-in-the-lost-end.md) | A recovery keeps the furthest floor that was noted | Every peer writes a file each time a floor moves | No row from before that floor is taken, if the period that came back would keep it | wire, catalog |
 
 ## Timings
 

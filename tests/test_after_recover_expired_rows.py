@@ -1,5 +1,5 @@
 """Rows that were deleted as expired in the end that `recover` gave up must not leave their table unreadable."""
-from datetime import date, timedelta
+from datetime import date, datetime, timedelta
 from pathlib import Path
 
 from cluster import Refused, eventually, refused
@@ -10,6 +10,12 @@ from test_lost_log import copy_logs
 # The retentions that each table has at the kept snapshot, and then in the lost end, in days.
 HISTORIES = {"shorter": (365, [30]), "first_one": (None, [30]), "held": (365, [30, 730]), "untouched": (365, [])}
 LOSERS = [table for table, (_, lost) in HISTORIES.items() if lost]
+
+
+def encoded(time):
+    """As a peer's note has it: twice the microseconds, in groups of seven bits."""
+    number = 2_000_000 * int(datetime.fromisoformat(time).timestamp())
+    return bytes(number >> shift & 127 | 128 * bool(number >> shift + 7) for shift in range(0, number.bit_length(), 7))
 
 
 class Expiry:
@@ -66,6 +72,22 @@ class Expiry:
 
         return eventually(attempt, "an answer")
 
+    def restart_the_others(self, keep_notes):
+        """They then know only what they have noted on their disks."""
+        cluster, voters = self.cluster, self.lapse.voters
+        others = [peer for peer in range(len(cluster.peers)) if peer not in voters]
+        notes = [Path(cluster.peers[peer]["dir"], "catalog/periods") for peer in others]
+        floors = [encoded(horizon) for horizon in self.horizons.values()]
+        has_floors = lambda note: all(note.count(floor) >= floors.count(floor) for floor in floors)
+        if keep_notes:
+            eventually(lambda: has_floors(notes[0].read_bytes()), "a peer to note the floors")
+        cluster.freeze(*voters)
+        cluster.kill(*others)
+        for note in notes[keep_notes:]:
+            note.unlink(missing_ok=True)
+        cluster.restart(*others, wait=False)
+        eventually(lambda: all(map(cluster.listens, others)), "the peers to start")
+
     def check(self):
         for table in LOSERS:
             answer = self.count(table)
@@ -78,8 +100,22 @@ class Expiry:
         self.cluster.await_whole()
 
 
-@open_bug(426)
 def test_rows_that_were_deleted_in_the_lost_end_stay_expired(start_cluster):
     expiry = Expiry(start_cluster)
+    expiry.lapse.recover()
+    expiry.check()
+
+
+def test_one_peers_note_of_the_floors_is_enough(start_cluster):
+    expiry = Expiry(start_cluster)
+    expiry.restart_the_others(keep_notes=1)
+    expiry.lapse.recover()
+    expiry.check()
+
+
+@open_bug(426)
+def test_they_stay_expired_though_no_peer_has_a_note(start_cluster):
+    expiry = Expiry(start_cluster)
+    expiry.restart_the_others(keep_notes=0)
     expiry.lapse.recover()
     expiry.check()

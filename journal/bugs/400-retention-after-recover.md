@@ -13,7 +13,7 @@ no horizon moves until it is set again, and status names the table.
 **What is left.** A change that no answering peer had noted is forgotten like any other, and the old period expires rows. No note can mend that: if every disk that knew of the change is lost or silent,
 those who answer hold just what they would if it had never been made. Only holding every retention at every recovery would, and that was tried and undone: see below.
 
-**Cost.** Rows of such a table stay until an operator acts. Those that had expired in the lost end, before the change, may be gone, and queries that reach them get `range_unavailable` until they expire again.
+**Cost.** Rows of such a table stay until an operator acts. Those that had expired in the lost end, before the change, may be gone: see [426](426-expired-in-the-lost-end.md).
 Every peer writes a small file when a retention changes, and when it is sent a whole view. The catalog's and the wire's formats changed.
 
 **Tests.** `test_a_retention_that_comes_back_expires_nothing_until_it_is_set_again` and the three after it in `test_after_recover_numbers_reused.py`. The last of them is expected to fail.

@@ -206,6 +206,6 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [422](422-remove-of-a-forgotten-newcomer.md) | After `recover`, `remove` vouched for a running peer that had the only copy of a fragment | Fixed |
 | [423](423-open-files.md) | Under a low limit on open files, all peers stopped taking clients | Fixed |
 | [425](425-elections-without-end.md) | Elections do not end while most voters are very slow | **Open** |
-| [426](426-expired-in-the-lost-end.md) | After `recover`, rows that had expired in the lost end count as lost | **Open** |
+| [426](426-expired-in-the-lost-end.md) | After `recover`, rows that had expired in the lost end count as lost | **Partly fixed** |
 | [435](435-two-processes-in-one-directory.md) | A second process can be started on a running peer's directory | Fixed |
 | [436](436-tokens-not-saved-again.md) | A failed write of the list of tokens is not tried again | Fixed |

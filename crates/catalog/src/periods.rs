@@ -1,7 +1,11 @@
-//! How long each table keeps its rows, as every peer notes it on disk.
+//! How long each table keeps its rows, and how far they have been deleted, as every peer notes it on disk.
 //!
 //! A recovery may give up the entry that made a retention longer, and the old one would then delete kept rows at once.
+//! It may also give up an entry on whose word members have deleted rows, which would then count as lost.
 //! So it asks the peers what they had heard.
+//!
+//! A wrong period only holds a retention, but a wrong floor would delete rows. So a floor counts only if the history
+//! in which it was noted surely has the last kept entry. Its table is then the kept one, and the kept rows under it expired there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,27 +19,53 @@ use tokio::time::sleep;
 
 use crate::node::Node;
 use crate::state::State;
+use crate::voter::{EntryId, TermEnds};
 use crate::{View, files};
 
 const FILE: &str = "periods";
 const ASK_LIMIT: Duration = Duration::from_secs(3);
 
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Floor {
+    pub time: i64,
+    /// That of the latest horizon, which is not before the floor. So it errs only towards closing too many times.
+    pub expired_by: Duration,
+}
+
 /// As of one snapshot. A table in which nothing expires has `Duration::MAX`, unless it never had a retention.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Periods {
     snapshot: Snapshot,
+    /// The entries that led to the floors, if there are any.
+    history: Option<(EntryId, TermEnds)>,
+    floors: BTreeMap<TableId, Floor>,
     by_table: BTreeMap<TableId, Duration>,
 }
 
 impl Periods {
     fn of(view: &View) -> Periods {
         let periods = view.retentions().map(|(table, it)| (table, it.in_force().unwrap_or(Duration::MAX)));
-        Periods { snapshot: view.snapshot, by_table: periods.collect() }
+        let deleted = view.retentions().filter(|(_, it)| it.floor > i64::MIN);
+        let floors = BTreeMap::from_iter(
+            deleted.map(|(table, it)| (table, Floor { time: it.floor, expired_by: it.expired_by })),
+        );
+        let history = view.last().filter(|_| !floors.is_empty()).map(|last| (last, view.term_ends.clone()));
+        Periods { snapshot: view.snapshot, history, floors, by_table: periods.collect() }
+    }
+
+    /// Without its history, and without the floors unless that has `kept`.
+    fn for_recovery_from(mut self, kept: EntryId) -> Periods {
+        if !self.history.take().is_some_and(|(last, ends)| ends.has(last, kept)) {
+            self.floors.clear();
+        }
+        self
     }
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct TellPeriods;
+pub(crate) struct TellPeriods {
+    kept: EntryId,
+}
 
 impl Request for TellPeriods {
     /// By the peer's disk, and by its view.
@@ -49,9 +79,10 @@ impl Node {
         loop {
             // A period that has changed and changed back is news too: a recovery may keep only the first change.
             let is_news = |view: &Arc<View>| {
-                let by_table = Periods::of(view).by_table;
+                let Periods { by_table, floors, .. } = Periods::of(view);
                 let may_have_changed = !by_table.is_empty() && self.feed.periods_since() > saved.snapshot;
-                view.snapshot > saved.snapshot && (by_table != saved.by_table || may_have_changed)
+                view.snapshot > saved.snapshot
+                    && (by_table != saved.by_table || floors != saved.floors || may_have_changed)
             };
             let Ok(periods) = views.wait_for(is_news).await.map(|view| Periods::of(&view)) else { return };
             let disk = self.host.disk().clone();
@@ -71,23 +102,71 @@ impl Node {
         self.host.blocking(move || files::read(&*disk, FILE).ok()?.pop()).await.unwrap_or_default()
     }
 
-    pub async fn answer_tell_periods(self: Arc<Self>, _: PeerId, _: TellPeriods) -> Option<[Periods; 2]> {
-        Some([self.saved_periods().await, Periods::of(&self.feed.view())])
+    pub async fn answer_tell_periods(
+        self: Arc<Self>,
+        _: PeerId,
+        TellPeriods { kept }: TellPeriods,
+    ) -> Option<[Periods; 2]> {
+        Some(
+            [self.saved_periods().await, Periods::of(&self.feed.view())].map(|it| it.for_recovery_from(kept)),
+        )
     }
 
-    /// The tables whose retention one of `peers` knows to have become longer after the `kept` state.
-    pub async fn lengthened_since(
-        &self,
-        kept: &State,
-        peers: impl Iterator<Item = PeerId>,
-    ) -> BTreeSet<TableId> {
-        let replies = join_all(peers.map(|peer| self.within(ASK_LIMIT, self.call(peer, TellPeriods)))).await;
-        let later =
-            replies.into_iter().flatten().flatten().flatten().filter(|it| it.snapshot > kept.snapshot);
-        let period = |table| kept.common.retentions.get(&table)?.period;
-        let longer = later
-            .flat_map(|it| it.by_table)
-            .filter(|&(table, new)| period(table).is_some_and(|old| new > old));
-        longer.map(|(table, _)| table).collect()
+    /// What `peers` have noted after the `kept` entry.
+    pub async fn noted_since(&self, kept: EntryId, peers: impl Iterator<Item = PeerId>) -> Noted {
+        let replies =
+            join_all(peers.map(|peer| self.within(ASK_LIMIT, self.call(peer, TellPeriods { kept })))).await;
+        let notes = replies.into_iter().flatten().flatten().flatten();
+        Noted(notes.filter(|it| it.snapshot.0 > kept.index()).collect())
+    }
+}
+
+pub(crate) struct Noted(Vec<Periods>);
+
+impl Noted {
+    /// The tables whose retention is known to have become longer than in the `kept` state.
+    pub fn lengthened(&self, kept: &State) -> BTreeSet<TableId> {
+        let period = |table| kept.common.retentions.get(table)?.period;
+        let periods = self.0.iter().flat_map(|it| &it.by_table);
+        let longer = periods.filter(|&(table, &new)| period(table).is_some_and(|old| new > old));
+        longer.map(|(&table, _)| table).collect()
+    }
+
+    /// The furthest of each table.
+    pub fn floors(&self) -> BTreeMap<TableId, Floor> {
+        let mut furthest = BTreeMap::new();
+        for (&table, &floor) in self.0.iter().flat_map(|it| &it.floors) {
+            let known: &mut Floor = furthest.entry(table).or_insert(floor);
+            if floor.time > known.time {
+                *known = floor;
+            }
+        }
+        furthest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::panel::Process;
+    use crate::voter::{LeaderId, LogId};
+
+    #[test]
+    fn a_floor_counts_only_if_its_history_surely_has_the_kept_entry() {
+        let entry = |term, index, process| EntryId {
+            log_id: LogId::new(LeaderId { term, node_id: 0 }, index),
+            process: Process(process),
+        };
+        let (mut ends, last) = (TermEnds::default(), entry(3, 30, 3));
+        ends.advance(entry(1, 10, 1), entry(2, 11, 2));
+        ends.advance(entry(2, 20, 2), entry(3, 21, 3));
+        let floors = BTreeMap::from([(TableId(1), Floor { time: 5, expired_by: Duration::ZERO })]);
+        let note = Periods { history: Some((last, ends)), floors, ..Periods::default() };
+        let counts = |kept| !note.clone().for_recovery_from(kept).floors.is_empty();
+        assert!(counts(entry(2, 15, 2)) && counts(entry(3, 25, 3)));
+        assert!(!counts(entry(2, 25, 2)), "the kept log went on where the note's had another leader");
+        assert!(!counts(entry(3, 25, 4)), "the same voter won the same term after a restore");
+        assert!(!counts(entry(1, 5, 1)), "the note does not go back so far");
+        assert!(!counts(entry(3, 31, 3)), "the note is older");
     }
 }

@@ -71,6 +71,12 @@ impl Retention {
         from.unwrap_or(i64::MIN)..self.horizon()
     }
 
+    /// `floor` must not be past the horizon.
+    pub(crate) fn raise_floor(&mut self, floor: i64) {
+        self.floor = self.floor.max(floor);
+        self.horizons.retain(|&(_, horizon)| horizon >= self.floor);
+    }
+
     /// Notes that rows which were appended at `first` have expired at `now`.
     pub(crate) fn outlive(&mut self, mut first: Snapshot, now: Snapshot) {
         while let Some(last) = self.outlived.pop_if(|last| first <= last.end) {

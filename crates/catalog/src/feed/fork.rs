@@ -15,7 +15,7 @@ use crate::voter::{CheckCommit, EntryId, LogId};
 use crate::{CatalogError, View};
 
 impl View {
-    pub(super) fn last(&self) -> Option<EntryId> {
+    pub(crate) fn last(&self) -> Option<EntryId> {
         Some(EntryId { log_id: LogId::new(self.leader?, self.snapshot.0), process: self.process })
     }
 

@@ -9,6 +9,7 @@ use layout::{StripeId, TableId};
 
 use super::{Decision, State};
 use crate::change::{CellChange, CommonChange};
+use crate::periods::Floor;
 use crate::{CellId, Outcome, Refusal, Retention};
 
 impl State {
@@ -45,6 +46,11 @@ impl State {
         if retention.in_force() != Some(period) || horizon <= retention.horizon() {
             return Err(Refusal::Outdated);
         }
+        self.move_horizon(table, &mut retention, period, horizon);
+        self.put_retention(table, retention)
+    }
+
+    fn move_horizon(&mut self, table: TableId, retention: &mut Retention, period: Duration, horizon: i64) {
         let passed = self.arrivals.get_mut(&table).and_then(|it| Arc::make_mut(it).expire(horizon));
         if let Some((time, first)) = passed {
             retention.earliest = retention.earliest.min(time);
@@ -52,7 +58,16 @@ impl State {
         }
         retention.expired_by = period;
         retention.horizons.push((self.snapshot, horizon));
-        self.put_retention(table, retention)
+    }
+
+    /// Follows [`Self::skip`], for a floor that a lost entry had set. The stripes under it are forgotten later, as usual.
+    pub fn keep_floor(&mut self, table: TableId, floor: Floor) {
+        let Ok(mut retention) = self.retention(table) else { return };
+        if floor.time > retention.horizon() {
+            self.move_horizon(table, &mut retention, floor.expired_by, floor.time);
+        }
+        retention.raise_floor(floor.time);
+        self.common.retentions.insert(table, retention);
     }
 
     pub(super) fn delete_expired(&mut self, table: TableId, floor: i64, stripes: Vec<StripeId>) -> Decision {
@@ -60,9 +75,9 @@ impl State {
         if floor > retention.horizon() {
             return Err(Refusal::Outdated);
         }
-        let floor = floor.max(retention.floor);
-        retention.horizons.retain(|&(_, horizon)| horizon >= floor);
-        self.put_retention(table, Retention { floor, ..retention })?;
+        retention.raise_floor(floor);
+        let floor = retention.floor;
+        self.put_retention(table, retention)?;
 
         let mut groups = BTreeSet::new();
         for id in stripes {

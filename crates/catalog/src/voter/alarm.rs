@@ -98,6 +98,11 @@ impl TermEnds {
         (index <= last.index()).then(|| Some(self.since(last, index).first()?.writer()))?
     }
 
+    /// Whether the history that ends in `last` surely has `entry`.
+    pub fn has(&self, last: EntryId, entry: EntryId) -> bool {
+        self.writer_at(last, entry.index()) == Some(entry.writer())
+    }
+
     /// Whether the history that ends in `last` has another entry in the place of `entry`.
     pub fn contradicts(&self, last: EntryId, entry: EntryId) -> bool {
         self.writer_at(last, entry.index()).is_some_and(|writer| writer != entry.writer())

@@ -147,19 +147,21 @@ impl Image {
         Ok(Some(Image { committed, damaged: log::is_damaged(disk)?, ..image }))
     }
 
-    /// The state after the entries that are known to be committed, here or `elsewhere`. The leader learns of a commit
-    /// first, and acknowledges it before the others do, so a log that is as long as the leader's may know less.
+    /// The state after the entries that are known to be committed, here or `elsewhere`, and the last of them. The leader
+    /// learns of a commit first, and acknowledges it before the others do, so a log that is as long as
+    /// the leader's may know less.
     ///
     /// A later leader may have overwritten the others. It then gave the same appends other snapshots, and their
     /// members have joined them to their stripes under those, for good.
-    pub fn committed_state(self, elsewhere: &[LogId]) -> io::Result<State> {
+    pub fn committed_state(self, elsewhere: &[LogId]) -> io::Result<(State, EntryId)> {
         let known = self.committed_entries(elsewhere).len();
         let Image { mut checkpoint, entries, .. } = self;
         for entry in entries.into_iter().take(known) {
             checkpoint.apply(entry)?;
             checkpoint.state.take_changes();
         }
-        Ok(checkpoint.state)
+        let last = checkpoint.id();
+        Ok((checkpoint.state, last))
     }
 
     /// Those that are known to be committed, here or `elsewhere`.
@@ -325,7 +327,7 @@ mod tests {
         let state = State::new(ClusterId(0), Settings::default());
         let checkpoint = Checkpoint::first(id(0, 0), [(PeerId(0), String::new())].into(), state);
         let image = Image::new(None, checkpoint, [id(1, 1), id(1, 2), id(3, 3)].map(Entry::new_blank).into());
-        let kept = |mark| image.clone().committed_state(&[mark]).unwrap().snapshot.0;
+        let kept = |mark| image.clone().committed_state(&[mark]).unwrap().0.snapshot.0;
         assert_eq!([id(1, 1), id(1, 5), id(2, 5), id(3, 5), id(4, 5)].map(kept), [1, 2, 0, 3, 0]);
     }
 }

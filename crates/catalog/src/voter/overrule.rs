@@ -15,11 +15,11 @@ use openraft::impls::leader_id_adv::LeaderId;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
-use super::LogId;
 use super::claim::Claim;
 use super::image::{Checkpoint, Image};
 use super::rejoin::without_those_left_behind;
 use super::survey::{Heard, best, surely_best};
+use super::{EntryId, LogId};
 use crate::latest::Among;
 use crate::node::{Node, RETRY};
 use crate::roster::Roster;
@@ -94,7 +94,7 @@ impl Node {
         heard = self
             .survey_members(self.seeds().chain(heard.into_keys()).chain(former).chain(panels.ids()))
             .await;
-        let (mut source, mut state) = self.best_state(&heard).await?;
+        let (mut source, mut state, mut last_kept) = self.best_state(&heard).await?;
         // An earlier recovery may have been lost too, and its roster must not outrank this one. Rounding gives
         // rivals the same index, so that the loser's roster does not outrank the winner's either.
         let index = (state.snapshot.0.max(replaces) + GAP).next_multiple_of(GAP);
@@ -111,7 +111,7 @@ impl Node {
             let later = self.survey_after(&claim, &panels, &heard).await;
             match self.best_state(&later).await {
                 Ok(newer) if newer.1.snapshot > state.snapshot => {
-                    ((source, state), heard) = (newer, later.clone());
+                    ((source, state, last_kept), heard) = (newer, later.clone());
                 }
                 Err(error) if marks(&later).any(|mark| mark.index > state.snapshot.0) => {
                     if copies.next() == Some(MOST_COPIES) {
@@ -123,7 +123,7 @@ impl Node {
             }
             break later;
         };
-        let (kept, lengthened) = (state.snapshot, self.lengthened_since(&state, later.keys().copied()).await);
+        let (kept, noted) = (state.snapshot, self.noted_since(last_kept, later.keys().copied()).await);
         if kept.0 >= index || self.known_roster().await.index != index {
             return Err(OverruleError::Overtaken);
         }
@@ -131,7 +131,8 @@ impl Node {
         let silent = ledger.silent(&later).into_iter().collect();
         tracing::warn!(%source, %kept, ?silent, "restarting the catalog on the operator's word");
         state.skip(index - kept.0);
-        lengthened.into_iter().for_each(|table| state.hold_retention(table));
+        noted.lengthened(&state).into_iter().for_each(|table| state.hold_retention(table));
+        noted.floors().into_iter().for_each(|(table, floor)| state.keep_floor(table, floor));
         state.panels = Arc::new(panels.recovered_at(index));
         // Logs rank by their terms, and that of a lost recovery may turn up again. So terms leap as far as the index.
         let term = (vote.leader_id.term + GAP).max(index);
@@ -173,9 +174,9 @@ impl Node {
         Ok(self.survey_members(self.seeds().chain(roster.former.keys().copied())).await)
     }
 
-    /// The best log that can be copied, as far as any peer knows it to be committed, and whose it is. A token stays revoked
-    /// if this peer knows more than that log.
-    pub(super) async fn best_state(&self, heard: &Heard) -> Result<(PeerId, State), OverruleError> {
+    /// The best log that can be copied, as far as any peer knows it to be committed, whose it is, and its last entry.
+    /// A token stays revoked if this peer knows more than that log.
+    pub(super) async fn best_state(&self, heard: &Heard) -> Result<(PeerId, State, EntryId), OverruleError> {
         let (mut source, mut image) = self.best_image(heard).await?;
         // Former voters are heard too, so each of two histories may have five logs. The one with more has worked on.
         let logs = |heard: &Heard| heard.values().flat_map(|it| &it.ledger).count();
@@ -187,11 +188,11 @@ impl Node {
         }
         let marks = Vec::from_iter(marks(rest.as_ref().unwrap_or(heard)));
         let replayed = self.host.blocking(move || image.committed_state(&marks));
-        let mut state = replayed.await.map_err(|_| OverruleError::NoLog)?;
+        let (mut state, last) = replayed.await.map_err(|_| OverruleError::NoLog)?;
         if let Some(newer) = self.tokens().filter(|tokens| tokens.snapshot > state.snapshot) {
             state.common.access.take_tokens_of(&newer.access);
         }
-        Ok((source, state))
+        Ok((source, state, last))
     }
 
     async fn best_image(&self, heard: &Heard) -> Result<(PeerId, Image), OverruleError> {

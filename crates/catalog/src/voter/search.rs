@@ -36,7 +36,7 @@ impl Node {
         self.widen(&mut search, peers).await;
         let end = |search: &Search| best(&search.heard).map(|(_, ledger, _)| ledger.last);
         loop {
-            let (before, (_, state)) = (end(&search), self.best_state(&search.heard).await?);
+            let (before, (_, state, _)) = (end(&search), self.best_state(&search.heard).await?);
             self.widen(&mut search, self.listed_in(&state.common)).await;
             if end(&search) == before {
                 return Ok((search.heard, state));

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use super::*;
+use crate::periods::Floor;
 use crate::{Build, BuildId, Retention};
 
 const PERIOD: Duration = Duration::from_secs(60);
@@ -55,6 +56,28 @@ fn a_snapshot_keeps_its_horizon_until_rows_that_it_sees_are_deleted() {
     assert_eq!(horizons(&script, Some((25, 99))), [Ok(Some(30)), Err((25, 29)), Err((25, 29)), Ok(Some(30))]);
     assert_eq!(horizons(&script, Some((30, 99))), [Ok(Some(30)); 4]);
     assert_eq!((script.rows(), script.retention().horizons.len()), (100, 1));
+}
+
+#[test]
+fn a_floor_from_a_lost_end_outlives_old_snapshots_and_takes_nothing_back() {
+    let mut script = Script::retaining();
+    let (table, empty) = (script.table, script.state.snapshot);
+    script.append_times(100, (10, 39));
+    let whole = script.state.snapshot;
+    script.expire(20);
+    let kept = script.state.snapshot;
+    script.state.skip(100);
+    let snapshots = [empty, whole, kept, script.state.snapshot];
+    let mut keep = |table, time| {
+        script.state.keep_floor(table, Floor { time, expired_by: PERIOD - Duration::from_micros(7) });
+        let retention = script.state.common.retentions.get(&table)?;
+        Some((snapshots.map(|at| retention.horizon_for(at, None)), retention.closed_times()))
+    };
+    assert_eq!(keep(table, 15), Some(([Ok(Some(15)), Err((10, 14)), Ok(Some(20)), Ok(Some(20))], 20..20)));
+    let further = Some(([Ok(Some(30)), Err((10, 29)), Err((10, 29)), Ok(Some(30))], 23..30));
+    assert_eq!(keep(table, 30), further);
+    assert_eq!(keep(table, 20), further);
+    assert_eq!(keep(TableId(table.0 + 50), 30), None, "it was made in the lost end");
 }
 
 #[test]
