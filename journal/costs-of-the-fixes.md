@@ -95,7 +95,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [411](bugs/411-recover-passes-over-a-log.md) | `recover` looks for logs at every peer | It calls every peer in two rounds, 256 at a time | | |
 | [420](bugs/420-piece-behind-an-unnoticed-gap.md) | A member that misses a staged piece settles as after a start | The appends under way in its groups are sent again | | |
 | [421](bugs/421-held-retention-swallows-rows.md) | A held retention counts as none | | No row from before the horizon is taken meanwhile | wire, catalog |
-| [423](bugs/423-open-files.md) | Open fragments take half of the descriptors at most | Under a limit below 4,096, queries open files more often | | |
+| [423](bugs/423-open-files.md) | Open fragments take half of the descriptors at most | Under a limit below 4,096, queries open files more often | A port's connections take a sixth at most | |
 
 ## Timings
 

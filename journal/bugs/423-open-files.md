@@ -8,6 +8,8 @@
 
 **Fix.** It has at most half of the process's limit (`store/src/caches.rs`).
 
-**Cost.** Under a limit below 4,096, queries open files more often.
+**Cost.** Under a limit below 4,096, queries open files more often. Under 12,288, a port has fewer than 2,048 connections.
 
 **Tests.** `test_open_files.py`.
+
+**Attacked.** A tester found that idle connections could take every descriptor too. A port now has at most a sixth of them (`front/src/connections.rs`), and closes the stalest as before.

@@ -4,7 +4,6 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use host::Memory;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::connections::{Connection, Connections};
@@ -29,11 +28,13 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Serves each connection in a task of its own. Never returns.
-pub async fn accept<F>(listener: TcpListener, memory: Memory, serve: impl Fn(TcpStream, Connection) -> F)
-where
+pub async fn accept<F>(
+    listener: TcpListener,
+    connections: Connections,
+    serve: impl Fn(TcpStream, Connection) -> F,
+) where
     F: Future<Output = ()> + Send + 'static,
 {
-    let connections = Connections::new(memory);
     loop {
         match listener.accept().await {
             Ok((stream, _)) => {
