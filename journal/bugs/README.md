@@ -205,3 +205,4 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [421](421-held-retention-swallows-rows.md) | While `recover` held a retention, old rows were acknowledged and never seen | Fixed |
 | [422](422-remove-of-a-forgotten-newcomer.md) | After `recover`, `remove` vouched for a running peer that had the only copy of a fragment | Fixed |
 | [423](423-open-files.md) | Under a low limit on open files, all peers stopped taking clients | Fixed |
+| [424](424-stand-ins-wait-for-each-other.md) | With four peers dead, stand-ins for long strings wait for each other's memory | **Open** |
