@@ -14,4 +14,12 @@ Every 3 s, which is `WAIT_FOR_ROOM`, they counted a refusal and began again. No 
 
 With four peers dead, a rebuild needs a reply from every peer that is left, the stand-ins too. So each holds its room, and waits for a reply that the others have no room to make.
 
+**What was tried.** A rebuild gave back its room as the replies came, and a task reserved none while its own peer rebuilt for it. On a heavily loaded machine, 9 of 12 lone queries were then answered,
+where 2 of 7 were without the change. The others still got `overloaded` or `too_large`, and those refusals were not traced. With eight queries at once, the largest peer took 240 MiB of its 256, against 233.
+
+**Why it is open.** That change was not kept. It did not end the failures, and it let tasks read slices from the stash with no room reserved, which might take a peer past its limit.
+A stand-in should rebuild a long heap in parts, so that it never needs ten whole replies. But a member can be asked only for whole zones, and one zone may be the whole heap, so that takes a change to the protocol.
+
+The same rows in six appends were read in 6 of 6 tries with four peers dead, in 2 to 3 s.
+
 **Tests.** `test_long_strings_are_read_with_four_peers_dead` in `test_long_strings.py` is expected to fail.
