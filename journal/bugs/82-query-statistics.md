@@ -25,3 +25,5 @@ It costs 12 bytes in every request between peers. A round that used a stand-in o
 
 **Attacked.** `rows_by_route` was exact in all of 1,307 queries during which peers died and froze.
 With one or four peers frozen, the median times of three small queries were within the noise of those without ledgers.
+
+In one later run on a starved machine, two of 12 queries claimed up to 3.5% more than a firewall had counted. It was not repeated. By reading, a reply counts once it is made, also if its call is cancelled before it is sent.

@@ -207,5 +207,6 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [423](423-open-files.md) | Under a low limit on open files, all peers stopped taking clients | Fixed |
 | [424](424-stand-ins-wait-for-each-other.md) | With four peers dead, stand-ins for long strings wait for each other's memory | **Open** |
 | [425](425-elections-without-end.md) | Elections do not end while most voters are very slow | **Open** |
+| [427](427-repair-on-a-starved-machine.md) | Repair is very slow on a starved machine | **Open** |
 | [435](435-two-processes-in-one-directory.md) | A second process can be started on a running peer's directory | Fixed |
 | [436](436-tokens-not-saved-again.md) | A failed write of the list of tokens is not tried again | Fixed |
