@@ -10,7 +10,6 @@ from known_issues import open_bug
 @pytest.mark.parametrize("seed", [
     pytest.param(150, marks=open_bug(416, every_time=False)),
     pytest.param(8100035, marks=open_bug(416, every_time=False)),
-    pytest.param(171, marks=open_bug(418, every_time=False)),
 ])
 def test_every_promise_holds(binary, seed):
     done = subprocess.run([binary.with_name("simulate"), str(seed), "--alter"], capture_output=True, text=True, timeout=4 * PATIENCE)

@@ -162,6 +162,26 @@ async fn four_peers_that_a_blackout_took_from_fourteen_can_be_replaced_as_arbite
     }
 }
 
+/// A panel of 16 needs 12 after a blackout, and one of 17 needs 13.
+#[tokio::test]
+async fn a_dead_peer_that_is_about_to_be_an_arbiter_leaves_none_to_spare() {
+    let mut cluster = Cluster::start(17, Settings { voter_grace_ms: 600_000, ..Settings::default() }).await;
+    let voters = cluster.voters().await;
+    let peer = net::PeerId((0..17).find(|id| !voters.contains(id)).unwrap());
+    cluster.kill([peer.0]);
+    mark_down(&cluster, peer).await;
+    let asker = cluster.bystander();
+    let spare = async || asker.run(|it| async move { Ok(it.has_arbiters_to_spare(true).await) }).await;
+    eventually(async || (spare().await == Ok(true)).then_some(())).await;
+
+    eventually(async || asker.propose(Command::SetUp { peer, up: true }).await.ok()).await;
+    // Any voter may be asked, so all must know.
+    for voter in voters {
+        eventually(async || cluster.peer(voter).count().await.ok()).await;
+    }
+    assert_eq!(spare().await, Ok(false));
+}
+
 /// Returns once it has left the panel of arbiters, if it should.
 async fn mark_down(cluster: &Cluster, peer: net::PeerId) {
     let propose = async || cluster.bystander().propose(Command::SetUp { peer, up: false }).await.ok();

@@ -5,8 +5,8 @@ use std::process::Command;
 /// About half a minute's work, whatever the machine.
 const SEEDS_PER_CORE: usize = 25;
 
-/// With `--alter`, these seeds are expected to break just this promise: the open bugs 416 and 418.
-const OPEN_BUGS: [(usize, &str); 2] = [(150, "available"), (171, "live")];
+/// With `--alter`, these seeds are expected to break just this promise: the open bug 416.
+const OPEN_BUGS: [(usize, &str); 1] = [(150, "available")];
 
 /// The line of each seed that kept its promises, in order.
 fn simulate(first: usize, count: usize, flags: &[&str]) -> Vec<String> {

@@ -79,7 +79,7 @@ impl Request for IsLeaving {
     const NAME: &'static str = "catalog.is_leaving";
 }
 
-/// Asks a voter whether a [`Quorum::Reserve`] answers it.
+/// Asks a voter whether a [`Quorum::Reserve`] answers it, also of the panel that the leader is about to change to.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct HasReserve {
     /// It must also be able to spare any four failure domains.
@@ -186,11 +186,18 @@ impl Node {
         let voter = self.voter()?;
         let (panels, common) = voter.replica.read(|state| (self.panels_in(state), state.common.clone()));
         let vouch = Motion::Vouch { log_end: voter.log_end() };
-        let suffice = |panels: &Panels, ayes: &Ayes| {
+        // A peer that is listed as up is taken onto the panel within a moment, even if it has just died.
+        let wanted = Panels::first(Panel::wanted(&common));
+        wanted.arbiters().for_each(|arbiter| self.net.learn(arbiter.id, &arbiter.address));
+        let has_reserve = |panels: &Panels, ayes: &Ayes| {
             panels.have_quorum(Quorum::Reserve, ayes)
                 && (!asked.of_domains || panels.spare_four_domains(ayes, &common))
         };
-        let agreed = self.within(RESERVE_LIMIT, self.carry_until(&vouch, suffice, panels, &[])).await;
+        let suffice = |panels: &Panels, ayes: &Ayes| {
+            has_reserve(panels, ayes) && (common.peers.is_empty() || has_reserve(&wanted, ayes))
+        };
+        let others = Vec::from_iter(wanted.ids());
+        let agreed = self.within(RESERVE_LIMIT, self.carry_until(&vouch, suffice, panels, &others)).await;
         Some(matches!(agreed, Ok(Some(_))))
     }
 
