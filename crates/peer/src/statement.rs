@@ -296,3 +296,6 @@ fn only_adds(statement: &Statement) -> bool {
             | Statement::AlterTable { change: sql::Alteration::AddColumn { .. }, .. }
     )
 }
+
+#[cfg(test)]
+mod tests;

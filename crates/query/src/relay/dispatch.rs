@@ -215,6 +215,10 @@ impl<'a> Dispatch<'a> {
                 if tasks.iter().any(|task| self.has_no_meeting_place(task)) {
                     return Failure::NoMeetingPlace;
                 }
+                // No member has it any more, and the lead would wait for every silent one before it said so.
+                if tasks.iter().any(|task| self.needs_a_deleted_stripe(task)) {
+                    return Failure::Unable;
+                }
                 // Nothing hedges a lead that was out already when it was chosen.
                 let has_other_lead = |task| !self.is_gone(self.leads(task)[0]);
                 if !needs.contains(&lead) && self.is_gone(lead) && tasks.iter().any(has_other_lead) {
@@ -242,6 +246,13 @@ impl<'a> Dispatch<'a> {
             self.relay.uncounted.fetch_sub(1, Relaxed);
         }
         Ok(finished)
+    }
+
+    fn needs_a_deleted_stripe(&self, Pending { task, .. }: &Pending) -> bool {
+        let (view, round) = (self.relay.node.catalog.view(), self.relay.round);
+        view.cell() == round.cell
+            && view.snapshot() >= round.needed_view()
+            && task.portion.share.scan.stripes.iter().any(|name| view.stripe(name.id).is_none())
     }
 
     /// Whether the group can be read, but all who may do one of the task's steps have long been silent. A frozen peer,

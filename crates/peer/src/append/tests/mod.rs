@@ -99,6 +99,10 @@ pub(crate) struct Cluster {
 
 impl Cluster {
     pub async fn start(count: u32) -> Self {
+        Self::with_settings(count, Settings::default()).await
+    }
+
+    pub async fn with_settings(count: u32, settings: Settings) -> Self {
         let dir = tempfile::tempdir().unwrap();
         // The ports are free for a moment, so clusters that start together must not share an address.
         static CLUSTERS: AtomicU8 = AtomicU8::new(1);
@@ -124,7 +128,7 @@ impl Cluster {
                 cluster: 1,
                 root_token: crate::fingerprint("root"),
                 root_verifier: Default::default(),
-                settings: Settings::default(),
+                settings,
             };
             peers.push(Peer::start(config, host).await.unwrap());
             switches.push(switch);
@@ -154,7 +158,7 @@ impl Cluster {
     }
 
     /// A small cluster has only one.
-    async fn home(&self) -> Group {
+    pub async fn home(&self) -> Group {
         self.peers[0].fresh_view().await.unwrap().homes().next().unwrap().clone()
     }
 

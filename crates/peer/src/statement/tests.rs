@@ -1,0 +1,67 @@
+//! Queries on whole peers in one process, some of which answer pings and get no work done.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
+use arrow::datatypes::{DataType, Int64Type};
+use host::Priority;
+use tokio::sync::Notify;
+
+use crate::append::tests::Cluster;
+use crate::{Options, Peer, Settings};
+
+const ROWS: i64 = 100;
+
+/// The first column of the answer, added up.
+async fn total(root: &Peer, text: &str, routing: query::Options) -> i64 {
+    let permit = root.authorize("root").await.unwrap();
+    let options = Options { routing, timeout: Duration::from_secs(60), ..Options::default() };
+    let answer = root.sql(permit, text, options).await.unwrap_or_else(|error| panic!("{text}: {error}"));
+    let firsts = answer.output.batches.iter().flat_map(|batch| batch.columns().first());
+    let numbers = firsts.map(|column| arrow::compute::cast(column, &DataType::Int64).unwrap());
+    numbers.map(|column| column.as_primitive::<Int64Type>().iter().flatten().sum::<i64>()).sum()
+}
+
+/// The members of the one group, by slot. Every column of its table `logs` counts from 0, so the rows are of 1970.
+async fn loaded(cluster: &Cluster) -> Vec<&Peer> {
+    let (writer, ddl) = (&cluster.peers[0], "CREATE TABLE logs (ts TIMESTAMP, a BIGINT, b BIGINT, c BIGINT)");
+    total(writer, ddl, <_>::default()).await;
+    let table = writer.table("logs").await.unwrap();
+    let (schema, numbers) = (table.schema.arrow(), Int64Array::from_iter_values(0..ROWS));
+    let columns = schema.fields().iter().map(|it| arrow::compute::cast(&numbers, it.data_type()).unwrap());
+    let columns: Vec<ArrayRef> = columns.collect();
+    writer.append(&table, RecordBatch::try_new(schema, columns).unwrap(), None).await.unwrap();
+    cluster.home().await.members.iter().map(|peer| &cluster.peers[peer.0 as usize]).collect()
+}
+
+/// Keeps all their threads for short work busy, until the result is dropped.
+fn starve(peers: &[&Peer]) -> impl Sized + use<> {
+    let occupy = |peer: &Peer| {
+        let (release, released) = mpsc::channel::<()>();
+        (release, peer.0.host.compute(Priority::Urgent, move || released.recv()))
+    };
+    Vec::from_iter(peers.iter().flat_map(|&peer| [peer; 16]).map(occupy))
+}
+
+#[tokio::test]
+async fn a_query_waits_for_no_peer_once_its_rows_are_deleted() {
+    let cluster = Cluster::with_settings(14, Settings { expiry_delay_ms: 0, ..Settings::default() }).await;
+    let members = loaded(&cluster).await;
+    let (root, _starved, dealt) = (members[13], starve(&members[..4]), Arc::new(Notify::new()));
+    for member in &members {
+        let dealt = dealt.clone();
+        member.net().on_frame(move |frame| {
+            if frame.name == "query.batch" {
+                dealt.notify_one();
+            }
+        });
+    }
+    let expire = async {
+        dealt.notified().await;
+        total(root, "ALTER TABLE logs SET (retention = '1 day')", <_>::default()).await
+    };
+    let unhedged = query::Options { no_hedges: true, ..<_>::default() };
+    let (sum, _) = tokio::join!(total(root, "SELECT sum(b) FROM logs GROUP BY a % 3", unhedged), expire);
+    assert_eq!(sum, 0);
+}
