@@ -198,7 +198,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [413](413-small-faults-of-the-tools.md) | Five small faults of the operator's tools | Fixed |
 | [414](414-nullif-of-networks.md) | `nullif` of two networks was a network | Fixed |
 | [415](415-panel-of-the-retired.md) | Two restarts soon after a recovery stop the cluster | Fixed |
-| [416](416-rebuilt-query-waits-for-the-slow.md) | A rebuilt query waits for four slow machines | **Open** |
+| [416](416-rebuilt-query-waits-for-the-slow.md) | A rebuilt query waits for four slow machines | Fixed |
 | [417](417-slow-load.md) | A load is very slow when requests are | **Open** |
 | [418](418-blackout-just-after-a-loss.md) | Four losses and a blackout, a second after another loss, stop a cluster that called itself robust | Fixed |
 | [430](430-query-waits-for-deleted-rows.md) | A query whose rows have been deleted waits for silent peers | Fixed |

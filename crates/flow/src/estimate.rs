@@ -19,8 +19,8 @@ const UNUSUAL: usize = 5;
 const CROWD: usize = 3;
 /// No link is slow at less, since doing without a peer for long costs more than hedging one stall.
 pub(crate) const LEAST_SLOW: Duration = Duration::from_millis(80);
-/// A healthy disk keeps a scan of cold data waiting for up to this long.
-const LEAST_SLOW_DISK: Duration = Duration::from_millis(500);
+/// A healthy disk keeps a scan of cold data waiting for up to this long, and so may a healthy machine its short work.
+const LEAST_SLOW_WAIT: Duration = Duration::from_millis(500);
 /// For how long an answer says something of its peer.
 const MEMORY: Duration = Duration::from_secs(4);
 /// For how long a report of a queue does. A queue empties at once when its queries are cancelled.
@@ -75,6 +75,8 @@ pub struct Usual {
     pub timeout: Duration,
     /// The load that more than a few peers have reached.
     pub load: Load,
+    /// Like `load.short`, but of all that have answered lately. A round soon pings only the few that it waits for.
+    pub short_wait: Duration,
 }
 
 impl Estimate {
@@ -87,8 +89,10 @@ impl Estimate {
         self.lag > usual.timeout.max(LEAST_SLOW)
     }
 
-    pub fn has_slow_disk(&self, usual: &Usual) -> bool {
-        self.load.disk > (usual.load.disk * MARGIN).max(LEAST_SLOW_DISK)
+    /// Whether its disk, or its queue of short work, keeps it waiting far longer than the others' do.
+    pub fn has_slow_machine(&self, usual: &Usual) -> bool {
+        let is_slow = |wait, usual: Duration| wait > (usual * MARGIN).max(LEAST_SLOW_WAIT);
+        is_slow(self.load.disk, usual.load.disk) || is_slow(self.load.short, usual.short_wait)
     }
 }
 
@@ -186,6 +190,7 @@ impl<P: Ord + Copy> Estimates<P> {
                 long: reached(reported(FRESH, |load| load.long), CROWD),
                 disk: reached(reported(MEMORY, |load| load.disk), UNUSUAL),
             },
+            short_wait: reached(reported(MEMORY, |load| load.short), UNUSUAL),
         };
         self.usual.insert((usual, now)).0
     }
@@ -284,7 +289,21 @@ mod tests {
             let (mut estimates, now) = pinged();
             answer(&mut estimates, 0..slow, Load { disk: ms(900), ..Load::default() }, now);
             answer(&mut estimates, slow..14, Load::default(), now);
-            assert_eq!(estimates.of(0, now).has_slow_disk(&estimates.usual(now)), is_straggler);
+            assert_eq!(estimates.of(0, now).has_slow_machine(&estimates.usual(now)), is_straggler);
+        }
+    }
+
+    #[test]
+    fn so_is_a_queue_of_short_work_and_one_of_scans_never_is() {
+        let short = Load { short: ms(900), ..Load::default() };
+        let long = Load { long: ms(9_000), ..Load::default() };
+        for (load, slow, is_straggler) in [(short, 4, true), (short, 5, false), (long, 1, false)] {
+            let (mut estimates, start) = pinged();
+            answer(&mut estimates, 0..slow, load, start);
+            answer(&mut estimates, slow..14, Load::default(), start);
+            for now in [start, start + FRESH * 2] {
+                assert_eq!(estimates.of(0, now).has_slow_machine(&estimates.usual(now)), is_straggler);
+            }
         }
     }
 }

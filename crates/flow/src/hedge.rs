@@ -4,7 +4,7 @@
 //! holder would. There are two cases:
 //!
 //! - **It is broken:** it has not answered the round's first ping though nearly all the others have, a later ping has
-//!   timed out, or its disk is far slower than theirs. Its work must still be done, so this takes no budget. The costlier
+//!   timed out, or its disk or its short work is far slower than theirs. Its work must still be done, so this takes no budget. The costlier
 //!   the rebuild, the longer the wait to be sure, and for a trifle there is none. If it answers after all, it is taken back,
 //!   but only once: each change of mind throws away the work that is under way.
 //! - **It is only busy,** but the last few calls have waited for it far longer than all the others took. That is a last
@@ -129,7 +129,7 @@ impl<P: Ord + Copy> Hedge<P> {
                 true => round_trip.unwrap_or_default().max(LEAST_SLOW).min(usual.timeout),
                 false => usual.timeout + (self.most / 2).min(MOST_GRACE),
             };
-            is_absent(estimate) || estimate.lag > borne || estimate.has_slow_disk(usual)
+            is_absent(estimate) || estimate.lag > borne || estimate.has_slow_machine(usual)
         };
         let broken = peers.iter().filter(is_broken).map(|(&peer, _)| peer).collect();
         self.note_broken(broken);
@@ -215,7 +215,7 @@ mod tests {
         /// Who is out after so many ms, while these calls have not ended.
         fn judge(&mut self, after: u64, open: &[&[u32]], estimate: impl Fn(u32) -> Estimate) -> Vec<u32> {
             let progress = Progress { made: self.hedge.work.len(), open, is_awaited: true };
-            let usual = Usual { timeout: ms(300), load: Load::default() };
+            let usual = Usual { timeout: ms(300), load: Load::default(), short_wait: Duration::ZERO };
             self.hedge.judge(self.began + ms(after), &usual, &progress, estimate).into_iter().collect()
         }
 

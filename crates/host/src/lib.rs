@@ -32,7 +32,7 @@ pub use account::Account;
 pub use capped::CappedDisk;
 pub use checkpoint::{Stop, checkpoint, reserve};
 pub use disk::{Disk, File, LocalDisk, is_shortage};
-pub use flow::{Priority, Timetable};
+pub use flow::{Priority, Tier, Timetable};
 pub use machine::{Job, LocalMachine, Machine};
 pub use memory::{Cache, Memory, MemoryUsage, NoRoom, Reservation};
 pub use network::{Listener, Network, Stream, Tcp};
@@ -93,8 +93,8 @@ impl Host {
 
     pub fn load(&self) -> flow::Load {
         let wait = |tier| self.machine.queue_wait(tier);
-        let long = wait(flow::Tier::Long).max(self.permits.wait());
-        flow::Load { short: wait(flow::Tier::Short), long, disk: self.read_waits() }
+        let long = wait(Tier::Long).max(self.permits.wait());
+        flow::Load { short: wait(Tier::Short), long, disk: self.read_waits() }
     }
 
     /// Waits until a scan may begin to take memory.

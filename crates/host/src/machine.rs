@@ -17,10 +17,8 @@ pub trait Machine: Send + Sync + 'static {
     fn run_blocking(&self, job: Job);
     fn run_compute(&self, priority: Priority, job: Job);
 
-    /// How long the oldest job of a tier has waited. Simulated cores keep nobody waiting.
-    fn queue_wait(&self, _: Tier) -> Duration {
-        Duration::ZERO
-    }
+    /// How long the oldest job of a tier has waited.
+    fn queue_wait(&self, tier: Tier) -> Duration;
 }
 
 pub struct LocalMachine {

@@ -24,7 +24,7 @@ const STEPS: u32 = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Health {
     Up,
-    /// It answers, but its link or its disk is far slower than the other peers'.
+    /// It answers, but its link, its disk or its short work is far slower than the other peers'.
     Late,
     /// It has not answered a ping in time.
     Suspect,
@@ -50,7 +50,7 @@ impl Net {
         let health = match () {
             () if self.is_down(peer) => Health::Down,
             () if estimate.is_silent(&usual) => Health::Suspect,
-            () if estimate.has_slow_link(&usual) || estimate.has_slow_disk(&usual) => Health::Late,
+            () if estimate.has_slow_link(&usual) || estimate.has_slow_machine(&usual) => Health::Late,
             () => return Health::Up,
         };
         // Nobody may call it now, so only this shows when it is better.
@@ -115,7 +115,7 @@ impl Net {
         (waited / 2).min(MOST_GAP).max(self.timeout() / 2)
     }
 
-    /// Resolves once `peer` is not Up, pinging it meanwhile. For this peer itself, that is if its disk is slow.
+    /// Resolves once `peer` is not Up, pinging it meanwhile. For this peer itself, that is if its machine is slow.
     pub async fn stalled(&self, peer: PeerId) {
         let (began, link) = (Instant::now(), self.link(peer));
         while self.health(peer) == Health::Up {

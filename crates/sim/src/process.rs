@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
-use host::{Host, Job, Priority};
+use host::{Host, Job, Priority, Tier};
+use parking_lot::Mutex;
 use peer::{Config, Peer};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
@@ -52,6 +53,7 @@ impl Process {
             started: runtime.block_on(async { Instant::now() }),
             wall_clock,
             sloth: AtomicU64::new(0),
+            queued: Arc::default(),
             dice,
         });
         let (peer, powered) = (Arc::new(OnceLock::new()), port.powered.clone());
@@ -104,6 +106,8 @@ struct Machine {
     started: Instant,
     wall_clock: WallClock,
     sloth: AtomicU64,
+    /// The jobs for the processor that have not run yet, each with when it came, in that order.
+    queued: Arc<Mutex<Vec<(Tier, Instant)>>>,
 }
 
 impl Machine {
@@ -134,6 +138,17 @@ impl host::Machine for Machine {
     }
 
     fn run_compute(&self, priority: Priority, job: Job) {
-        self.run_within(if priority == Priority::Background { 60 } else { 4 }, job);
+        let (queued, entry) = (self.queued.clone(), (priority.tier(), Instant::now()));
+        queued.lock().push(entry);
+        let job = move || {
+            let place = queued.lock().iter().position(|&it| it == entry);
+            queued.lock().remove(place.expect("each job has an entry"));
+            job();
+        };
+        self.run_within(if priority == Priority::Background { 60 } else { 4 }, Box::new(job));
+    }
+
+    fn queue_wait(&self, tier: Tier) -> Duration {
+        self.queued.lock().iter().find(|it| it.0 == tier).map_or(Duration::ZERO, |it| it.1.elapsed())
     }
 }

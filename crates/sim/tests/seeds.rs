@@ -5,29 +5,15 @@ use std::process::Command;
 /// About half a minute's work, whatever the machine.
 const SEEDS_PER_CORE: usize = 25;
 
-/// With `--alter`, these seeds are expected to break just this promise: the open bug 416.
-const OPEN_BUGS: [(usize, &str); 1] = [(150, "available")];
-
-/// The line of each seed that kept its promises, in order.
+/// The line of each seed, in order.
 fn simulate(first: usize, count: usize, flags: &[&str]) -> Vec<String> {
     let mut command = Command::new(env!("CARGO_BIN_EXE_simulate"));
     let output = command.args([first.to_string(), format!("--count={count}")]).args(flags).output().unwrap();
     let text = String::from_utf8(output.stdout).unwrap();
     let (mut kept, rest): (Vec<_>, Vec<_>) =
         text.lines().map(String::from).partition(|it| it.contains(" ok: "));
-    let is_expected = |line: &&String| {
-        let starts = |&(seed, promise)| line.starts_with(&format!("seed {seed} broke {promise}:"));
-        flags == ["--alter"] && OPEN_BUGS.iter().any(starts)
-    };
-    let (expected, others): (Vec<_>, Vec<_>) =
-        rest.iter().filter(|line| line.contains(" broke ")).partition(is_expected);
-    assert!(
-        others.is_empty()
-            && kept.len() + expected.len() == count
-            && output.status.success() == expected.is_empty()
-            && rest.contains(&format!("{} of {count} seeds failed", expected.len())),
-        "{rest:#?}\nto see one again: simulate SEED --log info,openraft=off"
-    );
+    assert!(output.status.success(), "{rest:#?}\nto see one again: simulate SEED --log info,openraft=off");
+    assert_eq!(kept.len(), count);
     kept.sort();
     kept
 }

@@ -9,7 +9,7 @@ use host::Priority;
 use tokio::sync::Notify;
 
 use crate::append::tests::Cluster;
-use crate::{Options, Peer, Settings};
+use crate::{Options, Peer, Route, Settings};
 
 const ROWS: i64 = 100;
 
@@ -64,4 +64,20 @@ async fn a_query_waits_for_no_peer_once_its_rows_are_deleted() {
     let unhedged = query::Options { no_hedges: true, ..<_>::default() };
     let (sum, _) = tokio::join!(total(root, "SELECT sum(b) FROM logs GROUP BY a % 3", unhedged), expire);
     assert_eq!(sum, 0);
+}
+
+#[tokio::test]
+async fn queries_do_without_four_machines_that_get_no_work_done() {
+    let cluster = Cluster::start(14).await;
+    let members = loaded(&cluster).await;
+    let (root, _starved) = (members[13], starve(&members[..4]));
+    for route in [Some(Route::Rebuilt), None] {
+        for text in [
+            "SELECT sum(b) FROM logs WHERE c % 1000 >= 0 GROUP BY a % 3",
+            "SELECT sum(a + b - b % 1000) FROM logs",
+        ] {
+            let sum = total(root, text, query::Options { route, ..<_>::default() }).await;
+            assert_eq!(sum, (0..ROWS).sum::<i64>(), "{text} by {route:?}");
+        }
+    }
 }
