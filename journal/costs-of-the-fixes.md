@@ -93,6 +93,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [409](bugs/409-producers-fill-a-voter.md) | Producers do not take the room of queries | | A voter with very many passes its memory sooner | |
 | [415](bugs/415-panel-of-the-retired.md) | A panel does not grow by silent peers | It waits until they answer or are marked as down | | |
 | [435](bugs/435-two-processes-in-one-directory.md) | A peer locks its directory | A new process does not start there until the old one has ended | | |
+| [416](bugs/416-rebuilt-query-waits-for-the-slow.md) | A peer whose short work waits counts as slow | Its columns are rebuilt meanwhile, and as the leader it can be voted out | | |
 | [411](bugs/411-recover-passes-over-a-log.md) | `recover` looks for logs at every peer | It calls every peer in two rounds, 256 at a time | | |
 | [420](bugs/420-piece-behind-an-unnoticed-gap.md) | A member that misses a staged piece settles as after a start | The appends under way in its groups are sent again | | |
 | [421](bugs/421-held-retention-swallows-rows.md) | A held retention counts as none | | No row from before the horizon is taken meanwhile | wire, catalog |

@@ -198,9 +198,9 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [413](413-small-faults-of-the-tools.md) | Five small faults of the operator's tools | Fixed |
 | [414](414-nullif-of-networks.md) | `nullif` of two networks was a network | Fixed |
 | [415](415-panel-of-the-retired.md) | Two restarts soon after a recovery stop the cluster | Fixed |
-| [416](416-rebuilt-query-waits-for-the-slow.md) | A rebuilt query waits for four slow machines | **Open** |
+| [416](416-rebuilt-query-waits-for-the-slow.md) | A rebuilt query waits for four slow machines | Fixed |
 | [417](417-slow-load.md) | A load is very slow when requests are | **Open** |
-| [418](418-blackout-just-after-a-loss.md) | Four losses and a blackout, a second after another loss, stop a cluster that called itself robust | **Open** |
+| [418](418-blackout-just-after-a-loss.md) | Four losses and a blackout, a second after another loss, stop a cluster that called itself robust | Fixed |
 | [420](420-piece-behind-an-unnoticed-gap.md) | A member whose log had just been replaced acknowledged a piece behind the gap | Fixed |
 | [421](421-held-retention-swallows-rows.md) | While `recover` held a retention, old rows were acknowledged and never seen | Fixed |
 | [422](422-remove-of-a-forgotten-newcomer.md) | After `recover`, `remove` vouched for a running peer that had the only copy of a fragment | Fixed |
@@ -208,5 +208,6 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [424](424-stand-ins-wait-for-each-other.md) | With four peers dead, stand-ins for long strings wait for each other's memory | **Open** |
 | [425](425-elections-without-end.md) | Elections do not end while most voters are very slow | **Open** |
 | [427](427-repair-on-a-starved-machine.md) | Repair is very slow on a starved machine | **Open** |
+| [430](430-query-waits-for-deleted-rows.md) | A query whose rows have been deleted waits for silent peers | Fixed |
 | [435](435-two-processes-in-one-directory.md) | A second process can be started on a running peer's directory | Fixed |
 | [436](436-tokens-not-saved-again.md) | A failed write of the list of tokens is not tried again | Fixed |
