@@ -87,6 +87,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [334](bugs/334-later-voters-after-a-restore.md) | A peer checks the list of voters on its disk before it passes it on | Once after a start, callers with an older list wait for a round of calls to the voters, or up to 8 s if those have no leader | | wire |
 | [390](bugs/390-drained-with-the-only-copy.md) | A drain waits until the peer has handed its fragments over | It waits for repair if a fragment's new holder dies before it has said that it holds it. That of a silent peer waits while a stripe is unreadable and lacks a slot that the peer once had. `remove` surveys the cell once more | | wire |
 | [405](bugs/405-arithmetic-on-quotients.md) | Arithmetic on means and quotients of decimals is done on their digits | On raw rows it takes about twice the processor time. A rollup that has it must be made again to serve queries | | wire |
+| [440](bugs/440-quotient-in-the-wrong-bucket.md) | So is `width_bucket` of them | It does more for each row. A rollup with such a key must be made again to serve queries | | wire |
 | [400](bugs/400-retention-after-recover.md) | A recovery holds a retention that had been made longer | Nothing expires in that table until it is set again | | wire, catalog |
 | [402](bugs/402-column-alike-but-for-case.md), [408](bugs/408-look-up-table-unreadable.md) | `ADD COLUMN` checks more | | No new column that differs only in case from another, or that would overfill a look-up table | |
 | [403](bugs/403-rows-set-aside-come-twice.md) | A load's mark counts the rows that were set aside | | No resumption once such a row fits or has gone | a load's marks |

@@ -273,6 +273,15 @@ def test_the_map_and_the_picture_reach_other_cells(page, start_cluster):
     assert len(page.texts(".tile")) == 2 and page.texts("#cell h2")[0] == f"Cell {far_cell}" and set(page.texts(".chip")) == far
 
 
+def test_the_map_shows_the_alarm_for_lost_commits(console, cluster):
+    reply = cluster.request("/v1/map")
+    reply["status"]["catalog"]["lost_snapshot"] = 1234
+    console.script("window.fetch = async () => new Response(arguments[0])", json.dumps(reply))
+    console.click("Cluster")
+    console.await_shown(".tile i")
+    assert "lost snapshot 1234" in "".join(console.texts("#health .alarm"))
+
+
 def test_the_map_of_nine_thousand_peers_fits_a_screen(console, cluster):
     """No test can start so many, so the page is given a real cell's reply, repeated."""
     real = cluster.request("/v1/map")

@@ -53,6 +53,18 @@ def test_arithmetic_on_mebibytes_is_exact(twins, value):
     twins.check(f"SELECT k, {value.format('(k * 997)')} AS value FROM growth GROUP BY k")
 
 
+@pytest.mark.parametrize("bucket", [
+    "max(width_bucket(k / 1000.0, 0, 1, 100))", "width_bucket(avg(price), '0.1', 1.1, 10)",
+    f"width_bucket({RATIO}, 2, 1, 100)", "width_bucket(k, 0, 10000 / 10.0, 100)", "width_bucket(max(k * 1048576 / 1048576.0), 0, 1000, 100) + 1",
+])
+def test_a_quotient_on_the_edge_of_a_bucket_is_in_it(twins, bucket):
+    twins.check(f"SELECT k, {bucket} AS bucket FROM growth GROUP BY k")
+
+
+def test_a_double_is_still_put_into_a_bucket_as_one(twins):
+    assert twins.cluster.rows("SELECT width_bucket(29 / 100.0, 0, 1, 100), width_bucket(29 / 100.0, 0, 1::FLOAT8, 100)") == [[30, 29]]
+
+
 def test_a_double_is_still_computed_as_one(twins):
     assert twins.cluster.rows("SELECT 1005 / 1000.0 - 1, (1005 / 1000.0)::FLOAT8 - 1, 1005 / 1000.0 - 1::FLOAT8") == [[0.005, 1.005 - 1, 1.005 - 1]]
 
@@ -78,6 +90,8 @@ def test_scaling_a_quotient_keeps_its_bound(twins):
     "SELECT k, sum(k / 10.0) OVER (ORDER BY k ROWS 1 PRECEDING) = (2 * k - 1) * 0.1 AS value FROM growth GROUP BY k",
     "SELECT k, power(k / 10.0, 2) = k / 10.0 * (k / 10.0) AS value FROM growth GROUP BY k",
     f"SELECT k, round(100 * {RATIO}, 2) || '%' AS value FROM growth GROUP BY k",
+    "SELECT k, count(*) OVER (ORDER BY k / 1000.0 RANGE BETWEEN 0.01 PRECEDING AND 0.01 FOLLOWING) AS value FROM growth GROUP BY k",
+    "SELECT k, floor((412345678901234 + 7919 * k) / 1000.0 / 1000.0 / 1000.0 * 1000000000)::BIGINT AS value FROM growth GROUP BY k",
 ])
 def test_so_is_all_else_that_is_made_of_quotients(twins, sql):
     twins.check(sql)

@@ -204,3 +204,19 @@ def test_a_half_written_last_line_may_be_completed(cluster, tmp_path, form):
     log.write_text(text(1500))
     cluster.command("load", table, log, "--bad-rows", aside, "--resume", name)
     assert cluster.rows(f"SELECT count(*), count(DISTINCT n) FROM {table}") == [[1500, 1500]]
+
+
+@pytest.mark.parametrize("rows, second_file", [(0, False), (10, False), (10, True)])
+def test_a_half_written_line_that_would_begin_an_append(cluster, tmp_path, rows, second_file):
+    table, log, other, aside = f"torn_{rows}_{int(second_file)}", tmp_path / "app.csv", tmp_path / "other.csv", tmp_path / "bad.csv"
+    cluster.ask(f"CREATE TABLE {table} (n BIGINT, w VARCHAR, v INT)")
+    text = lambda numbers: "n,w,v\n" + "".join(f"{n},abc,1\n" for n in numbers)
+    log.write_text(text(range(rows)) + f"{rows},a")
+    other.write_text(text(range(rows, 15)))
+    load = ["load", table, log, *[other] * second_file, "--batch-rows", 10, "--bad-rows", aside]
+    resume = ["--resume", re.search(r"--resume (\w+)", cluster.command(*load))[1]]
+    cluster.command(*load, *resume)
+    assert aside.read_text() == f"n,w,v\n{rows},a\n"
+    (other if second_file else log).write_text(text(range(rows * second_file, 30)))
+    cluster.command(*load, *resume)
+    assert cluster.rows(f"SELECT count(*), count(DISTINCT n) FROM {table}") == [[30, 30]]

@@ -201,3 +201,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [416](416-rebuilt-query-waits-for-the-slow.md) | A rebuilt query waits for four slow machines | **Open** |
 | [417](417-slow-load.md) | A load is very slow when requests are | **Open** |
 | [418](418-blackout-just-after-a-loss.md) | Four losses and a blackout, a second after another loss, stop a cluster that called itself robust | **Open** |
+| [440](440-quotient-in-the-wrong-bucket.md) | `width_bucket` puts a quotient on an edge into the wrong bucket | Fixed |
+| [441](441-literal-among-networks.md) | A literal in quotes turns networks into addresses | Fixed |
+| [442](442-slow-voter-hides-the-alarm.md) | One slow voter hides the alarm for lost commits, and the console never shows it | Fixed |
+| [443](443-torn-line-begins-an-append.md) | `--resume` refuses a completed line that began an append | Fixed |

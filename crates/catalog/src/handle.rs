@@ -247,7 +247,7 @@ impl Catalog {
         *self.0.seat.alarm.lock()
     }
 
-    /// Like [`Catalog::lost_snapshot`], but it asks the voters too.
+    /// Like [`Catalog::lost_snapshot`], but it asks the voters too, for at most a second.
     pub async fn survey_lost_snapshot(&self) -> Option<Snapshot> {
         self.0.survey_alarms().await
     }

@@ -68,7 +68,8 @@ function statesIn({ peers, repairs }) {
 
 function health({ snapshot, cells, peers, stripes, catalog }) {
   const alarm = (name, count, kind) => fact(name, number(count), count > 0 && kind);
-  const quorum = catalog.robust ? ["sound"]
+  const quorum = catalog.lost_snapshot ? [`lost snapshot ${catalog.lost_snapshot}`, "alarm"]
+    : catalog.robust ? ["sound"]
     : catalog.complete ? ["under 14 machines", "warning"]
     : catalog.writable ? ["short of voters", "warning"]
     : ["no quorum", "alarm"];

@@ -235,7 +235,7 @@ impl Expr {
     /// False only if its outermost operation gives equal values for an operand of 0.0 and one of -0.0.
     pub fn may_tell_zeros_apart(&self) -> bool {
         const BLIND: &str = "abs acos asin atan cbrt ceil cos cosh degrees exp float4 floor ln log log10 log2 numeric \
-            numeric_add numeric_sub numeric_mul numeric_div numeric_mod \
+            numeric_add numeric_sub numeric_mul numeric_div numeric_mod numeric_width_bucket \
             power radians round sign sin sinh sqrt tan tanh to_timestamp trunc width_bucket * /";
         let is_blind = match &self.node {
             Node::Apply(Op::Call(name), _) => BLIND.split(' ').any(|blind| blind == name),

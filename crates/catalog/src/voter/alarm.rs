@@ -16,7 +16,7 @@ use net::{PeerId, Request};
 use openraft::EntryPayload;
 use openraft::raft::AppendEntriesRequest;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::image::{Checkpoint, Image};
 use super::rejoin::Barrier;
@@ -25,6 +25,8 @@ use crate::node::{Backoff, Node};
 use crate::panel::Process;
 
 const ASK_LIMIT: Duration = Duration::from_secs(2);
+/// For each voter's alarm, so that a slow one does not hide what the others have said.
+const STATUS_LIMIT: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3);
 /// A commit can be checked half as many leaders back.
 const MOST_ENDS: usize = 2048;
@@ -210,8 +212,10 @@ impl Node {
 
     /// The highest lost snapshot that this peer or a voter knows of.
     pub async fn survey_alarms(&self) -> Option<Snapshot> {
-        let heard = self.survey(self.voters_by_health().into_iter().chain([self.me()])).await;
-        heard.values().filter_map(|standing| standing.alarm).max()
+        let ask =
+            |voter| async move { timeout(STATUS_LIMIT, self.survey([voter])).await.ok()?.get(&voter)?.alarm };
+        let heard = join_all(self.voters_by_health().into_iter().map(ask)).await;
+        heard.into_iter().flatten().chain(*self.seat.alarm.lock()).max()
     }
 }
 

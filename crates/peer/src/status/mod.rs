@@ -195,7 +195,7 @@ impl Peer {
         let fresh = timeout(PATIENCE * 2, self.probably_fresh_view()).await.ok().and_then(Result::ok);
         let view = fresh.clone().unwrap_or_else(|| catalog.view());
         let surveys = join_all(view.cells().map(|cell| self.survey_of(&view, cell)));
-        let lost = timeout(PATIENCE, catalog.survey_lost_snapshot());
+        let lost = catalog.survey_lost_snapshot();
         let (robust, writable) =
             (timeout(PATIENCE * 2, catalog.robust()), timeout(PATIENCE * 2, catalog.writable()));
         let serving = view.peers().filter(|peer| peer.up && !peer.draining);
@@ -259,7 +259,7 @@ impl Peer {
                 writable,
                 robust: complete && has_enough_domains,
                 complete,
-                lost_snapshot: lost.unwrap_or_else(|_| catalog.lost_snapshot()).map(|snapshot| snapshot.0),
+                lost_snapshot: lost.map(|snapshot| snapshot.0),
             },
         };
         Ok((status, view, surveys))

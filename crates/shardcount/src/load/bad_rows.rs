@@ -41,6 +41,7 @@ pub struct Sifted {
     /// See [`super::check::Checked::digest`].
     pub digest: Digest,
     pub unfit: Vec<usize>,
+    pub is_only_torn: bool,
     pub bad_rows: BadRows,
 }
 
@@ -85,6 +86,7 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
         body: good.into(),
         digest: digest::of_text(&fitting, unfit.len() - usize::from(is_torn)),
         unfit,
+        is_only_torn: is_torn && records.len() == 1,
         bad_rows: BadRows { header, rows },
     })
 }
@@ -103,7 +105,7 @@ fn sift_arrow(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
         rows.push((std::mem::take(bad.get_mut()), format!("{}, {place}, {flaw}", chunk.file)));
     }
     let (body, digest) = (good.into_inner()?.into(), digest::of_chunk(chunk)?);
-    Ok(Sifted { body, digest, unfit: Vec::new(), bad_rows: BadRows { header, rows } })
+    Ok(Sifted { body, digest, unfit: Vec::new(), is_only_torn: false, bad_rows: BadRows { header, rows } })
 }
 
 /// A file for each header, since a second header in one would be loaded as a row.

@@ -23,6 +23,8 @@ pub struct Checked {
     pub digest: Digest,
     /// The lines on which the rows begin that do not fit the columns.
     pub unfit: Vec<usize>,
+    /// Whether it had nothing but a file's half-written last line.
+    pub is_only_torn: bool,
     pub bad_rows: Option<BadRows>,
     /// The place and flaw of the first row that has a closed time and is not set aside. It ends a load, but for one
     /// that had sent the chunk before it was resumed.
@@ -75,7 +77,15 @@ pub fn check(chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result<Che
                 Some(_) => sift(&chunk, rules)?.bad_rows.first_flaw(),
             };
             let (rows, digest) = (rows.num_rows() as u64, digest::of_chunk(&chunk)?);
-            Ok(Checked { chunk, rows, digest, unfit: Vec::new(), bad_rows: None, closed_row })
+            Ok(Checked {
+                chunk,
+                rows,
+                digest,
+                unfit: Vec::new(),
+                is_only_torn: false,
+                bad_rows: None,
+                closed_row,
+            })
         }
         // A bad header is not a bad row.
         Err(BodyError::Value { place: Place::Line(line), .. }) if set_aside && line > chunk.header_lines => {
@@ -100,6 +110,7 @@ pub fn check(chunk: Chunk, rules: &Rules, set_aside: bool) -> anyhow::Result<Che
 }
 
 fn without_bad_rows(chunk: Chunk, rules: &Rules) -> anyhow::Result<Checked> {
-    let Sifted { body, digest, unfit, bad_rows } = sift(&chunk, rules)?;
-    Ok(Checked { digest, unfit, bad_rows: Some(bad_rows), ..check(Chunk { body, ..chunk }, rules, false)? })
+    let Sifted { body, digest, unfit, is_only_torn, bad_rows } = sift(&chunk, rules)?;
+    let rest = check(Chunk { body, ..chunk }, rules, false)?;
+    Ok(Checked { digest, unfit, is_only_torn, bad_rows: Some(bad_rows), ..rest })
 }

@@ -97,10 +97,19 @@ impl Unchecked {
 }
 
 impl Chunks {
+    /// A half-written line that would be a chunk by itself is only set aside. Under a mark, it could not be completed.
     pub async fn next(&mut self) -> anyhow::Result<Option<Ahead>> {
-        match self.rest.take() {
-            Some(rest) => self.check(rest).await.map(Some),
-            None => self.checked.next().await.transpose(),
+        loop {
+            let next = match self.rest.take() {
+                Some(rest) => Some(self.check(rest).await?),
+                None => self.checked.next().await.transpose()?,
+            };
+            match next {
+                Some(torn) if torn.1.is_only_torn => {
+                    self.settle(torn, self.rules.closed_times.clone()).await?
+                }
+                other => return Ok(other),
+            };
         }
     }
 

@@ -211,18 +211,26 @@ impl Tracer<'_> {
 
     /// Types the expression. Arithmetic that is `numeric` is told so, since its operands no longer show it once they are typed.
     pub(super) fn typed(self, expr: Expr, typer: &Typer) -> Result<Expr> {
-        // For each node on the way down: whether it is arithmetic, and its kind if it is that or an operand of it.
+        // For each node on the way down: whether it is arithmetic, its kind if it is that or an operand of it,
+        // and whether it is a `width_bucket` of `numeric` values.
         let path = RefCell::new(Vec::new());
         let down = |node: Expr| {
             let is_arithmetic = matches!(&node, Expr::BinaryExpr(both) if both.op.is_numerical_operators());
-            let is_operand = matches!(path.borrow().last(), Some((true, _)));
+            let is_operand = matches!(path.borrow().last(), Some((true, _, _)));
             let kind = if is_operand && !is_arithmetic { self.kind(&node)? } else { Kind::Other };
-            path.borrow_mut().push((is_arithmetic, kind));
+            let is_bucket = match &node {
+                Expr::ScalarFunction(call) if call.name() == "width_bucket" => {
+                    self.are_numeric(call.args.iter().take(3))?
+                }
+                _ => false,
+            };
+            path.borrow_mut().push((is_arithmetic, kind, is_bucket));
             Ok(Transformed::no(node))
         };
         let up = |node: Expr| {
-            let (is_arithmetic, kind) = path.borrow_mut().pop().expect("it was passed on the way down");
-            if let Some((true, widest)) = path.borrow_mut().last_mut() {
+            let (is_arithmetic, kind, is_bucket) =
+                path.borrow_mut().pop().expect("it was passed on the way down");
+            if let Some((true, widest, _)) = path.borrow_mut().last_mut() {
                 *widest = kind.max(*widest);
             }
             self.budget.spend_on(&node)?;
@@ -230,6 +238,7 @@ impl Tracer<'_> {
                 Expr::BinaryExpr(both) if is_arithmetic && !matches!(kind, Kind::Other | Kind::Double) => {
                     typer.numeric_arithmetic(*both.left, both.op, *both.right)?
                 }
+                Expr::ScalarFunction(call) if is_bucket => typer.numeric_bucket(call)?,
                 other => typer.node(other)?,
             }))
         };

@@ -109,11 +109,20 @@ fn read_as_numeric(text: &mut Expr) -> Result<()> {
 /// The type that literals in quotes take among values of these types: the widest that is not a string.
 pub(super) fn leading_type(types: &[DataType]) -> Option<&DataType> {
     let known = types.iter().filter(|ty| !ty.is_string() && !ty.is_null());
-    known.max_by_key(|ty| (**ty == DataType::Float64, ty.primitive_width()))
+    known
+        .max_by_key(|ty| (**ty == DataType::Float64 || **ty == ValueType::Inet.arrow(), ty.primitive_width()))
 }
 
-/// Like [`read_literal`], for one of a column's values. Those are never compared with a date as timestamps.
+/// For one of the values that make up a column. Among networks it is one too, though it would be compared with them as an address.
 pub(super) fn read_in_column(value: &mut Expr, beside: &DataType) -> Result<()> {
+    if *beside == ValueType::Cidr.arrow() && matches!(value, Expr::Literal(ScalarValue::Utf8(_), _)) {
+        *value = fold(datafusion::logical_expr::cast(take(value), beside.clone()))?;
+    }
+    read_beside_column(value, beside)
+}
+
+/// Like [`read_literal`], beside a column's values. Those are never compared with a date as timestamps.
+fn read_beside_column(value: &mut Expr, beside: &DataType) -> Result<()> {
     if beside.is_temporal() && matches!(value, Expr::Literal(ScalarValue::Utf8(_), _)) {
         *value = fold(datafusion::logical_expr::cast(take(value), beside.clone()))?;
     }
@@ -209,9 +218,18 @@ impl Typer<'_> {
         Ok(())
     }
 
+    /// For values of which one is chosen as the result.
+    fn unify_results(&self, mut results: Vec<&mut Expr>) -> Result<()> {
+        let types = results.iter().map(|result| self.type_of(result)).collect::<Result<Vec<_>>>()?;
+        if let Some(network) = leading_type(&types).filter(|ty| **ty == ValueType::Cidr.arrow()) {
+            results.iter_mut().try_for_each(|result| read_in_column(result, network))?;
+        }
+        self.unify(results)
+    }
+
     fn unify_with_rows(&self, value: &mut Expr, rows: &mut Subquery) -> Result<()> {
         let found = rows.subquery.schema().field(0).data_type().clone();
-        read_in_column(value, &found)?;
+        read_beside_column(value, &found)?;
         if let Some(ty) = common_type(&[self.type_of(value)?, found]) {
             *value = self.cast(take(value), &ty)?;
             rows.subquery = cast_columns(rows.subquery.clone(), &[Some(ty)])?;
@@ -224,7 +242,7 @@ impl Typer<'_> {
         let (schema, mut columns) = (rows.subquery.schema(), algebra::columns(&rows.subquery));
         for (field, column) in fields.iter_mut().zip(&mut columns) {
             let found = column.get_type(schema)?;
-            read_in_column(field, &found)?;
+            read_beside_column(field, &found)?;
             let types = [self.type_of(field)?, found];
             if let Some(ty) = common_type(&types) {
                 (*field, *column) = (self.cast(take(field), &ty)?, take(column).cast_to(&ty, schema)?);
@@ -277,7 +295,7 @@ impl Typer<'_> {
             }
         }
         let results = case.when_then_expr.iter_mut().map(|(_, then)| then).chain(&mut case.else_expr);
-        self.unify(results.map(|result| &mut **result).collect())?;
+        self.unify_results(results.map(|result| &mut **result).collect())?;
         self.coerce(Expr::Case(case))
     }
 
@@ -309,6 +327,14 @@ impl Typer<'_> {
         };
         self.unify(vec![&mut left, &mut right])?;
         self.coerce(built_in(name).call(vec![left, right]))
+    }
+
+    /// Likewise for `width_bucket`.
+    pub fn numeric_bucket(&self, mut call: ScalarFunction) -> Result<Expr> {
+        if call.args.iter().any(|argument| matches!(self.type_of(argument), Ok(DataType::Float64))) {
+            call.func = built_in("numeric_width_bucket").clone().into();
+        }
+        self.call(call)
     }
 
     fn arithmetic(&self, mut left: Expr, op: Operator, mut right: Expr) -> Result<Expr> {
@@ -371,8 +397,9 @@ impl Typer<'_> {
                 *network = self.cast(take(network), &ValueType::Inet.arrow())?;
                 self.unify(vec![network, other])?
             }
-            ("coalesce" | "greatest" | "least" | "nullif" | "nvl", all) => {
-                self.unify(all.iter_mut().collect())?
+            ("nullif", both) => self.unify(both.iter_mut().collect())?,
+            ("coalesce" | "greatest" | "least" | "nvl", all) => {
+                self.unify_results(all.iter_mut().collect())?
             }
             ("numeric", [text]) if self.type_of(text)?.is_string() => read_as_numeric(text)?,
             // As a DOUBLE, a bound in quotes would move the edges of a decimal's buckets.

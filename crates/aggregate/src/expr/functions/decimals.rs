@@ -31,7 +31,7 @@ fn divisor(x: f64, y: f64) -> Result<f64> {
 }
 
 /// The decimal of up to 15 digits to which this is the nearest double. There cannot be two.
-fn decimal(x: f64) -> Option<Numeric> {
+pub(super) fn decimal(x: f64) -> Option<Numeric> {
     let mut units = (0..=MAX_PLACES).rev().map(|places| (places, 10i64.pow(places) as f64));
     let (mut places, unit) = units.find(|(_, unit)| x.abs() * unit < 1e15)?;
     let mut digits = (x * unit).round() as i64;

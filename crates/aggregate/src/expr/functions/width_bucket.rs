@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::array::{Array, AsArray, Int64Array};
 use arrow::datatypes::Int64Type;
 
+use super::decimals::decimal;
 use super::kernel::{Overload, overloads};
 use crate::expr::evaluate::Value;
 use crate::expr::numeric::Numeric;
@@ -21,6 +22,7 @@ pub(super) const ALL: &[Overload] = &[
     },
     BY_ROW[1],
     BY_ROW[2],
+    BY_ROW[3],
 ];
 
 const BY_ROW: &[Overload] = overloads! {
@@ -33,6 +35,10 @@ const BY_ROW: &[Overload] = overloads! {
     };
     "width_bucket"(x: f64, low: f64, high: f64, count: i64) -> i64 =
         of_double([x, low, high], buckets(count, low != high)?)?;
+    "numeric_width_bucket"(x: f64, low: f64, high: f64, count: i64) -> i64 = {
+        let count = buckets(count, low != high)?;
+        of_quotient([x, low, high], count).map_or_else(|| of_double([x, low, high], count), Ok)?
+    };
 };
 
 fn buckets(count: i64, bounds_differ: bool) -> Result<i64> {
@@ -72,6 +78,13 @@ fn exact([x, low, high]: [i128; 3], count: i64) -> Result<i64> {
     }
     let scaled = x.abs_diff(low).checked_mul(count as u128).ok_or(Error::Overflow)?;
     Ok((scaled / high.abs_diff(low)) as i64 + 1)
+}
+
+/// For doubles that are `numeric` in PostgreSQL, if each stands for a decimal.
+fn of_quotient([x, low, high]: [f64; 3], count: i64) -> Option<i64> {
+    let (x, low, high) = (decimal(x)?, decimal(low)?, decimal(high)?);
+    let digits = |number: Numeric| number.digits_at(x.scale.max(low.scale).max(high.scale)).ok();
+    exact([digits(x)?, digits(low)?, digits(high)?], count).ok()
 }
 
 fn of_double([x, low, high]: [f64; 3], count: i64) -> Result<i64> {

@@ -1,0 +1,13 @@
+# 440. `width_bucket` puts a quotient on an edge into the wrong bucket
+
+**Fixed.**
+
+**How it showed.** Found by a tester of the clients. `width_bucket(ms / 1000.0, 0, 1, 100)` put 290 ms into bucket 29, and PostgreSQL puts it into 30. That breaks promise 14.
+
+**Cause.** A quotient of decimals is a double here, and the fix of [405](405-arithmetic-on-quotients.md) gave back its digits only to `+ - * / %`.
+
+**Fix.** Where PostgreSQL would take the value and the bounds as `numeric`, and one is a double here, `numeric_width_bucket` is called. It is exact if each of the three stands for a decimal, and otherwise computes as before.
+
+**Cost.** More work for each row of such a histogram, which was not measured. A rollup with such a key must be made again to serve queries. The peers have one more function, within version 27 of the wire.
+
+**Tests.** `test_a_quotient_on_the_edge_of_a_bucket_is_in_it` and the next in `test_quotients.py`.
