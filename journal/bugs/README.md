@@ -211,3 +211,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [430](430-query-waits-for-deleted-rows.md) | A query whose rows have been deleted waits for silent peers | Fixed |
 | [435](435-two-processes-in-one-directory.md) | A second process can be started on a running peer's directory | Fixed |
 | [436](436-tokens-not-saved-again.md) | A failed write of the list of tokens is not tried again | Fixed |
+| [440](440-quotient-in-the-wrong-bucket.md) | `width_bucket` puts a quotient on an edge into the wrong bucket | Fixed |
+| [441](441-literal-among-networks.md) | A literal in quotes turns networks into addresses | Fixed |
+| [442](442-slow-voter-hides-the-alarm.md) | One slow voter hides the alarm for lost commits, and the console never shows it | Fixed |
+| [443](443-torn-line-begins-an-append.md) | `--resume` refuses a completed line that began an append | Fixed |
