@@ -92,7 +92,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [402](bugs/402-column-alike-but-for-case.md), [408](bugs/408-look-up-table-unreadable.md) | `ADD COLUMN` checks more | | No new column that differs only in case from another, or that would overfill a look-up table | |
 | [403](bugs/403-rows-set-aside-come-twice.md) | A load's mark counts the rows that were set aside | | No resumption once such a row fits or has gone | a load's marks |
 | [409](bugs/409-producers-fill-a-voter.md) | Producers do not take the room of queries | | A voter with very many passes its memory sooner | |
-| [415](bugs/415-panel-of-the-retired.md) | A panel does not grow by silent peers | It waits until they answer or are marked as down | | |
+| [415](bugs/415-panel-of-the-retired.md) | A panel does not grow by silent peers, nor take them at the cost of its reserve | It waits until they answer or are marked as down | | |
 | [435](bugs/435-two-processes-in-one-directory.md) | A peer locks its directory | A new process does not start there until the old one has ended | | |
 | [416](bugs/416-rebuilt-query-waits-for-the-slow.md) | A peer whose short work waits counts as slow | Its columns are rebuilt meanwhile, and as the leader it can be voted out | | |
 | [411](bugs/411-recover-passes-over-a-log.md) | `recover` looks for logs at every peer | It calls every peer in two rounds, 256 at a time | | |

@@ -113,17 +113,20 @@ def test_recover_is_not_refused_while_every_peer_answers(install):
     assert cluster.request("/v1/catalog/recover", "{}", peer=lost[0])["source"] == f"p{old}"
 
 
-def test_two_peers_restart_soon_after_a_recovery(install):
+@pytest.mark.parametrize("added", [0, 14], ids=["retired", "replaced"])
+def test_two_peers_restart_soon_after_a_recovery(install, added):
     """The log that is kept lists peers as up that have been retired since."""
     cluster = install(27)
     old, *_ = voters = voters_without(cluster)
     retired = sorted(set(range(27)) - set(voters))[:12]
     cluster.kill(old)
+    for _ in range(added):
+        cluster.add_machine()
     for peer in [*retired, old]:
         cluster.command("drain", f"p{peer}")
     cluster.kill(*retired)
     lost = voters_without(cluster, old)
-    [asked] = set(cluster.healthy()) - set(lost)
+    asked = min(set(cluster.healthy()) - set(lost))
     cluster.kill(*lost)
     catalog = lambda peer: Path(cluster.peers[peer]["dir"], "catalog")
     for voter in lost:

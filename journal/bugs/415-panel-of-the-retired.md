@@ -13,3 +13,5 @@
 **Tests.** `test_two_peers_restart_soon_after_a_recovery` in `test_recover_finds_the_best_log.py`.
 
 **Attacked.** The first fix counted the silent that sat already, so no drain ended while a cell was dead and the cluster had grown. The last test in `test_retiring_peers.py` shows that.
+A later tester found the bug again where the retired machines had been replaced, since the panel then did not grow. One with over four silent newcomers is now also refused if it could not spare four more.
+The test's case `replaced` shows that.

@@ -333,10 +333,11 @@ impl Voter {
         let answered: Ayes =
             rulings.into_iter().flatten().map(|(peer, ruling)| (peer, ruling.process)).collect();
         let next = wanted.clone().naming(&answered, &panels.sitting);
-        // After a recovery the catalog may list peers as up that are long gone. A larger panel with them could spare nobody.
+        // After a recovery the catalog may list peers as up that are long gone. A panel with them could spare nobody.
         let is_new = |id| panels.sitting.0.iter().all(|it| it.id != id);
         let silent_newcomers = next.0.iter().filter(|it| !answered.contains_key(&it.id) && is_new(it.id));
-        if next.0.len() > panels.sitting.0.len() && silent_newcomers.count() > crate::LOSSES {
+        let is_risky = next.0.len() > panels.sitting.0.len() || !next.has_quorum(Quorum::Reserve, &answered);
+        if is_risky && silent_newcomers.count() > crate::LOSSES {
             return None;
         }
         // From the first commit on, every confirmation needs the new panel too.
