@@ -87,16 +87,18 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [334](bugs/334-later-voters-after-a-restore.md) | A peer checks the list of voters on its disk before it passes it on | Once after a start, callers with an older list wait for a round of calls to the voters, or up to 8 s if those have no leader | | wire |
 | [390](bugs/390-drained-with-the-only-copy.md) | A drain waits until the peer has handed its fragments over | It waits for repair if a fragment's new holder dies before it has said that it holds it. That of a silent peer waits while a stripe is unreadable and lacks a slot that the peer once had. `remove` surveys the cell once more | | wire |
 | [405](bugs/405-arithmetic-on-quotients.md) | Arithmetic on means and quotients of decimals is done on their digits | On raw rows it takes about twice the processor time. A rollup that has it must be made again to serve queries | | wire |
+| [440](bugs/440-quotient-in-the-wrong-bucket.md) | So is `width_bucket` of them | It does more for each row. A rollup with such a key must be made again to serve queries | | wire |
 | [400](bugs/400-retention-after-recover.md) | A recovery holds a retention that had been made longer | Nothing expires in that table until it is set again | | wire, catalog |
 | [402](bugs/402-column-alike-but-for-case.md), [408](bugs/408-look-up-table-unreadable.md) | `ADD COLUMN` checks more | | No new column that differs only in case from another, or that would overfill a look-up table | |
 | [403](bugs/403-rows-set-aside-come-twice.md) | A load's mark counts the rows that were set aside | | No resumption once such a row fits or has gone | a load's marks |
 | [409](bugs/409-producers-fill-a-voter.md) | Producers do not take the room of queries | | A voter with very many passes its memory sooner | |
-| [415](bugs/415-panel-of-the-retired.md) | A panel does not grow by silent peers | It waits until they answer or are marked as down | | |
+| [415](bugs/415-panel-of-the-retired.md) | A panel does not grow by silent peers, nor take them at the cost of its reserve | It waits until they answer or are marked as down | | |
 | [435](bugs/435-two-processes-in-one-directory.md) | A peer locks its directory | A new process does not start there until the old one has ended | | |
+| [416](bugs/416-rebuilt-query-waits-for-the-slow.md) | A peer whose short work waits counts as slow | Its columns are rebuilt meanwhile, and as the leader it can be voted out | | |
 | [411](bugs/411-recover-passes-over-a-log.md) | `recover` looks for logs at every peer | It calls every peer in two rounds, 256 at a time | | |
 | [420](bugs/420-piece-behind-an-unnoticed-gap.md) | A member that misses a staged piece settles as after a start | The appends under way in its groups are sent again | | |
 | [421](bugs/421-held-retention-swallows-rows.md) | A held retention counts as none | | No row from before the horizon is taken meanwhile | wire, catalog |
-| [423](bugs/423-open-files.md) | Open fragments take half of the descriptors at most | Under a limit below 4,096, queries open files more often | | |
+| [423](bugs/423-open-files.md) | Open fragments take half of the descriptors at most | Under a limit below 4,096, queries open files more often | A port's connections take a sixth at most | |
 | [426](bugs/426-expired-in-the-lost-end.md) | A recovery keeps the furthest floor that was noted | Every peer writes a file each time a floor moves | No row from before that floor is taken, if the period that came back would keep it | wire, catalog |
 
 ## Timings

@@ -79,7 +79,7 @@ impl Request for IsLeaving {
     const NAME: &'static str = "catalog.is_leaving";
 }
 
-/// Asks a voter whether a [`Quorum::Reserve`] answers it.
+/// Asks a voter whether a [`Quorum::Reserve`] answers it, also of the panel that the leader is about to change to.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct HasReserve {
     /// It must also be able to spare any four failure domains.
@@ -186,11 +186,18 @@ impl Node {
         let voter = self.voter()?;
         let (panels, common) = voter.replica.read(|state| (self.panels_in(state), state.common.clone()));
         let vouch = Motion::Vouch { log_end: voter.log_end() };
-        let suffice = |panels: &Panels, ayes: &Ayes| {
+        // A peer that is listed as up is taken onto the panel within a moment, even if it has just died.
+        let wanted = Panels::first(Panel::wanted(&common));
+        wanted.arbiters().for_each(|arbiter| self.net.learn(arbiter.id, &arbiter.address));
+        let has_reserve = |panels: &Panels, ayes: &Ayes| {
             panels.have_quorum(Quorum::Reserve, ayes)
                 && (!asked.of_domains || panels.spare_four_domains(ayes, &common))
         };
-        let agreed = self.within(RESERVE_LIMIT, self.carry_until(&vouch, suffice, panels, &[])).await;
+        let suffice = |panels: &Panels, ayes: &Ayes| {
+            has_reserve(panels, ayes) && (common.peers.is_empty() || has_reserve(&wanted, ayes))
+        };
+        let others = Vec::from_iter(wanted.ids());
+        let agreed = self.within(RESERVE_LIMIT, self.carry_until(&vouch, suffice, panels, &others)).await;
         Some(matches!(agreed, Ok(Some(_))))
     }
 
@@ -326,10 +333,11 @@ impl Voter {
         let answered: Ayes =
             rulings.into_iter().flatten().map(|(peer, ruling)| (peer, ruling.process)).collect();
         let next = wanted.clone().naming(&answered, &panels.sitting);
-        // After a recovery the catalog may list peers as up that are long gone. A larger panel with them could spare nobody.
+        // After a recovery the catalog may list peers as up that are long gone. A panel with them could spare nobody.
         let is_new = |id| panels.sitting.0.iter().all(|it| it.id != id);
         let silent_newcomers = next.0.iter().filter(|it| !answered.contains_key(&it.id) && is_new(it.id));
-        if next.0.len() > panels.sitting.0.len() && silent_newcomers.count() > crate::LOSSES {
+        let is_risky = next.0.len() > panels.sitting.0.len() || !next.has_quorum(Quorum::Reserve, &answered);
+        if is_risky && silent_newcomers.count() > crate::LOSSES {
             return None;
         }
         // From the first commit on, every confirmation needs the new panel too.
