@@ -2,7 +2,7 @@
 
 A fix was kept whatever it cost. This table gathers the costs from [the bugs' files](bugs/README.md), and leaves out those that nobody would notice.
 
-Under *formats*, "wire" means the messages between peers, whose version went from 23 to 28, and "catalog" the catalog's files, which went from 16 to 21. So peers from before the
+Under *formats*, "wire" means the messages between peers, whose version went from 23 to 29, and "catalog" the catalog's files, which went from 16 to 22. So peers from before the
 fixes cannot talk to later ones, and **a cluster's older catalog is not read.** Old fragments stay readable.
 
 | bugs | the fix | availability and waits | new limits | formats |
@@ -98,7 +98,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [411](bugs/411-recover-passes-over-a-log.md) | `recover` looks for logs at every peer | It calls every peer in two rounds, 256 at a time | | |
 | [420](bugs/420-piece-behind-an-unnoticed-gap.md) | A member that misses a staged piece settles as after a start | The appends under way in its groups are sent again | | |
 | [421](bugs/421-held-retention-swallows-rows.md) | A held retention counts as none | | No row from before the horizon is taken meanwhile | wire, catalog |
-| [423](bugs/423-open-files.md) | Open fragments take half of the descriptors at most | Under a limit below 4,096, queries open files more often | A port's connections take a sixth at most | |
+| [423](bugs/423-open-files.md) | Open fragments take half of the descriptors at most | Under a limit below 4,096, queries open files more often | Idle connections are closed when descriptors run out | |
 | [426](bugs/426-expired-in-the-lost-end.md) | A recovery keeps the furthest floor that was noted | Every peer writes a file each time a floor moves | No row from before that floor is taken, if the period that came back would keep it | wire, catalog |
 
 ## Timings

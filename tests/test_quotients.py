@@ -15,6 +15,7 @@ def twins(cluster, postgres):
     with postgres.connect() as oracle:
         both = Twins(cluster, oracle)
         both.create("growth", columns, [[k, 1000, 1000 + k, k / 100] for k in range(1, 1001)])
+        both.create("instants", {"k": "INT", "ts": "TIMESTAMP"}, [[k, f"1970-01-01 00:00:{k // 100:02}.{k % 100:02}"] for k in range(1000)])
         yield both
 
 
@@ -63,6 +64,11 @@ def test_a_quotient_on_the_edge_of_a_bucket_is_in_it(twins, bucket):
 
 def test_a_double_is_still_put_into_a_bucket_as_one(twins):
     assert twins.cluster.rows("SELECT width_bucket(29 / 100.0, 0, 1, 100), width_bucket(29 / 100.0, 0, 1::FLOAT8, 100)") == [[30, 29]]
+
+
+@pytest.mark.parametrize("value", ["date_part('second', ts)", "date_part('epoch', ts)", "extract(second FROM ts)"])
+def test_and_so_are_the_seconds_of_date_part(twins, value):
+    twins.check(f"SELECT k, width_bucket({value}, 0, 10, 100) AS bucket FROM instants GROUP BY 1, 2")
 
 
 def test_a_double_is_still_computed_as_one(twins):

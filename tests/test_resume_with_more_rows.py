@@ -220,3 +220,17 @@ def test_a_half_written_line_that_would_begin_an_append(cluster, tmp_path, rows,
     (other if second_file else log).write_text(text(range(rows * second_file, 30)))
     cluster.command(*load, *resume)
     assert cluster.rows(f"SELECT count(*), count(DISTINCT n) FROM {table}") == [[30, 30]]
+
+
+@pytest.mark.parametrize("form, torn, rest", [
+    ("ndjson", '{"n": 1}\r\n{"n": 2}\r', '\n{"n": 3}\r\n'), ("csv", 'n,w\n1,a\n2,"x\n', 'y"\n3,a\n'),
+], ids=["between_cr_and_lf", "after_a_newline_in_quotes"])
+def test_a_row_that_was_torn_at_a_line_end(cluster, tmp_path, form, torn, rest):
+    table, log = f"line_end_{form}", tmp_path / f"app.{form}"
+    cluster.ask(f"CREATE TABLE {table} (n BIGINT, w VARCHAR)")
+    load = ["load", table, log, "--bad-rows", tmp_path / "bad"]
+    log.write_bytes(torn.encode())
+    name = re.search(r"--resume (\w+)", cluster.command(*load))[1]
+    log.write_bytes((torn + rest).encode())
+    cluster.command(*load, "--resume", name)
+    assert cluster.rows(f"SELECT count(*), sum(n) FROM {table}") == [[3, 6]]

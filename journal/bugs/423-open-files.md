@@ -8,8 +8,9 @@
 
 **Fix.** It has at most half of the process's limit (`store/src/caches.rs`).
 
-**Cost.** Under a limit below 4,096, queries open files more often. Under 12,288, a port has fewer than 2,048 connections.
+**Cost.** Under a limit below 4,096, queries open files more often.
 
 **Tests.** `test_open_files.py`.
 
-**Attacked.** A tester found that idle connections could take every descriptor too. A port now has at most a sixth of them (`front/src/connections.rs`), and closes the stalest as before.
+**Attacked.** A tester found that idle connections could take every descriptor too. A port that cannot accept for want of one now closes an eighth of its idle connections (`make_way` in `front/src/connections.rs`). It does not close the other port's.
+A first mend gave each port a sixth of the descriptors. Another tester showed that 250 busy clients were then cut off under a limit of 1,024, so it was undone.

@@ -8,6 +8,9 @@
 
 **Fix.** Where PostgreSQL would take the value and the bounds as `numeric`, and one is a double here, `numeric_width_bucket` is called. It is exact if each of the three stands for a decimal, and otherwise computes as before.
 
-**Cost.** More work for each row of such a histogram, which was not measured. A rollup with such a key must be made again to serve queries. The peers have one more function, within version 27 of the wire.
+**Cost.** More work for each row of such a histogram, which was not measured. A rollup with such a key must be made again to serve queries. The peers have one more function.
 
 **Tests.** `test_a_quotient_on_the_edge_of_a_bucket_is_in_it` and the next in `test_quotients.py`.
+
+**Attacked.** A tester found that the seconds of `date_part` were now put into buckets exactly too, where PostgreSQL takes them as doubles. They are doubles again, which has a test.
+Those that come through a subquery's column, and a quotient of a whole field such as `date_part('minute', ts) / 100.0`, still count as `numeric`, as they do elsewhere. On an edge they get the exact bucket, and PostgreSQL may give the one before.

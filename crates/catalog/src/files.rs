@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 const DIRECTORY: &str = "catalog";
 /// It rises when a command's shape changes, or the way in which it is applied. Placement policy is no part of that.
-pub(crate) const VERSION: u32 = 21;
+pub(crate) const VERSION: u32 = 22;
 /// Far above the state of 9,000 peers and 300,000 stripes.
 pub(crate) const MOST_BYTES: u64 = 1 << 31;
 pub(crate) const CHUNK_BYTES: usize = 256 << 10;

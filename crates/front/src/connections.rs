@@ -24,8 +24,8 @@ use crate::FREE_BYTES;
 use crate::pace::Pace;
 
 const MAX_CONNECTIONS: usize = 2048;
-/// A port takes at most one in so many descriptors. There are two ports, and fragments may take half.
-const SHARE_OF_FILES: u64 = 6;
+/// While more than this many have shown no token, it is one of them that is closed.
+const MAX_STRANGERS: usize = MAX_CONNECTIONS / 4;
 /// For TLS handshakes, HTTP heads and PostgreSQL messages, beyond what each connection has free.
 const MAX_BUFFERED_BYTES: usize = 16 << 20;
 /// How fast a client must read while memory is short.
@@ -36,7 +36,6 @@ const RECHECK: Duration = Duration::from_millis(500);
 pub struct Connections {
     table: Arc<Mutex<Table>>,
     memory: Memory,
-    most: usize,
 }
 
 #[derive(Default)]
@@ -64,9 +63,8 @@ pub enum Stage {
 }
 
 impl Connections {
-    pub fn new(memory: Memory, most_files: u64) -> Self {
-        let most = (most_files / SHARE_OF_FILES).min(MAX_CONNECTIONS as u64) as usize;
-        Self { table: Arc::default(), memory, most }
+    pub fn new(memory: Memory) -> Self {
+        Self { table: Arc::default(), memory }
     }
 
     pub fn open(&self) -> Connection {
@@ -76,17 +74,23 @@ impl Connections {
             Entry { stage: Stage::Waiting, since, has_token: false, buffered: 0, close: close.clone() };
         table.opened += 1;
         table.open.insert(id, entry);
-        if table.open.len() > self.most {
-            table.close_stalest(self.most / 4);
+        if table.open.len() > MAX_CONNECTIONS {
+            table.close_stalest();
         }
         Connection(Arc::new(Registration { id, close, all: self.clone() }))
+    }
+
+    /// Frees descriptors, for the peer's files too: it closes an eighth of the connections that it is waiting for.
+    pub fn make_way(&self) {
+        let mut table = self.table.lock();
+        let waiting = table.open.values().filter(|entry| entry.stage == Stage::Waiting).count();
+        (0..waiting.div_ceil(8)).for_each(|_| table.close_stalest());
     }
 }
 
 impl Table {
-    /// While more than `most_strangers` have shown no token, it is one of them that is closed.
-    fn close_stalest(&mut self, most_strangers: usize) {
-        let spare_tokens = self.open.values().filter(|entry| !entry.has_token).count() > most_strangers;
+    fn close_stalest(&mut self) {
+        let spare_tokens = self.open.values().filter(|entry| !entry.has_token).count() > MAX_STRANGERS;
         self.close_first_by(|entry| {
             (entry.stage == Stage::Working, spare_tokens && entry.has_token, entry.since)
         });
@@ -265,7 +269,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn strangers_make_way_first_then_the_idle_and_never_one_that_is_worked_for() {
-        let all = Connections::new(Memory::unlimited(), u64::MAX);
+        let all = Connections::new(Memory::unlimited());
         let with_token = || Some(all.open()).inspect(Connection::showed_token).unwrap();
         let (working, idle) = (with_token(), with_token());
         working.enter(Stage::Working);

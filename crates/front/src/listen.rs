@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use host::Memory;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::connections::{Connection, Connections};
@@ -28,22 +29,22 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Serves each connection in a task of its own. Never returns.
-pub async fn accept<F>(
-    listener: TcpListener,
-    connections: Connections,
-    serve: impl Fn(TcpStream, Connection) -> F,
-) where
+pub async fn accept<F>(listener: TcpListener, memory: Memory, serve: impl Fn(TcpStream, Connection) -> F)
+where
     F: Future<Output = ()> + Send + 'static,
 {
+    let connections = Connections::new(memory);
     loop {
         match listener.accept().await {
             Ok((stream, _)) => {
                 let connection = connections.open();
                 tokio::spawn(connection.clone().serve(serve(stream, connection)));
             }
-            // Mostly a lack of descriptors, which passes.
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");
+                if host::is_shortage(&error) {
+                    connections.make_way();
+                }
                 tokio::time::sleep(PAUSE_AFTER_ERROR).await;
             }
         }

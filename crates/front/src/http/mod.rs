@@ -37,7 +37,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use self::error::Refusal;
 use self::intake::Intake;
-use crate::connections::{Connection, Connections, Stage};
+use crate::connections::{Connection, Stage};
 use crate::door::{Door, USE_TLS};
 
 const MAX_HEAD_BYTES: usize = 128 << 10;
@@ -54,8 +54,7 @@ struct Front {
 /// Never returns.
 pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
     let memory = host.memory().clone();
-    let connections = Connections::new(memory.clone(), host.most_files());
-    let front = Arc::new(Front { peer: peer.clone(), intake: Intake::new(memory), host });
+    let front = Arc::new(Front { peer: peer.clone(), intake: Intake::new(memory.clone()), host });
     let tokenless = Router::new()
         .route("/v1/ping", get(async || Json(serde_json::json!({}))))
         .route("/v1/ready", get(ready))
@@ -79,7 +78,7 @@ pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
     let serve = |stream, connection| {
         converse(stream, connection, peer.clone(), door.clone(), private.clone(), public.clone())
     };
-    crate::listen::accept(listener, connections, serve).await;
+    crate::listen::accept(listener, memory, serve).await;
 }
 
 async fn converse(

@@ -29,7 +29,7 @@ use tokio::net::{TcpListener, TcpStream};
 use self::login::Method;
 use self::session::Session;
 use self::wire::Wire;
-use crate::connections::{Connection, Connections};
+use crate::connections::Connection;
 use crate::door::{Door, Visitor};
 
 /// What all connections share.
@@ -43,9 +43,9 @@ struct Port {
 
 /// Never returns.
 pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
-    let connections = Connections::new(host.memory().clone(), host.most_files());
+    let memory = host.memory().clone();
     let port = Arc::new(Port { door, peer, host, sessions: Arc::default() });
-    crate::listen::accept(listener, connections, |stream, connection| {
+    crate::listen::accept(listener, memory, |stream, connection| {
         let port = port.clone();
         async move {
             if let Err(error) = converse(&port, stream, connection).await {

@@ -69,7 +69,9 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
             (Err(BodyError::Value { column, flaw, .. }), [Record { line, bytes }]) => {
                 unfit.push(*line);
                 // A log may end within a line, which is new once it is whole. An unknown column can fit with no edit.
-                is_torn = !bytes.ends_with(b"\n") && flaw != Flaw::Unknown;
+                let ends_in_quotes = flaw == Flaw::Expected("a closing quote")
+                    && records.last().is_some_and(|last| last.line == *line);
+                is_torn = ends_in_quotes || !bytes.ends_with(b"\n") && flaw != Flaw::Unknown;
                 rows.push((bytes.clone(), format!("{}, line {line}, column {column}: {flaw}", chunk.file)));
             }
             (Err(error), [] | [_]) => return Err(error).context(chunk.start()),

@@ -54,9 +54,10 @@ pub fn after_each_row(chunk: &Chunk, unfit: &[usize]) -> Result<Vec<Digest>> {
     Ok(digests)
 }
 
-/// The last line of a file may get its end only when another is added.
+/// The last line of a file may get its end, or the rest of that, only when another is added.
 fn split_line_end(text: &[u8]) -> (&[u8], &[u8]) {
-    let line = text.strip_suffix(b"\r\n").or(text.strip_suffix(b"\n")).unwrap_or(text);
+    let line = text.strip_suffix(b"\n").unwrap_or(text);
+    let line = line.strip_suffix(b"\r").unwrap_or(line);
     text.split_at(line.len())
 }
 

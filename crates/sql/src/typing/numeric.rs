@@ -126,6 +126,14 @@ impl Tracer<'_> {
         operands.into_iter().try_fold(false, |found, operand| Ok(found || self.will_be_double(operand)?))
     }
 
+    /// Such a value passes for a `numeric` elsewhere, but is a double in PostgreSQL too.
+    fn has_date_part_double(self, expr: &Expr) -> Result<bool> {
+        expr.exists(|node| {
+            Ok(matches!(node, Expr::ScalarFunction(call) if call.name() == "date_part")
+                && matches!(node.get_type(self.schema), Ok(DataType::Float64)))
+        })
+    }
+
     pub fn is_seconds(self, expr: &Expr) -> Result<bool> {
         Ok(self.kind(expr)? == Kind::Seconds)
     }
@@ -220,7 +228,7 @@ impl Tracer<'_> {
             let kind = if is_operand && !is_arithmetic { self.kind(&node)? } else { Kind::Other };
             let is_bucket = match &node {
                 Expr::ScalarFunction(call) if call.name() == "width_bucket" => {
-                    self.are_numeric(call.args.iter().take(3))?
+                    self.are_numeric(call.args.iter().take(3))? && !self.has_date_part_double(&node)?
                 }
                 _ => false,
             };
