@@ -209,6 +209,7 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [425](425-elections-without-end.md) | Elections do not end while most voters are very slow | **Open** |
 | [426](426-expired-in-the-lost-end.md) | After `recover`, rows that had expired in the lost end count as lost | **Partly fixed** |
 | [427](427-repair-on-a-starved-machine.md) | Repair is very slow on a starved machine | **Open** |
+| [428](428-blackout-just-after-recover.md) | A blackout within seconds of `recover` stops the cluster, if a few peers stay away | **Open** |
 | [430](430-query-waits-for-deleted-rows.md) | A query whose rows have been deleted waits for silent peers | Fixed |
 | [435](435-two-processes-in-one-directory.md) | A second process can be started on a running peer's directory | Fixed |
 | [436](436-tokens-not-saved-again.md) | A failed write of the list of tokens is not tried again | Fixed |
