@@ -40,6 +40,14 @@ fn every_promise_holds_while_the_table_is_altered() {
     assert!(lines.iter().any(|line| !line.contains(" expired=0 ")), "no query met expired rows");
 }
 
+/// They showed bugs 416, 418 and 430. Later code may give them other faults.
+#[test]
+fn so_it_does_with_the_seeds_that_once_failed() {
+    for seed in [150, 171, 8_100_035] {
+        simulate(seed, 1, &["--alter"]);
+    }
+}
+
 /// `docs/operating.md` has a whole year.
 #[test]
 fn nothing_that_retention_frees_grows_under_churn() {
