@@ -113,6 +113,23 @@ def test_one_peers_note_of_the_floors_is_enough(start_cluster):
     expiry.check()
 
 
+def test_a_new_time_column_has_no_floor_of_one_that_was_given_up(start_cluster):
+    cluster = start_cluster(flags=["--expiry-seconds", 1, "--stripe-rows", 10, *PATIENT])
+    ask = lambda sql, **options: eventually(lambda: cluster.ask(sql, **options), "an answer")
+    old = f"1,1,{date.today() - timedelta(days=100)} 00:00:00\n" * 10
+    ask("CREATE TABLE IF NOT EXISTS t (k INT, v INT)")
+    cluster.deliver("t", "k,v\n" + "1,1\n" * 10)
+    lapse = Lapse(cluster)
+    lapse.alter("t", "ts TIMESTAMP")
+    cluster.deliver("t", "k,v,ts\n" + old)
+    ask("ALTER TABLE t SET (retention = '30 days')")
+    eventually(lambda: cluster.status(peer=lapse.bystander)["stripes"]["total"] == 1, "the old rows to be deleted")
+    lapse.recover()
+    lapse.alter("t", "born TIMESTAMP")
+    cluster.deliver("t", "k,v,born\n" + old)
+    assert ask("SELECT count(born) FROM t")["rows"] == [[10]]
+
+
 @open_bug(426)
 def test_they_stay_expired_though_no_peer_has_a_note(start_cluster):
     expiry = Expiry(start_cluster)

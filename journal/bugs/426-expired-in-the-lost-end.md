@@ -20,3 +20,6 @@ for a second one that goes back to before the first. The way out is to set the s
 The note grows with the elections, to some 50 KiB at most. The catalog's and the wire's formats changed.
 
 **Tests.** `test_after_recover_expired_rows.py`, whose last test is expected to fail. In the catalog, `a_floor_counts_only_if_its_history_surely_has_the_kept_entry` and `a_floor_from_a_lost_end_outlives_old_snapshots_and_takes_nothing_back`.
+
+**Attacked.** In ten random recoveries no row was hidden that had not expired. A tester found that a floor outlived a time column that was given up, and bound the next one. It is no longer kept then, which has a test.
+And if a cluster is put back to copies, one peer that was not can make a `recover` delete expired rows again. The guide says to empty such a peer.

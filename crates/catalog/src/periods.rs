@@ -132,8 +132,8 @@ impl Noted {
         longer.map(|(&table, _)| table).collect()
     }
 
-    /// The furthest of each table.
-    pub fn floors(&self) -> BTreeMap<TableId, Floor> {
+    /// The furthest of each table that has its time column in the `kept` state.
+    pub fn floors(&self, kept: &State) -> BTreeMap<TableId, Floor> {
         let mut furthest = BTreeMap::new();
         for (&table, &floor) in self.0.iter().flat_map(|it| &it.floors) {
             let known: &mut Floor = furthest.entry(table).or_insert(floor);
@@ -141,6 +141,8 @@ impl Noted {
                 *known = floor;
             }
         }
+        furthest
+            .retain(|table, _| kept.common.tables.get(table).is_some_and(|it| it.schema.time().is_some()));
         furthest
     }
 }

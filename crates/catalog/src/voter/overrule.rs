@@ -132,7 +132,7 @@ impl Node {
         tracing::warn!(%source, %kept, ?silent, "restarting the catalog on the operator's word");
         state.skip(index - kept.0);
         noted.lengthened(&state).into_iter().for_each(|table| state.hold_retention(table));
-        noted.floors().into_iter().for_each(|(table, floor)| state.keep_floor(table, floor));
+        noted.floors(&state).into_iter().for_each(|(table, floor)| state.keep_floor(table, floor));
         state.panels = Arc::new(panels.recovered_at(index));
         // Logs rank by their terms, and that of a lost recovery may turn up again. So terms leap as far as the index.
         let term = (vote.leader_id.term + GAP).max(index);
