@@ -105,9 +105,9 @@ BUGS = {
             )
         ],
     ),
-    # Voters go on without the silent ones, and do not fence them off. A commit is lost that peers have seen, though no client has.
+    # Voters go on without the silent ones, and do not fence them off. Rows that a query has shown are lost.
     "no-fence": (
-        {"durable", "one-history"},
+        {"durable"},
         [("catalog/src/voter/rejoin.rs", "let fenced = self.fence(", "if ON { return self.copy_best(&heard, vote).await; } @")],
     ),
     # A member that is being replaced deletes its fragment when the move begins.
