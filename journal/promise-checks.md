@@ -32,8 +32,10 @@ All of these runs were on one machine of 32 cores, which was busy with other wor
 | d2f23f0 | 5102 | six new scenarios | 6 of 6 | 7,105 | 3,390 | 110 |
 | d2f23f0 | 5103 | three of those, one of them made stricter | 3 of 3 | 3,924 | 1,653 | 57 |
 | 823ee44 | 6101 | all, with the audit | 96 of 101 | 92,265 | 60,421 | 1,080 |
+| 54a35b7 with the first fix of bug 420 | 7101 | all, with the audit | 90 of 101 | 91,971 | 53,233 | 1,038 |
+| 0db564f | 8101 | all, with the audit | 98 of 101 | 106,263 | 65,481 | 1,197 |
 
-Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only on f3b1eb3, in the five scenarios for bug 22, on 09696f3, in three for late requests, and on 93c71fe, d2f23f0 and 823ee44, in `late-and-unmarked`. But see bug 202 below.
+Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only on f3b1eb3, in the five scenarios for bug 22, on 09696f3, in three for late requests, and from 93c71fe on, in `late-and-unmarked`. But see bug 202 below.
 Four answers up to seed 1113, five on 2101, 27 on 2111 seven on 2201, 36 on 3101 and 46 on 3201 could not be judged, since too many appends were in doubt.
 
 ## What broke on f3b1eb3
@@ -167,6 +169,24 @@ Run by one who had not written the code, at a load average of 120 to 401. Every 
 The slow loads are [bug 417](bugs/417-slow-load.md). Reading d65df89 found two more faults, which no scenario reaches. They were mended afterwards ([415](bugs/415-panel-of-the-retired.md), [400](bugs/400-retention-after-recover.md)), and the check was not run again. Each was shown twice on real peers, and not without its trigger:
 - **The panel stood still while most of a cell was dead and the cluster had grown.** Such a cell marks nobody as down, and no larger panel is taken with over four silent peers. So the drain of a healthy peer in another cell did not end.
 - **A retention was not held after `recover`** if the only peer that knew of the longer period had been down while it was shorter, and had restarted since. Its note looked unchanged, and so kept a snapshot from before the kept one. A row expired early. That breaks promise 52.
+
+## On 54a35b7
+
+Seed 7101, run by one who had not written the code, at a load average of 118 to 685.
+
+- **`late-and-unmarked`** and **`stolen-peer`.** What is left of bugs 265, 285 and 53.
+- **`splits`, `clocks`, `clocks-alone` and `storm`.** [Bug 425](bugs/425-elections-without-end.md), which was new.
+- **`recover-a-column`.** [Bug 426](bugs/426-expired-in-the-lost-end.md), which was new.
+- **`long-queries`, `floods` and `producers`.** [Bug 427](bugs/427-repair-on-a-starved-machine.md).
+- **`listener-and-load`.** Bug 417.
+
+Of three more cases on seed 7102, which were not kept, two passed. In the third an answer's `network_bytes` was 3.5% too high ([82](bugs/82-query-statistics.md)).
+
+## On 0db564f
+
+Seed 8101, run by one who had not written the code, at a load average of 47 to 328. `late-and-unmarked` failed with 18 violations, and lost rows (265 and 285). `stolen-peer` (53) and `listener-and-load` (417) failed too.
+Cases that were aimed at the latest fixes found faults in those of [423](bugs/423-open-files.md) and [440](bugs/440-quotient-in-the-wrong-bucket.md). Both have been mended.
+
 ## The other failures
 
 - **`listener-and-load`, 2101.** As on 1101, the resumed load did not end within 180 s, at a load average of 300 to 600. It had not stalled: the catalog's log shows it going on

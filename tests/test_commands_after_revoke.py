@@ -82,3 +82,29 @@ def test_a_peer_is_marked_and_shunned_however_its_number_is_written(start_cluste
     assert "such as p7" in cluster.command("revoke", "p%39", ok=False)
     peers = json.loads((cluster.directory / "cluster.json").read_text())["peers"]
     assert [peer["id"] for peer in peers if peer.get("revoked")] == ["p7", "p8"]
+
+
+def test_the_mark_outlasts_a_start_that_is_cut_short(start_cluster):
+    cluster = start_cluster(peers=15)
+    file = cluster.directory / "cluster.json"
+    cluster.command("revoke", "p14")
+    cluster.stop()
+    # It waits 30 s for the revoked peer.
+    with program(*cluster.argv) as dev:
+        eventually(lambda: not file.exists(), "the start")
+        dev.terminate()
+        dev.wait(PATIENCE)
+    with program(*cluster.argv):
+        eventually(file.exists, "cluster.json")
+        assert [peer["id"] for peer in json.loads(file.read_text())["peers"] if peer.get("revoked")] == ["p14"]
+
+
+def test_the_benchmark_shows_no_token_to_a_revoked_peer(start_cluster, tmp_path):
+    cluster = start_cluster(peers=15)
+    [stolen] = cluster.most_dispensable(1)
+    with thief_of(cluster, stolen, tmp_path) as heard:
+        cluster.command("revoke", f"p{stolen}")
+        bench = [cluster.binary, "bench", "--cluster", cluster.directory, "--rows", "10k", "--duration", "1"]
+        result = subprocess.run(bench, capture_output=True, text=True, timeout=PATIENCE)
+    assert not heard
+    assert result.returncode and f"p{stolen} is revoked" in result.stderr

@@ -1,7 +1,10 @@
 """A peer's open fragments and idle connections leave descriptors for its clients."""
 import contextlib
+import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 
 from cluster import Cluster, connect, eventually
@@ -32,3 +35,20 @@ def test_and_with_more_idle_connections(cluster):
             stack.enter_context(connect(cluster.peers[5]["http"]))
         # They would time out after 30 s.
         assert eventually(lambda: cluster.rows("SELECT 1", peer=5, patience=20), "an answer") == [[1]]
+
+
+def test_and_with_idle_sessions_on_the_other_port(cluster):
+    peer = cluster.peers[5]
+    open_files = lambda: len(os.listdir(f"/proc/{peer['pid']}/fd"))
+    cluster.ask("CREATE TABLE t (a INT, b INT)")
+    cluster.deliver("t", "a\n1\n")
+    assert cluster.rows("SELECT count(*) FROM t", peer=5) == [[1]]
+    host, port = peer["postgres"].split(":")
+    with contextlib.ExitStack() as stack:
+        # The port that takes the last descriptor makes way at once, so that one is left for the other.
+        for _ in range(LIMIT):
+            if open_files() >= LIMIT - 1:
+                break
+            stack.enter_context(psycopg.connect(host=host, port=port, user="admin", password=cluster.token, autocommit=True))
+        time.sleep(1)  # until they count as idle
+        assert eventually(lambda: cluster.rows("SELECT count(*) FROM t", peer=5, patience=20), "an answer") == [[1]]

@@ -7,9 +7,9 @@
 **Cause.** Each command begins at a random peer of `cluster.json`, and `revoke` kept away from p7 only for its own request. Even that failed if `--peer` named p7. Pings carried the token too, and `invite` put p7 into join tokens.
 
 **Fix.** `revoke` marks the peer in the `cluster.json` that it is given, before it sends anything, and says so if it cannot. The commands and `invite` pass over marked peers, and `dev`, `host` and `join` keep the marks
-when they write the file anew, unless they are stopped before they have. Pings carry no token.
+when they write the file anew. Pings carry no token.
 
-A client cannot learn of a revocation before it has chosen whom to ask. So other copies of the file, `--peer`, `bench` and other programs must still be told by the operator, as `revoke` and the guide now say first.
+A client cannot learn of a revocation before it has chosen whom to ask. So other copies of the file, `--peer` and other programs must still be told by the operator, as `revoke` and the guide now say first.
 
 **Cost.** A `revoke` that is refused leaves its mark too.
 
@@ -17,3 +17,5 @@ A client cannot learn of a revocation before it has chosen whom to ask. So other
 
 **Attacked.** A tester ran `revoke p07`. The peers read that as p7, but the command compared the text, so it neither marked nor shunned p7, and did not say so.
 Now it reads the number first, refuses what is no id, and says so if `cluster.json` does not list the peer.
+
+Another stopped `dev` while it started, and the marks were gone. The old file is now kept aside until the new one is written. And a reader of the documents saw that `bench --cluster` paid no heed to the marks. It now refuses a file that has one.

@@ -12,5 +12,7 @@
 
 **Tests.** `test_open_files.py`.
 
-**Attacked.** A tester found that idle connections could take every descriptor too. A port that cannot accept for want of one now closes an eighth of its idle connections (`make_way` in `front/src/connections.rs`). It does not close the other port's.
+**Attacked.** A tester found that idle connections could take every descriptor too. A port that cannot accept for want of one now closes an eighth of the idle connections (`make_way` in `front/src/connections.rs`).
 A first mend gave each port a sixth of the descriptors. Another tester showed that 250 busy clients were then cut off under a limit of 1,024, so it was undone.
+The second closed only the port's own. The check of promises found that idle PostgreSQL connections then shut HTTP out: each new client took the last descriptor, and was closed as the only one that was waited for.
+Now both ports make way, and only with connections that have been idle for a second.

@@ -218,3 +218,5 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [442](442-slow-voter-hides-the-alarm.md) | One slow voter hides the alarm for lost commits, and the console never shows it | Fixed |
 | [443](443-torn-line-begins-an-append.md) | `--resume` refuses a completed line that began an append | Fixed |
 | [444](444-torn-at-a-line-end.md) | `--resume` refuses a row that was torn at a line end | Fixed |
+| [460](460-drained-with-another-cells-fragment.md) | `drain` calls a peer spare that has the only copy of another cell's fragment | Fixed |
+| [461](461-second-recover-from-the-lost-end.md) | A second `recover` can go on from the end that the first gave up | **Open** |

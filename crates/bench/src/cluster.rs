@@ -82,6 +82,11 @@ pub struct Cluster {
 impl Cluster {
     pub fn attach(file: &Path) -> Result<Cluster, Error> {
         let description = Description::read(file)?;
+        if let Some(peer) = description.peers.iter().find(|peer| peer.revoked) {
+            let reason =
+                format!("{} is revoked, and would be shown the token; take it out of the list", peer.id);
+            return Err(std::io::Error::other(reason)).at(file);
+        }
         let pids = Mutex::new(description.peers.iter().map(|peer| Pid::from_raw(peer.pid)).collect());
         Ok(Cluster {
             file: file.into(),

@@ -31,6 +31,8 @@ const MAX_BUFFERED_BYTES: usize = 16 << 20;
 /// How fast a client must read while memory is short.
 pub const ANSWER_BYTES_PER_SECOND: usize = 4 << 20;
 const RECHECK: Duration = Duration::from_millis(500);
+/// The client that took the last descriptor has this long to send its request.
+const IDLE_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Connections {
@@ -80,11 +82,13 @@ impl Connections {
         Connection(Arc::new(Registration { id, close, all: self.clone() }))
     }
 
-    /// Frees descriptors, for the peer's files too: it closes an eighth of the connections that it is waiting for.
+    /// Frees descriptors, for the peer's files too: it closes an eighth of the idle connections.
     pub fn make_way(&self) {
         let mut table = self.table.lock();
-        let waiting = table.open.values().filter(|entry| entry.stage == Stage::Waiting).count();
-        (0..waiting.div_ceil(8)).for_each(|_| table.close_stalest());
+        let is_idle = |entry: &Entry| entry.stage == Stage::Waiting && entry.since.elapsed() >= IDLE_AFTER;
+        for _ in 0..table.open.values().filter(|entry| is_idle(entry)).count().div_ceil(8) {
+            table.close_first_by(|entry| (!is_idle(entry), entry.has_token, entry.since));
+        }
     }
 }
 

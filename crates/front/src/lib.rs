@@ -13,13 +13,24 @@ mod listen;
 mod pace;
 mod postgres;
 
+use host::Host;
+use peer::Peer;
+use tokio::net::TcpListener;
+
 pub use door::{Door, Plaintext};
-pub use http::serve as serve_http;
 pub use listen::bind;
-pub use postgres::serve as serve_postgres;
 
 /// The longest statement, over either protocol.
 const MAX_SQL_BYTES: usize = 1 << 20;
 const MAX_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(24 * 3600);
 /// Any connection may have this much of a request in memory, so a short one never waits for another client.
 const FREE_BYTES: usize = 16 << 10;
+
+/// Serves both ports. Never returns.
+pub async fn serve(http: TcpListener, postgres: TcpListener, door: Door, peer: Peer, host: Host) {
+    let [http, postgres] = listen::Listener::pair([http, postgres], host.memory());
+    tokio::join!(
+        http::serve(http, door.clone(), peer.clone(), host.clone()),
+        postgres::serve(postgres, door, peer, host)
+    );
+}

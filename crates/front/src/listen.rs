@@ -28,24 +28,41 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-/// Serves each connection in a task of its own. Never returns.
-pub async fn accept<F>(listener: TcpListener, memory: Memory, serve: impl Fn(TcpStream, Connection) -> F)
-where
-    F: Future<Output = ()> + Send + 'static,
-{
-    let connections = Connections::new(memory);
-    loop {
-        match listener.accept().await {
-            Ok((stream, _)) => {
-                let connection = connections.open();
-                tokio::spawn(connection.clone().serve(serve(stream, connection)));
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a client");
-                if host::is_shortage(&error) {
-                    connections.make_way();
+pub struct Listener {
+    socket: TcpListener,
+    connections: Connections,
+    /// Those of the other port, which takes descriptors from the same stock.
+    others: Connections,
+}
+
+impl Listener {
+    pub fn pair([first, second]: [TcpListener; 2], memory: &Memory) -> [Self; 2] {
+        let (one, other) = (Connections::new(memory.clone()), Connections::new(memory.clone()));
+        [
+            Self { socket: first, connections: one.clone(), others: other.clone() },
+            Self { socket: second, connections: other, others: one },
+        ]
+    }
+
+    /// Serves each connection in a task of its own. Never returns.
+    pub async fn accept<F>(self, serve: impl Fn(TcpStream, Connection) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        loop {
+            match self.socket.accept().await {
+                Ok((stream, _)) => {
+                    let connection = self.connections.open();
+                    tokio::spawn(connection.clone().serve(serve(stream, connection)));
                 }
-                tokio::time::sleep(PAUSE_AFTER_ERROR).await;
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a client");
+                    if host::is_shortage(&error) {
+                        self.connections.make_way();
+                        self.others.make_way();
+                    }
+                    tokio::time::sleep(PAUSE_AFTER_ERROR).await;
+                }
             }
         }
     }

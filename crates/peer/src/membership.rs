@@ -1,6 +1,7 @@
 //! Taking a peer out of the cluster. The operator only marks it; its cell's failure detector and members do the moving.
 
 use catalog::{Command, Outcome, Overruled, Refusal, View};
+use futures::future::try_join_all;
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -84,7 +85,14 @@ impl Peer {
         let (kept, survey) = tokio::join!(self.stripes_kept_by(peer), self.survey_of(&own, info.cell));
         let Survey { silent, sought, stripes, .. } = survey?;
         // A peer whose disk hangs hands nothing over. It need not while the members have everything.
-        let kept = kept.map(|kept| kept.min(stripes.degraded));
+        let mut degraded = stripes.degraded;
+        if degraded == 0 && kept > Some(0) {
+            // A recovery may have given up the time that it spent in another cell.
+            let others = own.cells().filter(|&cell| cell != info.cell);
+            let surveys = try_join_all(others.map(|cell| self.survey_of(&own, cell))).await?;
+            degraded = surveys.iter().map(|survey| survey.stripes.degraded).sum();
+        }
+        let kept = kept.map(|kept| kept.min(degraded));
         // Nothing is ever taken from a revoked peer.
         let sought = sought.get(&peer).copied().filter(|_| !view.access().is_revoked(peer));
         Ok((kept.or(sought).unwrap_or(0), silent))

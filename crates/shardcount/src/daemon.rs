@@ -133,10 +133,8 @@ async fn serve(file: PeerFile, drag: Option<Arc<Drag>>) -> anyhow::Result<()> {
     if let Some(niceness) = file.duty_niceness {
         tokio::spawn(go_first_on_duty(peer.clone(), host.clone(), niceness.into()));
     }
-    let http = front::serve_http(http, door.clone(), peer.clone(), host.clone());
-    let postgres = front::serve_postgres(postgres, door, peer.clone(), host);
     tokio::select! {
-        _ = async { tokio::join!(http, postgres) } => {}
+        () = front::serve(http, postgres, door, peer.clone(), host) => {}
         address = peer.superseded() => {
             tracing::error!("{} has been started a second time, at {address}, so this process ends", peer.id());
             // Unwinding would wait for the disk's threads, and have the other tasks fail first.

@@ -74,9 +74,14 @@ impl Supervisor {
         ready: impl AsyncFn(Vec<&PeerFile>),
     ) -> anyhow::Result<()> {
         let (home, fresh) = (self.home.clone(), self.fresh);
-        let earlier = Description::read(&home.join(DESCRIPTION)).ok().filter(|_| !fresh);
+        // The file shows that the peers are up, so it goes. But its marks must outlast a start that is cut short.
+        let aside = home.join(DESCRIPTION).with_extension("earlier");
+        _ = fs::rename(home.join(DESCRIPTION), &aside);
+        if fresh {
+            _ = fs::remove_file(&aside);
+        }
+        let earlier = Description::read(&aside).ok();
         let revoked = Vec::from_iter(earlier.into_iter().flat_map(|it| it.peers).filter(|peer| peer.revoked));
-        _ = fs::remove_file(home.join(DESCRIPTION));
         let mut entries = Vec::new();
         for (index, file) in files.iter().enumerate() {
             let mut entry = self.start(index, file, drag)?;
@@ -101,6 +106,7 @@ impl Supervisor {
                         eprintln!("The cluster is not whole; see `shardcount status` and {}/logs.", home.display());
                     }
                     files[0].publish(&home, token, entries.drain(..))?;
+                    _ = fs::remove_file(&aside);
                     eprintln!("{} peers are up; see {}. Ctrl-C stops them.", alive.len(), home.join(DESCRIPTION).display());
                     waiting = false;
                 }

@@ -33,12 +33,13 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use peer::{Error, Order, Peer, Permit};
 use tokio::io::AsyncWriteExt;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 
 use self::error::Refusal;
 use self::intake::Intake;
 use crate::connections::{Connection, Stage};
 use crate::door::{Door, USE_TLS};
+use crate::listen::Listener;
 
 const MAX_HEAD_BYTES: usize = 128 << 10;
 /// How long a connection may stay without a request.
@@ -52,9 +53,9 @@ struct Front {
 }
 
 /// Never returns.
-pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
+pub async fn serve(listener: Listener, door: Door, peer: Peer, host: Host) {
     let memory = host.memory().clone();
-    let front = Arc::new(Front { peer: peer.clone(), intake: Intake::new(memory.clone()), host });
+    let front = Arc::new(Front { peer: peer.clone(), intake: Intake::new(memory), host });
     let tokenless = Router::new()
         .route("/v1/ping", get(async || Json(serde_json::json!({}))))
         .route("/v1/ready", get(ready))
@@ -78,7 +79,7 @@ pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
     let serve = |stream, connection| {
         converse(stream, connection, peer.clone(), door.clone(), private.clone(), public.clone())
     };
-    crate::listen::accept(listener, memory, serve).await;
+    listener.accept(serve).await;
 }
 
 async fn converse(

@@ -24,13 +24,14 @@ use std::sync::Arc;
 use host::Host;
 use peer::Peer;
 use pgwire::api::ConnectionManager;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 
 use self::login::Method;
 use self::session::Session;
 use self::wire::Wire;
 use crate::connections::Connection;
 use crate::door::{Door, Visitor};
+use crate::listen::Listener;
 
 /// What all connections share.
 struct Port {
@@ -42,18 +43,18 @@ struct Port {
 }
 
 /// Never returns.
-pub async fn serve(listener: TcpListener, door: Door, peer: Peer, host: Host) {
-    let memory = host.memory().clone();
+pub async fn serve(listener: Listener, door: Door, peer: Peer, host: Host) {
     let port = Arc::new(Port { door, peer, host, sessions: Arc::default() });
-    crate::listen::accept(listener, memory, |stream, connection| {
-        let port = port.clone();
-        async move {
-            if let Err(error) = converse(&port, stream, connection).await {
-                tracing::debug!(%error, "a PostgreSQL connection ended badly");
+    listener
+        .accept(|stream, connection| {
+            let port = port.clone();
+            async move {
+                if let Err(error) = converse(&port, stream, connection).await {
+                    tracing::debug!(%error, "a PostgreSQL connection ended badly");
+                }
             }
-        }
-    })
-    .await;
+        })
+        .await;
 }
 
 async fn converse(port: &Port, stream: TcpStream, connection: Connection) -> io::Result<()> {
