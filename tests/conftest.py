@@ -11,7 +11,8 @@ from cluster import Cluster
 # Each takes a minute or more. Files run side by side, and one of these begun last would keep the run going alone.
 LONG_FILES = {"test_long_query", "test_memory", "test_relational", "test_scalars", "test_slow_peers", "test_commands", "test_voters",
               "test_bad_disks_and_paused_voters", "test_founding_with_host", "test_after_recover", "test_dead_disk", "test_hostile_appends",
-              "test_spares_used_up", "test_scrub", "test_repair_never_starts", "test_full_reserve", "test_feeders_cut_off", "test_revoked_peers"}
+              "test_spares_used_up", "test_scrub", "test_repair_never_starts", "test_full_reserve", "test_feeders_cut_off", "test_revoked_peers",
+              "test_repair_on_a_busy_machine"}
 
 
 def pytest_collection_modifyitems(items):

@@ -3,8 +3,8 @@ import re
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-# Nobody has brought 85 about again, and 427 takes a whole starved machine.
-WITHOUT_A_TEST = {85, 427}
+# Nobody has brought 85 about again.
+WITHOUT_A_TEST = {85}
 
 
 def unfixed():

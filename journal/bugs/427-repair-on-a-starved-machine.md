@@ -5,9 +5,19 @@
 **How it showed.** Found by the check of promises. With ten or more times as many runnable threads as cores, `long-queries`, `floods` and `producers` were not whole again within their 90 s (promise 25).
 Repair never stalled, but did as little as one stripe a second. Nothing was lost.
 
-**Cause.** Read, and not proven. Repair does two stripes at a time, on threads of low priority (`host/src/pool.rs`), so each step waits behind all other programs.
-The same repair took 19 s on two free cores, and 41 s beside four busy programs.
+**Cause.** The low priority of repair's threads (niceness 13, `host/src/pool.rs`) is the larger part of it in the test, but not all. There 14 peers share one core, and one is refilled with 180 stripes of 48 integer columns.
+The machine had much other work in every run.
+
+| on that core | runs | repair |
+| --- | --- | --- |
+| only the peers | 6 | ends in 20 to 54 s |
+| 12 busy programs too | 6 | has done 59 to 78 stripes after 90 s, so would take 210 to 275 s |
+| the same, with every thread of the peers set to niceness 0 from outside | 3 | ends in 57 to 63 s |
+
+The rest is plain want of processor time. Repair does two stripes at a time, in many small calls, and most of the peers' time meanwhile goes to their `io` threads, which have the usual priority.
+With two columns, one of them strings, and four threads to a peer, little ran at niceness 13, and niceness 0 gained little or nothing: 72 s against 73, and 23 s against 31, in one run each beside 16 busy programs.
+So a higher priority alone would not end this bug.
 
 **Why it is open.** No fix was tried. Those threads give way so that peers answer pings in time, and a peer is a guest on its switch.
 
-**Tests.** None in the suite. One emptied peer that shared a core with four busy programs was repaired in 5 to 9 s, against 1 s alone, which shows no fault. It takes those scenarios, on a starved machine.
+**Tests.** `test_repair_on_a_busy_machine.py` is the table's second row, and is expected to fail. It did in every run, but a core that is two or three times as fast could pass it, so a pass is allowed.
