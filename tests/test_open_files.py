@@ -49,6 +49,6 @@ def test_and_with_idle_sessions_on_the_other_port(cluster):
         for _ in range(LIMIT):
             if open_files() >= LIMIT - 1:
                 break
-            stack.enter_context(psycopg.connect(host=host, port=port, user="admin", password=cluster.token, autocommit=True))
+            stack.enter_context(psycopg.connect(host=host, port=port, user="admin", dbname="shardcount", password=cluster.token, autocommit=True))
         time.sleep(1)  # until they count as idle
         assert eventually(lambda: cluster.rows("SELECT count(*) FROM t", peer=5, patience=20), "an answer") == [[1]]
