@@ -34,6 +34,9 @@ All of these runs were on one machine of 32 cores, which was busy with other wor
 | 823ee44 | 6101 | all, with the audit | 96 of 101 | 92,265 | 60,421 | 1,080 |
 | 54a35b7 with the first fix of bug 420 | 7101 | all, with the audit | 90 of 101 | 91,971 | 53,233 | 1,038 |
 | 0db564f | 8101 | all, with the audit | 98 of 101 | 106,263 | 65,481 | 1,197 |
+| bd31f5c | 9101 | all, with the audit | 94 of 101 | 108,469 | 67,381 | 1,156 |
+| bd31f5c | 9101 | the last 28 of those, started beside it in case it ran late | 27 of 28 | 19,969 | 11,040 | 300 |
+| bd31f5c | 9102 | eight new cases, which were not kept | 6 of 8 | 18,861 | 9,469 | 91 |
 
 Up to seed 1120 no answer was wrong, and no acknowledged row was lost. From 2101 on that happened only on f3b1eb3, in the five scenarios for bug 22, on 09696f3, in three for late requests, and from 93c71fe on, in `late-and-unmarked`. But see bug 202 below.
 Four answers up to seed 1113, five on 2101, 27 on 2111 seven on 2201, 36 on 3101 and 46 on 3201 could not be judged, since too many appends were in doubt.
@@ -186,6 +189,22 @@ Of three more cases on seed 7102, which were not kept, two passed. In the third 
 
 Seed 8101, run by one who had not written the code, at a load average of 47 to 328. `late-and-unmarked` failed with 18 violations, and lost rows (265 and 285). `stolen-peer` (53) and `listener-and-load` (417) failed too.
 Cases that were aimed at the latest fixes found faults in those of [423](bugs/423-open-files.md) and [440](bugs/440-quotient-in-the-wrong-bucket.md). Both have been mended.
+
+## On bd31f5c
+
+Run by one who had not written the code, at a load average of 61 to 487. Nothing new was found.
+
+- **`late-and-unmarked`: 1 and 19.** Bugs 265 and 285, with the same 20 violations as on 6101. Rows were lost nowhere else.
+- **`stolen-peer`: 64,** in both runs. Bug 53.
+- **`listener-and-load`: 70.** Bug 417. Resumed on the same disks, the load ended in 41 s, with each row stored once.
+- **`bad-loads`, `producers`, `late-changes` and `long-queries`: 25.** Bug 427. Repair took over 90 s, and never stalled.
+
+The new cases aimed at bugs 400, 416, 418, 420, 421, 426, 430 and 435. None was run on an older binary. Two failed:
+
+- **49.** On 18 peers, three drains were cancelled and three others begun. Eight stripes stayed stranded, and a drain did not end. That is bug 73.
+- **50.** The case expected a 17th peer to get fragments. It is a spare, as [operating.md](../docs/operating.md) says, though the promise's words have no such exception.
+
+A ninth, for bug 423, did not run, since it was not allowed to change the limits of running peers.
 
 ## The other failures
 

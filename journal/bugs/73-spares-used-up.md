@@ -19,3 +19,5 @@ The one way out is to give the families of the empty slot to different idle peer
 `docs/promises.md` said "many faults", and now says this.
 
 **Tests.** `test_spares_used_up.py`, both expected to fail.
+
+The check of promises also met it with drains alone. On 18 peers, three were cancelled and three others begun, and one of those did not end.
