@@ -100,7 +100,7 @@ fixes cannot talk to later ones, and **a cluster's older catalog is not read.** 
 | [421](bugs/421-held-retention-swallows-rows.md) | A held retention counts as none | | No row from before the horizon is taken meanwhile | wire, catalog |
 | [423](bugs/423-open-files.md) | Open fragments take half of the descriptors at most | Under a limit below 4,096, queries open files more often | Idle connections are closed when descriptors run out | |
 | [426](bugs/426-expired-in-the-lost-end.md) | A recovery keeps the furthest floor that was noted | Every peer writes a file each time a floor moves | No row from before that floor is taken, if the period that came back would keep it | wire, catalog |
-| [460](bugs/460-drained-with-another-cells-fragment.md) | A drain asks other cells too | The drain of a peer whose disk hangs waits while any stripe of the cluster is degraded, and surveys every cell | | |
+| [460](bugs/460-drained-with-another-cells-fragment.md) | A drain asks other cells too | Once there has been a recovery, a drain may survey every cell. That of a peer whose disk hangs then waits while any stripe is degraded, and that of a silent peer while any is unreadable | | |
 
 ## Timings
 

@@ -108,3 +108,24 @@ def test_the_benchmark_shows_no_token_to_a_revoked_peer(start_cluster, tmp_path)
         result = subprocess.run(bench, capture_output=True, text=True, timeout=PATIENCE)
     assert not heard
     assert result.returncode and f"p{stolen} is revoked" in result.stderr
+    cluster.stop()
+    bench[2] = "--dir"
+    result = subprocess.run(bench, capture_output=True, text=True, timeout=PATIENCE)
+    assert result.returncode and f"p{stolen} is revoked" in result.stderr
+
+
+def test_nor_does_a_restart(start_cluster, tmp_path):
+    cluster = start_cluster(peers=15)
+    file = cluster.directory / "cluster.json"
+    cluster.command("revoke", "p0")
+    with thief_of(cluster, 0, tmp_path) as heard:
+        cluster.stop()
+        written = file.stat().st_mtime_ns
+        with program(*cluster.argv):
+
+            def written_anew():
+                with contextlib.suppress(FileNotFoundError):
+                    return file.stat().st_mtime_ns != written
+
+            eventually(written_anew, "cluster.json")
+    assert not [head for head in heard if cluster.token in head]

@@ -3,7 +3,7 @@ import shutil
 import time
 from pathlib import Path
 
-from cluster import eventually
+from cluster import PATIENCE, eventually
 from installation import within
 from test_lost_log import copy_logs, voters_of
 from test_peer_that_changes_cell import cell_of, order
@@ -56,13 +56,14 @@ def test_a_drain_waits_for_the_fragments_of_another_cell(start_cluster):
     eventually(lambda: cluster.status(peer=0)["catalog"]["complete"], "a catalog")
     assert len(holders()) == 10 and mover in holders()
 
-    if within(40, lambda: not any(order(cluster, "drain", mover).values())):
-        cluster.command("remove", f"p{mover}", "--peer", cluster.peers[0]["http"])
-        cluster.kill(mover)
-        shutil.rmtree(directory(mover))
+    ended = lambda: not any(order(cluster, "drain", mover).values())
+    assert not within(40, ended), "the drain has ended"
+    with cluster.while_frozen(mover):
+        assert not within(15, ended), "a pause has ended the drain"
 
     # The slot of the member that is gone goes to a new peer.
     spare = min(cluster.dead - {old, mover})
     cluster.restart(spare)
     order(cluster, "drain", old)
-    assert within(60, lambda: cluster.rows("SELECT count(*) FROM t") == [[100]]), f"{len(holders())} fragments are left"
+    assert within(PATIENCE, lambda: cluster.rows("SELECT count(*) FROM t") == [[100]]), f"{len(holders())} fragments are left"
+    eventually(ended, "the drain to end")

@@ -10,7 +10,7 @@
 **Fix.** Both ask the peer of how many stripes it has something that is not handed over, and wait for none (`peer/src/membership.rs`). That comes once the stripe moves off the member that is gone, since
 the peer offers its fragment to the new one. If the peer does not answer, the stripes count that are unreadable and lack a slot that the catalog knows it to have had.
 
-Of a peer that has been silent ever since the recovery, nobody can know what it was given after the kept snapshot. It is drained as a dead peer, so the guide says to start all peers first.
+Of a peer that has been silent ever since the recovery, nobody can know what it was given after the kept snapshot. So the guide says to start all peers first, and since [460](460-drained-with-another-cells-fragment.md) its drain waits while any stripe is unreadable.
 
 **Cost.** The wire's version is 27. A drain waits for repair if a fragment's new holder dies before it has said that it holds it. A dead peer that once had a slot of a stripe which is lost for good
 can be removed only once that table is dropped, as was already so for the stripe's members. `remove` surveys the cell once more.

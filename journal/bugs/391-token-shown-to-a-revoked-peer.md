@@ -19,3 +19,4 @@ A client cannot learn of a revocation before it has chosen whom to ask. So other
 Now it reads the number first, refuses what is no id, and says so if `cluster.json` does not list the peer.
 
 Another stopped `dev` while it started, and the marks were gone. The old file is now kept aside until the new one is written. And a reader of the documents saw that `bench --cluster` paid no heed to the marks. It now refuses a file that has one.
+A tester of that found that `bench --dir` deleted the marks, and that a restarted `dev` showed the token to p0 though it was revoked. The first refuses too, and the second asks another peer.

@@ -15,4 +15,5 @@
 **Attacked.** A tester found that idle connections could take every descriptor too. A port that cannot accept for want of one now closes an eighth of the idle connections (`make_way` in `front/src/connections.rs`).
 A first mend gave each port a sixth of the descriptors. Another tester showed that 250 busy clients were then cut off under a limit of 1,024, so it was undone.
 The second closed only the port's own. The check of promises found that idle PostgreSQL connections then shut HTTP out: each new client took the last descriptor, and was closed as the only one that was waited for.
-Now both ports make way, and only with connections that have been idle for a second.
+A third had each port close what had been idle for a second. A tester shut clients out with strangers that kept pinging, and had sessions closed with silent ones.
+Now the choice is made over both ports, strangers go first, and only a connection that is under a second old is spared.

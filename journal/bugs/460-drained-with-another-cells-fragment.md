@@ -7,8 +7,11 @@ The peer was drained, removed and wiped, as the commands said that it could be. 
 
 **Cause.** Since [390](390-drained-with-the-only-copy.md), a peer that keeps a fragment may go only if no stripe is degraded. But only its own cell was asked.
 
-**Fix.** If it keeps something and its own cell is whole, the others are asked too (`peer/src/membership.rs`).
+**Fix.** If it keeps something, its own cell is whole and there has been a recovery, the others are asked too (`peer/src/membership.rs`).
 
-**Cost.** Such a drain surveys every cell each time that it is asked how far it has got. That of a peer whose disk hangs waits while any stripe of the cluster is degraded.
+**Cost.** Such a drain surveys every cell each time that it is asked how far it has got. Once there has been a recovery, that of a peer whose disk hangs waits while any stripe of the cluster is degraded,
+and that of a silent peer while any is unreadable. Revoking the silent peer ends its wait.
 
 **Tests.** `test_drain_after_a_change_of_cell.py`.
+
+**Attacked.** A tester paused the peer for a few seconds, and its drain ended: a silent peer was judged by the slots that the catalog knew it to have had. After a recovery it may have had any, so every unreadable stripe now counts.

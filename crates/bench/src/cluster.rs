@@ -60,6 +60,11 @@ impl Description {
         Ok(description)
     }
 
+    fn check_none_revoked(&self) -> std::io::Result<()> {
+        let Some(Process { id, .. }) = self.peers.iter().find(|peer| peer.revoked) else { return Ok(()) };
+        Err(std::io::Error::other(format!("{id} is revoked; give --cluster a copy of this file without it")))
+    }
+
     pub fn client(&self) -> Client {
         self.client_of(self.peers.iter().map(|peer| peer.http.clone()).collect())
     }
@@ -82,11 +87,7 @@ pub struct Cluster {
 impl Cluster {
     pub fn attach(file: &Path) -> Result<Cluster, Error> {
         let description = Description::read(file)?;
-        if let Some(peer) = description.peers.iter().find(|peer| peer.revoked) {
-            let reason =
-                format!("{} is revoked, and would be shown the token; take it out of the list", peer.id);
-            return Err(std::io::Error::other(reason)).at(file);
-        }
+        description.check_none_revoked().at(file)?;
         let pids = Mutex::new(description.peers.iter().map(|peer| Pid::from_raw(peer.pid)).collect());
         Ok(Cluster {
             file: file.into(),
@@ -106,6 +107,7 @@ impl Cluster {
                 return Err(std::io::Error::other("this cluster is running; attach with --cluster"))
                     .at(&file);
             }
+            earlier.check_none_revoked().at(&file)?;
             fs::remove_file(&file).at(&file)?;
         }
         let mut command = Command::new(binary);

@@ -32,7 +32,7 @@ const MAX_BUFFERED_BYTES: usize = 16 << 20;
 pub const ANSWER_BYTES_PER_SECOND: usize = 4 << 20;
 const RECHECK: Duration = Duration::from_millis(500);
 /// The client that took the last descriptor has this long to send its request.
-const IDLE_AFTER: Duration = Duration::from_secs(1);
+const NEW_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Connections {
@@ -46,7 +46,9 @@ struct Table {
     opened: u64,
 }
 
+#[derive(Clone)]
 struct Entry {
+    opened: Instant,
     stage: Stage,
     since: Instant,
     has_token: bool,
@@ -72,8 +74,14 @@ impl Connections {
     pub fn open(&self) -> Connection {
         let (mut table, close) = (self.table.lock(), CancellationToken::new());
         let (id, since) = (table.opened, Instant::now());
-        let entry =
-            Entry { stage: Stage::Waiting, since, has_token: false, buffered: 0, close: close.clone() };
+        let entry = Entry {
+            opened: since,
+            stage: Stage::Waiting,
+            since,
+            has_token: false,
+            buffered: 0,
+            close: close.clone(),
+        };
         table.opened += 1;
         table.open.insert(id, entry);
         if table.open.len() > MAX_CONNECTIONS {
@@ -81,15 +89,19 @@ impl Connections {
         }
         Connection(Arc::new(Registration { id, close, all: self.clone() }))
     }
+}
 
-    /// Frees descriptors, for the peer's files too: it closes an eighth of the idle connections.
-    pub fn make_way(&self) {
-        let mut table = self.table.lock();
-        let is_idle = |entry: &Entry| entry.stage == Stage::Waiting && entry.since.elapsed() >= IDLE_AFTER;
-        for _ in 0..table.open.values().filter(|entry| is_idle(entry)).count().div_ceil(8) {
-            table.close_first_by(|entry| (!is_idle(entry), entry.has_token, entry.since));
-        }
+/// Frees descriptors, for the peer's files too. Of the connections that these ports are waiting for it closes an
+/// eighth, strangers first.
+pub fn make_way(ports: [&Connections; 2]) {
+    let mut waiting = Vec::new();
+    for port in ports {
+        let table = port.table.lock();
+        waiting.extend(table.open.values().filter(|entry| entry.stage == Stage::Waiting).cloned());
     }
+    waiting.sort_by_key(|entry| (entry.has_token, entry.since));
+    waiting.truncate(waiting.len().div_ceil(8));
+    waiting.iter().filter(|entry| entry.opened.elapsed() >= NEW_FOR).for_each(|entry| entry.close.cancel());
 }
 
 impl Table {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use host::Memory;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::connections::{Connection, Connections};
+use crate::connections::{Connection, Connections, make_way};
 
 #[cfg(target_os = "linux")]
 const UNREAD: Duration = Duration::from_secs(60);
@@ -58,8 +58,7 @@ impl Listener {
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client");
                     if host::is_shortage(&error) {
-                        self.connections.make_way();
-                        self.others.make_way();
+                        make_way([&self.connections, &self.others]);
                     }
                     tokio::time::sleep(PAUSE_AFTER_ERROR).await;
                 }

@@ -5,7 +5,7 @@ use futures::future::try_join_all;
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
-use crate::status::Survey;
+use crate::status::{StripeCounts, Survey};
 use crate::{Error, Order, Peer};
 
 /// What a peer still has a seat in. Once that is nothing, it can be switched off at no cost.
@@ -77,25 +77,32 @@ impl Peer {
     /// What decides whether a peer may go, and the catalog cannot tell.
     ///
     /// First, of how many stripes it keeps a fragment. After a `recover` it may have the only copy, though it has no
-    /// seat. If it does not answer, those count that are unreadable and lack a slot that it once had.
+    /// seat. If it does not answer, those count that are unreadable and lack a slot that it may have had.
     /// Second, who does not answer in its cell. The catalog learns of a death only after some seconds.
     async fn kept_and_silent(&self, view: &View, peer: PeerId) -> Result<(usize, Vec<PeerId>), Error> {
         let Some(info) = view.peer(peer) else { return Ok((0, Vec::new())) };
         let own = self.0.catalog.view();
         let (kept, survey) = tokio::join!(self.stripes_kept_by(peer), self.survey_of(&own, info.cell));
         let Survey { silent, sought, stripes, .. } = survey?;
-        // A peer whose disk hangs hands nothing over. It need not while the members have everything.
-        let mut degraded = stripes.degraded;
-        if degraded == 0 && kept > Some(0) {
-            // A recovery may have given up the time that it spent in another cell.
-            let others = own.cells().filter(|&cell| cell != info.cell);
-            let surveys = try_join_all(others.map(|cell| self.survey_of(&own, cell))).await?;
-            degraded = surveys.iter().map(|survey| survey.stripes.degraded).sum();
-        }
-        let kept = kept.map(|kept| kept.min(degraded));
-        // Nothing is ever taken from a revoked peer.
-        let sought = sought.get(&peer).copied().filter(|_| !view.access().is_revoked(peer));
-        Ok((kept.or(sought).unwrap_or(0), silent))
+        // After a recovery the catalog does not know all that the peer has had, nor in which cells.
+        let anywhere = async |count: fn(&StripeCounts) -> usize| match count(&stripes) {
+            0 if own.recovered_at().is_some() => {
+                let others = own.cells().filter(|&cell| cell != info.cell);
+                let surveys = try_join_all(others.map(|cell| self.survey_of(&own, cell))).await?;
+                Ok::<_, Error>(surveys.iter().map(|survey| count(&survey.stripes)).sum())
+            }
+            here => Ok(here),
+        };
+        let kept = match kept {
+            Some(0) => 0,
+            // A peer whose disk hangs hands nothing over. It need not while the members have everything.
+            Some(kept) => kept.min(anywhere(|stripes| stripes.degraded).await?),
+            // Nothing is ever taken from a revoked peer.
+            None if view.access().is_revoked(peer) => 0,
+            None if own.recovered_at().is_some() => anywhere(|stripes| stripes.unreadable).await?,
+            None => sought.get(&peer).copied().unwrap_or(0),
+        };
+        Ok((kept, silent))
     }
 
     /// Restarts the catalog on this peer, giving up the voters that do not answer and what only they knew.

@@ -82,16 +82,19 @@ impl Supervisor {
         }
         let earlier = Description::read(&aside).ok();
         let revoked = Vec::from_iter(earlier.into_iter().flat_map(|it| it.peers).filter(|peer| peer.revoked));
+        let is_revoked = |file: &PeerFile| revoked.iter().any(|peer| peer.id == file.name());
         let mut entries = Vec::new();
         for (index, file) in files.iter().enumerate() {
             let mut entry = self.start(index, file, drag)?;
-            if revoked.iter().any(|peer| peer.id == file.name()) {
+            if is_revoked(file) {
                 entry["revoked"] = true.into();
             }
             entries.push(entry);
         }
 
         let mut alive: Vec<&PeerFile> = files.iter().collect();
+        // The first may be shown the token.
+        alive.sort_by_key(|file| is_revoked(file));
         let (mut waiting, limit) = (true, if fresh { START_LIMIT } else { RESTART_LIMIT });
         loop {
             tokio::select! {
