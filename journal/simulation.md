@@ -43,9 +43,12 @@ Both must break `durable`. A run that has lost a commit seldom reaches its end, 
 the commit that is lost was made 10 s after its client had gone. So the script asks for a census on each side of the cut, and rows that a query has shown must stay too.
 A peer that has seen a lost commit starts afresh, as a real one does. That by itself breaks `one-history`.
 
-On 54a35b7 with the first fix of [bug 420](bugs/420-piece-behind-an-unnoticed-gap.md), 14 of the 15 planted bugs were caught, each within 137 seeds. **`no-fence` was not, in 1,000, so `tests/plant.py` fails.**
-Seeds 6, 8, 29 and 62 do lose a commit with it, and break `one-history` and `live`. But the leader that is cut off now reaches only nine fragments, so no census shows the rows, and `durable` holds.
-Accepting `one-history` would be less strict, since that rests on the peers' own alarm. The script has not been mended.
+On 54a35b7 with the first fix of [bug 420](bugs/420-piece-behind-an-unnoticed-gap.md), 14 of the 15 planted bugs were caught, each within 137 seeds. `no-fence` was not, in 1,000.
+Runs did lose a commit with it, and broke `one-history` and `live`. But the leader that is cut off reaches only eight voters, and often only nine fragments, so no census showed the rows, and `durable` held.
+Accepting `one-history` would be less strict, since that rests on the peers' own alarm. So the script now also asks a peer that is no voter, and that no cut touches.
+Its first census often times out, so that cut lasts 20 s in place of 9. Of 24 runs that were made to play the script, 14 broke `durable` with 9 s, and 21 with 20 s.
+Seed 8 now catches `no-fence`, and seed 13 an old voter voting. With nothing planted, the suite's 36 runs that play this script pass, and so did 240 that were made to play it,
+from seed 1,000,000, some with `--alter` and `--large`.
 
 Once the relay did all the hedging, the three bugs in queries were planted anew, and caught by seeds 6, 1 and 0. Three more came with
 [recovery](lost-log.md) and [ownership](ownership.md):

@@ -64,7 +64,11 @@ impl Nemesis<'_> {
             self.worsen_until(between(cut_off, rolled_back), CUT, first_loss).await;
             // It has rejoined. The leader now reaches seven others, and nobody reaches enough to be elected.
             let links = [between(&[emptied], &voters), between(rolled_back, ignorant)].concat();
-            self.worsen_until(links, CUT, self.keep_counting(voters[0], 9000)).await;
+            // A census takes nine voters and ten fragments, so it is also asked of a peer that no cut touches. Its
+            // first one may well time out, and the cut lasts for more.
+            let askers = [voters[0]].into_iter().chain(world.peers().find(|peer| !voters.contains(peer)));
+            let counts = askers.map(|peer| self.keep_counting(peer, 20_000));
+            self.worsen_until(links, CUT, join_all(counts)).await;
             self.put_back(old_logs);
             rolled_back.iter().for_each(|&peer| world.start(peer));
             let count = self.keep_counting(ignorant[0], 16_000);
