@@ -66,8 +66,19 @@ def test_a_double_is_still_put_into_a_bucket_as_one(twins):
     assert twins.cluster.rows("SELECT width_bucket(29 / 100.0, 0, 1, 100), width_bucket(29 / 100.0, 0, 1::FLOAT8, 100)") == [[30, 29]]
 
 
-@pytest.mark.parametrize("value", ["date_part('second', ts)", "date_part('epoch', ts)", "extract(second FROM ts)"])
+@pytest.mark.parametrize("value", [
+    "date_part('second', ts)", "date_part('epoch', ts)", "extract(second FROM ts)", "coalesce(abs(-date_part('second', ts)), 0)",
+    "CASE WHEN k < 0 THEN 0 ELSE date_part('second', ts) END", "round(date_part('millisecond', ts)) / 1000",
+])
 def test_and_so_are_the_seconds_of_date_part(twins, value):
+    twins.check(f"SELECT k, width_bucket({value}, 0, 10, 100) AS bucket FROM instants GROUP BY 1, 2")
+
+
+@pytest.mark.parametrize("value", [
+    "date_part('second', ts)::NUMERIC", "date_part('epoch', ts - TIMESTAMP '1970-01-01')::NUMERIC",
+    "date_part('millisecond', ts)::INT / 1000.0", "CASE WHEN date_part('epoch', ts) >= 0 THEN k / 100.0 END",
+])
+def test_but_not_a_numeric_that_is_made_from_them(twins, value):
     twins.check(f"SELECT k, width_bucket({value}, 0, 10, 100) AS bucket FROM instants GROUP BY 1, 2")
 
 

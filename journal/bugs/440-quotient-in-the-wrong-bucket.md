@@ -14,3 +14,6 @@
 
 **Attacked.** A tester found that the seconds of `date_part` were now put into buckets exactly too, where PostgreSQL takes them as doubles. They are doubles again, which has a test.
 Those that come through a subquery's column, and a quotient of a whole field such as `date_part('minute', ts) / 100.0`, still count as `numeric`, as they do elsewhere. On an edge they get the exact bucket, and PostgreSQL may give the one before.
+
+**Checked.** The check of the promises found that this went too far: a `date_part` anywhere below `width_bucket` made it compute in doubles, even under `::NUMERIC`, under another cast, or in the condition of a `CASE`.
+Now only the path of the value is followed. The test is `test_but_not_a_numeric_that_is_made_from_them`.

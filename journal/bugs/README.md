@@ -218,3 +218,4 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [442](442-slow-voter-hides-the-alarm.md) | One slow voter hides the alarm for lost commits, and the console never shows it | Fixed |
 | [443](443-torn-line-begins-an-append.md) | `--resume` refuses a completed line that began an append | Fixed |
 | [444](444-torn-at-a-line-end.md) | `--resume` refuses a row that was torn at a line end | Fixed |
+| [450](450-case-passes-for-its-first-result.md) | A `CASE` passes for its first result | Fixed |

@@ -16,7 +16,7 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo};
 use layout::Table;
 
-use crate::typing::{HUGEINT, TIMESTAMP, built_in, decimal, is_address, read_literal};
+use crate::typing::{HUGEINT, TIMESTAMP, built_in, decimal, hint_all, is_address, read_literal};
 use crate::{SqlError, Tables};
 
 /// A table that can be named and typed, but not scanned.
@@ -161,6 +161,9 @@ impl ExprPlanner for Operators {
         }
         if !is_arithmetic && !is_quoted(&raw.left) && !is_quoted(&raw.right) {
             return Ok(PlannerResult::Original(raw));
+        }
+        if is_quoted(&raw.left) || is_quoted(&raw.right) {
+            (raw.left, raw.right) = (hint_all(raw.left, schema)?, hint_all(raw.right, schema)?);
         }
         let [left, right] =
             [&raw.left, &raw.right].map(|side| side.get_type(schema).unwrap_or(DataType::Null));

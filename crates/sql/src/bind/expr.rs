@@ -23,7 +23,7 @@ use crate::algebra::columns_read;
 use crate::cut::reads_rows;
 use crate::functions::{ignores_order, row};
 use crate::syntax::folded;
-use crate::typing::local_time;
+use crate::typing::{hint_all, local_time};
 
 impl Binder<'_> {
     pub(super) fn expr(&self, written: ast::Expr, scope: &Scope) -> Result<Expr> {
@@ -54,7 +54,7 @@ impl Binder<'_> {
             };
             operations = unbound.stand_in(operations, wanted, &around)?;
         }
-        let whole = operations.transform_up(|node| match node {
+        let whole = hint_all(operations, &schema)?.transform_up(|node| match node {
             Expr::Column(leaf) => self.budget.copy(&leaves.found[&leaf.name].0).map(Transformed::yes),
             Expr::Literal(ScalarValue::Utf8(Some(text)), _) if self.times_with_offsets.contains(&text) => {
                 Ok(Transformed::yes(local_time(text)))

@@ -10,10 +10,10 @@ use aggregate::{ValueType, argument_type};
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, lit, out_ref_col};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, lit, out_ref_col, when};
 
 use crate::syntax::parameter_place;
-use crate::typing::{Budget, HUGEINT, Numerics, TIMESTAMP, Tracer};
+use crate::typing::{Budget, HUGEINT, Numerics, TIMESTAMP, Tracer, hint, result_type, results};
 
 /// It stands for a `NUMERIC`, which takes its digits from its value.
 const NUMERIC: DataType = DataType::Decimal128(2, 1);
@@ -46,6 +46,29 @@ impl Surroundings<'_> {
         self.tracer().is_seconds(&self.traced(value)?)
     }
 
+    /// So that the node passes for the type in which its results meet.
+    fn hinted(&self, mut node: Expr) -> Result<Expr> {
+        let hinted = |node| hint(node, self.schema, |result| self.result_type(result));
+        if let Expr::WindowFunction(call) = &mut node
+            && matches!(call.fun.name(), "lag" | "lead")
+            && let [value, _, default] = &mut call.params.args[..]
+        {
+            *value = hinted(when(lit(true), std::mem::take(value)).otherwise(self.budget.copy(default)?)?)?;
+        }
+        hinted(node)
+    }
+
+    /// What a result of a `CASE` means for a parameter beside that. A decimal is left to `type_among`.
+    fn result_type(&self, result: &Expr) -> Option<DataType> {
+        let is_sum =
+            |part: &Expr| Ok(matches!(part, Expr::AggregateFunction(_)) && is_sum_of_ints(part, self));
+        match result_type(result, self.schema)? {
+            HUGEINT if result.exists(is_sum).ok()? => Some(DataType::Int64),
+            ty @ DataType::Decimal128(..) if ty != HUGEINT => None,
+            ty => Some(ty),
+        }
+    }
+
     /// With the columns that are `numeric` under the names by which they were noted.
     fn traced(&self, value: &Expr) -> Result<Expr> {
         let traced = self.budget.copy(value)?.transform_up(|node| match node {
@@ -76,6 +99,7 @@ impl Unbound {
         whole: Option<&DataType>,
         around: &Surroundings,
     ) -> Result<Expr> {
+        let hinted = |node| around.hinted(node).map(Transformed::yes);
         let filled = self.fill(expr, whole)?.transform_up(|node| {
             let mut operands = Vec::new();
             node.apply_children(|operand| {
@@ -83,12 +107,13 @@ impl Unbound {
                 Ok(TreeNodeRecursion::Continue)
             })?;
             if !operands.iter().any(|operand| is_parameter(operand)) {
-                return Ok(Transformed::no(node));
+                return hinted(node);
             }
             let mut wanted = self.wanted_by(&node, &operands, around)?.into_iter();
             node.map_children(|operand| {
                 self.fill(operand, wanted.next().flatten().as_ref()).map(Transformed::yes)
-            })
+            })?
+            .transform_data(hinted)
         })?;
         Ok(filled.data)
     }
@@ -114,7 +139,10 @@ impl Unbound {
                 .type_among(operands, around)?
                 .map(|ty| if ty == DataType::Float64 { NUMERIC } else { ty })),
             Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => {
-                all(self.type_among(operands, around)?.filter(DataType::is_numeric))
+                // DataFusion gave the parameter its type before a `CASE` had its hint.
+                let compared = operands.iter().find(|operand| !is_parameter(operand));
+                let time = || compared.and_then(|value| timestamp_type(value, around));
+                all(self.type_among(operands, around)?.filter(DataType::is_numeric).or_else(time))
             }
             Expr::Case(case) => {
                 let (tests, values): (Vec<_>, Vec<_>) =
@@ -173,6 +201,9 @@ impl Unbound {
         let mut found = None;
         for value in values.iter().filter(|value| !is_parameter(value)) {
             let Some(ty) = value.get_type(around.schema).ok().filter(|ty| !ty.is_null()) else { continue };
+            if ty == DataType::Date32 {
+                return Ok(values.iter().find_map(|value| timestamp_type(value, around)).or(Some(ty)));
+            }
             if !ty.is_integer() && !around.is_seconds(value)? {
                 return Ok(Some(ty));
             }
@@ -202,6 +233,10 @@ impl Unbound {
     }
 }
 
+fn timestamp_type(value: &Expr, around: &Surroundings) -> Option<DataType> {
+    value.get_type(around.schema).ok().filter(|ty| matches!(ty, DataType::Timestamp(..)))
+}
+
 /// Whether one is a decimal, and none a `DOUBLE` or seconds.
 fn are_decimals(values: &[&Expr], around: &Surroundings) -> Result<bool> {
     let mut has_decimal = false;
@@ -215,9 +250,27 @@ fn are_decimals(values: &[&Expr], around: &Surroundings) -> Result<bool> {
     Ok(has_decimal)
 }
 
-/// Such a sum is a `bigint` in PostgreSQL, so dividing it drops the fraction.
+/// Such a sum is a `bigint` in PostgreSQL, so dividing it drops the fraction. So does dividing a `CASE` of those and `int`s.
 fn is_sum_of_ints(expr: &Expr, around: &Surroundings) -> bool {
+    if let Expr::Case(case) = expr {
+        return results(case).all(|result| is_sum_of_ints(result, around) || is_int(result, around));
+    }
     let Expr::AggregateFunction(call) = expr else { return false };
-    let ty = call.params.args.first().and_then(|argument| argument.get_type(around.schema).ok());
-    call.func.name() == "sum" && matches!(ty, Some(DataType::Int16 | DataType::Int32))
+    call.func.name() == "sum" && call.params.args.first().is_some_and(|argument| is_int(argument, around))
+}
+
+/// Whether it is an `int` or less in PostgreSQL, as a small number that is written is.
+fn is_int(expr: &Expr, around: &Surroundings) -> bool {
+    match expr {
+        Expr::Literal(ScalarValue::Int64(Some(number)), _) => i32::try_from(*number).is_ok(),
+        Expr::BinaryExpr(both) if both.op.is_numerical_operators() => {
+            is_int(&both.left, around) && is_int(&both.right, around)
+        }
+        Expr::Negative(operand) => is_int(operand, around),
+        Expr::Case(case) => results(case).all(|result| {
+            matches!(result, Expr::Literal(ScalarValue::Null | ScalarValue::Utf8(_), _))
+                || is_int(result, around)
+        }),
+        _ => matches!(expr.get_type(around.schema), Ok(DataType::Int16 | DataType::Int32)),
+    }
 }

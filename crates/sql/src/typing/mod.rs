@@ -4,6 +4,7 @@
 //! choice as casts, which it then leaves alone. Constants are folded on the way up (`fold`). DataFusion's own
 //! simplifier is never run, because its arithmetic wraps.
 
+mod case;
 mod fold;
 mod numeric;
 mod rules;
@@ -22,6 +23,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, ScalarUDF};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use crate::SqlError;
+pub(crate) use case::{hint, hint_all, result_type, results};
 pub(crate) use fold::{fold_all, local_time};
 pub(crate) use numeric::{Kind, Numerics, Tracer};
 pub(crate) use rules::read_literal;

@@ -11,8 +11,9 @@ use std::collections::BTreeMap;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit};
 
+use super::case::{results, will_be_integer};
 use super::rules::Typer;
 use super::{Budget, HUGEINT, built_in, decimal};
 
@@ -83,10 +84,6 @@ impl Numerics {
     }
 }
 
-fn results(case: &Case) -> impl Iterator<Item = &Expr> {
-    case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr).map(|result| &**result)
-}
-
 /// For expressions that have not been typed, over columns that have.
 #[derive(Clone, Copy)]
 pub(crate) struct Tracer<'a> {
@@ -126,12 +123,28 @@ impl Tracer<'_> {
         operands.into_iter().try_fold(false, |found, operand| Ok(found || self.will_be_double(operand)?))
     }
 
-    /// Such a value passes for a `numeric` elsewhere, but is a double in PostgreSQL too.
-    fn has_date_part_double(self, expr: &Expr) -> Result<bool> {
-        expr.exists(|node| {
-            Ok(matches!(node, Expr::ScalarFunction(call) if call.name() == "date_part")
-                && matches!(node.get_type(self.schema), Ok(DataType::Float64)))
-        })
+    /// Whether one of these takes its type from a `date_part` with a fraction. Such a value passes for a `numeric` elsewhere,
+    /// but is a double in PostgreSQL too.
+    fn has_date_part_double<'e>(self, values: impl IntoIterator<Item = &'e Expr>) -> Result<bool> {
+        values.into_iter().try_fold(false, |found, value| Ok(found || self.is_date_part_double(value)?))
+    }
+
+    fn is_date_part_double(self, expr: &Expr) -> Result<bool> {
+        match expr {
+            Expr::BinaryExpr(both) if both.op.is_numerical_operators() => {
+                self.has_date_part_double([&*both.left, &both.right])
+            }
+            Expr::Negative(operand) => self.is_date_part_double(operand),
+            Expr::Case(case) => self.has_date_part_double(results(case)),
+            Expr::ScalarFunction(call) => match call.name() {
+                "date_part" => Ok(matches!(expr.get_type(self.schema), Ok(DataType::Float64))),
+                "extract" | "div" | "numeric" => Ok(false),
+                // A cast to NUMERIC, as `respell` has left it.
+                "round" if call.args.get(1) == Some(&lit(ALL_PLACES)) => Ok(false),
+                _ => Ok(self.are_numeric([expr])? && self.has_date_part_double(&call.args)?),
+            },
+            _ => Ok(false),
+        }
     }
 
     pub fn is_seconds(self, expr: &Expr) -> Result<bool> {
@@ -169,8 +182,7 @@ impl Tracer<'_> {
 
     fn respell(self, expr: Expr) -> Result<Expr> {
         let is_numeric = |expr: &Expr| self.are_numeric([expr]);
-        let is_integer =
-            |expr: &Expr| expr.get_type(self.schema).is_ok_and(|ty| ty.is_integer() || ty == HUGEINT);
+        let is_integer = |expr: &Expr| will_be_integer(expr, self.schema);
         Ok(match expr {
             // With a number of places, halves go away from zero.
             Expr::ScalarFunction(mut call)
@@ -228,7 +240,8 @@ impl Tracer<'_> {
             let kind = if is_operand && !is_arithmetic { self.kind(&node)? } else { Kind::Other };
             let is_bucket = match &node {
                 Expr::ScalarFunction(call) if call.name() == "width_bucket" => {
-                    self.are_numeric(call.args.iter().take(3))? && !self.has_date_part_double(&node)?
+                    let numbers = call.args.iter().take(3);
+                    self.are_numeric(numbers.clone())? && !self.has_date_part_double(numbers)?
                 }
                 _ => false,
             };

@@ -14,6 +14,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
+use super::case::drop_hint;
 use super::fold::{fold, is_local_time};
 use super::union::cast_columns;
 use super::{Budget, HUGEINT, TIMESTAMP, built_in, decimal, is_address};
@@ -285,6 +286,7 @@ impl Typer<'_> {
     }
 
     fn case(&self, mut case: Case) -> Result<Expr> {
+        drop_hint(&mut case);
         if let Some(subject) = case.expr.as_deref_mut().filter(|subject| algebra::has_volatile(subject)) {
             // Each copy would have another value.
             let whens = case.when_then_expr.iter_mut().map(|(when, _)| &mut **when);
