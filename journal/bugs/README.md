@@ -219,3 +219,4 @@ Those that are not fixed are the README's [known issues](../../README.md#known-i
 | [443](443-torn-line-begins-an-append.md) | `--resume` refuses a completed line that began an append | Fixed |
 | [444](444-torn-at-a-line-end.md) | `--resume` refuses a row that was torn at a line end | Fixed |
 | [450](450-case-passes-for-its-first-result.md) | A `CASE` passes for its first result | Fixed |
+| [451](451-parameter-typed-by-the-wrong-use.md) | A parameter that is written twice takes its type from the wrong use | Fixed |

@@ -176,8 +176,19 @@ impl Planner {
         let (Parsed::Query(query) | Parsed::Explain { query, .. }) = parsed else {
             return Ok(Description::default());
         };
-        let (budget, names, unbound) = (Budget::new(), Names::for_binding(), Unbound::default());
-        let plan = self.binder(session, tables, now, &budget, &names, Some(&unbound)).statement(*query)?;
+        let bind = |query, unbound: &Unbound| {
+            let (budget, names) = (Budget::new(), Names::for_binding());
+            self.binder(session, tables, now, &budget, &names, Some(unbound)).statement(query)
+        };
+        let mut unbound = Unbound::default();
+        let mut plan = bind(*query, &unbound)?;
+        // Parsing it again is rare, where a copy would always take as much memory again.
+        if let Some(corrected) = unbound.corrected()
+            && let Parsed::Query(query) | Parsed::Explain { query, .. } = parse(text, tables, session)?.0
+        {
+            unbound = corrected;
+            plan = bind(*query, &unbound)?;
+        }
         let columns = match is_explained {
             true => Output::text("plan", "").columns,
             false => output::columns(plan.schema(), vec![None; plan.schema().fields().len()]),

@@ -15,7 +15,7 @@ use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, VisitMut, VisitorMut,
 };
 
-use super::parameters::Surroundings;
+use super::parameters::{Surroundings, Use};
 use super::scope::Scope;
 use super::{Binder, unsupported, window, wrong};
 use crate::Mistake;
@@ -37,7 +37,7 @@ impl Binder<'_> {
         scope: &Scope,
         wanted: Option<&DataType>,
     ) -> Result<Expr> {
-        let mut leaves = Leaves { binder: self, scope, found: BTreeMap::new() };
+        let mut leaves = Leaves { binder: self, scope, found: BTreeMap::new(), uses: BTreeMap::new() };
         if let ControlFlow::Break(error) = written.visit(&mut leaves) {
             return Err(error);
         }
@@ -49,6 +49,7 @@ impl Binder<'_> {
             let around = Surroundings {
                 schema: &schema,
                 leaves: &leaves.found,
+                uses: &leaves.uses,
                 numerics: &self.names.numerics,
                 budget: self.budget,
             };
@@ -109,15 +110,23 @@ struct Leaves<'a> {
     binder: &'a Binder<'a>,
     scope: &'a Scope<'a>,
     found: BTreeMap<String, (Expr, DataType)>,
+    /// Of parameters in each subquery. They count where it stands, though it is bound first.
+    uses: BTreeMap<String, Vec<Use>>,
 }
 
 impl VisitorMut for Leaves<'_> {
     type Break = DataFusionError;
 
     fn pre_visit_expr(&mut self, written: &mut ast::Expr) -> ControlFlow<DataFusionError> {
+        let before = self.binder.count_uses();
         match self.bind(replace(written, ast::Expr::value(ast::Value::Null))) {
             Ok(replacement) => *written = replacement,
             Err(error) => return ControlFlow::Break(error),
+        }
+        if let ast::Expr::Identifier(leaf) = written
+            && self.binder.count_uses() > before
+        {
+            self.uses.insert(leaf.value.clone(), self.binder.take_uses(before));
         }
         ControlFlow::Continue(())
     }

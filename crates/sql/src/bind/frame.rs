@@ -53,7 +53,7 @@ impl Binder<'_> {
             (Value::SingleQuotedString(text), _) => text,
             (Value::Null, Some(_)) => "0",
             (Value::Placeholder(name), Some(unbound)) if !is_interval => {
-                unbound.types.borrow_mut().entry(parameter_place(name)?).or_insert(DataType::Int64);
+                unbound.call_for(parameter_place(name)?, &DataType::Int64);
                 "0"
             }
             _ => return None,

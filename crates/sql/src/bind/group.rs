@@ -90,7 +90,9 @@ impl Binder<'_> {
             ast::Expr::UnaryOp { op: ast::UnaryOperator::Plus, .. } => ControlFlow::Break(()),
             _ => ControlFlow::Continue(()),
         });
+        let before = self.count_uses();
         let sets = self.sets(items, &mut grouping)?;
+        let in_keys = self.take_uses(before);
         // PostgreSQL takes `x` and a cast of it to its own type for one key, and `x` and `+x` for two.
         if sets.len() > 1 && (has_plus.is_break() || grouping.has_key_and_its_cast()) {
             return unsupported(
@@ -108,6 +110,7 @@ impl Binder<'_> {
             **output = grouping.restate(take(output))?;
         }
         let having = having.map(|test| self.expr_as(test, scope, Some(&DataType::Boolean))).transpose()?;
+        self.put_back_uses(in_keys);
         let restate = |test| if is_constant(&test) { Ok(test) } else { grouping.restate(test) };
         let having = having.map(restate).transpose()?;
         let plan = match &sets[..] {

@@ -12,6 +12,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, lit, out_ref_col, when};
 
+use super::Binder;
 use crate::syntax::parameter_place;
 use crate::typing::{Budget, HUGEINT, Numerics, TIMESTAMP, Tracer, hint, result_type, results};
 
@@ -20,14 +21,39 @@ const NUMERIC: DataType = DataType::Decimal128(2, 1);
 
 #[derive(Default)]
 pub(crate) struct Unbound {
-    /// By their places. Of two uses of one parameter, the first that calls for a type decides.
+    /// By their places. Of two uses of one parameter, the first to be bound that calls for a type decides.
     pub types: RefCell<BTreeMap<usize, DataType>>,
+    /// In the order in which PostgreSQL would come to them, which is not that of binding.
+    uses: RefCell<Vec<Use>>,
+}
+
+/// The place of a parameter, and the type that one use of it calls for.
+pub(super) type Use = (usize, DataType);
+
+impl Binder<'_> {
+    pub(super) fn count_uses(&self) -> usize {
+        self.unbound.map_or(0, |unbound| unbound.uses.borrow().len())
+    }
+
+    /// Takes out those that came after so many.
+    pub(super) fn take_uses(&self, count: usize) -> Vec<Use> {
+        self.unbound.map(|unbound| unbound.uses.borrow_mut().split_off(count)).unwrap_or_default()
+    }
+
+    /// For uses that PostgreSQL comes to later.
+    pub(super) fn put_back_uses(&self, uses: Vec<Use>) {
+        if let Some(unbound) = self.unbound {
+            unbound.uses.borrow_mut().extend(uses);
+        }
+    }
 }
 
 /// What the names in one expression stand for.
 pub(super) struct Surroundings<'a> {
     pub schema: &'a DFSchema,
     pub leaves: &'a BTreeMap<String, (Expr, DataType)>,
+    /// Those in each leaf that is a subquery.
+    pub uses: &'a BTreeMap<String, Vec<Use>>,
     pub numerics: &'a Numerics,
     pub budget: &'a Budget,
 }
@@ -92,6 +118,26 @@ fn is_parameter(expr: &Expr) -> bool {
 }
 
 impl Unbound {
+    /// Notes a use, and gives the type that the parameter has.
+    pub(super) fn call_for(&self, place: usize, ty: &DataType) -> DataType {
+        self.uses.borrow_mut().push((place, ty.clone()));
+        self.types.borrow_mut().entry(place).or_insert_with(|| ty.clone()).clone()
+    }
+
+    /// What to bind the statement with again, if PostgreSQL would take a parameter for another number or another time.
+    pub fn corrected(&self) -> Option<Self> {
+        let types = self.types.borrow();
+        // Of two with one key, the later stays.
+        let mut firsts = BTreeMap::new();
+        firsts.extend(self.uses.borrow().iter().rev().cloned());
+        let is_time = |ty: &DataType| matches!(ty, DataType::Date32 | DataType::Timestamp(..));
+        firsts.retain(|place, first| {
+            let ty = &types[place];
+            first != ty && (first.is_numeric() && ty.is_numeric() || is_time(first) && is_time(ty))
+        });
+        (!firsts.is_empty()).then(|| Self { types: firsts.into(), ..Self::default() })
+    }
+
     /// Gives each parameter a value of the type that its place calls for. `whole` is that of `expr` itself.
     pub(super) fn stand_in(
         &self,
@@ -101,6 +147,9 @@ impl Unbound {
     ) -> Result<Expr> {
         let hinted = |node| around.hinted(node).map(Transformed::yes);
         let filled = self.fill(expr, whole)?.transform_up(|node| {
+            if let Some(uses) = node.try_as_col().and_then(|leaf| around.uses.get(&leaf.name)) {
+                self.uses.borrow_mut().extend_from_slice(uses);
+            }
             let mut operands = Vec::new();
             node.apply_children(|operand| {
                 operands.push(operand);
@@ -219,11 +268,10 @@ impl Unbound {
     fn fill(&self, expr: Expr, wanted: Option<&DataType>) -> Result<Expr> {
         let Expr::Placeholder(parameter) = &expr else { return Ok(expr) };
         let Some(place) = parameter_place(&parameter.id) else { return Ok(expr) };
-        let mut types = self.types.borrow_mut();
         let found = wanted.or(parameter.field.as_ref().map(|field| field.data_type()));
-        let ty = match found.filter(|ty| !ty.is_null()) {
-            Some(ty) => types.entry(place).or_insert_with(|| ty.clone()),
-            None => types.get(&place).unwrap_or(&DataType::Utf8),
+        let ty = &match found.filter(|ty| !ty.is_null()) {
+            Some(ty) => self.call_for(place, ty),
+            None => self.types.borrow().get(&place).cloned().unwrap_or(DataType::Utf8),
         };
         // It will be sent as a NUMERIC, and the columns must be described as they will be then.
         // The type of `0.5` has no room for a 1.

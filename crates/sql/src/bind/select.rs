@@ -50,13 +50,18 @@ impl Binder<'_> {
         series::move_to_from(&mut select);
         let Relation { mut plan, attributes } = self.relations(select.from, outer)?;
         let mut scope = outer.inner(attributes);
+        // PostgreSQL types parameters by the select list before WHERE, and by HAVING before ORDER BY.
+        let before = self.count_uses();
         if let Some(test) = select.selection {
             plan = self.filter(plan, self.test(test, &scope, "WHERE")?)?;
         }
+        let in_where = self.take_uses(before);
         window::define_all(select.named_window, &mut scope, self.budget)?;
         scope.aliases = self.select_list(select.projection, &scope)?;
+        self.put_back_uses(in_where);
 
         let mut outputs = Outputs::new(scope.aliases.clone());
+        let before = self.count_uses();
         let order = self.order_keys(order, &mut outputs, &scope)?;
         let distinct_on = match select.distinct.clone() {
             Some(ast::Distinct::On(keys)) => self.places(keys, &mut outputs, &scope)?,
@@ -68,7 +73,9 @@ impl Binder<'_> {
         }
 
         let mut exprs: Vec<_> = outputs.columns.iter_mut().map(|(_, expr)| expr).collect();
+        let in_order = self.take_uses(before);
         plan = self.group(plan, select.group_by, select.having, &mut exprs, &scope)?;
+        self.put_back_uses(in_order);
         plan = self.windows(plan, &mut exprs)?;
         plan = self.project(plan, outputs.columns)?;
         if is_distinct {
