@@ -10,24 +10,50 @@ use aggregate::{ValueType, argument_type};
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, lit, out_ref_col};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, lit, out_ref_col, when};
 
+use super::Binder;
 use crate::syntax::parameter_place;
-use crate::typing::{Budget, HUGEINT, Numerics, TIMESTAMP, Tracer};
+use crate::typing::{Budget, HUGEINT, Numerics, TIMESTAMP, Tracer, hint, result_type, results};
 
 /// It stands for a `NUMERIC`, which takes its digits from its value.
 const NUMERIC: DataType = DataType::Decimal128(2, 1);
 
 #[derive(Default)]
 pub(crate) struct Unbound {
-    /// By their places. Of two uses of one parameter, the first that calls for a type decides.
+    /// By their places. Of two uses of one parameter, the first to be bound that calls for a type decides.
     pub types: RefCell<BTreeMap<usize, DataType>>,
+    /// In the order in which PostgreSQL would come to them, which is not that of binding.
+    uses: RefCell<Vec<Use>>,
+}
+
+/// The place of a parameter, and the type that one use of it calls for.
+pub(super) type Use = (usize, DataType);
+
+impl Binder<'_> {
+    pub(super) fn count_uses(&self) -> usize {
+        self.unbound.map_or(0, |unbound| unbound.uses.borrow().len())
+    }
+
+    /// Takes out those that came after so many.
+    pub(super) fn take_uses(&self, count: usize) -> Vec<Use> {
+        self.unbound.map(|unbound| unbound.uses.borrow_mut().split_off(count)).unwrap_or_default()
+    }
+
+    /// For uses that PostgreSQL comes to later.
+    pub(super) fn put_back_uses(&self, uses: Vec<Use>) {
+        if let Some(unbound) = self.unbound {
+            unbound.uses.borrow_mut().extend(uses);
+        }
+    }
 }
 
 /// What the names in one expression stand for.
 pub(super) struct Surroundings<'a> {
     pub schema: &'a DFSchema,
     pub leaves: &'a BTreeMap<String, (Expr, DataType)>,
+    /// Those in each leaf that is a subquery.
+    pub uses: &'a BTreeMap<String, Vec<Use>>,
     pub numerics: &'a Numerics,
     pub budget: &'a Budget,
 }
@@ -44,6 +70,29 @@ impl Surroundings<'_> {
 
     fn is_seconds(&self, value: &Expr) -> Result<bool> {
         self.tracer().is_seconds(&self.traced(value)?)
+    }
+
+    /// So that the node passes for the type in which its results meet.
+    fn hinted(&self, mut node: Expr) -> Result<Expr> {
+        let hinted = |node| hint(node, self.schema, |result| self.result_type(result));
+        if let Expr::WindowFunction(call) = &mut node
+            && matches!(call.fun.name(), "lag" | "lead")
+            && let [value, _, default] = &mut call.params.args[..]
+        {
+            *value = hinted(when(lit(true), std::mem::take(value)).otherwise(self.budget.copy(default)?)?)?;
+        }
+        hinted(node)
+    }
+
+    /// What a result of a `CASE` means for a parameter beside that. A decimal is left to `type_among`.
+    fn result_type(&self, result: &Expr) -> Option<DataType> {
+        let is_sum =
+            |part: &Expr| Ok(matches!(part, Expr::AggregateFunction(_)) && is_sum_of_ints(part, self));
+        match result_type(result, self.schema)? {
+            HUGEINT if result.exists(is_sum).ok()? => Some(DataType::Int64),
+            ty @ DataType::Decimal128(..) if ty != HUGEINT => None,
+            ty => Some(ty),
+        }
     }
 
     /// With the columns that are `numeric` under the names by which they were noted.
@@ -69,6 +118,26 @@ fn is_parameter(expr: &Expr) -> bool {
 }
 
 impl Unbound {
+    /// Notes a use, and gives the type that the parameter has.
+    pub(super) fn call_for(&self, place: usize, ty: &DataType) -> DataType {
+        self.uses.borrow_mut().push((place, ty.clone()));
+        self.types.borrow_mut().entry(place).or_insert_with(|| ty.clone()).clone()
+    }
+
+    /// What to bind the statement with again, if PostgreSQL would take a parameter for another number or another time.
+    pub fn corrected(&self) -> Option<Self> {
+        let types = self.types.borrow();
+        // Of two with one key, the later stays.
+        let mut firsts = BTreeMap::new();
+        firsts.extend(self.uses.borrow().iter().rev().cloned());
+        let is_time = |ty: &DataType| matches!(ty, DataType::Date32 | DataType::Timestamp(..));
+        firsts.retain(|place, first| {
+            let ty = &types[place];
+            first != ty && (first.is_numeric() && ty.is_numeric() || is_time(first) && is_time(ty))
+        });
+        (!firsts.is_empty()).then(|| Self { types: firsts.into(), ..Self::default() })
+    }
+
     /// Gives each parameter a value of the type that its place calls for. `whole` is that of `expr` itself.
     pub(super) fn stand_in(
         &self,
@@ -76,19 +145,24 @@ impl Unbound {
         whole: Option<&DataType>,
         around: &Surroundings,
     ) -> Result<Expr> {
+        let hinted = |node| around.hinted(node).map(Transformed::yes);
         let filled = self.fill(expr, whole)?.transform_up(|node| {
+            if let Some(uses) = node.try_as_col().and_then(|leaf| around.uses.get(&leaf.name)) {
+                self.uses.borrow_mut().extend_from_slice(uses);
+            }
             let mut operands = Vec::new();
             node.apply_children(|operand| {
                 operands.push(operand);
                 Ok(TreeNodeRecursion::Continue)
             })?;
             if !operands.iter().any(|operand| is_parameter(operand)) {
-                return Ok(Transformed::no(node));
+                return hinted(node);
             }
             let mut wanted = self.wanted_by(&node, &operands, around)?.into_iter();
             node.map_children(|operand| {
                 self.fill(operand, wanted.next().flatten().as_ref()).map(Transformed::yes)
-            })
+            })?
+            .transform_data(hinted)
         })?;
         Ok(filled.data)
     }
@@ -114,7 +188,10 @@ impl Unbound {
                 .type_among(operands, around)?
                 .map(|ty| if ty == DataType::Float64 { NUMERIC } else { ty })),
             Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => {
-                all(self.type_among(operands, around)?.filter(DataType::is_numeric))
+                // DataFusion gave the parameter its type before a `CASE` had its hint.
+                let compared = operands.iter().find(|operand| !is_parameter(operand));
+                let time = || compared.and_then(|value| timestamp_type(value, around));
+                all(self.type_among(operands, around)?.filter(DataType::is_numeric).or_else(time))
             }
             Expr::Case(case) => {
                 let (tests, values): (Vec<_>, Vec<_>) =
@@ -173,6 +250,9 @@ impl Unbound {
         let mut found = None;
         for value in values.iter().filter(|value| !is_parameter(value)) {
             let Some(ty) = value.get_type(around.schema).ok().filter(|ty| !ty.is_null()) else { continue };
+            if ty == DataType::Date32 {
+                return Ok(values.iter().find_map(|value| timestamp_type(value, around)).or(Some(ty)));
+            }
             if !ty.is_integer() && !around.is_seconds(value)? {
                 return Ok(Some(ty));
             }
@@ -188,11 +268,10 @@ impl Unbound {
     fn fill(&self, expr: Expr, wanted: Option<&DataType>) -> Result<Expr> {
         let Expr::Placeholder(parameter) = &expr else { return Ok(expr) };
         let Some(place) = parameter_place(&parameter.id) else { return Ok(expr) };
-        let mut types = self.types.borrow_mut();
         let found = wanted.or(parameter.field.as_ref().map(|field| field.data_type()));
-        let ty = match found.filter(|ty| !ty.is_null()) {
-            Some(ty) => types.entry(place).or_insert_with(|| ty.clone()),
-            None => types.get(&place).unwrap_or(&DataType::Utf8),
+        let ty = &match found.filter(|ty| !ty.is_null()) {
+            Some(ty) => self.call_for(place, ty),
+            None => self.types.borrow().get(&place).cloned().unwrap_or(DataType::Utf8),
         };
         // It will be sent as a NUMERIC, and the columns must be described as they will be then.
         // The type of `0.5` has no room for a 1.
@@ -200,6 +279,10 @@ impl Unbound {
         let ty = if *ty == HUGEINT || is_fraction { &NUMERIC } else { ty };
         Ok(lit(if ty.is_numeric() { ScalarValue::new_one(ty)? } else { ScalarValue::try_from(ty)? }))
     }
+}
+
+fn timestamp_type(value: &Expr, around: &Surroundings) -> Option<DataType> {
+    value.get_type(around.schema).ok().filter(|ty| matches!(ty, DataType::Timestamp(..)))
 }
 
 /// Whether one is a decimal, and none a `DOUBLE` or seconds.
@@ -215,9 +298,27 @@ fn are_decimals(values: &[&Expr], around: &Surroundings) -> Result<bool> {
     Ok(has_decimal)
 }
 
-/// Such a sum is a `bigint` in PostgreSQL, so dividing it drops the fraction.
+/// Such a sum is a `bigint` in PostgreSQL, so dividing it drops the fraction. So does dividing a `CASE` of those and `int`s.
 fn is_sum_of_ints(expr: &Expr, around: &Surroundings) -> bool {
+    if let Expr::Case(case) = expr {
+        return results(case).all(|result| is_sum_of_ints(result, around) || is_int(result, around));
+    }
     let Expr::AggregateFunction(call) = expr else { return false };
-    let ty = call.params.args.first().and_then(|argument| argument.get_type(around.schema).ok());
-    call.func.name() == "sum" && matches!(ty, Some(DataType::Int16 | DataType::Int32))
+    call.func.name() == "sum" && call.params.args.first().is_some_and(|argument| is_int(argument, around))
+}
+
+/// Whether it is an `int` or less in PostgreSQL, as a small number that is written is.
+fn is_int(expr: &Expr, around: &Surroundings) -> bool {
+    match expr {
+        Expr::Literal(ScalarValue::Int64(Some(number)), _) => i32::try_from(*number).is_ok(),
+        Expr::BinaryExpr(both) if both.op.is_numerical_operators() => {
+            is_int(&both.left, around) && is_int(&both.right, around)
+        }
+        Expr::Negative(operand) => is_int(operand, around),
+        Expr::Case(case) => results(case).all(|result| {
+            matches!(result, Expr::Literal(ScalarValue::Null | ScalarValue::Utf8(_), _))
+                || is_int(result, around)
+        }),
+        _ => matches!(expr.get_type(around.schema), Ok(DataType::Int16 | DataType::Int32)),
+    }
 }
