@@ -43,7 +43,7 @@ def check_with_driver(cluster, postgres, twins):
 @pytest.mark.parametrize("outer, inner", [
     ("({})::INT", "100.0 * sum(k) / 200"), ("abs({})::INT", "100.0 * sum(k) / 200"), ("({})::INT", "sum(load) * 4"),
     ("{} / 1024", "avg(k)"), ("coalesce({}, 1) / 8", "avg(k)"), ("{} > '0.5'", "max(load)"), ("{} * '1.5'", "max(k) * 0.1"),
-    ("{} / 2", "sum(k) / count(*)"), ("{} / '2'", "sum(k)"), ("{} / 8", "round(k, -1) % 100"),
+    ("{} / 2", "sum(k) / count(*)"), ("{} / '2'", "sum(k) / count(*)"), ("{} / 8", "round(k, -1) % 100"),
 ])
 def test_a_guarded_quotient(twins, guard, outer, inner):
     twins.check(f"SELECT k, {outer.format(guard.format(inner))} AS value FROM loads GROUP BY k")
@@ -62,7 +62,7 @@ def test_it_is_still_the_key_that_it_is_written_as(twins):
     twins.check(f"SELECT {key} > '0.25' AS is_high, {key} AS key, count(*) FROM loads GROUP BY {key}")
 
 
-@pytest.mark.parametrize("value", ["round(k, -1) % 100 / 8", "trunc(k, 0) % 10 / 4", "(lag(k, 2, 0.5) OVER (ORDER BY k))::INT"])
+@pytest.mark.parametrize("value", ["round(k, -1) % 100 / 8", "trunc(k, 0) % 10 / 4", "sum(k) / count(*) / '4'", "(lag(k, 2, 0.5) OVER (ORDER BY k))::INT"])
 def test_other_values_that_passed_for_another_type(twins, value):
     twins.check(f"SELECT k, {value} AS value FROM loads GROUP BY k")
 
@@ -82,6 +82,7 @@ def test_a_parameter_beside_a_guard_loses_nothing(check_with_driver, guard, oute
     ("max(CASE WHEN k = 0 THEN k ELSE bytes END) > $1", 5 * 10**9),
     ("sum(CASE WHEN k > 0 THEN k ELSE 0 END) / $1 = 2", 4),
     ("sum(CASE WHEN k > 5 THEN 9 ELSE 0 END) / $1 = 2", 4),
+    ("sum(k) * 3 / count(*) / $1 = 2", 4),
     ("lag(k, 2, 0.5) OVER (ORDER BY k) > $1", 0.75),
     ("max(CASE WHEN k = 0 THEN day ELSE ts END) > $1", datetime(2027, 1, 4, 4)),
     ("max(coalesce($1, day, ts)) < max(ts)", datetime(2027, 1, 4, 4)),

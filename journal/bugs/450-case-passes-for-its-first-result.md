@@ -9,10 +9,11 @@ A parameter beside it was described as an integer, so asyncpg sent 0 for 0.5, an
 **Cause.** Until a `CASE` is typed, DataFusion gives it the type of its first result. The binder, the describing of parameters and the tracing of `numeric` values all ask before then.
 
 **Fix.** Where a later result is wider, the binder puts an arm in front that never matches and has that type, and typing takes it out again (`sql/src/typing/case.rs`).
-A parameter among dates and timestamps is a timestamp, and one beside `lag` or `lead` heeds the default too. Two relatives were mended with it:
+A parameter among dates and timestamps is a timestamp, and one beside `lag` or `lead` heeds the default too. Three relatives were mended with it:
 
 - `round(k, -1) % 100 / 8` dropped its fraction, since the remainder passed for a decimal.
 - `sum(CASE WHEN c THEN 1 ELSE 0 END) / $1` kept its fraction. PostgreSQL drops it, since there a small number that is written is an `int`.
+- So did `sum(k) / count(*) / $1`, whether the parameter was described or came as text.
 
 **Cost.** A little more planning, which was not measured. A rollup whose key divides or casts such a `CASE` may have to be made again to serve queries.
 

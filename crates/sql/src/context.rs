@@ -16,7 +16,7 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast::{self, ExactNumberInfo};
 use layout::Table;
 
-use crate::typing::{HUGEINT, TIMESTAMP, built_in, decimal, hint_all, is_address, read_literal};
+use crate::typing::{HUGEINT, TIMESTAMP, built_in, decimal, hint_all, is_address, read_literal, result_type};
 use crate::{SqlError, Tables};
 
 /// A table that can be named and typed, but not scanned.
@@ -159,14 +159,16 @@ impl ExprPlanner for Operators {
             }
             return Ok(PlannerResult::Original(raw));
         }
-        if !is_arithmetic && !is_quoted(&raw.left) && !is_quoted(&raw.right) {
+        let has_quotes = is_quoted(&raw.left) || is_quoted(&raw.right);
+        if !is_arithmetic && !has_quotes {
             return Ok(PlannerResult::Original(raw));
         }
-        if is_quoted(&raw.left) || is_quoted(&raw.right) {
+        if has_quotes {
             (raw.left, raw.right) = (hint_all(raw.left, schema)?, hint_all(raw.right, schema)?);
         }
-        let [left, right] =
-            [&raw.left, &raw.right].map(|side| side.get_type(schema).unwrap_or(DataType::Null));
+        let type_of =
+            |side: &Expr| if has_quotes { result_type(side, schema) } else { side.get_type(schema).ok() };
+        let [left, right] = [&raw.left, &raw.right].map(|side| type_of(side).unwrap_or(DataType::Null));
         if is_arithmetic && [&left, &right].into_iter().any(|ty| ty.is_temporal() || is_address(ty)) {
             return planned(&raw.op.to_string(), vec![raw.left, raw.right]);
         }

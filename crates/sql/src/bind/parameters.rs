@@ -14,7 +14,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, lit, o
 
 use super::Binder;
 use crate::syntax::parameter_place;
-use crate::typing::{Budget, HUGEINT, Numerics, TIMESTAMP, Tracer, hint, result_type, results};
+use crate::typing::{Budget, HUGEINT, Numerics, TIMESTAMP, Tracer, all_terms, hint, result_type};
 
 /// It stands for a `NUMERIC`, which takes its digits from its value.
 const NUMERIC: DataType = DataType::Decimal128(2, 1);
@@ -86,10 +86,9 @@ impl Surroundings<'_> {
 
     /// What a result of a `CASE` means for a parameter beside that. A decimal is left to `type_among`.
     fn result_type(&self, result: &Expr) -> Option<DataType> {
-        let is_sum =
-            |part: &Expr| Ok(matches!(part, Expr::AggregateFunction(_)) && is_sum_of_ints(part, self));
         match result_type(result, self.schema)? {
-            HUGEINT if result.exists(is_sum).ok()? => Some(DataType::Int64),
+            HUGEINT if self.is_numeric(result).ok()? => None,
+            HUGEINT if is_bigint(result, self) => Some(DataType::Int64),
             ty @ DataType::Decimal128(..) if ty != HUGEINT => None,
             ty => Some(ty),
         }
@@ -180,7 +179,9 @@ impl Unbound {
             Expr::Cast(cast) => all(Some(cast.field.data_type().clone())),
             Expr::Not(_) => all(Some(DataType::Boolean)),
             Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, .. })
-                if is_sum_of_ints(left, around) =>
+                if result_type(left, around.schema) == Some(HUGEINT)
+                    && is_bigint(left, around)
+                    && !around.is_numeric(left)? =>
             {
                 second(DataType::Int64)
             }
@@ -298,27 +299,20 @@ fn are_decimals(values: &[&Expr], around: &Surroundings) -> Result<bool> {
     Ok(has_decimal)
 }
 
-/// Such a sum is a `bigint` in PostgreSQL, so dividing it drops the fraction. So does dividing a `CASE` of those and `int`s.
-fn is_sum_of_ints(expr: &Expr, around: &Surroundings) -> bool {
-    if let Expr::Case(case) = expr {
-        return results(case).all(|result| is_sum_of_ints(result, around) || is_int(result, around));
-    }
-    let Expr::AggregateFunction(call) = expr else { return false };
-    call.func.name() == "sum" && call.params.args.first().is_some_and(|argument| is_int(argument, around))
+/// Whether it is a `bigint` or less in PostgreSQL, as a sum of `int`s is. Dividing that drops the fraction.
+fn is_bigint(expr: &Expr, around: &Surroundings) -> bool {
+    all_terms(expr, &|term| match term {
+        Expr::AggregateFunction(call) if call.func.name() == "sum" => {
+            call.params.args.iter().all(|argument| is_int(argument, around))
+        }
+        _ => term.get_type(around.schema).is_ok_and(|ty| ty.is_integer()),
+    })
 }
 
 /// Whether it is an `int` or less in PostgreSQL, as a small number that is written is.
 fn is_int(expr: &Expr, around: &Surroundings) -> bool {
-    match expr {
+    all_terms(expr, &|term| match term {
         Expr::Literal(ScalarValue::Int64(Some(number)), _) => i32::try_from(*number).is_ok(),
-        Expr::BinaryExpr(both) if both.op.is_numerical_operators() => {
-            is_int(&both.left, around) && is_int(&both.right, around)
-        }
-        Expr::Negative(operand) => is_int(operand, around),
-        Expr::Case(case) => results(case).all(|result| {
-            matches!(result, Expr::Literal(ScalarValue::Null | ScalarValue::Utf8(_), _))
-                || is_int(result, around)
-        }),
-        _ => matches!(expr.get_type(around.schema), Ok(DataType::Int16 | DataType::Int32)),
-    }
+        _ => matches!(term.get_type(around.schema), Ok(DataType::Int16 | DataType::Int32)),
+    })
 }

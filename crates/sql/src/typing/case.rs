@@ -20,7 +20,7 @@ fn is_hint(when: &Expr) -> bool {
 }
 
 /// Those that were written.
-pub(crate) fn results(case: &Case) -> impl Iterator<Item = &Expr> {
+pub(super) fn results(case: &Case) -> impl Iterator<Item = &Expr> {
     let arms = case.when_then_expr.iter().filter(|(when, _)| !is_hint(when));
     arms.map(|(_, then)| then).chain(&case.else_expr).map(|result| &**result)
 }
@@ -77,15 +77,20 @@ pub(crate) fn result_type(result: &Expr, schema: &DFSchema) -> Option<DataType> 
 
 /// Until it is typed, arithmetic on a [`HUGEINT`] may pass for a decimal.
 pub(super) fn will_be_integer(expr: &Expr, schema: &DFSchema) -> bool {
+    all_terms(expr, &|term| term.get_type(schema).is_ok_and(|ty| ty.is_integer() || ty == HUGEINT))
+}
+
+/// Whether the test holds for all that the value takes its type from, through arithmetic and `CASE`.
+pub(crate) fn all_terms(expr: &Expr, test: &impl Fn(&Expr) -> bool) -> bool {
     match expr {
         Expr::BinaryExpr(both) if both.op.is_numerical_operators() => {
-            will_be_integer(&both.left, schema) && will_be_integer(&both.right, schema)
+            all_terms(&both.left, test) && all_terms(&both.right, test)
         }
-        Expr::Negative(operand) => will_be_integer(operand, schema),
+        Expr::Negative(operand) => all_terms(operand, test),
         Expr::Case(case) => results(case).all(|result| {
             matches!(result, Expr::Literal(ScalarValue::Null | ScalarValue::Utf8(_), _))
-                || will_be_integer(result, schema)
+                || all_terms(result, test)
         }),
-        _ => expr.get_type(schema).is_ok_and(|ty| ty.is_integer() || ty == HUGEINT),
+        term => test(term),
     }
 }

@@ -23,7 +23,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, ScalarUDF};
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use crate::SqlError;
-pub(crate) use case::{hint, hint_all, result_type, results};
+pub(crate) use case::{all_terms, hint, hint_all, result_type};
 pub(crate) use fold::{fold_all, local_time};
 pub(crate) use numeric::{Kind, Numerics, Tracer};
 pub(crate) use rules::read_literal;
