@@ -132,7 +132,7 @@ The same again with 9af2948, which has all but the last change to `load`. The fa
 | rows a second in small appends, while loading | 414,000 (409,000 to 445,000) | 352,000 (336,000 to 362,000) |
 | processor time of the whole run | 218 s (210 to 227) | 255 s (255 to 263) |
 
-And with 5b2ed22, after which only two small changes to the panel and to the notes of retentions came. The faults hit the leader in one run of the earlier code.
+And with 5b2ed22. The faults hit the leader in one run of the earlier code.
 
 | | before | after |
 | --- | --- | --- |
@@ -142,5 +142,18 @@ And with 5b2ed22, after which only two small changes to the panel and to the not
 | its 99th percentile | 154 ms (153 to 158) | 162 ms (159 to 164) |
 | rows a second in small appends, while loading | 436,000 (430,000 to 440,000) | 354,000 (353,000 to 378,000) |
 | processor time of the whole run | 213 s (210 to 221) | 244 s (237 to 249) |
+
+And with 83f3572, which has the last fixes to appends, queries and the catalog. The faults hit the leader in one run of the earlier code.
+
+| | before | after |
+| --- | --- | --- |
+| a query's median wait | 13.6 ms (13.5 to 14.0) | 16.9 ms (16.7 to 17.5) |
+| its 99th percentile | 68.7 ms (65.8 to 69.1) | 59.8 ms (56.7 to 61.3) |
+| an acknowledgement's median wait | 39.9 ms (39.8 to 40.0) | 41.0 ms (40.7 to 41.1) |
+| its 99th percentile | 159 ms (157 to 162) | 161 ms (160 to 161) |
+| rows a second in small appends, while loading | 452,000 (421,000 to 476,000) | 382,000 (357,000 to 397,000) |
+| processor time of the whole run | 205 s (203 to 207) | 244 s (236 to 245) |
+
+A comparison with bd31f5c before that says little, since other work slowed the machine in its later runs: queries' median waits were 13.8 to 28.9 ms before, and 18.5 to 74.0 after.
 
 So the fixes cost 20 to 30% in a query's usual wait, and 15 to 22% in processor time. Before bugs 150 and 205 were fixed, on a2c5bee, it was 15% and 9%. The run is small and short: it says nothing of large tables, whose queries bug 83's fix slows most, nor of 1,000 peers.
